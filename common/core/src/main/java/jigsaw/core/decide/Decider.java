@@ -135,8 +135,10 @@ public final class Decider {
 
   private void accept(Breach breach) {
     DeciderView.Sealed sealed = coverage.sealed(breach.agent());
-    limits.accept(
-        breach, Math.min(now.nowMs(), Math.max(sealed.throughMs(), sealed.revokedThroughMs())));
+    long clearToMs = Math.max(sealed.throughMs(), sealed.revokedThroughMs());
+    // No roll-up waits for an agent that has left.
+    boolean left = mission.startOf(breach.window()) >= mission.service(breach.agent()).leavesMs();
+    limits.accept(breach, left ? now.nowMs() : Math.min(now.nowMs(), clearToMs));
   }
 
   private AgentSpec limitsDuring(Doubt doubt) {

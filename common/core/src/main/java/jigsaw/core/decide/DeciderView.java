@@ -132,7 +132,11 @@ public final class DeciderView {
     for (Fact fact : report.facts()) {
       if (placeDeciders.owns(fact.rule(), fact.place())
           && (fact.throughMs() > now.nowMs() - SELDOM_KNOWN_MS
-              || !placeDeciders.of(fact.rule(), fact.place()).findings().state().knows(fact))) {
+              || !placeDeciders
+                  .of(fact.rule(), fact.place())
+                  .findings()
+                  .state()
+                  .knowsForGood(fact))) {
         facts.add(fact);
       }
     }

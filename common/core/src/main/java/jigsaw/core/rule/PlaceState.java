@@ -25,6 +25,11 @@ public interface PlaceState {
   /** Whether merging the fact would add nothing. */
   boolean knows(Fact fact);
 
+  /** The same, whatever later facts a change of the mission may take back. */
+  default boolean knowsForGood(Fact fact) {
+    return knows(fact);
+  }
+
   /** Whether merging the fact would take back some of what it holds. */
   default boolean isShortenedBy(Fact fact) {
     return false;

@@ -89,6 +89,14 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
   }
 
   @Override
+  public boolean knowsForGood(Fact fact) {
+    return knows(fact)
+        && (fact instanceof Near(Fact possible)
+            ? near.knowsForGood(possible)
+            : logged.knowsForGood(fact));
+  }
+
+  @Override
   public boolean isShortenedBy(Fact fact) {
     return fact instanceof Near(Fact possible)
         ? near.isShortenedBy(possible)

@@ -180,4 +180,18 @@ class ExplanationTest {
     long window = shard.mission().windowOf(at(25));
     assertThat(shard.decider().view().overturned(0)).isEqualTo(RangeSet.of(window, window));
   }
+
+  @Test
+  void andThoseThatHadEndedSinceItWasRetired() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0));
+    shard.follow(Amendment.end(shard.mission(), "a", at(10), false));
+    shard.run(10, 10, 0);
+    shard.decide(33);
+    shard.record(0, Event.position(at(25), lat(0), lon(0)));
+    shard.record(0, Event.position(at(32), lat(0), lon(0)));
+    shard.decide(34);
+
+    long window = shard.mission().windowOf(at(25));
+    assertThat(shard.decider().view().overturned(0)).isEqualTo(RangeSet.of(window, window));
+  }
 }

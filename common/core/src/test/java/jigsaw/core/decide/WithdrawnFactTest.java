@@ -8,10 +8,13 @@ import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.KeyTheft;
 import jigsaw.core.log.Event;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.Report;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
@@ -117,6 +120,30 @@ class WithdrawnFactTest {
     shard.run(60, 60, 0);
     assertThat(shard.verdict(CELLS, 20).answer()).isEqualTo(Answer.VIOLATION);
     assertThat(shard.verdict(CELLS, 60).answer()).isEqualTo(Answer.VIOLATION);
+  }
+
+  @Test
+  void aSightingIsNotDroppedForALaterOneThatAChangeMayTakeBack() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));
+    shard.reportAs(report -> shard.decider().view().withoutKnown(report));
+    shard.record(0, Event.collect(at(14), lat(0), lon(0), "a", "depot"));
+    shard.record(0, Event.collect(at(21), lat(0), lon(0), "a", "depot"));
+    shard.decide(29);
+    List<Fact> logged = new ArrayList<>();
+    shard.reportAs(
+        report -> {
+          Report news = shard.decider().view().withoutKnown(report);
+          logged.addAll(news.facts());
+          return news;
+        });
+    shard.record(1, Event.collect(at(17), lat(0), lon(0), "a", "depot"));
+    shard.seal(20, 1);
+    shard.decide(29);
+    assertThat(logged).filteredOn(fact -> fact.rule() == SITES).hasSize(1);
+
+    shard.refill();
+    shard.decide(29);
+    assertThat(logged).filteredOn(fact -> fact.rule() == SITES).hasSize(1);
   }
 
   /** After 200 windows the sighting is in the archive. */

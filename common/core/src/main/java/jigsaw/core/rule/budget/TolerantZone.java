@@ -137,6 +137,11 @@ final class TolerantZone extends TolerantState<ZoneState> {
   }
 
   @Override
+  public boolean knowsForGood(Fact fact) {
+    return knows(fact);
+  }
+
+  @Override
   public List<Fact> facts(int ruleIndex, int place, long fromMs, long toMs) {
     List<Fact> facts = new ArrayList<>(super.facts(ruleIndex, place, fromMs, toMs));
     during(fromMs / 1000, toMs / 1000).values().forEach(emitter -> facts.add(new Near(emitter)));

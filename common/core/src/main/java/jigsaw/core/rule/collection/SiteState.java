@@ -44,6 +44,20 @@ final class SiteState implements PlaceState {
     return covers(held, sightings.first().timeMs()) && covers(held, sightings.last().timeMs());
   }
 
+  /** A change takes back whole windows, so only a window's own sightings stand in for another. */
+  @Override
+  public boolean knowsForGood(Fact fact) {
+    Sightings sightings = (Sightings) fact;
+    SortedLongMap<Sighting> held = kinds.get(sightings.kind());
+    return knows(fact)
+        && isFollowedInItsWindow(held, sightings.first().timeMs())
+        && isFollowedInItsWindow(held, sightings.last().timeMs());
+  }
+
+  private boolean isFollowedInItsWindow(SortedLongMap<Sighting> held, long timeMs) {
+    return sameWindow(held, held.ceiling(timeMs), timeMs);
+  }
+
   /** A replica that had folded any of them folds anew, and reports those that still count. */
   @Override
   public boolean withdraw(Hindsight hindsight, int changeNumber) {

@@ -24,7 +24,9 @@ final class ResentLines {
   enum Finding {
     NEW,
     REPEAT,
-    /** An action with no time: sent again, or done again after its counter began anew. */
+    /**
+     * An action whose time does not tell: sent again, or done again after its counter began anew.
+     */
     EITHER
   }
 
@@ -53,7 +55,7 @@ final class ResentLines {
       long lagMs = same.saidMs() - line.timing().saidMs();
       repeat = same.ownTime() ? lagMs == 0 : lagMs >= -RobotClock.SLACK_MS && lagMs <= MOST_LAG_MS;
     } else if (seen.isEmpty()) {
-      repeat = isFromBeforeUpgrade(line);
+      return findAfterUpgrade(line);
     } else {
       SeenLine oldest = seen.firstEntry().getValue();
       SeenLine newest = seen.lastEntry().getValue();
@@ -89,12 +91,21 @@ final class ResentLines {
   }
 
   /** A spool of 0.4.0 has only each feed's last number and time. */
-  private boolean isFromBeforeUpgrade(Line line) {
+  private Finding findAfterUpgrade(Line line) {
     LineSource feed = staging.source(LineSource.feedKey(line.feed()));
-    return feed != null
-        && line.number() - (line.kind() == Line.Kind.EVENT ? 1 : 0) < feed.number()
-        && line.timeMs() < startMs
-        && line.timeMs() + clock.offsetMs() <= feed.throughMs() + RobotClock.SLACK_MS;
+    if (feed == null
+        || line.number() - (line.kind() == Line.Kind.EVENT ? 1 : 0) >= feed.number()
+        || line.timeMs() >= startMs) {
+      return Finding.NEW;
+    }
+    if (line.timeMs() + clock.offsetMs() <= feed.throughMs() + RobotClock.SLACK_MS) {
+      return Finding.REPEAT;
+    }
+    if (clock.wasEverSure()) {
+      return Finding.NEW;
+    }
+    // That time is the cluster's, and the robot's clock may be fast.
+    return line.hasEvent() && StandIns.isAction(line.event()) ? Finding.EITHER : Finding.REPEAT;
   }
 
   private static long contentOf(Line line) {

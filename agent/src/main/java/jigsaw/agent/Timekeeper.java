@@ -84,7 +84,8 @@ final class Timekeeper implements ClusterTime {
         line.at(Math.clamp(line.timeMs(), 0, Math.max(0, nowMs)))
             .spread(spreadMs > clock.datedWithinMs() ? spreadMs : 0);
     if (finding == ResentLines.Finding.EITHER) {
-      return refuse(timed, "it has the number and content of an earlier line, and no 't'");
+      return refuse(
+          timed, "it has the number of an earlier line, and no 't' that tells them apart");
     }
     if (!timed.isDated() && line.hasEvent() && StandIns.isAction(line.event())) {
       return refuse(timed, "it has no time, and waited up to " + spreadMs + " ms; give it a 't'");

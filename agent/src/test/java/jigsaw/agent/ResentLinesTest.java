@@ -31,6 +31,24 @@ class ResentLinesTest {
     robot.assertAllClear();
   }
 
+  /** Signs of life alone leave what a spool of 0.4.0 has: the feed's last number and time. */
+  @Test
+  void withAFastClockAndNoLinesKeptAnActionIsNotCountedAgain() {
+    robot.reboot(0, 5000);
+    robot.number = 5;
+    robot.work(5, _ -> robot.numbered(robot.alive()));
+    Line last = robot.picture(1000).numbered("main", 5);
+    robot.rig.robot.radio().jam();
+    robot.restart(1000, true);
+
+    robot.tell(last);
+    robot.rig.robot.radio().up();
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT)).isEmpty();
+    assertThat(robot.stored(EventType.OTHER)).isEmpty();
+  }
+
   @Test
   void aFeedKeepsItsNumberAndItsLinesAcrossItsEnd() {
     robot.work(8, robot::numbered);

@@ -98,6 +98,11 @@ final class Feeds {
     return recorded;
   }
 
+  /** Whether an event of that time would be a late record that counts for no window. */
+  boolean isBeforeAnyWindow(long timeMs) {
+    return timeMs < countsFromMs && log.floorMs() > countsFromMs;
+  }
+
   /** Takes a line that has just come. */
   Receipt take(Line said) {
     Line line = plain(said);

@@ -20,6 +20,9 @@ final class Timekeeper implements ClusterTime {
   /** While stamps may be off by more than the tolerance, doubt is recorded this far ahead. */
   private static final long LOOSE_AHEAD_MS = 5000;
 
+  /** An action that is older than this, and than the mission, more likely has a wrong time. */
+  private static final long MISDATED_MS = 60_000;
+
   private final RobotClock clock;
   private final StallDetector stalls;
   private final ResentLines repeats;
@@ -78,6 +81,12 @@ final class Timekeeper implements ClusterTime {
     if (line.timeMs() > nowMs + RobotClock.SLACK_MS) {
       String cause = "it is dated " + (line.timeMs() - nowMs) + " ms ahead of the clock";
       return line.hasEvent() ? refuse(line.at(nowMs), cause) : Receipt.refused(cause);
+    }
+    if (line.hasEvent()
+        && StandIns.isAction(line.event())
+        && nowMs - line.timeMs() > MISDATED_MS
+        && feeds.isBeforeAnyWindow(line.timeMs() + clock.offsetMs())) {
+      return refuse(line.at(nowMs), "it is dated before the mission; 't' is in epoch milliseconds");
     }
     long spreadMs = line.timing().spreadMs();
     Line timed =

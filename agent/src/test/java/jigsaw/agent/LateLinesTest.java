@@ -44,6 +44,18 @@ class LateLinesTest {
   }
 
   @Test
+  void anActionWithItsTimeInSecondsIsRefusedAndIsDoubtNow() {
+    robot.work(20);
+    long actedMs = robot.world.wallMs();
+    Receipt receipt =
+        robot.tell(Line.of(Event.collect(robot.rig.systemMs() / 1000, LAT, LON, "imagery", "")));
+    robot.work(15);
+
+    assertThat(receipt.refusal()).contains("before the mission");
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
+  }
+
+  @Test
   void aLateActionAfterAnOffBreaksNoLimit() {
     robot.work(20);
     robot.tell(robot.off(robot.rig.systemMs() + 30_000));

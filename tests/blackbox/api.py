@@ -2,11 +2,14 @@
 
 import json
 import ssl
+import time
 import weakref
+from contextlib import suppress
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
 PATIENCE_S = 4  # A living node sends a heartbeat each second.
+RENEWAL_S = 15  # As long as a node tries to commit an order.
 NO_RECORD = '{"heartbeat"', '{"end"'
 
 
@@ -16,7 +19,7 @@ class Api:
     def __init__(self, cluster_folder: Path, port: int) -> None:
         tls = ssl.create_default_context(cafile=cluster_folder / "ca.pem")
         self._token_file = cluster_folder / "secrets" / "read.token"
-        self._first_token = self._token_file.read_text().strip()
+        self._made = self._token_file.stat().st_mtime
         self._link = HTTPSConnection("127.0.0.1", port, timeout=PATIENCE_S, context=tls)
         weakref.finalize(self, self._link.close)
 
@@ -36,8 +39,12 @@ class Api:
 
     def _is_renewed(self) -> bool:
         """The folder and the nodes do not get a new token at the same instant."""
-        pending = any(self._token_file.parent.glob("read.token.*.new"))
-        return pending or self._token_file.read_text().strip() != self._first_token
+        for file in self._token_file.parent.glob("read.token*"):
+            with suppress(FileNotFoundError):
+                written = file.stat().st_mtime
+                if written > self._made and time.time() - written < RENEWAL_S:
+                    return True
+        return False
 
     def stream(self, route: str) -> tuple[list[str], bool]:
         """The records of an answer that ended, and whether it claims to be whole."""

@@ -29,7 +29,7 @@ SHOWS, RIGHT = 1, 0
 @dataclass(frozen=True)
 class Case:
     name: str
-    is_race: bool
+    shows: str
     options: list[str]
 
 
@@ -41,7 +41,7 @@ class Lane:
 
 def read_cases() -> list[Case]:
     rows = (shlex.split(line, comments=True) for line in (HERE / "open.txt").open())
-    return [Case(row[0], row[1] == "race", row[2:]) for row in rows if row]
+    return [Case(row[0], row[1], row[2:]) for row in rows if row]
 
 
 def play(case: Case, lane: Lane) -> tuple[int, str]:
@@ -66,7 +66,7 @@ def fails_as_expected(case: Case, lanes: "queue.Queue[Lane]") -> bool:
     lane, began = lanes.get(), time.monotonic()
     for _ in range(TRIES):
         status, said = play(case, lane)
-        if expected := status == SHOWS or (status == RIGHT and case.is_race):
+        if expected := status == SHOWS or (status == RIGHT and case.shows == "race"):
             break
     lanes.put(lane)
     outcome = {SHOWS: "known bug", RIGHT: "did not show"}.get(status, "failed in set-up")
@@ -80,10 +80,16 @@ def fails_as_expected(case: Case, lanes: "queue.Queue[Lane]") -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="as in open.txt; by default all")
+    parser.add_argument(
+        "names", nargs="*", help="as in open.txt; by default all but those that are run by hand"
+    )
     parser.add_argument("--ports", type=int, default=2000, help="the first port to use")
     args = parser.parse_args()
-    cases = [case for case in read_cases() if not args.names or case.name in args.names]
+    cases = [
+        case
+        for case in read_cases()
+        if case.name in args.names or (not args.names and case.shows != "by-hand")
+    ]
     if unknown := set(args.names) - {case.name for case in cases}:
         parser.error(f"not in open.txt: {', '.join(sorted(unknown))}")
     LOGS.mkdir(parents=True, exist_ok=True)

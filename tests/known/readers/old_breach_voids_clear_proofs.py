@@ -4,6 +4,7 @@ a emits too much in its first window and lands. The Violation keeps its whole lo
 squad, flies on, and its early events expire. The far-off c has marked only 40 s, which keeps all that is later.
 --control: a stays under the budget.
 """
+
 from alerts import *
 
 
@@ -33,7 +34,11 @@ def trial(rig):
     print("    expired:", *(gone(name) for name in "abc"))
     rig.show(rig.verdicts("radio", "zone"))
     out = rig.folder / "proof.jsonl.gz"
-    done = tell(rig.run("prove", "radio", "zone", s + 90_000, "--out", out, "--cluster", rig.cluster, ok=None))
+    done = tell(
+        rig.run(
+            "prove", "radio", "zone", s + 90_000, "--out", out, "--cluster", rig.cluster, ok=None
+        )
+    )
     return done.returncode != 0, f"prove of a Clear whose lookback is kept exits {done.returncode}"
 
 

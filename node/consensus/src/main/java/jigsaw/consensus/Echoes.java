@@ -18,8 +18,16 @@ final class Echoes {
   private static final int QUICK_ROUNDS = 2;
   private static final int SLOW_ROUNDS = 5;
 
-  /** A voter's answer to the ping of that round, and whether it had a quick link to a third. */
-  private record Echo(long round, boolean hasQuickPartner) {}
+  /**
+   * A voter's answer to the ping of that round, when it came, and whether it had a quick link to a
+   * third.
+   */
+  private record Echo(long round, long heardRound, boolean hasQuickPartner) {
+    /** A voter that has died says nothing any more. */
+    boolean offersALeader(long nowRound) {
+      return hasQuickPartner && nowRound - heardRound <= QUICK_ROUNDS;
+    }
+  }
 
   private final Peers peers;
   private final String topic;
@@ -57,10 +65,10 @@ final class Echoes {
     }
     List<Integer> others = voters;
     latest.keySet().retainAll(others);
-    others.forEach(node -> latest.putIfAbsent(node, new Echo(round, false)));
+    others.forEach(node -> latest.putIfAbsent(node, new Echo(round, round, false)));
     outpaced =
         latest.values().stream().allMatch(echo -> round - echo.round >= SLOW_ROUNDS)
-            && latest.values().stream().anyMatch(Echo::hasQuickPartner);
+            && latest.values().stream().anyMatch(echo -> echo.offersALeader(round));
     byte[] ping = new ByteWriter().u8(FORMAT).varint(++round).bool(true).toBytes();
     others.forEach(node -> peers.send(node, topic, ping));
     thread.schedule(ROUND_MICROS, this::ping);
@@ -73,7 +81,7 @@ final class Echoes {
       ByteWriter echo = new ByteWriter().u8(FORMAT).varint(sentRound).bool(false);
       peers.send(node, topic, echo.bool(hasQuickLinkBeside(node)).toBytes());
     } else if (sentRound <= round) {
-      Echo heard = new Echo(sentRound, in.bool());
+      Echo heard = new Echo(sentRound, round, in.bool());
       latest.computeIfPresent(node, (_, held) -> held.round <= sentRound ? heard : held);
     }
   }

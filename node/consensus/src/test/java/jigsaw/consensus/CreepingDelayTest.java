@@ -37,6 +37,15 @@ class CreepingDelayTest {
     assertThatItStillLeads();
   }
 
+  @Test
+  void orIfTheThirdHasDied() {
+    cluster.world.runFor(1000);
+    cluster.world.machine((first + 1) % 3).crash();
+    slowDown((_, _) -> true);
+
+    assertThatItStillLeads();
+  }
+
   private void assertThatItStillLeads() {
     assertThat(cluster.leader()).isEqualTo(first);
     assertThat(cluster.group(first).status().term()).isEqualTo(term);

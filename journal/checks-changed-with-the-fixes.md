@@ -1,0 +1,33 @@
+# Checks that changed with the fixes since 0.4.0
+
+An independent tester (a model) that had not made the change read each of these, unless the last column says otherwise.
+
+| check | change | second reading |
+|---|---|---|
+| the simulation's `ACKNOWLEDGED_SURVIVES` | no waiver in a move | stricter |
+| `MoveTrackerTest` | a silent node is never given up | two assertions had gone; they are back, for a revoked node |
+| `DisasterTest` | a restore ends with `resume` | as strict, but it reads the doubt from text |
+| `RobotClockTest` | two slow clocks are no longer set | **weaker**: see [the open bug](sleep-or-set-clock.md) |
+| `SimRobot` | awaits no answer | stricter in that, but **excuses any lost action inside an `off` with `until`** |
+| `FeedsTest` | the stall's interval is given, and late lines moved to `LateLinesTest` | **the stall case is weaker**; the rest follows the contract |
+| `ReturnFromOffTest` | uses `submit` | **no longer covers the library's `tell`** |
+| the judge's `Limits` | a `blind` with no fix breaks no `off` | slightly wider than the contract |
+| the judge's `RecordCheck` | ignores an early return | **weaker**: also one that came long before the verdict |
+| the judge's marks, `FinalityCheck` | allow Clears that late records mark | **weaker**: only final marks are checked, and doubt inside an `off` may follow a Clear |
+| `mayAwait`, `Flight.live`, `ChangedMissionCheck` | allow for late records | **looser than needed** |
+| `ReportTap`, `ReportOrder` | count a late emission at its own time | as strict, but by the product's own decoder |
+| `GroupingTest`, `AlertSenderTest` | a breach pages at each return | follows the new promise |
+| `UnheardCameraTest`, `RealLinksTest`, the black-box lookalike, `ScriptedNode` | new set-up | as strict or stricter |
+| `tests/blackbox/api.py` | a 401 counts as no answer during a renewal | it had no end; it is now 15 s, which nobody has read again |
+| `MissionChangeTest`, `RecordingStateTest`, `PageBuilderTest` | accept `still`; the camera says that it has no stream; reads through `RunJoiner` | none yet |
+| five sabotage patches | made to apply again | none yet. Each is caught, `mix-coverage` only at seed 831 |
+
+## Testers' scripts that cannot pass on a right product
+
+A tester who had not written the fix ran each replacement on real processes.
+
+| script | why | replacement, and result |
+|---|---|---|
+| `k01_replacement_gives_up_only_copy` | it waits for a `move-finish` that the fix forbids | the same without that wait: 0 of 1,322 events lost |
+| `sleep_out_of_range` | it waits for collects that are now quoted by a `blind` | it waits for the log to pass the waking: no false verdict, where 0.4.0 has 29 |
+| `k14_late_capture`, `k15_late_action` | the rig looks for the action's type at the top of the event | `event.get("record", event)["type"]`: both pass, and the second fails on 0.4.0 |

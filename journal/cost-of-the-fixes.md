@@ -1,0 +1,23 @@
+# What the fixes cost at the standard load
+
+0.4.0 (`65e54eac`) and `6fcba4e5` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. The judge passed all six runs.
+
+```sh
+./jigsaw bench --node-cpus 0-3/4-7/8-11 --swarm-cpus 12-31 --duration 50s --fault kill:n1@37s+7s --seed 2701
+```
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| live wait, median, ms | 5.51, 4.31, 4.84 | 4.86, 6.15, 5.21 |
+| live wait, p99, ms | 13.4, 13.7, 14.0 | 19.1, 28.9, 11.7 |
+| worst wait after the kill, ms | 233, 163, 240 | 191, 256, 124 |
+| CPU of the cluster, cores | 2.69, 2.34, 2.40 | 2.56, 2.51, 2.50 |
+| peak memory of a node, MiB | 1,365, 1,224, 1,267 | 1,435, 1,452, 1,477 |
+| bytes into the mission tier, % | 5.59, 5.52, 5.60 | 5.72, 6.07, 6.03 |
+| decided within 2 s, % | 99.0, 98.9, 98.9 | 99.0, 99.0, 98.9 |
+
+The host held back the first run of 0.4.0 (65 s of waiting for its CPUs, against about 1 s in the others). Memory is higher in every run, by about 190 MiB, and
+two of three p99s are worse. Neither was traced.
+
+This is all fixes together; none was timed alone. The load has no `agent run` process, so it does not show a robot's new syncs. Each bug's page in `bugs/` has
+its cost in availability or format.

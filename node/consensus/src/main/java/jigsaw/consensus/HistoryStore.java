@@ -229,6 +229,11 @@ final class HistoryStore {
     return commits.isRunning();
   }
 
+  /** Grows with each sync that ends. */
+  long syncedWrites() {
+    return syncedWrites;
+  }
+
   /** Whether the loop itself waits for the disk. Any thread may call this. */
   boolean isRewriting() {
     return rewriting;

@@ -21,6 +21,7 @@ final class KeepAlive {
   private volatile List<Integer> others = List.of();
   private volatile long idleNanos;
   private volatile boolean stopped;
+  private long syncedWrites;
 
   KeepAlive(Peers peers, String topic, Loop thread, int heartbeatMs) {
     this.peers = peers;
@@ -41,10 +42,14 @@ final class KeepAlive {
     thread.execute(() -> check(heldByDisk));
   }
 
-  /** The member's loop calls this at each heartbeat. Its acknowledgements wait while it syncs. */
-  void ticked(List<Integer> nowOthers, boolean syncing) {
+  /**
+   * The member's loop calls this at each heartbeat. Its acknowledgements wait while it syncs, and
+   * each sync counts by itself: a disk that ends one and begins the next is not hung.
+   */
+  void ticked(List<Integer> nowOthers, boolean syncing, long nowSyncedWrites) {
     others = nowOthers;
-    if (!syncing) {
+    if (!syncing || nowSyncedWrites != syncedWrites) {
+      syncedWrites = nowSyncedWrites;
       idleNanos = thread.monotonicNanos();
     }
   }

@@ -180,7 +180,10 @@ final class RaftMember {
 
   void tick(TargetMembers wanted) {
     clock.advance();
-    parts.keepAlive.ticked(Endpoint.nodesOf(node.state().remoteMembers()), parts.store.isSyncing());
+    parts.keepAlive.ticked(
+        Endpoint.nodesOf(node.state().remoteMembers()),
+        parts.store.isSyncing(),
+        parts.store.syncedWrites());
     reads.tick();
     if (parts.echoes.isOutpacedBy(Endpoint.nodesOf(node.state().remoteVotingMembers()))
         && node.state().role() == RaftRole.LEADER) {

@@ -2,8 +2,10 @@ package jigsaw.consensus;
 
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.host.Loop;
@@ -19,6 +21,7 @@ final class RaftTasks implements RaftNodeExecutor {
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
   private Runnable afterEach = () -> {};
+  private BooleanSupplier electionGoesOn = () -> false;
   private boolean draining;
   private boolean stopped;
   private @Nullable Throwable failure;
@@ -31,6 +34,11 @@ final class RaftTasks implements RaftNodeExecutor {
 
   void afterEach(Runnable step) {
     afterEach = step;
+  }
+
+  /** Is asked at each election's timeout, and puts that off by answering true. */
+  void atElectionTimeout(BooleanSupplier goesOn) {
+    electionGoesOn = goesOn;
   }
 
   @Override
@@ -53,8 +61,16 @@ final class RaftTasks implements RaftNodeExecutor {
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     long delayMicros = unit.toMillis(delay) * heartbeatMs;
+    Runnable due =
+        () -> {
+          if (task instanceof LeaderElectionTimeoutTask && electionGoesOn.getAsBoolean()) {
+            schedule(task, delay, unit);
+          } else {
+            task.run();
+          }
+        };
     if (!stopped) {
-      loop.schedule(delayMicros + random.nextLong(delayMicros / 4 + 1), () -> runNow(task));
+      loop.schedule(delayMicros + random.nextLong(delayMicros / 4 + 1), () -> runNow(due));
     }
   }
 

@@ -12,8 +12,10 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import java.util.Objects;
+import java.util.Optional;
 import jigsaw.core.bytes.ByteReader;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ final class RaftTransport implements Transport {
   private final RaftTasks tasks;
   private final Applier applier;
   private final int heartbeatMs;
+  private final Candidacy candidacy = new Candidacy();
   private @Nullable RaftNodeImpl node;
   private @Nullable Pipeline pipeline;
   private @Nullable LogSyncs syncs;
@@ -48,6 +51,13 @@ final class RaftTransport implements Transport {
     syncs = itsSyncs;
     pipeline = new Pipeline(started.state(), parts.loop(), heartbeatMs);
     channel.on(Channel.Kind.RAFT, this::receive);
+    tasks.atElectionTimeout(this::askForVotesAgain);
+  }
+
+  private boolean askForVotesAgain() {
+    Optional<VoteRequest> request = candidacy.toRepeat(state());
+    request.ifPresent(same -> state().remoteVotingMembers().forEach(voter -> send(voter, same)));
+    return request.isPresent();
   }
 
   @Override
@@ -75,6 +85,10 @@ final class RaftTransport implements Transport {
       case PreVoteRequest _ -> {
         campaignedNanos = parts.loop().monotonicNanos();
         transmit(target, message, 0);
+      }
+      case VoteRequest request -> {
+        candidacy.asked(request);
+        transmit(target, request, 0);
       }
       default -> transmit(target, message, 0);
     }
@@ -128,6 +142,7 @@ final class RaftTransport implements Transport {
                 }
               });
       case InstallSnapshotRequest offer -> handle(offer, () -> declineIfPast(offer));
+      case VoteResponse vote -> handle(vote, () -> candidacy.answered(vote));
       case PreVoteRequest rival when outranks(rival) -> {}
       default -> handle(message, () -> {});
     }

@@ -16,5 +16,8 @@ near each other.
 
 Stepping down when commits take long would also fire under overload, where a change of leader only adds work.
 
-**Still open.** On real processes the healthy nodes now answer, but 5 of 31 Violations were still late, the worst after 7.6 s. Probably the slow node
-also stays the primary of its squads, for the same reason. That is not traced, and the script stays in `tests/known/`.
+**A second cause.** 5 of 31 Violations were then still late. The slow node stayed the primary of its squads: it called a shard stalled only
+when no acknowledgement had come for 75 ms, and over a slow link they keep their spacing. The standbys' logs showed it judged well and ill in turn.
+Each stripe now tells its peers the age of its oldest report, and a standby takes over if that exceeds 1.5 s plus twice its own recent longest
+(`TakeoverTest.aPrimaryWhoseLinksSlowDownGraduallyIsTakenOver`, seen to fail). A first version of that test passed on the old code: its
+emissions of 0 made no reports, and so no steady acknowledgements.

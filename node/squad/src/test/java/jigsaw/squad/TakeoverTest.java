@@ -281,6 +281,44 @@ class TakeoverTest {
   }
 
   @Test
+  void aStandbyThatIsBehindTakesOverFromAPrimaryThatHearsItsShardButIsNotHeard() {
+    world.runFor(3000);
+    List<TestLink> links =
+        IntStream.range(0, 4).mapToObj(agent -> cluster.connect(agent, 1 + agent % 2)).toList();
+    for (int delayMs = 20; delayMs <= 200; delayMs += 20) {
+      world.network().weather(new Network.Weather(delayMs * 1000, 0, 0, 0, 0));
+      world.runFor(200);
+    }
+    for (int seq = 1; seq < 5 + 16; seq++) {
+      if (seq == 5) {
+        TestCluster.SHARD_MEMBERS.forEach(member -> world.network().cut(0, member));
+      }
+      for (int agent = 0; agent < links.size(); agent++) {
+        links.get(agent).send(cluster.emission(agent, seq, seq == 5 && agent == 0 ? 100 : 0));
+      }
+      world.runFor(300);
+    }
+    assertThat(shard.hasViolation(0)).isTrue();
+  }
+
+  /** Its acknowledgements keep their spacing, so it never seems to wait for one. */
+  @Test
+  void aPrimaryWhoseLinksSlowDownGraduallyIsTakenOver() {
+    world.runFor(3000);
+    TestLink link = cluster.connect(0, 1);
+    int seq = 1;
+    for (int delayMs = 1; delayMs <= 1200; delayMs += 2) {
+      for (int other = 1; other <= 5; other++) {
+        world.network().delay(0, other, delayMs);
+        world.network().delay(other, 0, delayMs);
+      }
+      link.sendUrgent(cluster.emission(0, seq++, 1));
+      world.runFor(25);
+    }
+    assertThat(shard.nodesThatSentFacts).contains(1);
+  }
+
+  @Test
   void aStandbyDoesNotTakeItsOwnPauseForThePrimarys() {
     world.runFor(3000);
     cluster.node(1).pause();

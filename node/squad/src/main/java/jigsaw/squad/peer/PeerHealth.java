@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class PeerHealth {
   public static final long SLOW_SYNC_MS = 100;
 
+  /** On top of twice this stripe's own longest wait. No lag adds to it. */
+  private static final long SLOW_COMMIT_MS = 1500;
+
   /** However much this stripe is held up, a dead peer must be found out. */
   private static final long MOST_ALLOWANCE_MS = 1000;
 
@@ -75,7 +78,11 @@ public final class PeerHealth {
 
   /** Returns why the peer is unhealthy, if it has only now become so. */
   public @Nullable String tick(
-      long nowMs, long allowanceMs, long ownLagMs, List<ReportStream> streams) {
+      long nowMs,
+      long allowanceMs,
+      long ownLagMs,
+      long ownCommitWaitMs,
+      List<ReportStream> streams) {
     boolean inTouch = peer.lastHeardMs != seenHeardMs && status != null && status.hearsYou();
     seenHeardMs = peer.lastHeardMs;
     silentTicks = inTouch ? 0 : silentTicks + 1;
@@ -94,6 +101,8 @@ public final class PeerHealth {
       trouble = "it is out of touch";
     } else if (status != null && status.syncWaitMs() > SLOW_SYNC_MS + allowanceMs) {
       trouble = "its disk is slow or full";
+    } else if (status != null && status.commitWaitMs() > SLOW_COMMIT_MS + 2 * ownCommitWaitMs) {
+      trouble = "its reports take far longer than this node's";
     }
     for (Map.Entry<Integer, Stall> entry : stalls.entrySet()) {
       Stall stall = entry.getValue();

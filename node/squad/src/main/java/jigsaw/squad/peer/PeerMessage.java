@@ -35,6 +35,7 @@ public sealed interface PeerMessage {
               in.bool(),
               in.varint(),
               in.varint(),
+              in.varint(),
               RangeSet.read(in),
               RangeSet.read(in),
               RangeSet.read(in),
@@ -207,6 +208,7 @@ public sealed interface PeerMessage {
    *
    * @param syncWaitMs the longest that its disk has lately kept it waiting. Huge if that is full
    * @param lagMs the furthest that it has lately been behind its agents
+   * @param commitWaitMs how long its oldest report has waited for a shard
    * @param stalledShards those that have acknowledged none of its waiting reports for a while
    * @param silentShards those of them of which it hears no member at all
    * @param active the squads that it folds and reports
@@ -216,6 +218,7 @@ public sealed interface PeerMessage {
       boolean hearsYou,
       long syncWaitMs,
       long lagMs,
+      long commitWaitMs,
       RangeSet stalledShards,
       RangeSet silentShards,
       RangeSet active,
@@ -223,7 +226,8 @@ public sealed interface PeerMessage {
       implements PeerMessage {
     @Override
     public void write(ByteWriter out) {
-      stalledShards.write(out.u8(8).bool(hearsYou).varint(syncWaitMs).varint(lagMs));
+      out.u8(8).bool(hearsYou).varint(syncWaitMs).varint(lagMs).varint(commitWaitMs);
+      stalledShards.write(out);
       silentShards.write(out);
       active.write(out);
       incomplete.write(out);

@@ -162,6 +162,11 @@ public final class ReportStream {
     return overflowed || hasWaited(LATE_MS);
   }
 
+  /** The age of the oldest report that is not committed. A slow link shows only in this. */
+  long commitWaitMs() {
+    return unacknowledged.isEmpty() ? 0 : stripe.nowMs() - unacknowledged.getFirst().sentMs();
+  }
+
   /** Brings the next batch forward to the first tick at which the last one is committed. */
   void hurryBatch() {
     hurried = true;

@@ -50,7 +50,10 @@ public final class Roles {
   private final RecentPeak syncWaits = new RecentPeak(500);
   private final RecentPeak ownDelays = new RecentPeak(4000);
   private final RecentPeak lags = new RecentPeak(2000);
+  private final RecentPeak commitWaits = new RecentPeak(2000);
   private long lagMs;
+  private long commitWaitMs;
+  private long peakCommitWaitMs;
   private long tickedMs;
   private long syncWaitMs;
   private long ownDelayMs;
@@ -101,7 +104,8 @@ public final class Roles {
     examineSelf(nowMs, presentLagMs);
     healths.forEach(
         (peer, health) -> {
-          String trouble = health.tick(nowMs, allowanceMs, lagMs, reports.streams());
+          String trouble =
+              health.tick(nowMs, allowanceMs, lagMs, peakCommitWaitMs, reports.streams());
           if (trouble != null) {
             LOG.info(
                 "{} is not relied on to report, as {}", stripe.peers().nameOf(peer.node), trouble);
@@ -126,6 +130,11 @@ public final class Roles {
     ownDelayMs = ownDelays.add(nowMs, Math.max(lateMs, waitMs));
     allowanceMs = 2 * Math.max(0, ownDelayMs - USUAL_DELAY_MS);
     lagMs = lags.add(nowMs, presentLagMs);
+    long oldestMs =
+        reports.streams().stream().mapToLong(ReportStream::commitWaitMs).max().orElse(0);
+    peakCommitWaitMs = commitWaits.add(nowMs, oldestMs);
+    // An acknowledgement may have come while the loop was away.
+    commitWaitMs = Math.max(0, oldestMs - lateMs);
     // A sync may have ended while the loop was away.
     long peakMs = syncWaits.add(nowMs, logs.isFull() ? Integer.MAX_VALUE : waitMs - lateMs);
     RangeSet stalled = reports.stalledShards();
@@ -234,7 +243,14 @@ public final class Roles {
           peer,
           Priority.LIVE,
           new PeerMessage.Status(
-              heard, syncWaitMs, lagMs, stalledShards, silentShards, active, incomplete));
+              heard,
+              syncWaitMs,
+              lagMs,
+              commitWaitMs,
+              stalledShards,
+              silentShards,
+              active,
+              incomplete));
     }
   }
 }

@@ -8,13 +8,12 @@ camera says.
 
 | choice | other option | why |
 |---|---|---|
-| The agent asks for the status | Stay silent, as before | Many cameras send a status only when asked, so one lost packet would be Unknown for the rest of the flight |
+| The agent asks for the status each second | Stay silent, or ask only in doubt | Many cameras send a status only when asked, and a recording can begin or end with no packet |
 | The state is not stored in the spool | Restore it after a restart | The camera may have changed meanwhile, so it would have to be asked anyway |
 | Unnamed cameras are always doubt | Doubt until one is heard | Nothing tells of a second camera with a dead link |
-| An autopilot's "idle" ends only a doubt that it did not raise itself | Never believe it | ArduPilot always says idle, but then `--camera 1` could never be Clear |
+| An autopilot's "idle" is believed only if its camera takes no video | Believe it at first and after a stop | ArduPilot always says idle, and starts video unannounced |
 | A restart counts as a lost packet, for streams and for an autopilot's video | Store what was heard | That misses what began while the agent was down |
-| The first run on a spool believes "idle" | Treat it as a restart | A healthy ArduPilot sends the same packets, and would have no Clear until somebody ordered a stop |
+| The first run on a spool takes a camera that tells of no stream to have none | Treat it as a restart | A camera that gives only its capture status would never be Clear |
 | "Idle" within 10 s of a start is no word | No word until a stop | A start that failed would be doubt for the rest of the flight |
 
-Still open: what began before the first run on a spool, if ArduPilot records it or its camera answers no question about streams; and a camera that takes over 10 s to roll.
 No real autopilot or camera was run; the packets follow the published definitions.

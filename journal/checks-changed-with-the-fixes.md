@@ -20,6 +20,7 @@ An independent tester (a model) that had not made the change read each of these,
 | `UnheardCameraTest`, `RealLinksTest`, the black-box lookalike, `ScriptedNode` | new set-up | as strict or stricter |
 | `tests/blackbox/api.py` | a 401 counts as no answer during a renewal | it had no end; it is now 15 s, which nobody has read again |
 | `MissionChangeTest`, `RecordingStateTest`, `PageBuilderTest` | accept `still`; the camera says that it has no stream; reads through `RunJoiner` | none yet |
+| `RecordingStateTest`, `RealLinksTest`, `UnheardCameraTest`, `VehicleTest` | an autopilot says that it takes no video; neither its stop nor one "idle" after a start ends the doubt; a total waits 2 s for its reports | none yet |
 | five sabotage patches | made to apply again | none yet. Each is caught, `mix-coverage` only at seed 831 |
 
 ## Testers' scripts that cannot pass on a right product

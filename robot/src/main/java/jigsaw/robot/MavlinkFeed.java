@@ -24,6 +24,7 @@ import jigsaw.files.text.FileProblem;
 import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.LiveVehicle;
 import jigsaw.robot.mavlink.PacketStream;
+import jigsaw.robot.mavlink.Question;
 import jigsaw.robot.mavlink.StatusRequests;
 import jigsaw.robot.mavlink.Tlog;
 import org.jspecify.annotations.Nullable;
@@ -107,18 +108,26 @@ public final class MavlinkFeed {
   }
 
   private void ask(DatagramChannel channel, long nowMs) {
-    LiveVehicle followed = vehicles.get(system);
-    if (followed == null || vehicleAddress == null || askedMs > nowMs - ASK_EVERY_MS) {
+    if (vehicleAddress == null) {
       return;
     }
-    for (int camera : followed.camerasToAsk()) {
-      askedMs = nowMs;
+    for (Question question : questionsDue(nowMs)) {
       try {
-        channel.send(ByteBuffer.wrap(requests.to(system, camera)), vehicleAddress);
+        channel.send(ByteBuffer.wrap(requests.of(system, question)), vehicleAddress);
       } catch (IOException _) {
         // The doubt goes on, and so does the asking.
       }
     }
+  }
+
+  List<Question> questionsDue(long nowMs) {
+    LiveVehicle followed = vehicles.get(system);
+    if (followed == null || askedMs > nowMs - ASK_EVERY_MS) {
+      return List.of();
+    }
+    List<Question> questions = followed.questions();
+    askedMs = questions.isEmpty() ? askedMs : nowMs;
+    return questions;
   }
 
   /** Plays a log from now on, at a multiple of its own pace. */
@@ -145,7 +154,7 @@ public final class MavlinkFeed {
     notes.accept(recorded + " events recorded, " + refused + " refused.");
   }
 
-  private void take(Frame frame, long nowMs) {
+  void take(Frame frame, long nowMs) {
     if (system == ANY_SYSTEM && frame.isOfVehicle()) {
       system = frame.system();
       vehicles.keySet().retainAll(Set.of(system));
@@ -160,7 +169,7 @@ public final class MavlinkFeed {
     }
   }
 
-  private void release(long nowMs) {
+  void release(long nowMs) {
     LiveVehicle.Cameras carried = cameras.get();
     tellOfDoubt(carried);
     vehicles.forEach(

@@ -74,7 +74,7 @@ final class Imagery {
     unixOffsetMs = offsetMs;
   }
 
-  /** The cameras that may be filming unheard. */
+  /** The cameras, any of which may begin to film unheard. */
   List<Integer> toAsk() {
     return recordings.toAsk();
   }
@@ -96,13 +96,17 @@ final class Imagery {
     if (isFilming() && dated.timeMs() - placedMs > LONGEST_STEP_MS) {
       doubtSinceMs = Math.min(doubtSinceMs, Math.max(placedMs, doubtedMs));
     } else if (!recordings.notKnown().isEmpty()) {
-      doubtSinceMs = Math.min(doubtSinceMs, latestMs);
+      long sinceMs = Math.max(recordings.notKnownSinceMs(latestMs), doubtedMs);
+      doubtSinceMs = Math.min(doubtSinceMs, sinceMs);
     }
     latestMs = Math.max(latestMs, dated.timeMs());
   }
 
   /** Takes the end of each frame, and of the feed. */
   void afterFrame(boolean isLast, List<Event> out) {
+    counts
+        .unreported(isLast ? Long.MAX_VALUE : latestMs - REPORT_SLACK_MS)
+        .forEach(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
     boolean unplaced = isFilming() && latestMs - placedMs > LONGEST_STEP_MS;
     boolean goesOn = !isLast && (unplaced || !recordings.notKnown().isEmpty());
     if (doubtSinceMs <= latestMs - (goesOn ? DOUBT_STEP_MS : 1)) {
@@ -144,20 +148,25 @@ final class Imagery {
       switch (report) {
         case Picture picture -> picture(picture, dated, fixed, out);
         case Shutter _ -> shutter(nowMs);
-        case Status status ->
-            video(() -> recordings.status(dated, status.recording()), status.forMs(), nowMs, out);
+        case Status status -> {
+          long forMs =
+              status.forMs() > 0 ? status.forMs() : nowMs - recordings.unseenSinceMs(dated);
+          video(() -> recordings.status(dated, status.recording()), forMs, nowMs, out);
+        }
         case Obeyed obeyed ->
             video(() -> recordings.obeyed(dated, obeyed.recording()), 0, nowMs, out);
         case MayRecord _ -> recordings.mayRecord(dated);
         case Ordered ordered -> recordings.ordered(ordered.component(), ordered.mayStart());
         case StreamsTold _ -> recordings.streamsTold(dated);
         case Abilities can -> recordings.abilities(dated, can);
-        case Streaming stream when stream.on() -> streams.add(stream.source());
+        case Streaming stream when stream.on() -> {
+          long sinceMs = recordings.unseenSinceMs(dated);
+          if (streams.add(stream.source()) && sinceMs < nowMs) {
+            out.add(doubt(sinceMs, nowMs));
+          }
+        }
         case Streaming stream -> streams.remove(stream.source());
-        case Total total ->
-            counts
-                .total(dated.frame().component(), total.pictures(), nowMs)
-                .ifPresent(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
+        case Total total -> counts.total(dated.frame().component(), total.pictures(), nowMs);
         case Interval interval -> {
           long lengthMs = Math.clamp(interval.lengthMs(), 1, RecentTrack.LENGTH_MS);
           if (lastPictureMs < nowMs - lengthMs - REPORT_SLACK_MS) {

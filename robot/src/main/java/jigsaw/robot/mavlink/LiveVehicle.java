@@ -113,9 +113,9 @@ public final class LiveVehicle {
     }
   }
 
-  /** The components whose status would end a doubt. */
-  public List<Integer> camerasToAsk() {
-    return vehicle.camerasToAsk();
+  /** What to ask it each second. */
+  public List<Question> questions() {
+    return vehicle.questions();
   }
 
   /** All that is still held when the feed ends. */

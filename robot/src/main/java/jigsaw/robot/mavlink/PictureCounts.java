@@ -1,9 +1,12 @@
 package jigsaw.robot.mavlink;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import jigsaw.robot.mavlink.CameraReport.Counter;
@@ -13,18 +16,33 @@ import jigsaw.robot.mavlink.CameraReport.Picture;
 final class PictureCounts {
   private static final int REMEMBERED_PICTURES = 1024;
 
+  /** A picture is dated by its own clock, and a total by its arrival. */
+  private static final long CLOCK_SLACK_MS = 100;
+
   /** A span in which a picture may have been taken. */
   record Gap(long fromMs, long untilMs) {}
 
   private record Last(long index, int boots, long takenMs, long heardMs) {}
 
-  /** A component's last total, and that total with the pictures heard since. */
-  private record Tally(long timeMs, int stated, int heard) {}
+  /** A component's total has run ahead of its reports, by pictures from this span. */
+  private record Owed(int component, Gap span, int pictures) {}
+
+  /** A component's last total, and the pictures that are reported and were not in it. */
+  private static final class Tally {
+    long timeMs;
+    int stated;
+    int surplus;
+    int sinceTotal;
+
+    /** A picture from before then has been given up on, so its report stands for no later one. */
+    long doubtedMs;
+  }
 
   private final long firstHeardMs;
   private final LinkedHashSet<Picture> heard = new LinkedHashSet<>();
   private final Map<Counter, Last> lasts = new HashMap<>();
   private final Map<Integer, Tally> tallies = new HashMap<>();
+  private final List<Owed> owed = new ArrayList<>();
   private final NavigableMap<Long, Long> restartsMs = new TreeMap<>();
 
   PictureCounts(long firstHeardMs) {
@@ -47,9 +65,7 @@ final class PictureCounts {
   Optional<Gap> count(Picture picture, int boots, long takenMs, long heardMs) {
     Counter counter = picture.counter();
     if (picture.taken() && !counter.name().equals(Counter.TRIGGERS)) {
-      tallies.computeIfPresent(
-          counter.component(),
-          (_, tally) -> new Tally(tally.timeMs, tally.stated, tally.heard + 1));
+      tally(counter.component(), takenMs);
     }
     Last last = lasts.get(counter);
     if (picture.index() < 0 || (last != null && takenMs < last.takenMs)) {
@@ -69,15 +85,57 @@ final class PictureCounts {
         : Optional.empty();
   }
 
-  /** Takes a component's total, and returns the gap since its last if it has run ahead. */
-  Optional<Gap> total(int component, int stated, long timeMs) {
-    Tally last = tallies.get(component);
+  /** Takes a component's total. */
+  void total(int component, int stated, long timeMs) {
+    Tally tally = tallies.get(component);
     // Formatting the camera's storage resets its total.
-    int known = last == null || stated < last.stated ? stated : last.heard;
-    tallies.put(component, new Tally(timeMs, stated, Math.max(known, stated)));
-    return last != null && stated > known
-        ? Optional.of(new Gap(Math.min(last.timeMs, timeMs), timeMs))
-        : Optional.empty();
+    if (tally == null || stated < tally.stated) {
+      tally = new Tally();
+      tally.doubtedMs = timeMs - 1;
+      tallies.put(component, tally);
+    } else {
+      int ahead = stated - tally.stated - tally.surplus;
+      if (ahead > 0) {
+        owed.add(new Owed(component, new Gap(Math.min(tally.timeMs, timeMs), timeMs), ahead));
+      }
+      // A camera may report a picture just before it counts it, but not two totals before.
+      tally.surplus = Math.clamp(-ahead, 0, tally.sinceTotal);
+      tally.sinceTotal = 0;
+    }
+    tally.timeMs = timeMs;
+    tally.stated = stated;
+  }
+
+  /** Gives up on the pictures that a total up to that time has counted, and nothing reported. */
+  List<Gap> unreported(long throughMs) {
+    List<Gap> gaps = new ArrayList<>();
+    while (!owed.isEmpty() && owed.getFirst().span.untilMs <= throughMs) {
+      Owed first = owed.removeFirst();
+      Objects.requireNonNull(tallies.get(first.component)).doubtedMs = first.span.untilMs;
+      gaps.add(first.span);
+    }
+    return gaps;
+  }
+
+  private void tally(int component, long takenMs) {
+    Tally tally = tallies.get(component);
+    if (tally == null || takenMs <= tally.doubtedMs) {
+      return;
+    }
+    // Only the span that holds it is paid, since another's picture may be a lost one.
+    for (int i = owed.size() - 1; i >= 0; i--) {
+      Owed each = owed.get(i);
+      if (each.component == component && each.span.fromMs <= takenMs) {
+        if (takenMs > each.span.untilMs + CLOCK_SLACK_MS) {
+          break;
+        }
+        owed.set(i, new Owed(component, each.span, each.pictures - 1));
+        owed.removeIf(any -> any.pictures == 0);
+        return;
+      }
+    }
+    tally.surplus++;
+    tally.sinceTotal++;
   }
 
   /** Whether every camera's later numbers would show a picture that was lost in this span. */

@@ -9,7 +9,8 @@ import jigsaw.robot.mavlink.CameraReport.Abilities;
 /**
  * Whether each of a vehicle's cameras is recording, idle or not known. One packet may be all that
  * tells of minutes of video, so a start, a lost packet, a reboot and an order make it not known,
- * until that camera says.
+ * until that camera says. A recording can also begin or end with no packet, so each is asked
+ * always.
  */
 final class Recordings {
   private static final int NO_SEQUENCE = -1;
@@ -20,8 +21,11 @@ final class Recordings {
   /** The same after a lost packet, which is seldom a start. */
   private static final long UNHEARD_ROLL_MS = 3000;
 
-  /** For this long, a camera that has said nothing of streams is asked without cause. */
-  private static final long FIRST_QUESTIONS_MS = 10_000;
+  /** A camera that answers the questions gives its status at least this often. */
+  private static final long ANSWER_MS = 2500;
+
+  /** Each question is asked in two forms, and a camera may answer both. */
+  private static final long SAME_ANSWER_MS = 300;
 
   private enum State {
     RECORDING,
@@ -38,7 +42,13 @@ final class Recordings {
     boolean idleIsNoWord;
 
     long mayRollUntilMs;
-    long firstHeardMs;
+
+    /** It was told to start, and has neither rolled nor stopped, so "idle" holds only briefly. */
+    boolean startPending;
+
+    long statusMs;
+    boolean answersRegularly;
+    boolean hasSaidRecording;
     Abilities can = new Abilities(true, true);
     boolean hasToldAbilities;
     boolean hasToldOfStreams;
@@ -57,13 +67,16 @@ final class Recordings {
 
   private final Map<Integer, Camera> cameras = new TreeMap<>();
   private final boolean autopilotMayRecord;
+  private final boolean autopilotIsNamed;
   private int boots;
   private long nowMs;
 
   /** {@code named} is empty if the cameras are to be found by listening. */
   Recordings(Set<Integer> named) {
     named.forEach(this::camera);
-    autopilotMayRecord = named.isEmpty() || named.contains(Frame.AUTOPILOT);
+    autopilotIsNamed = named.contains(Frame.AUTOPILOT);
+    autopilotMayRecord = named.isEmpty() || autopilotIsNamed;
+    cameras.values().forEach(camera -> camera.videoUnheard = true);
   }
 
   boolean anyRecords() {
@@ -75,20 +88,46 @@ final class Recordings {
   }
 
   List<Integer> toAsk() {
-    return cameras.keySet().stream().filter(id -> isNotKnown(id) || isNew(camera(id))).toList();
+    return List.copyOf(cameras.keySet());
+  }
+
+  /** The first moment that is not known, if all was known up to that time. */
+  long notKnownSinceMs(long timeMs) {
+    return cameras.values().stream()
+        .filter(this::mayHaveRolled)
+        .mapToLong(camera -> camera.statusMs)
+        .reduce(timeMs, Math::min);
+  }
+
+  /** The earliest that the sender can have begun what it now tells of, if it tells when asked. */
+  long unseenSinceMs(DatedFrame from) {
+    Camera camera = cameras.get(from.frame().component());
+    return camera != null && camera.answersRegularly ? camera.statusMs : from.timeMs();
   }
 
   private boolean isNotKnown(int id) {
     Camera camera = camera(id);
     return camera.state == State.NOT_KNOWN
+        || mayHaveRolled(camera)
         || (camera.streamUnheard && camera.can.streams())
-        || (camera.videoUnheard && camera.can.records() && id == Frame.AUTOPILOT);
+        || (id == Frame.AUTOPILOT && mayHideVideo(camera));
   }
 
-  private boolean isNew(Camera camera) {
-    return camera.can.streams()
-        && !camera.hasToldOfStreams
-        && nowMs - camera.firstHeardMs < FIRST_QUESTIONS_MS;
+  private boolean mayHaveRolled(Camera camera) {
+    return camera.state == State.IDLE
+        && camera.startPending
+        && camera.can.records()
+        && nowMs - camera.statusMs > ANSWER_MS;
+  }
+
+  /** ArduPilot starts video on arming, by a switch and in a mission, and still reports it idle. */
+  private boolean mayHideVideo(Camera autopilot) {
+    boolean isBlindToIt =
+        autopilot.hasToldAbilities
+            && autopilot.state != State.RECORDING
+            && !autopilot.hasSaidRecording
+            && (autopilotIsNamed || !hasOwnCameras());
+    return autopilot.can.records() && (autopilot.videoUnheard || isBlindToIt);
   }
 
   /** An earlier run may have heard a start, and nobody listened since. */
@@ -106,7 +145,8 @@ final class Recordings {
 
   /** An autopilot answers for each of its cameras, so what any of them can do counts. */
   void abilities(DatedFrame from, Abilities can) {
-    Camera camera = cameras.get(from.frame().component());
+    boolean wired = isAutopilot(from) && can.records() && !hasOwnCameras();
+    Camera camera = wired ? heard(from) : cameras.get(from.frame().component());
     if (camera != null) {
       camera.can =
           camera.hasToldAbilities
@@ -153,8 +193,14 @@ final class Recordings {
 
   void status(DatedFrame from, boolean recording) {
     Camera camera = heard(from);
+    if (from.timeMs() - camera.statusMs > SAME_ANSWER_MS) {
+      camera.answersRegularly = from.timeMs() - camera.statusMs <= ANSWER_MS;
+    }
+    camera.statusMs = from.timeMs();
     if (recording) {
       camera.state = State.RECORDING;
+      camera.hasSaidRecording = true;
+      camera.startPending = false;
       camera.mayRollUntilMs = 0;
       camera.videoUnheard = false;
     } else if (!camera.idleIsNoWord) {
@@ -172,6 +218,8 @@ final class Recordings {
       camera.state = recording ? State.RECORDING : State.IDLE;
       camera.idleIsNoWord = recording && isAutopilot(from);
       camera.videoUnheard = false;
+      camera.startPending = recording;
+      camera.can = new Abilities(recording || camera.can.records(), camera.can.streams());
       camera.mayRollUntilMs = recording ? nowMs + ROLL_MS : 0;
     }
     if (passedOn) {
@@ -207,6 +255,7 @@ final class Recordings {
     camera.state = State.NOT_KNOWN;
     if (mayStart) {
       camera.mayRollUntilMs = nowMs + ROLL_MS;
+      camera.startPending = true;
     }
   }
 
@@ -220,9 +269,6 @@ final class Recordings {
 
   private Camera heard(DatedFrame from) {
     Camera camera = camera(from.frame().component());
-    if (camera.sequence == NO_SEQUENCE) {
-      camera.firstHeardMs = from.timeMs();
-    }
     camera.sequence = from.frame().sequence();
     camera.heardMs = Math.max(camera.heardMs, from.timeMs());
     return camera;

@@ -7,11 +7,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** Writes the packets that ask a camera whether it films. They are all that the agent sends. */
+/** Writes the packets that ask a vehicle for its state. They are all that the agent sends. */
 public final class StatusRequests {
   /** The last of the ids for computers on board, which is the least likely to be taken. */
   private static final int OWN_COMPONENT = 194;
 
+  private static final int GPS_RAW_INT = 24;
   private static final int CAMERA_CAPTURE_STATUS = 262;
   private static final int CAMERA_INFORMATION = 259;
   private static final int VIDEO_STREAM_STATUS = 270;
@@ -21,25 +22,32 @@ public final class StatusRequests {
   private final MavlinkConnection link =
       MavlinkConnection.create(InputStream.nullInputStream(), bytes);
 
-  /** Both forms of each question, since older cameras know only the first. */
-  public byte[] to(int system, int camera) throws IOException {
+  public byte[] of(int system, Question question) throws IOException {
     bytes.reset();
+    switch (question.about()) {
+      case CAMERA -> askCamera(system, question.component());
+      case GPS -> ask(system, question.component(), MavCmd.MAV_CMD_REQUEST_MESSAGE, GPS_RAW_INT);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Both forms of each question, since older cameras know only the first. */
+  private void askCamera(int system, int camera) throws IOException {
     ask(system, camera, MavCmd.MAV_CMD_REQUEST_CAMERA_INFORMATION, 1);
     ask(system, camera, MavCmd.MAV_CMD_REQUEST_MESSAGE, CAMERA_INFORMATION);
     ask(system, camera, MavCmd.MAV_CMD_REQUEST_VIDEO_STREAM_STATUS, ALL_STREAMS);
     ask(system, camera, MavCmd.MAV_CMD_REQUEST_MESSAGE, VIDEO_STREAM_STATUS);
     ask(system, camera, MavCmd.MAV_CMD_REQUEST_CAMERA_CAPTURE_STATUS, 1);
     ask(system, camera, MavCmd.MAV_CMD_REQUEST_MESSAGE, CAMERA_CAPTURE_STATUS);
-    return bytes.toByteArray();
   }
 
-  private void ask(int system, int camera, MavCmd command, int subject) throws IOException {
+  private void ask(int system, int component, MavCmd command, int subject) throws IOException {
     link.send2(
         system,
         OWN_COMPONENT,
         CommandLong.builder()
             .targetSystem(system)
-            .targetComponent(camera)
+            .targetComponent(component)
             .command(command)
             .param1(subject)
             .build());

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 
@@ -17,6 +18,11 @@ final class Vehicle {
   private static final int FIX_2D = 2;
   private static final long RECEIVER_SILENCE_MS = 5000;
 
+  /** A receiver that has spoken within this need not be asked. */
+  private static final long STREAMED_MS = 900;
+
+  private static final int NOBODY = -1;
+
   private record Receiver(int component, int number) {}
 
   private record Quality(long timeMs, int fixType) {}
@@ -24,6 +30,14 @@ final class Vehicle {
   private final Map<Receiver, Quality> receivers = new HashMap<>();
   private final PictureCounts counts;
   private final Imagery imagery;
+
+  /** The component that sends positions. */
+  private int locator = NOBODY;
+
+  /** The first position that was taken for a fix before any receiver had spoken. */
+  private long believedSinceMs = Long.MAX_VALUE;
+
+  private long latestMs;
 
   /** Each capture is a collection of this kind. */
   Vehicle(String kind, long firstHeardMs, Set<Integer> namedCameras) {
@@ -35,18 +49,23 @@ final class Vehicle {
     List<Event> events = new ArrayList<>();
     long timeMs = dated.timeMs();
     int component = dated.frame().component();
+    latestMs = Math.max(latestMs, timeMs);
     imagery.beforeFrame(dated);
     switch (dated.frame().message()) {
       case GlobalPositionInt at when dated.reading() != BootClock.Reading.OLD -> {
         boolean stale = dated.reading() == BootClock.Reading.STALE;
         Event position = position(timeMs, stale ? 0 : at.lat(), stale ? 0 : at.lon());
+        locator = component;
+        if (receivers.isEmpty() && position.hasFix()) {
+          believedSinceMs = Math.min(believedSinceMs, timeMs);
+        }
         imagery.pass(position, events);
         events.add(position);
       }
       case GpsRawInt gps ->
-          receivers.put(new Receiver(component, 1), new Quality(timeMs, gps.fixType().value()));
+          hear(new Receiver(component, 1), new Quality(timeMs, gps.fixType().value()), events);
       case Gps2Raw gps ->
-          receivers.put(new Receiver(component, 2), new Quality(timeMs, gps.fixType().value()));
+          hear(new Receiver(component, 2), new Quality(timeMs, gps.fixType().value()), events);
       case SystemTime time
           when dated.ownClock() && dated.epoch() != null && time.timeUnixUsec().signum() > 0 ->
           imagery.setUnixOffset(
@@ -57,8 +76,22 @@ final class Vehicle {
     return events;
   }
 
-  List<Integer> camerasToAsk() {
-    return imagery.toAsk();
+  List<Question> questions() {
+    List<Question> questions = new ArrayList<>();
+    imagery.toAsk().forEach(id -> questions.add(new Question(id, Question.About.CAMERA)));
+    boolean told =
+        receivers.values().stream().anyMatch(last -> latestMs - last.timeMs() < STREAMED_MS);
+    if (locator != NOBODY && !told) {
+      questions.add(new Question(locator, Question.About.GPS));
+    }
+    return questions;
+  }
+
+  private void hear(Receiver receiver, Quality quality, List<Event> out) {
+    if (receivers.isEmpty() && quality.fixType() < FIX_2D && believedSinceMs <= quality.timeMs()) {
+      out.add(Event.blind(believedSinceMs, 0, 0, quality.timeMs() + 1, Concerns.ALL));
+    }
+    receivers.put(receiver, quality);
   }
 
   /** An earlier run may have heard what this one has not. */

@@ -3,6 +3,8 @@ package jigsaw.robot.mavlink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.dronefleet.mavlink.MavlinkConnection;
+import io.dronefleet.mavlink.common.CameraCapFlags;
+import io.dronefleet.mavlink.common.CameraInformation;
 import io.dronefleet.mavlink.common.GlobalPositionInt;
 import io.dronefleet.mavlink.minimal.Heartbeat;
 import java.io.ByteArrayOutputStream;
@@ -27,6 +29,8 @@ final class Flight {
   static final int AUTOPILOT = 1;
   static final int CAMERA = 100;
   static final int LON_E7 = 80_000_000;
+  static final Object ONLY_PICTURES =
+      CameraInformation.builder().flags(CameraCapFlags.CAMERA_CAP_FLAGS_CAPTURE_IMAGE).build();
 
   @SuppressWarnings("ArrayRecordComponent")
   record Packet(long arrivalMs, byte[] bytes) {}

@@ -46,7 +46,8 @@ class RealLinksTest {
   private static final Object IDLE = CameraCaptureStatus.builder().build();
 
   private final boolean live;
-  private final Flight flight = new Flight().send(0, AUTOPILOT, IDLE);
+  private final Flight flight =
+      new Flight().send(0, AUTOPILOT, IDLE).send(0, AUTOPILOT, Flight.ONLY_PICTURES);
 
   RealLinksTest(boolean live) {
     this.live = live;

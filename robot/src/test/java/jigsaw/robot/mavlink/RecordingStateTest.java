@@ -175,7 +175,7 @@ class RecordingStateTest {
     idleFlight().send(50, AUTOPILOT, IDLE).send(60, AUTOPILOT, NO_STREAM);
     flight.send(6450, AUTOPILOT, STARTED).send(12_050, AUTOPILOT, IDLE);
     flight.send(25_050, AUTOPILOT, STOPPED);
-    assertThat(seenAt(6450, 20_000, 30_000)).containsExactly(Seen.IN_DOUBT, Seen.NOTHING);
+    assertThat(seenAt(6450, 20_000)).containsExactly(Seen.IN_DOUBT);
   }
 
   @ParameterizedTest
@@ -195,8 +195,12 @@ class RecordingStateTest {
   @ValueSource(ints = {AUTOPILOT, CAMERA})
   void aCameraThatIsAboutToRollMayStillSayIdle(int accepter) throws IOException {
     idleFlight().send(5050, accepter, STARTED).send(5350, CAMERA, IDLE);
-    flight.send(25_050, CAMERA, IDLE).send(25_060, AUTOPILOT, STOPPED);
-    assertThat(seenAt(-1, 20_000, 30_000)).containsExactly(Seen.IN_DOUBT, Seen.NOTHING);
+    flight
+        .send(17_050, CAMERA, IDLE)
+        .send(25_050, CAMERA, STOPPED)
+        .send(25_060, AUTOPILOT, STOPPED);
+    assertThat(seenAt(-1, 10_000, 18_000, 20_000, 30_000))
+        .containsExactly(Seen.IN_DOUBT, Seen.IN_DOUBT, Seen.IN_DOUBT, Seen.NOTHING);
   }
 
   private static Object able(CameraCapFlags flag) {

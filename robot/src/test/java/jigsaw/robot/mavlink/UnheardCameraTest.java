@@ -69,7 +69,12 @@ class UnheardCameraTest {
             .command(MavCmd.MAV_CMD_REQUEST_CAMERA_CAPTURE_STATUS)
             .result(MavResult.MAV_RESULT_UNSUPPORTED)
             .build();
-    flight.send(0, AUTOPILOT, knowsOfNoVideo);
+    Object knowsOfNoCamera =
+        CommandAck.builder()
+            .command(MavCmd.MAV_CMD_REQUEST_CAMERA_INFORMATION)
+            .result(MavResult.MAV_RESULT_UNSUPPORTED)
+            .build();
+    flight.send(0, AUTOPILOT, knowsOfNoCamera).send(0, AUTOPILOT, knowsOfNoVideo);
 
     assertThat(secondsInDoubt(fly(IMAGERY, Set.of(AUTOPILOT)), "imagery")).isEmpty();
   }

@@ -84,7 +84,9 @@ class VehicleTest {
     assertThat(hear(100, CameraCaptureStatus.builder().imageCount(1).build())).isEmpty();
     hear(200, image(1, 1));
     assertThat(hear(300, CameraCaptureStatus.builder().imageCount(2).build())).isEmpty();
-    assertThat(hear(400, CameraCaptureStatus.builder().imageCount(3).build()))
+    assertThat(hear(400, CameraCaptureStatus.builder().imageCount(3).build())).isEmpty();
+    assertThat(hear(1400, CameraCaptureStatus.builder().imageCount(3).build())).isEmpty();
+    assertThat(hear(2400, CameraCaptureStatus.builder().imageCount(3).build()))
         .containsExactly(Imagery.doubt(300, 400));
   }
 

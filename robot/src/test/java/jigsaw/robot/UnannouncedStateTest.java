@@ -1,0 +1,192 @@
+package jigsaw.robot;
+
+import static jigsaw.robot.SimVehicle.AUTOPILOT;
+import static jigsaw.robot.SimVehicle.CAMERA;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.dronefleet.mavlink.common.MavCmd;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.robot.mavlink.LiveVehicle;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a vehicle does with no packet to tell of it is found by asking, or is doubt. */
+class UnannouncedStateTest {
+  private static final long START_MS = 1_800_000_000_000L;
+  private static final long STEP_MS = 100;
+
+  @Test
+  void anAutopilotsRecordingFromBeforeTheFirstRunIsDoubt() {
+    Trip trip = new Trip(AUTOPILOT);
+    trip.vehicle.recording = true;
+    trip.fly(30_000);
+
+    trip.assertImageryShows(0, 25_000);
+  }
+
+  @Test
+  void soIsOneThatThePilotsSwitchStartsAfterAStop() {
+    Trip trip = new Trip(AUTOPILOT);
+    trip.fly(5000);
+    trip.vehicle.accept(MavCmd.MAV_CMD_VIDEO_STOP_CAPTURE);
+    trip.fly(5000);
+    trip.vehicle.recording = true;
+    trip.fly(20_000);
+
+    trip.assertImageryShows(10_000, 25_000);
+  }
+
+  @Test
+  void aCameraThatTakesLongToRollIsSeenFromItsFirstFrame() {
+    Trip trip = new Trip(CAMERA);
+    trip.fly(5000);
+    trip.vehicle.accept(MavCmd.MAV_CMD_VIDEO_START_CAPTURE);
+    trip.fly(1000);
+    trip.vehicle.accept(MavCmd.MAV_CMD_DO_CONTROL_VIDEO);
+    trip.fly(20_300);
+    trip.vehicle.recording = true;
+    trip.fly(20_000);
+
+    trip.assertImageryShows(26_300, 40_000);
+  }
+
+  @Test
+  void oneThatNeverRollsIsSoonInNoDoubt() {
+    Trip trip = new Trip(CAMERA);
+    trip.fly(5000);
+    trip.vehicle.accept(MavCmd.MAV_CMD_VIDEO_START_CAPTURE);
+    trip.fly(30_000);
+
+    assertThat(trip.after(17_000)).isNotEmpty().allMatch(one -> one.type() == EventType.POSITION);
+  }
+
+  @Test
+  void aRouterThatRenumbersHidesNoRecording() {
+    Trip trip = new Trip(CAMERA);
+    trip.vehicle.renumbered = true;
+    trip.fly(20_300);
+    trip.vehicle.losses = 1;
+    trip.vehicle.accept(MavCmd.MAV_CMD_VIDEO_START_CAPTURE);
+    trip.vehicle.recording = true;
+    trip.fly(20_000);
+
+    trip.assertImageryShows(20_300, 35_000);
+  }
+
+  @Test
+  void aRouterThatRenumbersHidesNoPictureEvenAfterALateReport() {
+    Trip trip = new Trip(CAMERA);
+    trip.vehicle.renumbered = true;
+    trip.fly(15_000);
+    Runnable report = trip.vehicle.shoot(trip.place());
+    trip.fly(5000);
+    report.run();
+    trip.fly(5300);
+    trip.vehicle.losses = 1;
+    trip.vehicle.shoot(trip.place()).run();
+    trip.fly(10_000);
+
+    trip.assertImageryShows(25_300, 25_300);
+  }
+
+  @Test
+  void aRecordingThatEndsByItselfCollectsNoMore() {
+    Trip trip = new Trip(CAMERA);
+    trip.vehicle.recording = true;
+    trip.fly(15_000);
+    trip.vehicle.recording = false;
+    trip.fly(15_000);
+
+    assertThat(trip.after(17_000)).isNotEmpty().allMatch(one -> one.type() == EventType.POSITION);
+  }
+
+  @Test
+  void anEstimateOfAVehicleThatStreamsNoGpsStatusIsNoFix() {
+    Trip trip = new Trip(CAMERA);
+    trip.vehicle.hasFix = false;
+    trip.fly(20_000);
+
+    long believedMs =
+        trip.events.stream().filter(Event::hasFix).mapToLong(Event::timeMs).max().orElse(0);
+    assertThat(believedMs).isLessThan(START_MS + 2000);
+    assertThat(LongStream.range(START_MS, believedMs))
+        .allMatch(
+            ms ->
+                trip.events.stream()
+                    .anyMatch(
+                        one -> one.hidesPosition() && one.timeMs() <= ms && ms < one.value()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {AUTOPILOT, CAMERA})
+  void aHealthyVehicleIsInNoDoubtThoughItsPicturesAreReportedLate(int camera) {
+    Trip trip = new Trip(camera);
+    trip.vehicle.takesVideo = camera == CAMERA;
+    trip.fly(5000);
+    for (int i = 0; i < 10; i++) {
+      Runnable report = trip.vehicle.shoot(trip.place());
+      trip.fly(1500);
+      report.run();
+      trip.fly(200);
+    }
+    trip.fly(10_000);
+
+    assertThat(trip.after(3000)).allMatch(Event::hasFix).noneMatch(UnannouncedStateTest::isBlind);
+    assertThat(trip.events).filteredOn(one -> one.type() == EventType.COLLECT).hasSize(10);
+  }
+
+  private static boolean isBlind(Event event) {
+    return event.type() == EventType.BLIND;
+  }
+
+  private static final class Trip {
+    final List<Event> events = new ArrayList<>();
+    final SimVehicle vehicle;
+    private final MavlinkFeed feed;
+    private long nowMs = START_MS;
+
+    Trip(int camera) {
+      LiveVehicle.Cameras named =
+          new LiveVehicle.Cameras("imagery", Set.of("imagery"), Set.of(camera));
+      MavlinkFeed heard = new MavlinkFeed(events::add, () -> nowMs, 1, () -> named, _ -> {});
+      feed = heard;
+      vehicle = new SimVehicle(camera, () -> nowMs, frame -> heard.take(frame, nowMs));
+    }
+
+    Event place() {
+      return Event.position(nowMs, 470_000_000 + (int) (nowMs - START_MS), 80_000_000);
+    }
+
+    void fly(long forMs) {
+      for (long endMs = nowMs + forMs; nowMs < endMs; nowMs += STEP_MS) {
+        vehicle.report(place());
+        feed.release(nowMs);
+        feed.questionsDue(nowMs).forEach(vehicle::answer);
+      }
+    }
+
+    List<Event> after(long ms) {
+      return events.stream().filter(event -> event.timeMs() > START_MS + ms).toList();
+    }
+
+    /** Each moment of that span has a collect or is in doubt. */
+    void assertImageryShows(long fromMs, long throughMs) {
+      assertThat(LongStream.iterate(fromMs, ms -> ms <= throughMs, ms -> ms + STEP_MS))
+          .filteredOn(ms -> events.stream().noneMatch(event -> showsImagery(event, START_MS + ms)))
+          .isEmpty();
+    }
+
+    private static boolean showsImagery(Event event, long timeMs) {
+      return Concerns.of(event).collectionOf("imagery")
+          && event.timeMs() <= timeMs
+          && timeMs <= (isBlind(event) ? event.value() : event.timeMs());
+    }
+  }
+}

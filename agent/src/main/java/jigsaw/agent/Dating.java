@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import java.util.OptionalLong;
 import jigsaw.core.bytes.ByteReader;
 
 /**
@@ -39,51 +40,104 @@ final class Dating {
   }
 
   void read(byte[] waiting, int earlierBytes, Listener listener) {
-    boolean sameClock = false;
+    OptionalLong inheritedMs = shiftOfInherited(waiting);
+    OptionalLong shiftMs = OptionalLong.empty();
     boolean drifted = false;
     for (ByteReader in = new ByteReader(waiting); in.remaining() > 0; ) {
       boolean earlier = in.position() < earlierBytes;
       boolean first = in.position() == 0;
       Waiting next = Waiting.read(in);
-      if (earlier && first && next instanceof Waiting.Said) {
+      if (earlier && first && !(next instanceof Waiting.Started)) {
         // That run's start is in the log already, but who was connected to it is forgotten.
         listener.started(false, floorMs);
       }
-      if (next instanceof Waiting.Started run) {
-        sameClock = !earlier || clock.continues(run.boot(), run.originMs());
-        listener.started(run.afterUncleanStop(), sameClock ? run.timeMs() + offsetMs : startMs);
-      } else if (next instanceof Waiting.Said said) {
-        Line line = said.line();
-        if (!earlier || (sameClock && said.leaptMs() == 0)) {
-          listener.said(onThisClock(said));
-        } else if (said.dated() && said.leaptMs() == 0 && line.timeMs() <= startMs) {
-          if (!drifted) {
-            drifted = true;
-            listener.drifted(startMs);
+      Line unvouched = null;
+      switch (next) {
+        case Waiting.Started run -> {
+          shiftMs = earlier ? shiftOf(run) : OptionalLong.of(0);
+          long atMs = shiftMs.isEmpty() ? startMs : run.timeMs() + shiftMs.getAsLong() + offsetMs;
+          listener.started(run.afterUncleanStop(), atMs);
+        }
+        case Waiting.Said(Line line, boolean dated, long leaptMs) -> {
+          if (!earlier || (shiftMs.isPresent() && leaptMs == 0)) {
+            listener.said(onThisClock(line.shifted(shiftMs.orElse(0)), leaptMs));
+          } else if (dated && leaptMs == 0 && line.timeMs() <= startMs) {
+            unvouched = line;
+          } else {
+            listener.said(undated(line));
           }
-          listener.said(line);
-        } else {
-          listener.said(line.shifted(startMs - line.timeMs()).spread(startMs - floorMs));
+        }
+        case Waiting.Inherited(Line line) -> {
+          if (inheritedMs.isPresent()) {
+            unvouched = onThisClock(line.shifted(inheritedMs.getAsLong()), 0);
+          } else {
+            listener.said(undated(line));
+          }
         }
       }
+      if (unvouched != null) {
+        if (!drifted) {
+          drifted = true;
+          listener.drifted(startMs);
+        }
+        listener.said(unvouched);
+      }
     }
+  }
+
+  private Line undated(Line line) {
+    return line.shifted(startMs - line.timeMs()).spread(startMs - floorMs);
+  }
+
+  /** From an earlier run's steady clock to this one's, if that is known. */
+  private OptionalLong shiftOf(Waiting.Started run) {
+    RobotClock.Origin origin = clock.origin();
+    return origin.continues(run.origin())
+        ? OptionalLong.of(origin.timeMs() - run.origin().timeMs())
+        : OptionalLong.empty();
+  }
+
+  /**
+   * Inherited lines have only their time by the system clock. That is believed as a late line's is,
+   * if they all fall between the log's end and the next run's start, in a boot that had never
+   * slept.
+   */
+  private OptionalLong shiftOfInherited(byte[] waiting) {
+    long firstMs = Long.MAX_VALUE;
+    long lastMs = Long.MIN_VALUE;
+    for (ByteReader in = new ByteReader(waiting); in.remaining() > 0; ) {
+      Waiting next = Waiting.read(in);
+      if (next instanceof Waiting.Inherited(Line line)) {
+        firstMs = Math.min(firstMs, line.timeMs());
+        lastMs = Math.max(lastMs, line.timeMs());
+      } else if (next instanceof Waiting.Started run) {
+        OptionalLong shiftMs = shiftOf(run);
+        boolean fits =
+            shiftMs.isPresent()
+                && Boot.stayedAwake(0, run.origin().sleptMs())
+                && firstMs >= run.origin().timeMs()
+                && firstMs >= floorMs - shiftMs.getAsLong() - offsetMs
+                && lastMs <= run.timeMs();
+        return fits ? shiftMs : OptionalLong.empty();
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /**
    * A leap of the system clock may have been a sleep, which moves the offset, or a setting, which
    * does not. The offsets before and after bound that in between.
    */
-  private Line onThisClock(Waiting.Said said) {
-    Line line = said.line();
+  private Line onThisClock(Line line, long leaptMs) {
     long mostMs = offsetMs - before.offsetMs;
     if (before.driftFromMs < nowSteadyMs) {
       long driftedMs = Math.max(0, line.timeMs() - before.offsetMs - before.driftFromMs);
       return line.shifted(mostMs * driftedMs / (nowSteadyMs - before.driftFromMs));
     }
-    long leastMs = mostMs - (before.leaptMs - said.leaptMs());
+    long leastMs = mostMs - (before.leaptMs - leaptMs);
     if (before.everSure && leastMs < mostMs) {
       leastMs = Math.max(leastMs, 0);
-      mostMs = Math.min(mostMs, said.leaptMs());
+      mostMs = Math.min(mostMs, leaptMs);
     }
     long widthMs = Math.abs(mostMs - leastMs);
     return widthMs <= clock.datedWithinMs()

@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,7 +48,6 @@ public final class RobotAgent implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(10);
 
   private static final long CLOSE_SECONDS = 60;
-  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private record Kinds(Mission of, Set<String> names) {}
 
@@ -128,7 +126,8 @@ public final class RobotAgent implements AutoCloseable {
             });
     try {
       loop = host.newLoop("jigsaw-agent");
-      RobotClock robotClock = new RobotClock(loop, enrolment.mission().tolerance(), boot());
+      RobotClock robotClock =
+          new RobotClock(loop, enrolment.mission().tolerance(), Boot.ofThisMachine());
       clock = robotClock;
       Dialer dialer = new TlsDialer(enrolment.trust(), enrolment.placement().nodes());
       group =
@@ -366,15 +365,6 @@ public final class RobotAgent implements AutoCloseable {
       return answer.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof NotRecordedException cause ? cause : e;
-    }
-  }
-
-  /** Linux names each boot. Elsewhere no run can tell that it has the clock of the one before. */
-  private static long boot() {
-    try {
-      return UUID.fromString(Files.readString(BOOT_ID).strip()).getLeastSignificantBits();
-    } catch (IOException | IllegalArgumentException _) {
-      return RobotClock.UNKNOWN_BOOT;
     }
   }
 

@@ -38,9 +38,6 @@ public final class RobotClock {
   /** A sleep is timed by a clock of whole seconds, which may drift by one part in a thousand. */
   private static final long SLEEP_ERROR_MS = 2000;
 
-  /** Stands for a boot that cannot be told from any other. */
-  static final long UNKNOWN_BOOT = 0;
-
   private static final long NEVER = Long.MIN_VALUE;
 
   /** The offset lay in this range, as one round trip showed. */
@@ -75,6 +72,23 @@ public final class RobotClock {
     }
   }
 
+  /**
+   * What ties a run's steady clock to its machine.
+   *
+   * @param timeMs the steady clock's time at an uptime of zero
+   * @param sleptMs as the kernel had counted when the run began
+   */
+  record Origin(long boot, long timeMs, long sleptMs) {
+    /** Whether the two steady clocks differ only by their origins: one boot, and no sleep. */
+    boolean continues(Origin earlier) {
+      return boot != Boot.UNNAMED
+          && boot == earlier.boot
+          && (sleptMs == Boot.UNTOLD || earlier.sleptMs == Boot.UNTOLD
+              ? Math.abs(timeMs - earlier.timeMs) <= READING_MS
+              : Boot.stayedAwake(earlier.sleptMs, sleptMs));
+    }
+  }
+
   /** What a sample led to. */
   public enum Reading {
     UNSURE,
@@ -88,7 +102,8 @@ public final class RobotClock {
   private final LongSupplier systemMs;
   private final LongSupplier uptimeMs;
   private final long originMs;
-  private final long boot;
+  private final Boot boot;
+  private final long sleptAtStartMs;
   private final long toleranceMs;
   private final boolean bounded;
   private long offsetMs;
@@ -108,20 +123,23 @@ public final class RobotClock {
   private boolean systemLeapt;
   private long leapSeenMs = NEVER;
   private long leaptMs;
+  private long sleptSeenMs;
   private long disputedSinceMs = NEVER;
 
-  RobotClock(Loop loop, Tolerance tolerance, long boot) {
+  RobotClock(Loop loop, Tolerance tolerance, Boot boot) {
     this(loop::wallMs, () -> Alarm.nowMs(loop), tolerance, boot);
   }
 
   /** On a machine with these two clocks, of which the second never steps. */
   public RobotClock(LongSupplier systemMs, LongSupplier uptimeMs, Tolerance tolerance) {
-    this(systemMs, uptimeMs, tolerance, UNKNOWN_BOOT);
+    this(systemMs, uptimeMs, tolerance, Boot.UNKNOWN);
   }
 
   /** The second clock runs on from one process to the next for as long as the boot is the same. */
-  RobotClock(LongSupplier systemMs, LongSupplier uptimeMs, Tolerance tolerance, long boot) {
+  RobotClock(LongSupplier systemMs, LongSupplier uptimeMs, Tolerance tolerance, Boot boot) {
     this.boot = boot;
+    sleptAtStartMs = boot.sleptMs().getAsLong();
+    sleptSeenMs = sleptAtStartMs;
     toleranceMs = Math.max(SLACK_MS, tolerance.clockMs());
     bounded = !tolerance.isNone();
     this.systemMs = systemMs;
@@ -133,19 +151,8 @@ public final class RobotClock {
     return originMs + uptimeMs.getAsLong();
   }
 
-  long boot() {
-    return boot;
-  }
-
-  long originMs() {
-    return originMs;
-  }
-
-  /** Whether a run that began so had this steady clock, with no sleep between the two starts. */
-  boolean continues(long otherBoot, long otherOriginMs) {
-    return boot != UNKNOWN_BOOT
-        && boot == otherBoot
-        && Math.abs(originMs - otherOriginMs) <= READING_MS;
+  Origin origin() {
+    return new Origin(boot.id(), originMs, sleptAtStartMs);
   }
 
   /** The most that the machine can have slept since it was last sure, or since the start. */
@@ -182,8 +189,7 @@ public final class RobotClock {
   public boolean isSure() {
     long gapMs = steadyMinusSystemMs();
     if (Math.abs(gapMs - systemGapMs) > SLACK_MS) {
-      long leapMs = systemGapMs - gapMs;
-      leaptMs += leapMs > 0 && leapMs < LONGEST_SLEEP_MS ? leapMs : 0;
+      leaptMs += longestSleepMs(systemGapMs - gapMs);
       leapSeenMs = steadyMs();
       quickest = null;
       systemGapMs = gapMs;
@@ -191,6 +197,20 @@ public final class RobotClock {
       sure = false;
     }
     return sure && steadyMs() < staleFromMs;
+  }
+
+  /**
+   * How much of a leap may have been a sleep. Before the first pong only the kernel can tell. After
+   * it the cluster's time can, even of a pause that the kernel has not seen.
+   */
+  private long longestSleepMs(long leapMs) {
+    long beforeMs = sleptSeenMs;
+    sleptSeenMs = everSure ? Boot.UNTOLD : boot.sleptMs().getAsLong();
+    if (beforeMs == Boot.UNTOLD || sleptSeenMs == Boot.UNTOLD) {
+      return leapMs > 0 && leapMs < LONGEST_SLEEP_MS ? leapMs : 0;
+    }
+    long sleptMs = Math.abs(sleptSeenMs - beforeMs);
+    return Boot.stayedAwake(beforeMs, sleptSeenMs) ? 0 : sleptMs + SLEEP_ERROR_MS + sleptMs / 1000;
   }
 
   boolean wasEverSure() {

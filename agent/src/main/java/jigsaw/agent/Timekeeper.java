@@ -53,8 +53,13 @@ final class Timekeeper implements ClusterTime {
     earlierBytes = staging.undatedBytes();
     for (ByteReader in = new ByteReader(staging.undated()); in.remaining() > 0; ) {
       // A start mostly leads to a blind, which takes a number too.
-      boolean sign = Waiting.read(in) instanceof Waiting.Said said && !takesNumber(said.line());
-      waitingEvents += sign ? 0 : 1;
+      boolean numbered =
+          switch (Waiting.read(in)) {
+            case Waiting.Said said -> takesNumber(said.line());
+            case Waiting.Inherited old -> takesNumber(old.line());
+            case Waiting.Started _ -> true;
+          };
+      waitingEvents += numbered ? 1 : 0;
     }
   }
 
@@ -177,8 +182,7 @@ final class Timekeeper implements ClusterTime {
     if (!startNoted) {
       startNoted = true;
       boolean unclean = staging.takeUncleanStop();
-      staging.addUndated(
-          new Waiting.Started(startSteadyMs, unclean, clock.boot(), clock.originMs()).encode());
+      staging.addUndated(new Waiting.Started(startSteadyMs, unclean, clock.origin()).encode());
     }
   }
 

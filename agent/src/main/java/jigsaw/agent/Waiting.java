@@ -25,12 +25,15 @@ sealed interface Waiting {
     }
   }
 
+  /** A line of a release up to 0.4.0 whose run never had the cluster's time, nor noted its boot. */
+  record Inherited(Line line) implements Waiting {}
+
   /** A run's start, at that time of its steady clock. */
-  record Started(long timeMs, boolean afterUncleanStop, long boot, long originMs)
+  record Started(long timeMs, boolean afterUncleanStop, RobotClock.Origin origin)
       implements Waiting {
     byte[] encode() {
       ByteWriter out = new ByteWriter().u8(STARTED).signed(timeMs).bool(afterUncleanStop);
-      return out.int64(boot).signed(originMs).toBytes();
+      return out.int64(origin.boot()).signed(origin.timeMs()).int64(origin.sleptMs()).toBytes();
     }
   }
 
@@ -39,9 +42,11 @@ sealed interface Waiting {
     if (tag == SAID) {
       return new Said(Line.read(in), in.bool(), in.varint());
     } else if (tag == STARTED) {
-      return new Started(in.signed(), in.bool(), in.int64(), in.signed());
+      return new Started(
+          in.signed(), in.bool(), new RobotClock.Origin(in.int64(), in.signed(), in.int64()));
     } else if (tag <= Line.Kind.LOST.ordinal()) {
-      return new Said(Line.readOld(Line.Kind.values()[tag], in), in.bool(), 0);
+      Line line = Line.readOld(Line.Kind.values()[tag], in);
+      return in.bool() ? new Said(line, true, 0) : new Inherited(line);
     }
     throw new MalformedException("the spool has a waiting line of the unknown kind " + tag);
   }

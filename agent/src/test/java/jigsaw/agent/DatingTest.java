@@ -10,7 +10,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A time is an interval. A wide one is doubt, and proves nothing. */
 class DatingTest {
@@ -20,8 +20,9 @@ class DatingTest {
   private final LineRig robot = new LineRig();
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void beforeALeapThatMayHaveBeenASleepAPictureIsKeptAsDoubt(boolean sleeps) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void beforeALeapThatMayHaveBeenASleepAPictureIsKeptAsDoubt(boolean sleeps, boolean kernelTells) {
+    robot.rig.tellsSleeps = kernelTells;
     robot.rig.robot.radio().jam();
     robot.reboot(0, sleeps ? 0 : -300_000);
     robot.work(5, robot::numbered);
@@ -40,6 +41,41 @@ class DatingTest {
     assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
     assertThat(robot.squad.blinds()).anyMatch(blind -> blind.extra().contains("\"imagery\""));
     robot.assertNoViolation();
+  }
+
+  @Test
+  void aSleepBetweenTwoRunsIsDoubtEvenIfTheClockIsSetBackByAsMuch() {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 0);
+    robot.work(5, robot::numbered);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.work(1, robot::numbered);
+    robot.sleep(300_000);
+    robot.rig.robot.stepClock(-300_000);
+    robot.restart(1000, true);
+    robot.rig.robot.radio().up();
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT)).isEmpty();
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
+  }
+
+  @Test
+  void afterTheFirstPongAPauseThatTheKernelMissesMovesNothing() {
+    robot.work(5, robot::numbered);
+    robot.rig.robot.radio().jam();
+    robot.rig.robot.stepClock(5000);
+    robot.work(5, robot::numbered);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.rig.unseenMs = 300_000;
+    robot.sleep(300_000);
+    robot.rig.robot.radio().up();
+    robot.work(20, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT)).isEmpty();
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
   }
 
   @Test

@@ -59,6 +59,12 @@ final class Rig implements GroupListener {
   /** The time that its uptime has not counted. */
   long sleptMs;
 
+  /** Whether its kernel has a clock that counts that time. */
+  boolean tellsSleeps = true;
+
+  /** What even that clock has missed, as in a virtual machine that was paused. */
+  long unseenMs;
+
   /** As in {@link RobotAgent#recovered}. */
   long clockStopsMs = Mission.NO_END;
 
@@ -85,7 +91,11 @@ final class Rig implements GroupListener {
           loop = agents;
           RobotClock own =
               robotClock
-                  ? new RobotClock(agents::wallMs, this::uptimeMs, mission.tolerance(), boot)
+                  ? new RobotClock(
+                      agents::wallMs,
+                      this::uptimeMs,
+                      mission.tolerance(),
+                      new Boot(boot, () -> tellsSleeps ? sleptMs - unseenMs : Boot.UNTOLD))
                   : null;
           clock = own;
           AgentGroup.Setup setup =

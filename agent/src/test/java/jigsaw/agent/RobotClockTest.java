@@ -23,7 +23,7 @@ class RobotClockTest {
   private final LineRig robot = new LineRig();
 
   @ParameterizedTest
-  @ValueSource(longs = {-World.START_MS, -ROLLOVER, 1500, HOUR, ROLLOVER})
+  @ValueSource(longs = {-World.START_MS, -ROLLOVER, -HOUR, -1500, 1500, HOUR, ROLLOVER})
   void aRobotThatBootsOutOfRangeWithAWrongClockIsDatedWhenItActed(long errorMs) {
     robot.rig.robot.radio().jam();
     robot.reboot(0, errorMs);
@@ -96,14 +96,16 @@ class RobotClockTest {
     robot.squad.assertSealed();
   }
 
-  @Test
-  void whatAnEarlierRunRecordedOutOfRangeIsDelivered() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, -1500, HOUR})
+  void whatAnEarlierRunRecordedOutOfRangeIsDelivered(long errorMs) {
     robot.rig.robot.radio().jam();
-    robot.reboot(0, 0);
+    robot.reboot(0, errorMs);
     robot.work(5);
     long actedMs = robot.world.wallMs();
     robot.tell(robot.picture(0));
     robot.work(2);
+    robot.rig.robot.stepClock(-errorMs);
     robot.restart(1000, false);
     robot.rig.robot.radio().up();
     robot.world.runFor(2000);

@@ -1,0 +1,64 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventCodec;
+import jigsaw.core.spec.Tolerance;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Lines that an agent of 0.4.0 left waiting for the cluster's time. */
+class InheritedLinesTest implements Dating.Listener {
+  private static final long BOOT_MS = 1_800_000_000_000L;
+  private static final long UPTIME_MS = 600_000;
+  private static final long SLOW_BY_MS = 7000;
+
+  private final List<Line> lines = new ArrayList<>();
+  private long doubtedUntilMs;
+
+  @Test
+  void thoseOfThisBootAreDatedAndMakeNothingClear() {
+    upgrade(60_000, 0, 0);
+
+    assertThat(lines).singleElement().matches(Line::isDated);
+    assertThat(lines.getFirst().timeMs()).isEqualTo(BOOT_MS + 60_000 + SLOW_BY_MS);
+    assertThat(doubtedUntilMs).isEqualTo(BOOT_MS + UPTIME_MS + SLOW_BY_MS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-60000, 0, 0", "660000, 0, 0", "60000, 5000, 0", "60000, 0, 90000"})
+  void othersAreDoubt(long sinceBootMs, long sleptMs, long loggedForMs) {
+    upgrade(sinceBootMs, sleptMs, loggedForMs == 0 ? 0 : BOOT_MS + loggedForMs);
+
+    assertThat(lines).singleElement().matches(line -> !line.isDated());
+  }
+
+  @Override
+  public void said(Line line) {
+    lines.add(line);
+  }
+
+  @Override
+  public void drifted(long untilMs) {
+    doubtedUntilMs = untilMs;
+  }
+
+  private void upgrade(long sinceBootMs, long sleptMs, long floorMs) {
+    long nowMs = BOOT_MS + UPTIME_MS;
+    RobotClock clock =
+        new RobotClock(() -> nowMs, () -> UPTIME_MS, Tolerance.DEFAULT, new Boot(1, () -> sleptMs));
+    clock.sample(nowMs + SLOW_BY_MS, 0);
+    ByteWriter waiting = new ByteWriter().choice(Line.Kind.EVENT).bool(true).text("main").varint(1);
+    Event picture = Event.collect(BOOT_MS + sinceBootMs, LineRig.LAT, LineRig.LON, "imagery", "");
+    EventCodec.write(picture, EventCodec.ORIGIN, waiting);
+    int earlierBytes = waiting.bool(false).bool(false).size();
+    waiting.raw(new Waiting.Started(nowMs, false, clock.origin()).encode());
+    new Dating(clock, new Dating.Before(false, 0, 0, Long.MAX_VALUE), floorMs, nowMs)
+        .read(waiting.toBytes(), earlierBytes, this);
+  }
+}

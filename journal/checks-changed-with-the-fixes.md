@@ -7,7 +7,7 @@ An independent tester (a model) that had not made the change read each of these,
 | the simulation's `ACKNOWLEDGED_SURVIVES` | no waiver in a move | stricter |
 | `MoveTrackerTest` | a silent node is never given up | two assertions had gone; they are back, for a revoked node |
 | `DisasterTest` | a restore ends with `resume` | as strict, but it reads the doubt from text |
-| `RobotClockTest` | two slow clocks are no longer set | **weaker**: see [the open bug](sleep-or-set-clock.md) |
+| `RobotClockTest`, `DatingTest` | the two slow clocks are back. A set clock is doubt only where [the kernel cannot tell](sleep-or-set-clock.md) | none yet |
 | `SimRobot` | awaits no answer | stricter in that, but **excuses any lost action inside an `off` with `until`** |
 | `FeedsTest` | the stall's interval is given, and late lines moved to `LateLinesTest` | **the stall case is weaker**; the rest follows the contract |
 | `ReturnFromOffTest` | uses `submit` | **no longer covers the library's `tell`** |
@@ -30,5 +30,5 @@ A tester who had not written the fix ran each replacement on real processes.
 | script | why | replacement, and result |
 |---|---|---|
 | `k01_replacement_gives_up_only_copy` | it waits for a `move-finish` that the fix forbids | the same without that wait: 0 of 1,322 events lost |
-| `sleep_out_of_range` | it waits for collects that are now quoted by a `blind` | it waits for the log to pass the waking: no false verdict, where 0.4.0 has 29 |
+| `sleep_out_of_range` | it waits for collects that are now quoted by a `blind`, and its sleep is a set clock to the kernel | `tests/known/replaced/sleep_out_of_range.py` steps the boot-time clock too, waits for the log to pass the waking, and also forbids a misplaced Violation. Only its author has run it |
 | `k14_late_capture`, `k15_late_action` | the rig looks for the action's type at the top of the event | `event.get("record", event)["type"]`: both pass, and the second fails on 0.4.0 |

@@ -5,4 +5,4 @@
 - **Cause.** All waiting lines took one offset.
 - **Fix.** Each line knows the leaps before it, and one that they leave too wide is doubt. See [the design](../positive-word.md).
 - **Test.** DatingTest.
-- **Cost.** A clock that is set forward before the first pong looks like a sleep, so earlier lines are doubt too. The tester's script awaits stored collects, so it cannot finish; it has no replacement yet.
+- **Cost.** Outside Linux, [a clock that is set forward](../sleep-or-set-clock.md) before the first pong makes earlier lines doubt too. `tests/known/replaced/` has the tester's script, with a sleep that the kernel counts.

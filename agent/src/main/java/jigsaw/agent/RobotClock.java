@@ -81,9 +81,10 @@ public final class RobotClock {
   record Origin(long boot, long timeMs, long sleptMs) {
     /** Whether the two steady clocks differ only by their origins: one boot, and no sleep. */
     boolean continues(Origin earlier) {
+      boolean untold = sleptMs == Boot.UNTOLD || earlier.sleptMs == Boot.UNTOLD;
       return boot != Boot.UNNAMED
           && boot == earlier.boot
-          && (sleptMs == Boot.UNTOLD || earlier.sleptMs == Boot.UNTOLD
+          && (untold
               ? Math.abs(timeMs - earlier.timeMs) <= READING_MS
               : Boot.stayedAwake(earlier.sleptMs, sleptMs));
     }

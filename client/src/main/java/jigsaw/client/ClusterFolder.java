@@ -1,5 +1,7 @@
 package jigsaw.client;
 
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -260,6 +262,14 @@ public final class ClusterFolder extends SettingsFolder {
     giveAdminDigest(folder);
     folder.remember(latest);
     return folder;
+  }
+
+  /** Where {@code agent run} keeps an agent's log. A file's name has at most 255 bytes. */
+  public Path defaultSpool(String agent) {
+    String encoded = URLEncoder.encode(agent, StandardCharsets.UTF_8);
+    return path()
+        .resolve("robots")
+        .resolve(encoded.length() <= 255 ? encoded : OperatorTokens.sha256(agent));
   }
 
   public NodeFolder node(int node) {

@@ -9,8 +9,8 @@ import jigsaw.core.bytes.ByteWriter;
  * and a fresh challenge. It travels inside TLS, so signing it binds an agent to this session.
  */
 record Greeting(byte[] challenge) {
-  /** The most that either end reads as the other's first frame. */
-  static final int MAX_FIRST_FRAME_BYTES = 1024;
+  /** The most that either end reads as the other's first frame. Two longest names fit. */
+  static final int MAX_FIRST_FRAME_BYTES = 2048;
 
   private static final int VERSION = 1;
   private static final int CHALLENGE_BYTES = 32;

@@ -26,6 +26,7 @@ import jigsaw.squad.checkpoint.Checkpointer;
 import jigsaw.squad.ingest.Signatures;
 import jigsaw.squad.query.CopyCheck;
 import jigsaw.squad.query.EvidencePage;
+import jigsaw.squad.query.HungLoopWatch;
 import jigsaw.squad.query.MoveProgress;
 import jigsaw.squad.query.TierStatus;
 import jigsaw.squad.retention.ExpiryTerms;
@@ -222,7 +223,8 @@ public final class SquadTier {
     } else {
       slot.loop.execute(() -> stripe.readEvidence(agent, Math.max(1, fromSeq), page::complete));
     }
-    return page;
+    return new HungLoopWatch(statusWorker, slot.loop)
+        .guard(page, new EvidencePage.Unavailable("its disk does not answer"));
   }
 
   /** Some or all of the agent's durable numbers that are stamped outside {@code [fromMs, toMs)}. */
@@ -231,7 +233,11 @@ public final class SquadTier {
     Stripe stripe = slot.stripe;
     return stripe == null
         ? CompletableFuture.completedFuture(new RangeSet())
-        : CompletableFuture.supplyAsync(() -> stripe.eventsOutside(agent, fromMs, toMs), slot.loop);
+        : new HungLoopWatch(statusWorker, slot.loop)
+            .guard(
+                CompletableFuture.supplyAsync(
+                    () -> stripe.eventsOutside(agent, fromMs, toMs), slot.loop),
+                new RangeSet());
   }
 
   /** The agent's next durable markers on this node, if it has any. */

@@ -169,6 +169,10 @@ public record Mission(
     return windowOf(endsMs - 1);
   }
 
+  public Mission withRules(List<RuleSpec> newRules) {
+    return withContent(agents, areas, List.copyOf(newRules), history);
+  }
+
   public Mission withAgents(List<AgentSpec> newAgents) {
     return withContent(newAgents, areas, rules, history);
   }

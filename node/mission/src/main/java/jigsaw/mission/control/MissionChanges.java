@@ -2,6 +2,7 @@ package jigsaw.mission.control;
 
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.rule.Rulebook;
@@ -21,8 +22,14 @@ public final class MissionChanges {
   private MissionChanges() {}
 
   public static Administration.Change apply(Mission stated, long fromMs) {
+    return apply(_ -> stated, fromMs);
+  }
+
+  /** The same, where what is stated refers to the mission that the order commits on. */
+  public static Administration.Change apply(UnaryOperator<Mission> stated, long fromMs) {
     return amending(
-        (mission, nowMs) -> Amendment.apply(mission, stated, at(fromMs, mission, nowMs)));
+        (mission, nowMs) ->
+            Amendment.apply(mission, stated.apply(mission), at(fromMs, mission, nowMs)));
   }
 
   public static Administration.Change end(String agent, long fromMs, boolean lost) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.files.mission.KeptPlaces;
 import jigsaw.files.mission.MissionBundle;
 import jigsaw.files.text.InputException;
 import jigsaw.mission.control.Administration;
@@ -20,7 +21,8 @@ final class MissionActions {
   private MissionActions() {}
 
   static void addTo(Map<String, AdminEndpoints.Action> actions) {
-    actions.put("mission-apply", AdminActions.of(MissionActions::apply, "files", "keys", "from"));
+    actions.put(
+        "mission-apply", AdminActions.of(MissionActions::apply, "files", "kept", "keys", "from"));
     actions.put("agent-lose", AdminActions.of(body -> end(body, true), "agent", "from"));
     actions.put("agent-retire", AdminActions.of(body -> end(body, false), "agent", "from"));
     // The spool comes in over the agent's own link; this only puts it on record.
@@ -42,7 +44,8 @@ final class MissionActions {
         stated.agents().stream()
             .map(row -> keys.has(row.name()) ? row.withKey(key(keys, row.name())) : row)
             .toList();
-    return dated(body, MissionChanges.apply(stated.withAgents(agents), from(body)));
+    KeptPlaces places = new KeptPlaces(stated.withAgents(agents), body.path("kept"));
+    return dated(body, MissionChanges.apply(places::joinedWith, from(body)));
   }
 
   private static Administration.Change end(JsonNode body, boolean lost) {

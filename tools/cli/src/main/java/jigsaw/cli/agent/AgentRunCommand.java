@@ -3,8 +3,6 @@ package jigsaw.cli.agent;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -132,13 +130,7 @@ final class AgentRunCommand implements Callable<Integer> {
     }
     ClusterFolder folder = cluster.folder();
     RobotAgent.Enrolment enrolment = enrolment(folder);
-    Path home =
-        spool != null
-            ? spool
-            : folder
-                .path()
-                .resolve("robots")
-                .resolve(URLEncoder.encode(enrolment.name(), StandardCharsets.UTF_8));
+    Path home = spool != null ? spool : folder.defaultSpool(enrolment.name());
     resumed = hasFiles(home);
     CompletableFuture<Boolean> healthy = new CompletableFuture<>();
     try (RobotAgent agent = open(enrolment, home, healthy)) {

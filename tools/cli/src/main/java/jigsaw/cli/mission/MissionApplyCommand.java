@@ -9,6 +9,7 @@ import jigsaw.client.ClusterFolder;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.files.mission.KeptPlaces;
 import jigsaw.files.mission.MissionBundle;
 import jigsaw.files.mission.MissionFiles;
 import jigsaw.files.text.Json;
@@ -47,7 +48,9 @@ final class MissionApplyCommand implements Callable<Integer> {
             .map(AgentSpec::name)
             .toList();
     ObjectNode fields = Json.MAPPER.createObjectNode();
-    fields.set("files", MissionBundle.write(stated));
+    KeptPlaces places = KeptPlaces.of(current, stated);
+    fields.set("files", MissionBundle.write(places.rest()));
+    fields.set("kept", places.kept());
     if (from != null) {
       fields.put("from", order.time("--from", from));
     }

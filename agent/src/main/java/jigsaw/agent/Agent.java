@@ -283,7 +283,7 @@ public final class Agent {
   private void reportGone(RangeSet events) {
     report(
         Trouble.Kind.GONE,
-        "the cluster was restored without events %s, which the spool no longer has; stop the agent, and enrol it again"
+        "the cluster has lost events %s, which the spool no longer has; stop the agent, and enrol it again"
             .formatted(events));
   }
 
@@ -402,6 +402,10 @@ public final class Agent {
     @Override
     public void restored() {
       restored = true;
+    }
+
+    @Override
+    public void relinked() {
       if (group.robotClock() != null) {
         redelivery.begin();
       }

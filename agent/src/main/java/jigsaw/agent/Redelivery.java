@@ -10,8 +10,8 @@ import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out which acknowledged events a restored cluster lacks, and sends them again. They go a
- * portion at a time, so that new events still find room in the spool.
+ * Finds out which acknowledged events the cluster has lost with its disks, and sends them again.
+ * They go a portion at a time, so that new events still find room in the spool.
  */
 final class Redelivery {
   private static final long ASK_AGAIN_MS = 1000;
@@ -26,10 +26,11 @@ final class Redelivery {
   private final Consumer<RangeSet> gone;
   private final Alarm alarm;
 
-  /** What had been acknowledged when the restore was heard of, until a node has answered. */
+  /** What had been acknowledged when a link last opened or ended, until a node has answered. */
   private @Nullable EntryRanges doubted;
 
   private final RangeSet lacking = new RangeSet();
+  private final RangeSet reportedGone = new RangeSet();
   private RangeSet portion = new RangeSet();
   private boolean reading;
 
@@ -48,9 +49,9 @@ final class Redelivery {
     alarm = new Alarm(group.loop(), this::advance);
   }
 
-  /** How many events are still to be read back, and one more while that is not known. */
+  /** How many events are still to be read back, and one more while a node is being asked. */
   long owed() {
-    return lacking.size() + (doubted == null ? 0 : 1);
+    return lacking.size() + (doubted == null || uplink.linkCount() == 0 ? 0 : 1);
   }
 
   void begin() {
@@ -64,6 +65,7 @@ final class Redelivery {
       return;
     }
     lacking.addAll(doubted.events().minus(held.events()).sharedWith(log.acknowledged().events()));
+    lacking.removeAll(reportedGone);
     // The newest marker seals all the windows before it, so no other is needed.
     if (!doubted.windows().minus(held.windows()).isEmpty() && log.withdrawLastMarker()) {
       signer.signAgain(log.markers().lastKey());
@@ -94,6 +96,7 @@ final class Redelivery {
     portion = taken;
     if (taken.isEmpty()) {
       gone.accept(lacking.copy());
+      reportedGone.addAll(lacking);
       lacking.remove(0, lacking.max());
     } else {
       lacking.removeAll(taken);

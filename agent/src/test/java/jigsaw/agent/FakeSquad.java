@@ -94,12 +94,17 @@ final class FakeSquad {
 
   /** Forgets all since that time, as after a restore, and goes on under that mission. */
   void restore(long backupMs, Mission then) {
-    List.copyOf(links).forEach(Link::close);
-    links.clear();
-    events.values().removeIf(event -> event.timeMs() >= backupMs);
-    markers.keySet().removeIf(window -> mission.endOf(window) > backupMs);
+    forgetSince(backupMs);
     mission = then;
     placementVersion = world.wallMs();
+  }
+
+  /** Starts again from older disks, and tells nobody. */
+  void forgetSince(long timeMs) {
+    List.copyOf(links).forEach(Link::close);
+    links.clear();
+    events.values().removeIf(event -> event.timeMs() >= timeMs);
+    markers.keySet().removeIf(window -> mission.endOf(window) > timeMs);
   }
 
   private void announce(Link link) {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An agent gives a restored cluster what that has lost. */
+/** An agent gives a cluster the acknowledged events that it has lost. */
 class RedeliveryTest {
   private static final long BACKUP_MS = World.START_MS + 25_000;
 
@@ -47,6 +47,37 @@ class RedeliveryTest {
     assertThat(robot.rig.troubles).isEmpty();
     robot.squad.assertSealed();
     robot.assertNoViolation();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesWhenTheSquadLosesItsDisksAndNoRestoreIsAnnounced(boolean stoppedMeanwhile) {
+    work(60);
+    Map<Long, Event> before = Map.copyOf(robot.squad.events);
+    if (stoppedMeanwhile) {
+      robot.restart(100, true);
+    }
+
+    robot.squad.forgetSince(BACKUP_MS);
+    work(15);
+
+    assertThat(robot.squad.events).containsAllEntriesOf(before);
+    assertThat(robot.rig.troubles).isEmpty();
+    robot.squad.assertSealed();
+  }
+
+  @Test
+  void aLinkThatIsOnlyLostRepeatsNothingThatWasAcknowledged() {
+    work(60);
+    robot.world.runFor(3000);
+    long last = robot.squad.events.lastKey();
+
+    robot.squad.forgetSince(Long.MAX_VALUE);
+    work(15);
+
+    assertThat(robot.squad.arrivalsOf(1)).hasSize(1);
+    assertThat(robot.squad.arrivalsOf(last)).hasSize(1);
+    robot.squad.assertSealed();
   }
 
   @Test

@@ -95,6 +95,10 @@ final class ReplicaLink implements Link.Handler {
     return lastRoundTripMs;
   }
 
+  boolean wasWelcomed() {
+    return welcomed;
+  }
+
   /** Its health at the last {@link #review}. */
   Health health() {
     return reviewed;

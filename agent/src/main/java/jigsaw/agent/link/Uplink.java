@@ -51,6 +51,9 @@ public final class Uplink {
     /** The cluster may have been restored since the agent last heard of it. */
     void restored();
 
+    /** A link has opened or ended. No replica loses its disk without that. */
+    void relinked();
+
     void held(ToAgent.Holdings holdings);
   }
 
@@ -319,7 +322,8 @@ public final class Uplink {
             listener.timed(pong.clusterMs(), link.lastRoundTripMs());
           }
         }
-        case ToAgent.Welcome _, ToAgent.Hint _, ToAgent.Pace _ -> {}
+        case ToAgent.Welcome _ -> listener.relinked();
+        case ToAgent.Hint _, ToAgent.Pace _ -> {}
       }
       review();
     }
@@ -333,6 +337,9 @@ public final class Uplink {
     @Override
     public void lost(ReplicaLink link) {
       requeue(link.outstanding);
+      if (link.wasWelcomed()) {
+        listener.relinked();
+      }
       loop.execute(Uplink.this::review);
     }
 

@@ -143,7 +143,9 @@ public final class Node {
     for (Group group : groups()) {
       CopyCheck behind =
           CopyCheck.lacking("it has not caught up with the leader of " + group.status().name());
-      if (group.status().voters().contains(self)) {
+      // A member that was removed while it was cut off never hears of that, or of a leader.
+      if (group.status().voters().contains(self)
+          && (isPlacedIn(group) || group.status().leader() != Group.NO_LEADER)) {
         CompletableFuture<Boolean> read = new CompletableFuture<>();
         group.loop().execute(() -> group.read(read::complete));
         all = all.thenCombine(read, (some, current) -> current ? some : some.plus(behind));

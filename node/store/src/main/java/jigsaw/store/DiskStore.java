@@ -57,7 +57,7 @@ public final class DiskStore implements EvidenceStore {
 
   private DiskStore(Host host, Loop loop, String folder, StoreSettings settings) {
     Disk disk = host.disk(folder);
-    Compactor compactor = Recovery.recover(disk, loop.wallMs());
+    Compactor compactor = Recovery.recover(disk, SegmentAges.stamp(host.clock()));
     long nextGeneration = compactor.lastGeneration() + 1;
     RandomGenerator random = host.newRandom();
     Scrubber scrubber = new Scrubber(disk, random.nextLong(nextGeneration));
@@ -76,7 +76,8 @@ public final class DiskStore implements EvidenceStore {
         .flatMapToInt(index -> IntStream.of(index.agents()))
         .distinct()
         .forEach(this::recoverHolding);
-    maintenance = new Maintenance(loop, host.newWorker(folder + "-upkeep"), disk, compactor);
+    maintenance =
+        new Maintenance(loop, host.clock(), host.newWorker(folder + "-upkeep"), disk, compactor);
     expiry = new Expiry(loop, this, disk, maintenance, compactor, entryRanges);
     Consumer<Scrubber.Finding> found = finding -> audit(finding.agent(), finding.block());
     // One task later, so that the listener has heard of the last finding.

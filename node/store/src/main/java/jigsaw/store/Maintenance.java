@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
+import jigsaw.host.WallClock;
 import org.jspecify.annotations.Nullable;
 
 /** Runs compaction, the scrub and the measure of free space on a worker, for the loop. */
@@ -15,6 +16,7 @@ final class Maintenance {
   private static final int TRIM_REST_FACTOR = 4;
 
   private final Loop loop;
+  private final WallClock clock;
   private final Loop worker;
   private final Disk disk;
   private final Compactor compactor;
@@ -22,7 +24,8 @@ final class Maintenance {
   private volatile long freeBytes;
   private volatile boolean closed;
 
-  Maintenance(Loop loop, Loop worker, Disk disk, Compactor compactor) {
+  Maintenance(Loop loop, WallClock clock, Loop worker, Disk disk, Compactor compactor) {
+    this.clock = clock;
     this.loop = loop;
     this.worker = worker;
     this.disk = disk;
@@ -32,7 +35,7 @@ final class Maintenance {
 
   /** Once the generation is in a segment, gives the loop the indexes to read from then on. */
   void compact(Generation generation, Consumer<List<IndexFile>> done) {
-    long endedMs = loop.wallMs();
+    long endedMs = SegmentAges.stamp(clock);
     worker.execute(
         unlessClosed(
             () -> {

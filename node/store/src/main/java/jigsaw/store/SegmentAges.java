@@ -5,18 +5,27 @@ import java.util.Map;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
+import jigsaw.host.WallClock;
 
 /** Says how long ago segments arrived, on the background worker. */
 final class SegmentAges {
+  /** The stamp of a segment that was written while one wrong clock could be setting the time. */
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
   private final Disk disk;
   private final Loop worker;
 
-  /** By generation, when its header was first found damaged. */
+  /** By generation, when its header was first found to give no time. */
   private final Map<Long, Long> noticedNanos = new HashMap<>();
 
   SegmentAges(Disk disk, Loop worker) {
     this.disk = disk;
     this.worker = worker;
+  }
+
+  /** What a segment that ends now says of when its evidence arrived. */
+  static long stamp(WallClock clock) {
+    return clock.isAgreed() ? clock.nowMs() : UNKNOWN;
   }
 
   /** The last of the present generations all of which arrived before the time, or 0. */
@@ -37,12 +46,12 @@ final class SegmentAges {
     return before;
   }
 
-  /** One whose header is damaged arrived before the next, and before the damage was noticed. */
+  /** One that gives no time arrived before the next, and before that was noticed. */
   private long arrivedByMs(long generation, RangeSet present, SegmentReader segments) {
     long byMs = Long.MAX_VALUE;
     for (long next = generation; next != Long.MAX_VALUE; next = present.nextPresent(next + 1)) {
       long statedMs = segments.arrivedThroughMs(next);
-      if (statedMs != Long.MAX_VALUE) {
+      if (statedMs != UNKNOWN) {
         return Math.min(byMs, statedMs);
       }
       long nowNanos = worker.monotonicNanos();

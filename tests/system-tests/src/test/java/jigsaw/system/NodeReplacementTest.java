@@ -76,6 +76,27 @@ class NodeReplacementTest {
     }
   }
 
+  /** It never gets the entry that removed it, and so takes itself for a voter. */
+  @Test
+  void aNodeThatWasReplacedWhileItHungLacksNothingWhenItReturns() {
+    SimulatedOperations cluster = new SimulatedOperations(0);
+    cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));
+    cluster.boot(3);
+    cluster.world.runFor(3000);
+    cluster.world.network().dropIf((from, to, _, _) -> from == 2 || to == 2);
+    cluster.order(0, NodeChanges.drain("n2"));
+    cluster.await(
+        () ->
+            !cluster.node(0).control().current().placement().hasMoves()
+                && cluster.node(0).groupStatuses().stream()
+                    .allMatch(group -> group.voters().equals(List.of(0, 1, 3))));
+
+    cluster.world.network().dropIf((_, _, _, _) -> false);
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.await(cluster.node(2).checkCopies()).lacks()).isEmpty();
+  }
+
   @Test
   void rebalancingGivesAnAddedNodeItsShareAndLosesNothing() {
     SimulatedOperations cluster = new SimulatedOperations(0);

@@ -10,9 +10,11 @@ import jigsaw.host.sim.World;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RetentionSetting;
 import jigsaw.squad.query.EvidencePage;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** After a mission's end no shard has a time, so evidence ages by the nodes' clocks alone. */
+@Tag("slow")
 class RetentionClockTest {
   private static final long HOUR_MS = Duration.ofHours(1).toMillis();
 
@@ -38,6 +40,32 @@ class RetentionClockTest {
     cluster.world.runFor(500_000);
 
     assertThat(firstPage()).isInstanceOf(EvidencePage.Events.class);
+  }
+
+  @Test
+  void evidenceThatIsRecoveredUnderASlowClockIsNotTakenForOld() {
+    SimulatedOperations fresh =
+        new SimulatedOperations(1, Posts.mission(1, World.START_MS, World.START_MS + 150_000));
+    fresh.world.runFor(145_000);
+    fresh.robots.kill();
+    // Its events are then dated longer ago than they are kept, as those of a backlog are.
+    IntStream.range(0, 3).forEach(node -> fresh.world.machine(node).stepClock(2 * HOUR_MS));
+    fresh.world.runFor(20_000);
+    fresh.world.machine(0).crash();
+    fresh.world.machine(0).stepClock(-48 * HOUR_MS);
+    fresh.world.machine(0).restart();
+    fresh.world.runFor(20_000);
+    fresh.order(
+        1,
+        (now, _) -> new Outcome(RetentionSetting.with(now, OptionalLong.of(600_000)), List.of()));
+
+    fresh.world.runFor(400_000);
+    assertThat(fresh.await(fresh.node(1).squads().evidence(0, 1)))
+        .isInstanceOf(EvidencePage.Events.class);
+
+    fresh.world.runFor(500_000);
+    assertThat(fresh.await(fresh.node(1).squads().evidence(0, 1)))
+        .isInstanceOf(EvidencePage.Expired.class);
   }
 
   @Test

@@ -152,7 +152,7 @@ public sealed interface FromAgent {
     }
   }
 
-  /** Asks a restored cluster for its {@link ToAgent.Holdings}. It needs no credit. */
+  /** Asks the cluster for its {@link ToAgent.Holdings}. It needs no credit. */
   record Inquiry() implements FromAgent {
     @Override
     public byte[] encode() {

@@ -1,0 +1,36 @@
+# Losses and waits that have no fix
+
+Each was tried. What remains is loud, and never a Clear.
+
+## Two lost disks (K2) and a restore (K4)
+
+An acknowledgement means two synced copies. If both disks go before the third has the events, the cluster has none. What could be saved is: agents
+[send their kept events again](bugs/site-restore-no-redelivery.md). An agent that no longer has them leaves a gap in its numbers, so its
+places stay Unknown until the operator enrols it again. Three copies before each acknowledgement would only move the limit, and would stop evidence whenever one node is down.
+
+Raft entries that only those two disks held are gone too. The verdicts are decided again from the evidence.
+
+## The gate waits for a node that is down (K43)
+
+Take members A, B and C. A is down, B restarts, and C runs. C and the restarted B see the same in these two histories:
+
+1. B stopped with the disk that it now has, and nothing was committed without C.
+2. C was cut off for a moment, A and B committed a verdict, and B came back with a copy of its disk from just before.
+
+If B votes, the second history decides that window again, perhaps differently. So B must hear A, or an operator. Ways round it that fail:
+
+| idea | why not |
+|---|---|
+| a mark of a clean stop in `data/` | An older copy of `data/` has one too |
+| a counter outside `data/` | A machine's snapshot rolls both back. It also says nothing after a power cut between the two writes |
+| C remembers what B had acknowledged | C was cut off in the second history |
+| commit on all three | One dead node would then stop all verdicts, which breaks promise 4 |
+
+A revoked node can never answer, so there the wait is avoided where it can be. A member notes the revocation in its own log and does not ask that node again, and
+[`cluster revoke` is refused](bugs/second-revoke-kills-cluster.md) while a member that it needs is down. What is left is a member that dies between that
+check and its note, and an order with `--accept-loss`.
+
+## The override (K3)
+
+It exists for the case above, when A is gone for good. It is refused while an awaited node answers, needs `--accept-loss`, and says after which entry commits may be lost.
+In the second history nothing that still exists knows the lost verdict, so it cannot be kept.

@@ -12,5 +12,4 @@
 
 **Cost.** None.
 
-**Options and wrong guesses.** Still open: an agent whose last fix before `starts` lies in a cell far from its roster position breaks no limit, so
-that contradiction has no record. Calling it a breach of speed would convict robots that are driven to their start.
+A fix from before `starts` had [the same effect](early-fix-contradiction-unnamed.md).

@@ -13,5 +13,4 @@
 
 **Cost.** One range for each such run of windows in a shard's state.
 
-**Options and wrong guesses.** Still open: a roster change that is dated in the past can add an agent to a region's Clear windows, which become
-Unknown. Counting those windows as decided would refuse nearly every such change, also after a restore.
+A roster change that is dated in the past had [the same effect](backdated-agent-overturns-region.md).

@@ -11,4 +11,4 @@ marker for one of a good key.
 
 **Test.** `WithdrawnFactTest.aRevokedKeysOffExcusesNobodyAfterTheTheft`.
 
-**Cost.** None. A view that was reported before the revocation keeps its anchor until its replica reports again or its stream closes.
+**Cost.** None. [Older views](dead-view-keeps-stolen-off.md) needed a fix of their own.

@@ -6,7 +6,6 @@
 
 **Cause.** Only a position or an unknown type was checked for the fields of an action.
 
-**Fix.** Traces and the agent refuse such a line, and say to write two. The agent records the refusal as doubt. A client that encodes events itself is not checked: there the
-second field is one of the other fields.
+**Fix.** Traces and the agent refuse such a line, and say to write two. The agent records the refusal as doubt. For a client that encodes events itself, [the fold does](two-actions-on-the-wire.md).
 
 **Test.** `MisreadInputTest.aLineWithTwoActionsIsRefused`.

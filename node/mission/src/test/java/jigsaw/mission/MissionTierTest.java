@@ -37,6 +37,8 @@ import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MissionTierTest {
   private static final long START_MS = World.START_MS;
@@ -142,6 +144,36 @@ class MissionTierTest {
             tuple(2000L, Answer.CLEAR, Evidence.COMPLETE),
             tuple(4000L, Answer.CLEAR, Evidence.LOST),
             tuple(10_000L, Answer.UNKNOWN, Evidence.INCOMPLETE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLeaderTakesNoRelayedReportOfANodeThatItKnowsIsRevoked(boolean revoked) {
+    ShardCluster cluster = new ShardCluster(2, 1, 10);
+    int leader = cluster.leader();
+    int sender = (leader + 2) % 3;
+    List<Placement.Node> nodes = new ArrayList<>(cluster.placement.nodes());
+    nodes.set(sender, revoked ? nodes.get(sender).revoked() : nodes.get(sender));
+    cluster.tier(leader).apply(cluster.placement.withNodes(nodes));
+    runTo(cluster, 2500);
+    ByteWriter forged = new ByteWriter();
+    Breach breach = new Breach(0, cluster.fleet.mission.firstWindow(), Limit.SPEED, List.of());
+    new Report(List.of(), List.of(), List.of(breach), List.of()).write(forged);
+    ToShard report =
+        new ToShard.Numbered(0, 7, ToShard.NO_STREAM, List.of(), 1, 1, forged.toBytes());
+    cluster
+        .world
+        .machine(sender)
+        .host()
+        .peers()
+        .send(
+            (leader + 1) % 3,
+            ToShard.topic(0),
+            new ToShard.Relayed(0, sender, report.toBytes()).toBytes());
+    runTo(cluster, 4500);
+
+    assertThat(cluster.verdicts(0, new Selection(Verdict.LIMITS, "", 0, Mission.NO_END)).verdicts())
+        .hasSize(revoked ? 0 : 1);
   }
 
   @Test

@@ -8,6 +8,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.Thefts;
 import jigsaw.mission.control.KeyChanges;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,23 @@ class StolenKeyTest {
   }
 
   @Test
+  void aBacklogThatWasSealedAfterTheTheftIsMarkedFromItsStart() {
+    long window = cluster.mission.firstWindow();
+    long theftMs = cluster.world.wallMs();
+    othersMarkNextWindow(thief);
+    assertThat(cluster.verdict(Posts.CROWDING, 0, window).isAllClear()).isTrue();
+    assertThat(distrustedFromMs(cluster.world.wallMs() - 2000))
+        .isGreaterThanOrEqualTo(theftMs - Posts.WINDOW_MS);
+
+    cluster.order(
+        KeyChanges.revoke(thief.name, NEW_KEY.publicBase64(), theftMs, distrustedFromMs(theftMs)));
+    cluster.world.runFor(1000);
+    assertThat(cluster.verdict(Posts.CROWDING, 0, window).missing())
+        .extracting(Missing::cause)
+        .containsExactly(Missing.Cause.REVOKED_KEY);
+  }
+
+  @Test
   void aThiefsPromiseToStayOffExcusesNoWindowAfterTheRevocation() {
     long offMs = cluster.world.wallMs() - 20_000;
     thief.send(
@@ -125,5 +143,10 @@ class StolenKeyTest {
   private void revoke() {
     cluster.order(KeyChanges.revoke(thief.name, NEW_KEY.publicBase64(), stolenMs));
     cluster.world.runFor(200);
+  }
+
+  private long distrustedFromMs(long theftMs) {
+    return cluster.await(
+        Thefts.distrustedFromMs(cluster.mission, cluster.queries(0), thief.name, theftMs));
   }
 }

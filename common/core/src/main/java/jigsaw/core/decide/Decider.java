@@ -40,6 +40,7 @@ public final class Decider {
   private final Mission mission;
   private final FleetCoverage coverage;
   private final LimitsDecider limits;
+  private final LateSeals lateSeals;
   private final PlaceDeciders placeDeciders;
   private WindowProgress now;
   private int decidesAs = VERSION;
@@ -74,6 +75,7 @@ public final class Decider {
     mission = rulebook.mission();
     coverage = new FleetCoverage(rulebook);
     limits = new LimitsDecider(mission, ownership);
+    lateSeals = new LateSeals(mission);
     placeDeciders = new PlaceDeciders(rulebook, ownership, coverage, archive);
     hints = new Hints(rulebook, placeDeciders, coverage, ShardArea.of(rulebook, ownership));
     workQueue = new WorkQueue(placeDeciders.all().size(), rulebook.roster().squadCount());
@@ -93,6 +95,7 @@ public final class Decider {
       // The stays of earlier releases do not say which key proved them.
       hindsight = heedingAfter(version > 4 ? mission.changeNumber() : Hindsight.ANY_VERSION);
       coverage.markAnew(now.nowMs());
+      endStolenOffs();
       limits.decideAs(version);
       placeDeciders.allToChange().forEach(placeDecider -> placeDecider.decideAs(version));
       trimStays();
@@ -119,11 +122,27 @@ public final class Decider {
       }
     }
     report.facts().forEach(fact -> placeDeciders.accept(fact, hindsight, shownTo));
-    for (Coverage entry : report.coverage()) {
-      coverage.accept(stream, entry, now.nowMs());
-    }
+    report.coverage().forEach(entry -> accept(stream, entry));
     for (Outline outline : report.outlines()) {
       coverage.accept(stream, outline);
+    }
+  }
+
+  private void accept(long stream, Coverage entry) {
+    int agent = entry.agent();
+    long sealedMs = coverage.sealed(agent).throughMs();
+    coverage.accept(stream, entry, now.nowMs());
+    if (decidesAs > 4 && entry.mayRestOnStolenKey(mission)) {
+      coverage.endStolenOff(agent);
+    }
+    if (decidesAs > 4 && limits.owns(agent) && coverage.sealed(agent).throughMs() > sealedMs) {
+      lateSeals.sealedBeyond(agent, sealedMs);
+    }
+  }
+
+  private void endStolenOffs() {
+    if (decidesAs > 4) {
+      mission.history().revocations().keySet().forEach(coverage::endStolenOff);
     }
   }
 
@@ -255,6 +274,7 @@ public final class Decider {
     List<Verdict> records = begin(nowMs);
     WindowProgress before = now;
     advanceTo(Math.max(nowMs, before.nowMs()));
+    lateSeals.arrivedBy(now.nowMs());
     if (!now.sameWindows(before)) {
       workQueue.windowEnded();
     }
@@ -266,6 +286,9 @@ public final class Decider {
             && now.nowMs() / 1000 > before.nowMs() / 1000
             && keepableFrom() > keptFrom + BACKLOG_WINDOWS)) {
       keptFrom = keepableFrom();
+      if (decidesAs > 4) {
+        placeDeciders.fixBefore(Math.min(now.ended(), mission.windowOf(view().undecidedFromMs())));
+      }
       workQueue.addToAll(WorkQueue.ANNOUNCE);
     }
     Arrays.stream(coverage.takeChanged()).forEach(workQueue::coverageChanged);
@@ -334,7 +357,7 @@ public final class Decider {
   }
 
   public DeciderView view() {
-    return new DeciderView(mission, placeDeciders, limits, coverage, now, keptFrom);
+    return new DeciderView(mission, placeDeciders, limits, coverage, lateSeals, now, keptFrom);
   }
 
   public Hints hints() {
@@ -391,6 +414,8 @@ public final class Decider {
     out.now().varint(mission.changeNumber()).varint(hindsight.heededAfter());
     coverage.write(out);
     limits.write(out.now());
+    lateSeals.write(out.now());
+    out.now().varint(placeDeciders.fixedTo());
     if (savesArchive && archive instanceof MemoryArchive memory) {
       memory.write(out.now());
     }
@@ -419,8 +444,13 @@ public final class Decider {
         coverage.revoke(agent, mission.trustedUntilMs(agent), now.nowMs());
       }
     }
+    endStolenOffs();
     limits.decideAs(decidesAs);
     limits.restore(in, version);
+    if (version > 4) {
+      lateSeals.restore(in);
+      placeDeciders.fixBefore(in.varint());
+    }
     if (savesArchive && version > 2 && archive instanceof MemoryArchive memory) {
       memory.restore(in);
     }
@@ -441,6 +471,10 @@ public final class Decider {
       if (changed && mission.history().revokesAfter(savedChangeNumber, agent)) {
         questionClearsOf(agent);
       }
+    }
+    if (changed) {
+      limits.changedFrom(
+          mission.windowOf(mission.history().agreesWithUntilMs(savedChangeNumber)), now.ended());
     }
     hints.anyMayBeHot();
   }

@@ -24,6 +24,7 @@ public final class DeciderView {
   private final PlaceDeciders placeDeciders;
   private final LimitsDecider limits;
   private final FleetCoverage coverage;
+  private final LateSeals lateSeals;
   private final WindowProgress now;
   private final long keptFrom;
 
@@ -32,12 +33,14 @@ public final class DeciderView {
       PlaceDeciders placeDeciders,
       LimitsDecider limits,
       FleetCoverage coverage,
+      LateSeals lateSeals,
       WindowProgress now,
       long keptFrom) {
     this.mission = mission;
     this.placeDeciders = placeDeciders;
     this.limits = limits;
     this.coverage = coverage;
+    this.lateSeals = lateSeals;
     this.now = now;
     this.keptFrom = keptFrom;
   }
@@ -88,9 +91,27 @@ public final class DeciderView {
     return new Sealed(Math.min(throughMs, limits.unpublishedFromMs(agent)), ever.revokedThroughMs);
   }
 
+  /**
+   * The start of the first window that an owned agent had not sealed at that time, or the time
+   * itself if the agent owed no marker then. Whoever had its key then could seal the rest.
+   */
+  public long unsealedFromMsAt(int agent, long timeMs) {
+    long sealedMs = Math.max(coverage.sealed(agent).throughMs(), mission.joinsMs(agent));
+    long window = mission.windowOf(Math.min(sealedMs, lateSeals.sealedMsAt(agent, timeMs)));
+    return window < Math.min(mission.windowOf(timeMs), mission.lastWindow() + 1)
+            && !mission.service(agent).isOverBy(mission.startOf(window))
+        ? mission.startOf(window)
+        : timeMs;
+  }
+
   /** The windows in which the agent was Clear before a breach of its limits came. */
   public RangeSet overturned(int agent) {
     return limits.overturned(agent);
+  }
+
+  /** The windows in which a squad or a region may have been Clear before it gained the agent. */
+  public RangeSet backdated(int agent) {
+    return limits.backdated(agent);
   }
 
   /** The most that any replica has reported of the agent. */

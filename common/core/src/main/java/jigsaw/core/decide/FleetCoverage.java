@@ -172,6 +172,13 @@ final class FleetCoverage {
     return losses;
   }
 
+  /** The lost agents that an open window's record names. */
+  List<Missing> knownLosses(Rule rule, int place, long window) {
+    return withLosses.stream()
+        .flatMap(squad -> squad.knownLosses(rule, place, window).missing().stream())
+        .toList();
+  }
+
   /** Whether, since the last call, something has come that may resolve such doubts. */
   boolean takeLossesChanged() {
     boolean taken = lossesChanged;
@@ -213,6 +220,15 @@ final class FleetCoverage {
   void revoke(int agent, long trustedMs, long nowMs) {
     unsaved.keep(roster.squadOf(agent));
     marksOf(agent).revoke(roster.slotOf(agent), trustedMs, nowMs);
+  }
+
+  /** See {@link SquadCoverage#endStolenOff}. */
+  void endStolenOff(int agent) {
+    int squad = roster.squadOf(agent);
+    unsaved.keep(squad);
+    squads[squad].endStolenOff(agent);
+    reaches[squad] = null;
+    revisions[squad] = ++revision;
   }
 
   void markAnew(long nowMs) {

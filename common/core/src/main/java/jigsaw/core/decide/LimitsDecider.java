@@ -15,6 +15,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Limit;
@@ -43,6 +44,12 @@ final class LimitsDecider {
   /** The agents whose entry in {@link #excusing} stands for a late record, and is never shown. */
   private final RangeSet onlyLate = new RangeSet();
 
+  /** By agent, the record that its {@linkplain Breach#isOfEarlyFix early fix} would get. */
+  private final NavigableMap<Integer, Verdict> earlyFixes = new TreeMap<>();
+
+  /** By agent, the windows that had ended when a change put it in a squad or a region for them. */
+  private final NavigableMap<Integer, RangeSet> backdated = new TreeMap<>();
+
   private boolean blamesByCause = true;
   private final List<Breach> unpublished = new ArrayList<>();
   private final List<Contradiction> unblamed = new ArrayList<>();
@@ -64,6 +71,9 @@ final class LimitsDecider {
   }
 
   boolean knows(Breach breach) {
+    if (breach.isOfEarlyFix(mission)) {
+      return earlyFixes.containsKey(breach.agent());
+    }
     if (breach.excused()) {
       Verdict last = excusing.get(breach.agent());
       return last != null && last.toMs() >= mission.endOf(breach.window());
@@ -80,7 +90,9 @@ final class LimitsDecider {
     if (knows(breach) || breach.isOutdatedIn(mission)) {
       return;
     }
-    if (breach.excused()) {
+    if (breach.isOfEarlyFix(mission)) {
+      earlyFixes.put(breach.agent(), recordOf(breach, breach.window() + 1));
+    } else if (breach.excused()) {
       excuse(breach, recordOf(breach, breach.window()));
     } else if (breach.window() > mission.lastWindow()) {
       // It has no window of its own, but its event can prove a stay within the mission.
@@ -118,8 +130,29 @@ final class LimitsDecider {
     unblamed.forEach(contradiction -> contradiction.events().forEach(needs::keep));
   }
 
+  /** A change applies from that window, and the ones before {@code endedTo} had ended. */
+  void changedFrom(long window, long endedTo) {
+    long fromMs = mission.startOf(window);
+    for (int agent = 0; agent < mission.agents().size() && window < endedTo; agent++) {
+      AgentSpec before = mission.rosterHistory(agent).at(fromMs - 1);
+      AgentSpec after = mission.rosterHistory(agent).at(fromMs);
+      if (mission.service(agent).joinsMs() >= fromMs
+          || !before.squad().equals(after.squad())
+          || !before.region().equals(after.region())) {
+        backdated.computeIfAbsent(agent, _ -> new RangeSet()).add(window, endedTo - 1);
+      }
+    }
+  }
+
+  RangeSet backdated(int agent) {
+    return backdated.getOrDefault(agent, new RangeSet()).copy();
+  }
+
   RangeSet overturned(int agent) {
-    return overturned.getOrDefault(agent, new RangeSet()).copy();
+    RangeSet windows = backdated(agent);
+    windows = windows.minus(windows.minus(breachedWindows.getOrDefault(agent, new RangeSet())));
+    windows.addAll(overturned.getOrDefault(agent, new RangeSet()));
+    return windows;
   }
 
   /** The start of the agent's first window whose breach waits to be published, if any. */
@@ -183,7 +216,17 @@ final class LimitsDecider {
         breach = candidate;
       }
     }
-    return breach;
+    return breach != null ? breach : earlyFixIn(contradiction);
+  }
+
+  private @Nullable Verdict earlyFixIn(Contradiction contradiction) {
+    for (EventRange range : contradiction.events()) {
+      Verdict early = earlyFixes.get(range.agent());
+      if (early != null && range.first() <= early.events().getFirst().first()) {
+        return early;
+      }
+    }
+    return null;
   }
 
   /** Names the offender among the events' agents; false if no breach has come yet. */
@@ -227,7 +270,9 @@ final class LimitsDecider {
         .list(
             overturned.entrySet(),
             (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
-    onlyLate.write(out);
+    onlyLate.write(out.list(earlyFixes.values(), Verdict::write));
+    out.list(
+        backdated.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
   }
 
   void restore(ByteReader in, int version) {
@@ -251,7 +296,11 @@ final class LimitsDecider {
       for (int left = in.count(); left > 0; left--) {
         overturned.put(in.index(), RangeSet.read(in));
       }
+      in.list(Verdict::read).forEach(record -> earlyFixes.put(record.place(), record));
       onlyLate.addAll(RangeSet.read(in));
+      for (int left = in.count(); left > 0; left--) {
+        backdated.put(in.index(), RangeSet.read(in));
+      }
     }
   }
 }

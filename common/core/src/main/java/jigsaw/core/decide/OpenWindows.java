@@ -28,7 +28,7 @@ final class OpenWindows {
   private final UnknownRepeats announcements = new UnknownRepeats();
   private @Nullable Blockers prepared;
   private long announcedTo;
-  private boolean risksCloseness = true;
+  private int decidesAs = Decider.VERSION;
 
   OpenWindows(
       Rule rule,
@@ -49,7 +49,7 @@ final class OpenWindows {
 
   /** See {@link Decider#decideAs}. */
   void decideAs(int version) {
-    risksCloseness = version > 4;
+    decidesAs = version;
   }
 
   /** Adds the Violation of a window that has just begun, if it was proved beforehand. */
@@ -110,7 +110,10 @@ final class OpenWindows {
                 : new Blockers(rule, place, last, coverage);
         List<Missing> missing = blockers.missing();
         missing.addAll(coverage.folding(rule, place));
-        missing.addAll(coverage.losses(rule, place, last).missing());
+        missing.addAll(
+            decidesAs > 4
+                ? coverage.knownLosses(rule, place, last)
+                : coverage.losses(rule, place, last).missing());
         missing.addAll(lostAt(last, proof));
         out.accept(
             proof != null
@@ -147,7 +150,7 @@ final class OpenWindows {
     }
     List<PlaceState.Suspect> all = List.copyOf(suspects.values());
     return findings.state().atRisk(about.fromMs(), about.toMs(), all)
-        || (risksCloseness && findings.state().mayComeClose(about.fromMs(), about.toMs(), all));
+        || (decidesAs > 4 && findings.state().mayComeClose(about.fromMs(), about.toMs(), all));
   }
 
   /** The first window after the given one with another proof or other lost evidence. */

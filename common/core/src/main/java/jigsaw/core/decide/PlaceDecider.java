@@ -3,6 +3,7 @@ package jigsaw.core.decide;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -40,7 +41,13 @@ final class PlaceDecider {
   private final Settlement settlement;
   private final Doubts doubts;
 
-  PlaceDecider(Rulebook rulebook, Rule rule, int place, FleetCoverage coverage, Archive archive) {
+  PlaceDecider(
+      Rulebook rulebook,
+      Rule rule,
+      int place,
+      FleetCoverage coverage,
+      Archive archive,
+      LongSupplier shardFixedTo) {
     this.rule = rule;
     this.place = place;
     this.coverage = coverage;
@@ -48,7 +55,14 @@ final class PlaceDecider {
     squadCount = rulebook.roster().squadCount();
     findings = new BreachFinder(rule, place);
     ArchivedPages past = new ArchivedPages(rulebook, rule, place, archive);
-    pager = new Pager(rule, place, findings, lost, past);
+    pager =
+        new Pager(
+            rule,
+            place,
+            findings,
+            lost,
+            past,
+            () -> Math.max(shardFixedTo.getAsLong(), decidedSettledTo()));
     recaller = new Recaller(rule, findings, lost, past, pager);
     open = new OpenWindows(rule, place, coverage, findings, lost, violations);
     settlement = new Settlement(rule, place, coverage, findings, lost, violations, open, recaller);
@@ -130,8 +144,11 @@ final class PlaceDecider {
   /** The window after the last one that is Clear or broken, or 0. */
   long decidedTo() {
     long brokenTo = Math.max(findings.brokenTo(), violations.end());
-    return Math.max(
-        brokenTo, settlement.settledTo() > findings.firstWindow() ? settlement.settledTo() : 0);
+    return Math.max(brokenTo, decidedSettledTo());
+  }
+
+  private long decidedSettledTo() {
+    return settlement.settledTo() > findings.firstWindow() ? settlement.settledTo() : 0;
   }
 
   boolean isInForce(long window) {

@@ -42,6 +42,9 @@ final class PlaceDeciders {
   /** Those that a snapshot has yet to encode. */
   private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
 
+  /** No change of the mission can apply before this window, as one of them has decided it. */
+  private long fixedTo;
+
   PlaceDeciders(Rulebook rulebook, Ownership ownership, FleetCoverage coverage, Archive archive) {
     this.rulebook = rulebook;
     mission = rulebook.mission();
@@ -52,7 +55,7 @@ final class PlaceDeciders {
         boolean owned = ownership.owns(rule.index(), place);
         numberOf[rule.index()][place] = owned ? all.size() : NOT_OWNED;
         if (owned) {
-          all.add(new PlaceDecider(rulebook, rule, place, coverage, archive));
+          all.add(new PlaceDecider(rulebook, rule, place, coverage, archive, this::fixedTo));
         }
       }
     }
@@ -92,6 +95,14 @@ final class PlaceDeciders {
 
   void finishSaving() {
     unsaved.keepAll();
+  }
+
+  long fixedTo() {
+    return fixedTo;
+  }
+
+  void fixBefore(long window) {
+    fixedTo = Math.max(fixedTo, window);
   }
 
   /** The live set. */

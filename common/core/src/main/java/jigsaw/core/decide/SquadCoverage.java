@@ -77,6 +77,17 @@ final class SquadCoverage {
     }
   }
 
+  /** No view goes on holding the agent in its place by an off that a stolen key has sealed. */
+  void endStolenOff(int agent) {
+    Mission mission = rulebook.mission();
+    for (SquadView view : streams.values()) {
+      Coverage entry = view.of(agent);
+      if (entry.mayRestOnStolenKey(mission)) {
+        view.put(entry.heldOnlyUntil(mission.trustedUntilMs(agent)));
+      }
+    }
+  }
+
   boolean hasLosses() {
     return lastLossMs >= 0;
   }
@@ -113,6 +124,15 @@ final class SquadCoverage {
       }
     }
     return fewest != null ? fewest.until(to) : newView().losses(rule, place, window, window);
+  }
+
+  /** The same by the most that is known of each lost agent, for a window that others may block. */
+  Losses knownLosses(Rule rule, int place, long window) {
+    Blocking blocking = new Blocking(rulebook);
+    return roster.stream()
+        .filter(entry -> rulebook.mission().service(entry.agent()).lost())
+        .map(entry -> blocking.ofLost(best(entry.agent()), rule, place, window))
+        .reduce(Losses.NONE, Losses::plus);
   }
 
   /** An agent whose past no replica has yet folded for the place, if there is one. */

@@ -85,6 +85,7 @@ final class OrderedChecks {
     sealer.accept(run);
     times.accept(run);
     if (counts(first)) {
+      reportEarlyFix(first.seq() - 1);
       if (!isExcused(run)) {
         limits.accept(run);
       }
@@ -113,6 +114,7 @@ final class OrderedChecks {
 
   /** Takes a marker all of whose events have been accepted, and says whether it sealed them. */
   boolean seal(Marker marker) {
+    reportEarlyFix(marker.lastSeq());
     Sealer.Outcome outcome = sealer.seal(marker);
     fault = outcome == Sealer.Outcome.SEALED ? null : Missing.Cause.WRONG_DIGEST;
     if (outcome == Sealer.Outcome.EVENTS_BEHIND_IT) {
@@ -143,6 +145,15 @@ final class OrderedChecks {
   void twoAccounts(long seq) {
     fault = Missing.Cause.TWO_ACCOUNTS;
     reportTwoAccounts(Math.min(mission.windowOf(sealer.markedEndMs()), mission.lastWindow()), seq);
+  }
+
+  /**
+   * What follows that event proves a stay into the mission, which the roster may have ruled out.
+   */
+  private void reportEarlyFix(long seq) {
+    if (seq > 0 && positionTracker.deniedEarlySeq() == seq) {
+      sink.breach(Breach.ofEarlyFix(mission, agent, seq));
+    }
   }
 
   private void reportIfBehindMarker(EventView event) {

@@ -89,6 +89,18 @@ final class PositionTracker {
         : null;
   }
 
+  /**
+   * The number of its last fix, if that is from before it counts and the roster denies it; or 0.
+   */
+  long deniedEarlySeq() {
+    Fix start = lastFix.isEmpty() || isCounted() ? null : anchor();
+    return start != null
+            && Geo.distanceM(start.latE7(), start.lonE7(), lastFix.latE7(), lastFix.lonE7())
+                > rulebook.mission().positionErrorM()
+        ? lastFix.seq()
+        : 0;
+  }
+
   private static Fix fixOf(EventView event) {
     long offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
     return new Fix(Math.max(event.timeMs(), offUntilMs), event.latE7(), event.lonE7());
@@ -118,12 +130,19 @@ final class PositionTracker {
     doubtLate(LateRecord.heldBy(event));
   }
 
-  /** Raises the doubt of what a late record holds: a blind, or an action with no fix. */
+  /**
+   * Raises the doubt of what a late record holds: a blind, an action with no fix, or a second one.
+   */
   private void doubtLate(@Nullable Event held) {
     if (held == null) {
       return;
     }
+    Lookalike lookalike = Lookalike.of(held);
+    Concerns second = lookalike == null ? null : lookalike.actions();
     for (Rule rule : rulebook.rules()) {
+      if (second != null && isHidden(rule, second, held.timeMs())) {
+        doubtLate(rule, Doubt.ANY_PLACE, held, Missing.Cause.UNKNOWN_ACTION, held.timeMs());
+      }
       if (held.type() == EventType.BLIND) {
         if (isHidden(rule, Concerns.of(held), held.timeMs())) {
           doubtLate(rule, Doubt.ANY_PLACE, held, Missing.Cause.BLIND, held.value());

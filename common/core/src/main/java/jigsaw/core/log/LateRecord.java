@@ -50,7 +50,8 @@ public final class LateRecord {
 
   /**
    * What a late record holds, under the record's number and without its other fields: a collect, an
-   * emit, a blind, or else a position. Null for any other event, and for one that cannot be read.
+   * emit, a blind, or else a position. An action keeps a trace of a second one, for {@link
+   * Lookalike}. Null for any other event, and for one that cannot be read.
    */
   public static @Nullable Event heldBy(Event event) {
     if (!isNamedAsOne(event) || event.value() != 0 || !event.site().isEmpty()) {
@@ -158,9 +159,27 @@ public final class LateRecord {
     Event event =
         switch (type) {
           case "collect" ->
-              Event.collect(
-                  timeMs, lat, lon, required(fields, "kind"), fields.getOrDefault("site", ""));
-          case "emit" -> Event.emit(timeMs, lat, lon, Long.parseLong(required(fields, "amount")));
+              new Event(
+                  0,
+                  timeMs,
+                  EventType.COLLECT,
+                  lat,
+                  lon,
+                  fields.containsKey("amount") ? 1 : 0,
+                  required(fields, "kind"),
+                  fields.getOrDefault("site", ""),
+                  "");
+          case "emit" ->
+              new Event(
+                  0,
+                  timeMs,
+                  EventType.EMIT,
+                  lat,
+                  lon,
+                  Long.parseLong(required(fields, "amount")),
+                  fields.getOrDefault("kind", ""),
+                  "",
+                  "");
           case "blind" ->
               Event.blind(
                   timeMs,

@@ -44,6 +44,9 @@ public record Lookalike(Set<EventType> meant, String kind, long untilMs) {
 
   /** Null for an event that is what its type says. */
   public static @Nullable Lookalike of(Event event) {
+    if (event.type() == EventType.COLLECT || event.type() == EventType.EMIT) {
+      return ofSecondAction(event);
+    }
     boolean other = event.type() == EventType.OTHER;
     if (!other && event.type() != EventType.POSITION) {
       return null;
@@ -83,6 +86,21 @@ public record Lookalike(Set<EventType> meant, String kind, long untilMs) {
     return meant.isEmpty() && kind.isEmpty()
         ? null
         : new Lookalike(meant, kind, Math.min(untilMs, Event.MAX_TIME_MS));
+  }
+
+  /** An action counts as its type, and may also have been the other one. */
+  private static @Nullable Lookalike ofSecondAction(Event action) {
+    Map<String, String> fields = fieldsOf(action.extra());
+    if (action.type() == EventType.COLLECT) {
+      return action.value() != 0 || fields.containsKey("amount")
+          ? new Lookalike(EnumSet.of(EventType.EMIT), "", 0)
+          : null;
+    }
+    if (!action.site().isEmpty()) {
+      return new Lookalike(EnumSet.of(EventType.COLLECT), "", 0);
+    }
+    String kind = action.label().isEmpty() ? fields.getOrDefault("kind", "") : action.label();
+    return kind.isEmpty() ? null : new Lookalike(EnumSet.noneOf(EventType.class), kind, 0);
   }
 
   private static boolean isAlike(String type, String plain, Action action) {

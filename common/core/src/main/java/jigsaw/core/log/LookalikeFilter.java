@@ -14,9 +14,7 @@ final class LookalikeFilter {
           .toArray(byte[][]::new);
 
   private static final int PLAIN_HEADS =
-      1 << EventType.POSITION.ordinal()
-          | 1 << (EventType.EMIT.ordinal() | EventCodec.HAS_VALUE)
-          | 1 << (EventType.COLLECT.ordinal() | EventCodec.HAS_TEXT);
+      1 << EventType.POSITION.ordinal() | 1 << (EventType.EMIT.ordinal() | EventCodec.HAS_VALUE);
 
   /** Recent names of other types that are harmless without such a field, as encoded. */
   private final byte[][] harmless = new byte[64][0];
@@ -26,6 +24,9 @@ final class LookalikeFilter {
       return null;
     }
     EventType type = event.type();
+    if (type == EventType.COLLECT || type == EventType.EMIT) {
+      return isSingleAction(event) ? null : Lookalike.of(event.toEvent());
+    }
     if (type != EventType.OTHER && type != EventType.POSITION) {
       return null;
     }
@@ -53,6 +54,30 @@ final class LookalikeFilter {
       harmless[slot] = Arrays.copyOfRange(bytes, start, extra);
     }
     return found;
+  }
+
+  /** True only if a collect or an emit has nothing of the other. */
+  private static boolean isSingleAction(EventReader action) {
+    boolean emit = action.type() == EventType.EMIT;
+    if (!emit && action.value() != 0) {
+      return false;
+    }
+    if ((action.head() & EventCodec.HAS_TEXT) == 0) {
+      return true;
+    }
+    byte[] bytes = action.bytes();
+    int at = action.valueStart();
+    for (boolean more = (action.head() & EventCodec.HAS_VALUE) != 0; more; at++) {
+      more = bytes[at] < 0;
+    }
+    // Passes over the kind and the site, if their lengths take one byte each.
+    for (int text = 0; text < 2; text++) {
+      if (bytes[at] < 0 || (emit && bytes[at] > 0)) {
+        return false;
+      }
+      at += bytes[at] + 1;
+    }
+    return !hasTelltale(bytes, at + 1, action.position());
   }
 
   /** What the event holds, if it is a {@link LateRecord}. */

@@ -36,6 +36,17 @@ public record Breach(
     return new Breach(agent, window, Limit.CLOCK, events, Hindsight.ANY_VERSION, true);
   }
 
+  /** For an agent's last fix before it counts, which is not where the roster has it. */
+  public static Breach ofEarlyFix(Mission mission, int agent, long seq) {
+    long window = mission.windowOf(mission.countsFromMs(agent)) - 1;
+    return new Breach(agent, window, Limit.SPEED, List.of(new EventRange(agent, seq, seq)));
+  }
+
+  /** Such a breach is shown only if it contradicts a Clear: a robot may be driven to its start. */
+  public boolean isOfEarlyFix(Mission mission) {
+    return limit == Limit.SPEED && window < mission.windowOf(mission.countsFromMs(agent));
+  }
+
   public Breach under(Mission mission) {
     return new Breach(agent, window, limit, events, mission.changeNumber(), excused);
   }

@@ -129,6 +129,12 @@ public record Coverage(
         pastChangeNumber);
   }
 
+  /** Whether a key that has been revoked may have signed it. */
+  public boolean mayRestOnStolenKey(Mission mission) {
+    return fault == Missing.Cause.REVOKED_KEY
+        || mission.history().revokesAfter(changeNumber, agent);
+  }
+
   /** The same, if an off holds the agent in its place only until that time. */
   public Coverage heldOnlyUntil(long timeMs) {
     return anchor == null || anchor.timeMs() <= timeMs

@@ -61,4 +61,18 @@ final class Edits {
   static Mission endless(AgentSpec... agents) {
     return Field.mission(agents).endingAt(Mission.NO_END);
   }
+
+  static AgentSpec inSquad(String squad, AgentSpec agent) {
+    return new AgentSpec(
+        agent.name(),
+        squad,
+        agent.region(),
+        agent.start(),
+        agent.maxSpeedMps(),
+        agent.kinds(),
+        agent.sensorRangeM(),
+        agent.maxEmit(),
+        agent.area(),
+        agent.key());
+  }
 }

@@ -20,6 +20,7 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,37 @@ class ExplanationTest {
         .filteredOn(record -> !record.contradicts().isEmpty())
         .extracting(Verdict::broke)
         .containsOnly(Limit.RETIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orIsAFixFromBeforeTheMissionThatTheRosterDenies(boolean provedByMarker) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 3000), agent("b", 0));
+    shard.record(1, Event.position(at(0), lat(0), lon(0)));
+    shard.run(10, 10, 1);
+    shard.record(0, Event.position(at(-3600), lat(0), lon(0)));
+    if (provedByMarker) {
+      shard.seal(10, 0);
+    } else {
+      shard.record(0, Event.position(at(1), lat(0), lon(3000)));
+    }
+    shard.decide(14);
+    assertThat(shard.verdict(CELLS, 0).contradicted()).isTrue();
+    assertThat(shard.feed())
+        .filteredOn(record -> record.rule() == Verdict.LIMITS)
+        .singleElement()
+        .returns(0, Verdict::place)
+        .returns(at(0), Verdict::fromMs)
+        .returns(List.of(shard.verdict(CELLS, 0).subject()), Verdict::contradicts);
+  }
+
+  @Test
+  void anAgentThatIsDrivenToItsStartBreaksNoLimit() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 3000));
+    shard.record(0, Event.position(at(-60), lat(0), lon(0)));
+    shard.record(0, Event.position(at(1), lat(0), lon(3000)));
+    shard.run(10, 20, 0);
+    assertThat(shard.feed()).allMatch(Verdict::isAllClear);
   }
 
   @ParameterizedTest
@@ -153,6 +185,20 @@ class ExplanationTest {
     shard.run(10, 10, 0);
 
     assertThat(shard.verdict(0, 0).answer()).isEqualTo(fenced ? Answer.CLEAR : Answer.UNKNOWN);
+  }
+
+  @Test
+  void aLostAgentIsNamedByWhatItSealedWhileASquadMateIsAwaited() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0), agent("c", 5000));
+    shard.record(0, Event.position(at(599), lat(0), lon(0)));
+    shard.run(600, 600, 0, 1, 2);
+    shard.follow(Amendment.end(shard.mission(), "a", at(620), true));
+    shard.decide(623);
+    assertThat(shard.decider().view().open(CELLS, 0, at(620)).getFirst().missing())
+        .contains(new Missing(0, 2, Missing.OPEN, at(600), Missing.Cause.DECLARED_LOST));
+    assertThat(shard.decider().view().open(CELLS, 1, at(620)).getFirst().missing())
+        .extracting(Missing::agent)
+        .containsExactly(1, 2);
   }
 
   @Test

@@ -29,6 +29,7 @@ import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Late records come while their windows are in memory (40 s), and once they are archived. */
@@ -181,6 +182,21 @@ class LateRecordTest {
     shard.run(20, 20, LATE);
 
     assertThat(shard.verdict(ZONES, 10).evidence()).isEqualTo(Evidence.LOST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"collect, 1", "emit, 0"})
+  void aRecordOfTwoActionsIsDoubtForTheSecond(String type, int doubtedRule) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0));
+    shard.run(10, 30, LATE);
+    String record =
+        "{\"record\":{\"t\":%d,\"type\":\"%s\",\"lat\":54,\"lon\":-1.5,\"kind\":\"a\",\"amount\":1}}"
+            .formatted(at(11), type);
+    shard.record(
+        LATE, new Event(0, at(32), EventType.OTHER, lat(0), lon(0), 0, "late", "", record));
+    shard.run(40, 40, LATE);
+    assertMarked(shard.verdict(doubtedRule, 10), Missing.Cause.UNKNOWN_ACTION);
+    assertThat(shard.verdict(1 - doubtedRule, 10).isAllClear()).isTrue();
   }
 
   private static Event late(Event held, long seconds, double eastM) {

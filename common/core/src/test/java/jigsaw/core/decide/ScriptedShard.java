@@ -1,6 +1,7 @@
 package jigsaw.core.decide;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -97,13 +98,28 @@ public final class ScriptedShard implements EventSource {
 
   /** The same for a change that the squads have folded past. */
   void followByFoldingAnew(Amendment change) {
+    followByFoldingAnew(change, IntStream.range(0, folds.size()).toArray());
+  }
+
+  /** The other squads carry their folds over. */
+  void followByFoldingAnew(Amendment change, int... squads) {
     rulebook = new Rulebook(change.mission());
     ByteWriter saved = new ByteWriter();
     decider.write(saved);
     decider = newDecider();
     decider.restore(new ByteReader(saved.toBytes()));
     decider.fence(Mission.NO_END);
-    refill();
+    List<SquadFold> before = folds;
+    folds = newFolds();
+    for (int squad = 0; squad < before.size(); squad++) {
+      if (Arrays.binarySearch(squads, squad) >= 0) {
+        rulebook.roster().members(squad).forEach(this::foldStored);
+      } else {
+        ByteWriter carried = new ByteWriter();
+        before.get(squad).write(carried);
+        folds.get(squad).restore(new ByteReader(carried.toBytes()));
+      }
+    }
   }
 
   /** Another replica begins to fold anew, and gets as far as the agent's first marker. */
@@ -147,17 +163,19 @@ public final class ScriptedShard implements EventSource {
   /** Every squad loses its state, and starts again from what is stored. */
   void refill() {
     folds = newFolds();
-    for (int agent = 0; agent < mission().agents().size(); agent++) {
-      LogBase base = base(agent);
-      if (base != null) {
-        foldOf(agent).skipTo(base);
-      }
-      for (Event event :
-          log(agent).subList(base == null ? 0 : (int) base.lastSeq(), log(agent).size())) {
-        foldOf(agent).fold(new EventBatch(agent, List.of(event)));
-      }
-      markers.getOrDefault(agent, List.of()).forEach(foldOf(agent)::fold);
+    IntStream.range(0, mission().agents().size()).forEach(this::foldStored);
+  }
+
+  private void foldStored(int agent) {
+    LogBase base = base(agent);
+    if (base != null) {
+      foldOf(agent).skipTo(base);
     }
+    for (Event event :
+        log(agent).subList(base == null ? 0 : (int) base.lastSeq(), log(agent).size())) {
+      foldOf(agent).fold(new EventBatch(agent, List.of(event)));
+    }
+    markers.getOrDefault(agent, List.of()).forEach(foldOf(agent)::fold);
   }
 
   RangeSet expired(int agent) {

@@ -2,6 +2,7 @@ package jigsaw.core.decide;
 
 import static jigsaw.core.decide.ScriptedShard.CELLS;
 import static jigsaw.core.decide.ScriptedShard.SITES;
+import static jigsaw.core.decide.ScriptedShard.ZONES;
 import static jigsaw.core.decide.ScriptedShard.at;
 import static jigsaw.core.sample.Field.agent;
 import static jigsaw.core.sample.Field.lat;
@@ -81,6 +82,20 @@ class WithdrawnFactTest {
   }
 
   @Test
+  void norInTheViewOfAReplicaThatDiedBeforeTheRevocation() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 100), agent("b", 0));
+    shard.record(0, Event.off(at(1), lat(0), lon(100), at(3600)));
+    shard.record(1, Event.off(at(1), lat(0), lon(0), at(3600)));
+    shard.run(10, 10, 0, 1);
+    shard.takeOver();
+    shard.follow(new KeyTheft(0, at(25)).amend(shard.mission()));
+    shard.decide(603);
+    assertThat(shard.verdict(CELLS, 10).isAllClear()).isTrue();
+    assertThat(shard.verdict(CELLS, 590).answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(shard.verdict(CELLS, 1, 100).isAllClear()).isTrue();
+  }
+
+  @Test
   void aReplicaThatFoldsAnewDoesNotBringThatStayBack() {
     ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));
     shard.record(0, Event.off(at(1), lat(0), lon(0), at(3600)));
@@ -144,6 +159,52 @@ class WithdrawnFactTest {
     shard.refill();
     shard.decide(29);
     assertThat(logged).filteredOn(fact -> fact.rule() == SITES).hasSize(1);
+  }
+
+  /**
+   * A silent agent keeps all windows open until the sightings have left memory. Only the one at 45
+   * s meets the other kind, and its squad has no reason to fold anew.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsAnArchivedOne(boolean comesLast) {
+    Mission before =
+        Edits.withRule(
+            Edits.endless(agent("a", 0), Edits.inSquad("t", agent("b", 0)), agent("c", 0)),
+            SITES,
+            rule -> Edits.ofFleet(Edits.within(rule, 600_000)));
+    before = Edits.withRule(Edits.withRule(before, ZONES, Edits::ofFleet), CELLS, Edits::ofFleet);
+    ScriptedShard shard = new ScriptedShard(before);
+    Event between = Event.collect(at(45), lat(0), lon(20), "a", "near");
+    shard.record(0, Event.collect(at(5), lat(0), lon(20), "a", "near"));
+    shard.record(0, Event.collect(at(65), lat(0), lon(20), "a", "later"));
+    if (!comesLast) {
+      shard.record(1, between);
+    }
+    shard.run(70, 1400, 0);
+    shard.record(0, Event.collect(at(1401), lat(0), lon(20), "a", "near"));
+    shard.run(1410, 1420, 0);
+    if (comesLast) {
+      shard.record(1, between);
+      shard.decide(1424);
+    }
+    assertThat(shard.decider().view().undecidedFromMs()).isEqualTo(at(0));
+    shard.followByFoldingAnew(
+        Amendment.apply(
+            before,
+            Edits.withRule(
+                before,
+                SITES,
+                rule ->
+                    rule.withPlaces(
+                        List.of(
+                            rule.places().get(0), rule.places().get(1), Edits.site("later", 40)))),
+            at(60)),
+        0);
+    shard.record(2, Event.collect(at(630), lat(0), lon(-20), "b", "near"));
+    shard.run(1430, 1430, 0, 1, 2);
+    assertThat(shard.verdict(SITES, 630).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(shard.verdict(SITES, 650).answer()).isEqualTo(Answer.CLEAR);
   }
 
   /** After 200 windows the sighting is in the archive. */

@@ -40,18 +40,27 @@ public final class KeyChanges {
    * new version of the mission, so that each shard stops believing them at one entry of its log.
    */
   public static Administration.Change revoke(String agent, String newKey, long stolenMs) {
+    return revoke(agent, newKey, stolenMs, stolenMs);
+  }
+
+  /** The same from {@code fromMs}, which is earlier if the agent owed markers at the theft. */
+  public static Administration.Change revoke(
+      String agent, String newKey, long stolenMs, long fromMs) {
     return (current, nowMs) -> {
       if (stolenMs > nowMs) {
         throw new RefusedChangeException("the time of the theft lies in the future");
       }
-      String note = "the earlier ones are revoked from " + Instant.ofEpochMilli(stolenMs);
-      Outcome replaced = replace(current, Map.of(agent, newKey), 0, stolenMs, note);
+      String note =
+          "the earlier ones are revoked from "
+              + Instant.ofEpochMilli(fromMs)
+              + (fromMs < stolenMs ? ", since it was sealed no further at the theft" : "");
+      Outcome replaced = replace(current, Map.of(agent, newKey), 0, fromMs, note);
       Mission mission = current.mission();
-      KeyTheft theft = new KeyTheft(new Roster(mission).agentNamed(agent), stolenMs);
+      KeyTheft theft = new KeyTheft(new Roster(mission).agentNamed(agent), fromMs);
       Map<Integer, List<KeyRing.Key>> changed = new TreeMap<>(replaced.next().keys().changed());
       for (int log : theft.logsIn(mission)) {
         if (log != theft.agent()) {
-          changed.put(log, limited(current.keys().of(mission, log), 0, stolenMs));
+          changed.put(log, limited(current.keys().of(mission, log), 0, fromMs));
         }
       }
       Outcome amended =

@@ -42,4 +42,10 @@ public interface MissionQueries {
 
   /** Fails with {@link UnavailableException}. */
   CompletableFuture<Situation> situation();
+
+  /**
+   * The start of the first window that the agent had not sealed at that time, or the time itself if
+   * it owed no marker then. Fails with {@link UnavailableException}.
+   */
+  CompletableFuture<Long> unsealedFromMsAt(int agent, long timeMs);
 }

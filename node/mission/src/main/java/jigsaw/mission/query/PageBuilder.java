@@ -211,6 +211,16 @@ final class PageBuilder {
                 agent.over(mission.startOf(overturned.first(i)), mission.endOf(overturned.last(i))),
                 true));
       }
+
+      RangeSet backdated = decider.view().backdated(span.place());
+      for (int i = 0; i < backdated.rangeCount(); i++) {
+        records.add(
+            RollupSweep.backdated(
+                agent.over(
+                    Math.max(markedToMs, mission.startOf(backdated.first(i))),
+                    Math.min(toMs, mission.endOf(backdated.last(i)))),
+                coverage));
+      }
     }
     return records;
   }

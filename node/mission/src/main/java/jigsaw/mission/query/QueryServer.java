@@ -103,6 +103,7 @@ public final class QueryServer {
               });
       case ShardQuery.Needed _ ->
           whenCurrent(call, () -> answerOnWorker(call, ShardNeeds.of(state)::write));
+      case ShardQuery.Unsealed unsealed -> whenCurrent(call, () -> tell(call, unsealed));
       case ShardQuery.Look look -> whenCurrent(call, () -> look(call, look));
       case ShardQuery.Scan scan -> whenCurrent(call, () -> scan(call, scan));
       case ShardQuery.Fence(long revision, long fromMs) -> {
@@ -145,6 +146,16 @@ public final class QueryServer {
             }
           });
     }
+  }
+
+  private void tell(Call call, ShardQuery.Unsealed asked) {
+    if (asked.agent() >= state.selector().mission().agents().size()) {
+      refuse(call);
+      return;
+    }
+    long fromMs = state.decider().view().unsealedFromMsAt(asked.agent(), asked.timeMs());
+    inHand.remove(call);
+    answer(call, out -> out.signed(fromMs));
   }
 
   private void look(Call call, ShardQuery.Look look) {

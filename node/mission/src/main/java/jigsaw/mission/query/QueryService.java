@@ -142,6 +142,12 @@ public final class QueryService implements MissionQueries {
         .orElseThrow();
   }
 
+  @Override
+  public CompletableFuture<Long> unsealedFromMsAt(int agent, long timeMs) {
+    int shard = known.get().placement().shardOf(Verdict.LIMITS, agent);
+    return ask(shard, new ShardQuery.Unsealed(agent, timeMs), ByteReader::signed);
+  }
+
   private CompletableFuture<Situation> look(int shard) {
     return ask(shard, new ShardQuery.Look(selector().mission().changeNumber()), Situation::read);
   }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import jigsaw.core.report.Coverage;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
@@ -31,6 +32,7 @@ final class RollupSweep {
     LOST,
     AT_RISK,
     CONTRADICTED,
+    BACKDATED,
     UNAVAILABLE
   }
 
@@ -75,8 +77,25 @@ final class RollupSweep {
     }
   }
 
+  /**
+   * Goes with an unsealed agent's Unknown, if its squad or region may have been shown as Clear
+   * before a change put it there. That Clear then stays, and is marked.
+   */
+  static Verdict backdated(Verdict.Subject about, Coverage agent) {
+    return Verdict.questionedClear(about, List.of(agent.missingAs(Missing.Cause.FOLDING)));
+  }
+
+  private static boolean isBackdated(Verdict verdict) {
+    return verdict.rule() == Verdict.LIMITS
+        && verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.FOLDING);
+  }
+
   void add(Verdict verdict) {
     Verdict.Subject about = verdict.subject();
+    if (isBackdated(verdict)) {
+      count(about, Count.BACKDATED, true);
+      return;
+    }
     // An agent's Clear that a revoked key sealed stays one, and its lost evidence marks it.
     count(
         about,
@@ -89,7 +108,8 @@ final class RollupSweep {
     count(about, Count.OPEN, !verdict.settled());
     count(about, Count.LOST, verdict.evidence() == Evidence.LOST);
     count(about, Count.AT_RISK, verdict.atRisk());
-    count(about, Count.CONTRADICTED, verdict.contradicted());
+    // Some breaches are shown only for what they contradict, after their agent has been Clear.
+    count(about, Count.CONTRADICTED, verdict.contradicted() || !verdict.contradicts().isEmpty());
     if (!verdict.events().isEmpty() || !verdict.missing().isEmpty()) {
       allowance.spendOnInput(verdict.events().size());
       withDetail.add(verdict);
@@ -101,7 +121,7 @@ final class RollupSweep {
   }
 
   List<Rollup> finish(Rollup.Level level, String name) {
-    NavigableMap<Long, Run> runs = sweep();
+    NavigableMap<Long, Run> runs = sweep(level);
     for (Verdict verdict : withDetail) {
       long fromMs = Objects.requireNonNull(runs.floorKey(verdict.fromMs()));
       for (Run run : runs.subMap(fromMs, verdict.toMs()).values()) {
@@ -132,7 +152,7 @@ final class RollupSweep {
     return rollups;
   }
 
-  private NavigableMap<Long, Run> sweep() {
+  private NavigableMap<Long, Run> sweep(Rollup.Level level) {
     NavigableMap<Long, Run> runs = new TreeMap<>();
     int[] counts = new int[COUNTS];
     Run run = null;
@@ -147,7 +167,7 @@ final class RollupSweep {
         run = null;
         continue;
       }
-      Outcome outcome = outcomeOf(counts);
+      Outcome outcome = outcomeOf(counts, level);
       if (run == null || !run.outcome.equals(outcome)) {
         run = new Run(outcome);
         runs.put(change.getKey(), run);
@@ -157,7 +177,7 @@ final class RollupSweep {
     return runs;
   }
 
-  private Outcome outcomeOf(int[] counts) {
+  private Outcome outcomeOf(int[] counts, Rollup.Level level) {
     int places = counts[Count.EXPECTED.ordinal()];
     Predicate<Count> any = count -> counts[count.ordinal()] > 0;
     boolean unavailable = any.test(Count.UNAVAILABLE);
@@ -167,6 +187,11 @@ final class RollupSweep {
       answer = Answer.VIOLATION;
     } else if (!unavailable && counts[Count.CLEAR.ordinal()] == places) {
       answer = Answer.CLEAR;
+    } else if (Rollups.isOfAgents(level)
+        && !unavailable
+        && any.test(Count.CLEAR)
+        && counts[Count.CLEAR.ordinal()] + counts[Count.BACKDATED.ordinal()] == places) {
+      return new Outcome(Answer.CLEAR, Evidence.LOST, false, any.test(Count.CONTRADICTED), false);
     }
     Evidence settled = any.test(Count.LOST) ? Evidence.LOST : Evidence.COMPLETE;
     boolean contradicted = any.test(Count.CONTRADICTED);

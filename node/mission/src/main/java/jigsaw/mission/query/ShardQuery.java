@@ -37,6 +37,9 @@ sealed interface ShardQuery {
   /** Asks for the {@link ShardNeeds}. */
   record Needed() implements ShardQuery {}
 
+  /** Asks an agent's own shard from when it was unsealed at that time. */
+  record Unsealed(int agent, long timeMs) implements ShardQuery {}
+
   /** What a scan's records carry. */
   enum Detail {
     FULL,
@@ -52,6 +55,7 @@ sealed interface ShardQuery {
     switch (this) {
       case Head _ -> out.u8(0);
       case Needed _ -> out.u8(5);
+      case Unsealed(int agent, long timeMs) -> out.u8(6).varint(agent).signed(timeMs);
       case Look look -> out.u8(3).varint(look.changeNumber);
       case Follow follow -> out.u8(1).signed(follow.position);
       case Fence(long revision, long fromMs) -> out.u8(4).varint(revision).varint(fromMs);
@@ -67,7 +71,8 @@ sealed interface ShardQuery {
   }
 
   static ShardQuery read(ByteReader in) {
-    return switch (in.index(6)) {
+    return switch (in.index(7)) {
+      case 6 -> new Unsealed(in.index(), in.signed());
       case 3 -> new Look(in.index());
       case 0 -> new Head();
       case 5 -> new Needed();

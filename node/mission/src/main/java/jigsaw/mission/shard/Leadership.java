@@ -93,7 +93,10 @@ final class Leadership {
       if (inner.stripe() != stripe || node >= stripes.placement().get().nodes().size()) {
         throw new MalformedException("a relayed message is from no known stripe");
       }
-      take(from, node, inner);
+      // The member that passed it on may not have heard of a revocation yet.
+      if (!stripes.placement().get().nodes().get(node).isRevoked()) {
+        take(from, node, inner);
+      }
     } else {
       take(from, from, message);
     }

@@ -25,7 +25,7 @@ final class AdminActions {
     NodeActions.addTo(actions, services);
     RestoreActions.addTo(actions);
     RetentionActions.addTo(actions);
-    SecretActions.addTo(actions);
+    SecretActions.addTo(actions, services);
     return actions;
   }
 

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.client.OperatorTokens;
+import jigsaw.core.spec.Mission;
+import jigsaw.mission.Thefts;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.KeyChanges;
 import jigsaw.mission.control.Outcome;
@@ -18,9 +20,10 @@ final class SecretActions {
 
   private SecretActions() {}
 
-  static void addTo(Map<String, AdminEndpoints.Action> actions) {
+  static void addTo(Map<String, AdminEndpoints.Action> actions, NodeServices services) {
     actions.put("key-rotate", AdminActions.of(SecretActions::rotate, "keys", "grace_s"));
-    actions.put("key-revoke", AdminActions.of(SecretActions::revoke, "agent", "key", "stolen"));
+    actions.put(
+        "key-revoke", AdminActions.of(body -> revoke(body, services), "agent", "key", "stolen"));
     // The CA's key is on no node, so this only puts a renewal on record.
     actions.put("certificate-renew", AdminActions.of(SecretActions::noteCertificate, "name"));
     actions.put("tokens-renew", AdminActions.of(SecretActions::renew, "admin_sha256", "read"));
@@ -42,9 +45,14 @@ final class SecretActions {
     return (current, _) -> new Outcome(current, changes);
   }
 
-  private static Administration.Change revoke(JsonNode body) {
-    return KeyChanges.revoke(
-        AdminEndpoints.text(body, "agent"), key(body, "key"), OrderFields.timeMs(body, "stolen"));
+  private static Administration.Change revoke(JsonNode body, NodeServices services) {
+    String agent = AdminEndpoints.text(body, "agent");
+    String key = key(body, "key");
+    long stolenMs = OrderFields.timeMs(body, "stolen");
+    Mission mission = services.administration().current().mission();
+    long fromMs =
+        Reply.awaitSilently(Thefts.distrustedFromMs(mission, services.queries(), agent, stolenMs));
+    return KeyChanges.revoke(agent, key, stolenMs, fromMs);
   }
 
   static Administration.Change renew(JsonNode body) {

@@ -137,6 +137,11 @@ final class ScriptedNode implements MissionQueries, Administration {
   }
 
   @Override
+  public CompletableFuture<Long> unsealedFromMsAt(int agent, long timeMs) {
+    return CompletableFuture.completedFuture(timeMs);
+  }
+
+  @Override
   public Cursor start() {
     return Cursor.start(CLUSTER_ID, feeds.size());
   }

@@ -52,6 +52,15 @@ class LookalikeTest {
           OTHER    | 0 | battery  |      | {"amount":5}            |
           OTHER    | 0 | radio    |      | {"link":{"amount":5}}   |
           OTHER    | 0 | fault    |      | {"kind":"motor"}        |
+          COLLECT  | 5 | a        | near |                         | 1 unknown_action
+          COLLECT  | 0 | a        | near | {"amount":5}            | 1 unknown_action
+          COLLECT  | 0 | a        |      | {"amount":5}            | 1 unknown_action
+          COLLECT  | 0 | a        | near | {"lens":{"amount":5}}   |
+          EMIT     | 5 | a        |      |                         | 0 unknown_action
+          EMIT     | 5 |          | near |                         | 0 unknown_action
+          EMIT     | 5 |          |      | {"kind":"a"}            | 0 unknown_action
+          EMIT     | 5 |          |      | {"kind":"lora"}         |
+          EMIT     | 5 |          |      | {"site":"near"}         |
           OTHER    | 0 | Off      |      |                         |
           """)
   void raisesDoubtForTheRulesThatItCouldChange(

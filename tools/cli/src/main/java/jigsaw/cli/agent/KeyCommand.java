@@ -17,6 +17,7 @@ import jigsaw.client.OperatorTokens;
 import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.change.KeyTheft;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.InputException;
@@ -151,7 +152,10 @@ public final class KeyCommand {
       ObjectNode fields = Json.MAPPER.createObjectNode().put("agent", agent).put("stolen", since);
       fields.put("key", key != null ? key : order.newKeys(List.of(agent)).get(agent));
       ObjectNode entry = order.sendAndKeep("key-revoke", fields);
-      listClears(clientAt(order.folder(), entry), agent, Times.parse(since), order.json());
+      ClusterClient client = clientAt(order.folder(), entry);
+      Mission mission = client.mission();
+      long revokedMs = mission.trustedUntilMs(new Roster(mission).agentNamed(agent));
+      listClears(client, agent, Math.min(revokedMs, Times.parse(since)), order.json());
       return 0;
     }
   }

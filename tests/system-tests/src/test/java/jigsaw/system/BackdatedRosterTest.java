@@ -1,0 +1,66 @@
+package jigsaw.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.query.Rollup;
+import jigsaw.mission.query.Selection;
+import org.junit.jupiter.api.Test;
+
+/** One agent of each post is silent, so no place is decided and a change may be dated back. */
+class BackdatedRosterTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 60_000, Mission.NO_END);
+  private final Mission mission = cluster.mission;
+
+  @Test
+  void aClearSquadThatGainsAnAgentStaysClearAndIsMarked() {
+    AgentSpec sealed = mission.agents().getFirst();
+    cluster.agents.stream()
+        .filter(agent -> mission.agents().get(agent.index).squad().equals(sealed.squad()))
+        .forEach(agent -> agent.mark(cluster.lastEndedWindow()));
+    cluster.world.runFor(3000);
+    assertThat(firstWindowOf(sealed.squad()).answer()).isEqualTo(Answer.CLEAR);
+
+    List<AgentSpec> added = List.of(like(sealed, sealed.squad(), 100), like(sealed, "new", 101));
+    cluster.order(
+        MissionChanges.apply(
+            mission.withAgents(Stream.concat(mission.agents().stream(), added.stream()).toList()),
+            mission.startsMs()));
+    cluster.world.runFor(3000);
+
+    assertThat(firstWindowOf(sealed.squad()))
+        .returns(Answer.CLEAR, Rollup::answer)
+        .returns(Evidence.LOST, Rollup::evidence);
+    assertThat(firstWindowOf("new").answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  private static AgentSpec like(AgentSpec other, String squad, int key) {
+    return new AgentSpec(
+        "added-" + key,
+        squad,
+        other.region(),
+        other.start(),
+        other.maxSpeedMps(),
+        other.kinds(),
+        other.sensorRangeM(),
+        other.maxEmit(),
+        other.area(),
+        Posts.key(key).publicBase64());
+  }
+
+  private Rollup firstWindowOf(String squad) {
+    Selection first =
+        new Selection(
+            Selection.ALL.rule(), "", mission.startsMs(), mission.endOf(mission.firstWindow()));
+    return cluster.await(cluster.queries(0).rollups(Rollup.Level.SQUAD, first)).stream()
+        .filter(rollup -> rollup.name().equals(squad))
+        .findFirst()
+        .orElseThrow();
+  }
+}

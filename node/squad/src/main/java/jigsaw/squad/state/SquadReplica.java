@@ -180,6 +180,11 @@ public final class SquadReplica {
     return heard;
   }
 
+  /** A move whose other survivor is silent retreats, and its leaver is then a partner again. */
+  public boolean expectsSecondCopy(long nowMs) {
+    return peersAmong(membership.members()).stream().anyMatch(peer -> peer.isHeard(nowMs));
+  }
+
   public SquadStatus status(long nowMs, boolean diskFit) {
     int copies = reconciled && diskFit && !isLearner() ? 1 : 0;
     for (Peer peer : peersAmong(membership.members())) {

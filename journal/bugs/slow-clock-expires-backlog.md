@@ -12,4 +12,7 @@ the time of a round, and not the stored stamps.
 
 **Test.** `RetentionClockTest.evidenceThatIsRecoveredUnderASlowClockIsNotTakenForOld`, seen to fail. It also holds that such evidence expires in the end.
 
+The first version of the fix passed that test, and the tester's script still failed. On real threads the store recovered before the node had begun to doubt its clock.
+A node now does that first (`aNodeDoubtsItsClockBeforeItOpensAnyFolder`, seen to fail).
+
 **Cost.** What a start recovers may be kept until the next segment is as old as the setting.

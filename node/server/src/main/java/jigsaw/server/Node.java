@@ -11,6 +11,7 @@ import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.host.WallClock;
 import jigsaw.mission.FencedAdministration;
 import jigsaw.mission.MissionTier;
 import jigsaw.mission.control.Administration;
@@ -55,6 +56,7 @@ public final class Node {
       ControlSettings settings,
       StoreSettings storeSettings) {
     Host host = Forwarding.withDisks(machine, SalvagingDisk::new);
+    host.clock().holdTo(WallClock.Bounds.UNHEARD);
     self = peers.self();
     List<Placement.Node> founders = first.placement().nodes();
     String name =

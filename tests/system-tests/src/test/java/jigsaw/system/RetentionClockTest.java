@@ -3,13 +3,20 @@ package jigsaw.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import jigsaw.host.Forwarding;
+import jigsaw.host.Host;
+import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
+import jigsaw.mission.control.ControlSettings;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RetentionSetting;
+import jigsaw.server.Node;
 import jigsaw.squad.query.EvidencePage;
+import jigsaw.store.StoreSettings;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +73,31 @@ class RetentionClockTest {
     fresh.world.runFor(500_000);
     assertThat(fresh.await(fresh.node(1).squads().evidence(0, 1)))
         .isInstanceOf(EvidencePage.Expired.class);
+  }
+
+  /** Real workers read the disk while the node is still being made. */
+  @Test
+  void aNodeDoubtsItsClockBeforeItOpensAnyFolder() {
+    SimHost host = new World(1).addMachine().host();
+    List<Boolean> agreed = new ArrayList<>();
+    Host watched =
+        Forwarding.withDisks(
+            host,
+            disk -> {
+              agreed.add(host.clock().isAgreed());
+              return disk;
+            });
+
+    var _ =
+        new Node(
+            watched,
+            host.peers(),
+            1,
+            cluster.node(0).control().current(),
+            ControlSettings.DEFAULT,
+            StoreSettings.DEFAULT);
+
+    assertThat(agreed).containsOnly(false);
   }
 
   @Test

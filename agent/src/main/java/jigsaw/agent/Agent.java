@@ -367,6 +367,9 @@ public final class Agent {
 
     @Override
     public void refused(int node, ToAgent.Refused refusal) {
+      if (refusal.cause() == ToAgent.Refused.Cause.PROTOCOL) {
+        redelivery.stopAsking();
+      }
       if (refusal.cause() != ToAgent.Refused.Cause.BUSY) {
         List<Placement.Node> known = group.placement().nodes();
         String nodeName = node < known.size() ? known.get(node).name() : "a new node";
@@ -389,11 +392,13 @@ public final class Agent {
     @Override
     public void updated(byte[] missionUpdate, boolean afresh) {
       updating = true;
+      uplink.offerRejectedAgain();
       group.signer().execute(() -> compile(missionUpdate, afresh));
     }
 
     @Override
     public void unchanged() {
+      uplink.offerRejectedAgain();
       if (!updating) {
         uplink.stopWithholding();
       }

@@ -22,15 +22,23 @@ final class Dating {
     void said(Line line);
   }
 
+  /** An action that is older than this, and than the mission, more likely has a wrong time. */
+  private static final long MISDATED_MS = 60_000;
+
+  /** The same in a log that has not begun, which may still get the time before the mission. */
+  private static final long MISDATED_AT_FIRST_MS = 365L * 86_400_000;
+
   private final RobotClock clock;
   private final Before before;
   private final long offsetMs;
   private final long nowSteadyMs;
   private final long floorMs;
   private final long startMs;
+  private final long countsFromMs;
 
   /** Earlier runs lie between the log's floor and this run's start. */
-  Dating(RobotClock clock, Before before, long floorMs, long startSteadyMs) {
+  Dating(RobotClock clock, Before before, long floorMs, long startSteadyMs, long countsFromMs) {
+    this.countsFromMs = countsFromMs;
     this.clock = clock;
     this.before = before;
     offsetMs = clock.offsetMs();
@@ -39,7 +47,16 @@ final class Dating {
     this.floorMs = Math.min(floorMs, startMs);
   }
 
+  /** The line has the cluster's time, which was so long ago when it came. */
+  static boolean isMisdated(Line line, long ageMs, long logEndMs, long countsFromMs) {
+    return line.hasEvent()
+        && StandIns.isAction(line.event())
+        && line.timeMs() < countsFromMs
+        && ageMs > (logEndMs > countsFromMs ? MISDATED_MS : MISDATED_AT_FIRST_MS);
+  }
+
   void read(byte[] waiting, int earlierBytes, Listener listener) {
+    long logEndMs = floorMs;
     OptionalLong inheritedMs = shiftOfInherited(waiting);
     OptionalLong shiftMs = OptionalLong.empty();
     boolean drifted = false;
@@ -58,11 +75,17 @@ final class Dating {
           long atMs = shiftMs.isEmpty() ? startMs : run.timeMs() + shiftMs.getAsLong() + offsetMs;
           listener.started(run.afterUncleanStop(), atMs);
         }
-        case Waiting.Said(Line line, boolean dated, long leaptMs) -> {
+        case Waiting.Said(Line line, boolean dated, long leaptMs, long ageMs) -> {
           if (!earlier || (shiftMs.isPresent() && leaptMs == 0)) {
-            listener.said(onThisClock(line.shifted(shiftMs.orElse(0)), leaptMs));
+            Line timed = onThisClock(line.shifted(shiftMs.orElse(0)), leaptMs);
+            if (isMisdated(timed, ageMs, logEndMs, countsFromMs)) {
+              timed = onThisClock(line.shifted(ageMs + shiftMs.orElse(0)), leaptMs);
+              timed = timed.with(StandIns.of(line.event(), timed.timeMs(), timed.timeMs()));
+            }
+            logEndMs = Math.max(logEndMs, timed.timeMs());
+            listener.said(timed);
           } else if (dated && leaptMs == 0 && line.timeMs() <= startMs) {
-            unvouched = line;
+            unvouched = isMisdated(line, ageMs, logEndMs, countsFromMs) ? undated(line) : line;
           } else {
             listener.said(undated(line));
           }

@@ -59,7 +59,7 @@ final class Feeds {
     presentMs = group::presentMs;
     countsFromMs = group.mission().countsFromMs(log.agent());
     tolerance = group.mission().tolerance();
-    off = new OffPromise(log);
+    off = new OffPromise(log, recorder);
     sources = new Sources(group, log, recorder, off, this::doubt);
   }
 
@@ -98,15 +98,14 @@ final class Feeds {
     return recorded;
   }
 
-  /** Whether an event of that time would be a late record that counts for no window. */
-  boolean isBeforeAnyWindow(long timeMs) {
-    return timeMs < countsFromMs && log.floorMs() > countsFromMs;
+  long countsFromMs() {
+    return countsFromMs;
   }
 
   /** Takes a line that has just come. */
   Receipt take(Line said) {
     Line line = plain(said);
-    if (recorder.hasRoom() || line.isHangUp() || line.kind() == Line.Kind.FINAL) {
+    if (recorder.hasRoom() || line.mustFit()) {
       return admit(line);
     }
     // A numbered feed may send the line again, and its next number shows if it has not. Any other
@@ -125,6 +124,8 @@ final class Feeds {
     Receipt receipt = Receipt.NOTED;
     if (line.isHangUp()) {
       sources.hangUp(line);
+    } else if (line.kind() == Line.Kind.OPEN) {
+      sources.open(line);
     } else if (line.kind() == Line.Kind.LOST || line.kind() == Line.Kind.FINAL) {
       receipt = lose(line);
     } else {
@@ -319,6 +320,8 @@ final class Feeds {
     if (isStill(event)) {
       recorder.repeatFix(event.timeMs());
       recorder.markComplete(event.timeMs(), true);
+    } else if (off.isStanding(event)) {
+      recorder.admitStandingOff(event);
     } else {
       recorder.admit(event);
     }

@@ -51,7 +51,9 @@ public record Line(
     /** A client with no numbers has reported all, and its hanging up loses nothing. */
     LEAVE,
     /** A {@link #LOST} after which no feed will ever speak again. */
-    FINAL
+    FINAL,
+    /** A client has connected. It vouches for nothing until it speaks. */
+    OPEN
   }
 
   /**
@@ -126,6 +128,11 @@ public record Line(
 
   boolean isHangUp() {
     return kind == Kind.END && !isNumbered();
+  }
+
+  /** It is never refused for lack of room. */
+  boolean mustFit() {
+    return isHangUp() || kind == Kind.FINAL || kind == Kind.OPEN;
   }
 
   /** The latest that it can have happened. */

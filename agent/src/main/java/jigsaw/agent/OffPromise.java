@@ -13,14 +13,24 @@ import jigsaw.core.spec.Tolerance;
  */
 final class OffPromise {
   private final SpooledLog log;
+  private final Recorder recorder;
 
-  OffPromise(SpooledLog log) {
+  OffPromise(SpooledLog log, Recorder recorder) {
+    this.recorder = recorder;
     this.log = log;
   }
 
   /** Whether the robot's latest event is an off. */
   boolean lasts() {
     return last().lasts();
+  }
+
+  /** Whether the event is that off. */
+  boolean isStanding(Event event) {
+    LastOff off = last();
+    return event.type() == EventType.OFF
+        && off.lasts()
+        && off.equals(LastOff.begun(off.atMs(), event));
   }
 
   long beganMs() {
@@ -70,7 +80,7 @@ final class OffPromise {
 
   /** A quicker feed may have told of the return before the off came. */
   private void endIfOvertaken(long offMs) {
-    if (log.last().timeMs() - offMs > RobotClock.SLACK_MS) {
+    if (recorder.lastNewsMs() - offMs > RobotClock.SLACK_MS) {
       end(offMs);
     }
     log.staging().queued().stream()

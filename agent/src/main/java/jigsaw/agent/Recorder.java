@@ -5,6 +5,7 @@ import java.util.function.LongSupplier;
 import jigsaw.agent.spool.Spool;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.fold.AgentMonitor;
+import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -55,6 +56,8 @@ final class Recorder {
   /** When the robot itself last gave a fix in this run. */
   private long fixedMs;
 
+  private long lastNewsMs;
+
   /**
    * The event before the late records or blinds that end the log, if they lack a fix but deny none.
    */
@@ -72,6 +75,7 @@ final class Recorder {
     this.monitor = monitor;
     this.appended = appended;
     placedMs = log.completeMs();
+    lastNewsMs = log.last().timeMs();
     follow(mission);
   }
 
@@ -112,6 +116,31 @@ final class Recorder {
     }
     fixedMs = event.hasFix() && event.type() != EventType.BLIND ? timeMs : fixedMs;
     return append(event, timeMs);
+  }
+
+  /**
+   * The same for an off that nothing has followed. A late record promises nothing, so a late one is
+   * logged again from the log's end, unless the log has put the robot elsewhere meanwhile.
+   */
+  void admitStandingOff(Event off) {
+    Event last = lastPlace();
+    boolean again =
+        isLate(off.timeMs())
+            && (off.value() == Event.NO_UNTIL || off.value() > log.floorMs())
+            && (last.timeMs() <= off.timeMs()
+                || !last.hasFix()
+                || !off.hasFix()
+                || Geo.distanceM(last.latE7(), last.lonE7(), off.latE7(), off.lonE7())
+                    <= Math.min(2 * mission.tolerance().fixM(), mission.positionErrorM()));
+    admit(off);
+    if (again) {
+      admit(off.stamped(0, log.floorMs()));
+    }
+  }
+
+  /** The stamp of the log's last event that is no repeated fix. */
+  long lastNewsMs() {
+    return lastNewsMs;
   }
 
   /** Something of that time went unrecorded for lack of room. */
@@ -161,7 +190,9 @@ final class Recorder {
         && hasRoomInLog()
         && timeMs < servesUntilMs
         && timeMs >= log.floorMs()) {
+      long newsMs = lastNewsMs;
       append(Event.repeatedFix(timeMs, last.latE7(), last.lonE7()), timeMs);
+      lastNewsMs = newsMs;
     }
   }
 
@@ -282,6 +313,7 @@ final class Recorder {
     placeBefore = deniesNoPlace ? lastPlace() : null;
     Event numbered = spool.append(log, event, timeMs);
     placedMs = Math.max(placedMs, timeMs);
+    lastNewsMs = timeMs;
     if (event.type() == EventType.OFF) {
       // A robot often cuts its power right after an off, so this one cannot wait for a batch.
       spool.whenSynced(true, () -> {});

@@ -33,6 +33,7 @@ final class Redelivery {
   private final RangeSet reportedGone = new RangeSet();
   private RangeSet portion = new RangeSet();
   private boolean reading;
+  private boolean refused;
 
   /** Tells {@code gone} the events that neither the cluster nor the agent has. */
   Redelivery(
@@ -54,7 +55,16 @@ final class Redelivery {
     return lacking.size() + (doubted == null || uplink.linkCount() == 0 ? 0 : 1);
   }
 
+  /** A node of 0.4.0 knows no Inquiry, and ends the link. */
+  void stopAsking() {
+    refused |= doubted != null;
+    doubted = null;
+  }
+
   void begin() {
+    if (refused) {
+      return;
+    }
     EntryRanges acknowledged = log.acknowledged();
     doubted = acknowledged.isEmpty() ? null : acknowledged;
     alarm.ringWithin(0);

@@ -21,6 +21,9 @@ final class ResentLines {
   /** A sign of life that is sent again is at most this much older than the lines that are kept. */
   private static final long OLDEST_SIGN_MS = 60_000;
 
+  /** A clock that is fast is so by its drift, or by a time zone. */
+  private static final long FASTEST_CLOCK_MS = 86_400_000;
+
   enum Finding {
     NEW,
     REPEAT,
@@ -38,6 +41,7 @@ final class ResentLines {
     this.staging = staging;
     this.clock = clock;
     startMs = clock.steadyMs();
+    staging.noteUnseen();
   }
 
   /** The line's times are on the steady clock. */
@@ -54,8 +58,14 @@ final class ResentLines {
     if (same != null) {
       long lagMs = same.saidMs() - line.timing().saidMs();
       repeat = same.ownTime() ? lagMs == 0 : lagMs >= -RobotClock.SLACK_MS && lagMs <= MOST_LAG_MS;
+      if (!repeat
+          && !same.ownTime()
+          && line.timeMs() < startMs
+          && StandIns.isAction(line.event())) {
+        return Finding.EITHER;
+      }
     } else if (seen.isEmpty()) {
-      return findAfterUpgrade(line);
+      repeat = false;
     } else {
       SeenLine oldest = seen.firstEntry().getValue();
       SeenLine newest = seen.lastEntry().getValue();
@@ -63,7 +73,7 @@ final class ResentLines {
           isOvertakenSign(line, oldest, newest)
               || (seen.size() == Staging.MOST_SEEN && isForgotten(line, oldest, newest));
     }
-    return repeat ? Finding.REPEAT : Finding.NEW;
+    return repeat ? Finding.REPEAT : same == null ? findUnseen(line, seen) : Finding.NEW;
   }
 
   /** The line is stored. One that was refused is no repeat when it comes again. */
@@ -72,6 +82,14 @@ final class ResentLines {
       staging.addSeen(
           line.feed(),
           new SeenLine(line.number(), contentOf(line), line.timing().saidMs(), line.ownTime()));
+    }
+  }
+
+  /** A line that 0.4.0 left waiting has a time that is only about the robot's. */
+  void rememberInherited(Line line) {
+    if (line.isNumbered() && line.kind() == Line.Kind.EVENT) {
+      staging.addSeen(
+          line.feed(), new SeenLine(line.number(), contentOf(line), line.timeMs(), false));
     }
   }
 
@@ -90,22 +108,28 @@ final class ResentLines {
         && clock.steadyMs() - line.timeMs() > Math.abs(newest.saidMs() - oldest.saidMs()) / 2;
   }
 
-  /** A spool of 0.4.0 has only each feed's last number and time. */
-  private Finding findAfterUpgrade(Line line) {
-    LineSource feed = staging.source(LineSource.feedKey(line.feed()));
+  /** A spool of 0.4.0 has only each feed's last number and time, and nothing of one that ended. */
+  private Finding findUnseen(Line line, SequencedMap<Long, SeenLine> seen) {
+    LineSource own = staging.unseen(line.feed());
+    LineSource feed = own != null ? own : staging.unseen(Line.UNNUMBERED);
     if (feed == null
         || line.number() - (line.kind() == Line.Kind.EVENT ? 1 : 0) >= feed.number()
-        || line.timeMs() >= startMs) {
+        || line.timeMs() >= startMs
+        || (!seen.isEmpty() && seen.lastEntry().getValue().number() < line.number())) {
       return Finding.NEW;
     }
-    if (line.timeMs() + clock.offsetMs() <= feed.throughMs() + RobotClock.SLACK_MS) {
+    long aheadMs = line.timeMs() + clock.offsetMs() - feed.throughMs();
+    if (aheadMs <= RobotClock.SLACK_MS && own != null) {
       return Finding.REPEAT;
     }
-    if (clock.wasEverSure()) {
+    // That time is the cluster's, and before the first pong the robot's clock may be fast.
+    if (aheadMs > (clock.wasEverSure() ? RobotClock.SLACK_MS : FASTEST_CLOCK_MS)) {
       return Finding.NEW;
     }
-    // That time is the cluster's, and the robot's clock may be fast.
-    return line.hasEvent() && StandIns.isAction(line.event()) ? Finding.EITHER : Finding.REPEAT;
+    if (line.hasEvent() && StandIns.isAction(line.event())) {
+      return Finding.EITHER;
+    }
+    return own != null ? Finding.REPEAT : Finding.NEW;
   }
 
   private static long contentOf(Line line) {

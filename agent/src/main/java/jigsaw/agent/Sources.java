@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import jigsaw.agent.spool.LineSource;
 import jigsaw.agent.spool.LineSource.State;
 import jigsaw.agent.spool.SpooledLog;
@@ -61,6 +62,7 @@ final class Sources {
   private final Map<Integer, Client> clients = new LinkedHashMap<>();
   private final Map<Integer, String> feedOfClient = new HashMap<>();
   private final Set<Integer> spoken = new HashSet<>();
+  private final Set<Integer> quiet = new HashSet<>();
   private final Set<String> fromEarlierRun = new HashSet<>();
   private final Set<String> stuck = new HashSet<>();
   private RosterHistory roster;
@@ -92,6 +94,12 @@ final class Sources {
     feedOfClient.clear();
     spoken.clear();
     stuck.clear();
+    quiet.clear();
+    LineSource connected = staging.source(LineSource.CONNECTED);
+    if (connected != null) {
+      staging.remove(connected.key());
+      leaveUnheard(connected.shown());
+    }
     all().stream().filter(LineSource::isHeld).forEach(this::mergeIntoHolder);
     for (LineSource source : all()) {
       if (!source.isFeed() && source.state() != State.ENDED) {
@@ -126,15 +134,18 @@ final class Sources {
       leave(line, State.ENDED);
       match(line);
     }
+    quiet.remove(line.client());
+    noteQuiet();
+  }
+
+  void open(Line line) {
+    quiet.add(line.client());
+    noteQuiet();
   }
 
   void hangUp(Line line) {
     if (!spoken.remove(line.client()) && line.client() != Line.SOLE_CLIENT) {
-      if (staging.source(LineSource.UNHEARD) == null) {
-        staging.put(LineSource.of(LineSource.UNHEARD, 0).in(State.VACANT));
-      }
-      // Whoever has held it so far is not the client that has just gone.
-      clients.values().forEach(client -> client.before.remove(LineSource.UNHEARD));
+      leaveUnheard(connectedKeys());
     }
     Client gone = leave(line, State.VACANT);
     for (Client other : clients.values()) {
@@ -145,6 +156,41 @@ final class Sources {
       }
     }
     match(line);
+    quiet.remove(line.client());
+    noteQuiet();
+  }
+
+  /** A client has gone without a word. It is none of the sources that were connected beside it. */
+  private void leaveUnheard(List<String> beside) {
+    LineSource seat = staging.source(LineSource.UNHEARD);
+    seat = seat == null ? LineSource.of(LineSource.UNHEARD, 0).in(State.VACANT) : seat;
+    staging.put(seat.showing(beside).heldBy(""));
+    clients.values().forEach(client -> client.before.remove(LineSource.UNHEARD));
+  }
+
+  /** The next run must know of those that have not spoken, as they may not come back. */
+  private void noteQuiet() {
+    if (!quiet.isEmpty()) {
+      staging.put(LineSource.of(LineSource.CONNECTED, 0).in(State.QUIET).showing(connectedKeys()));
+    } else if (staging.source(LineSource.CONNECTED) != null) {
+      staging.remove(LineSource.CONNECTED);
+    }
+  }
+
+  private List<String> connectedKeys() {
+    return Stream.concat(
+            feedOfClient.values().stream(), clients.values().stream().map(Client::seat))
+        .sorted()
+        .toList();
+  }
+
+  private boolean wasBesideUnheard(String key) {
+    LineSource unheard = staging.source(LineSource.UNHEARD);
+    return unheard != null && unheard.shown().contains(key);
+  }
+
+  private void putBesideUnheard(String key) {
+    staging.put(source(LineSource.UNHEARD).showing(List.of(key)));
   }
 
   /** Whether the line's source can say that the robot has not moved. */
@@ -155,7 +201,7 @@ final class Sources {
     }
     return staging.locator().equals(source.key())
         || (staging.locator().isEmpty()
-            && staging.sources().stream().filter(any -> !any.isHeld()).count() == 1);
+            && staging.sources().stream().filter(Sources::counts).count() == 1);
   }
 
   /** The time that every numbered feed has reached. */
@@ -206,7 +252,7 @@ final class Sources {
     Concerns reported = null;
     for (LineSource source : staging.sources()) {
       // The feeds of a robot that shuts down end one after another.
-      if (!source.isHeld()
+      if (counts(source)
           && (source.state() != State.ENDED || timeMs <= source.throughMs() + silenceMs)) {
         reported = reported == null ? source.concerns() : reported.and(source.concerns());
       }
@@ -265,9 +311,13 @@ final class Sources {
 
   private void newClient(Line line, boolean alone, boolean tookOver) {
     Concerns unvouched = alone ? Concerns.ALL : unreportedAt(vouchesFromMs(line));
-    all().stream()
-        .filter(seat -> !seat.isFeed() && seat.state() == State.ENDED)
-        .forEach(seat -> forget(seat.key()));
+    List<String> ended =
+        all().stream()
+            .filter(seat -> !seat.isFeed() && seat.state() == State.ENDED)
+            .map(LineSource::key)
+            .toList();
+    boolean returns = ended.stream().anyMatch(this::wasBesideUnheard);
+    ended.forEach(this::forget);
     int index = 0;
     while (staging.source(LineSource.seatKey(index)) != null) {
       index++;
@@ -275,6 +325,10 @@ final class Sources {
     Client client =
         new Client(LineSource.seatKey(index), line.timeMs(), line.timeMs(), new HashSet<>());
     vacantSeats().forEach(seat -> client.before.add(seat.key()));
+    if (returns) {
+      client.before.remove(LineSource.UNHEARD);
+      putBesideUnheard(client.seat);
+    }
     staging.put(LineSource.of(client.seat, 0));
     note(line, client);
     match(line);
@@ -295,15 +349,16 @@ final class Sources {
         .or(
             () ->
                 vacant.stream()
-                    .filter(
-                        seat ->
-                            !seat.isHeld() && (seat.isUnheard() || mayHaveGotNumbers(feed, seat)))
+                    .filter(seat -> !seat.isHeld() && mayHaveGotNumbers(feed, seat))
                     .max(Comparator.comparingLong(seat -> Succession.likeness(feed, seat))))
         .ifPresent(seat -> takeForGood(seat, line));
     match(line);
   }
 
   private boolean mayHaveGotNumbers(LineSource feed, LineSource seat) {
+    if (seat.isUnheard()) {
+      return !wasBesideUnheard(feed.key());
+    }
     return fromEarlierRun.contains(seat.key())
         && staging.source(feed.key()) == null
         && Succession.mayHaveGotNumbers(feed, seat);
@@ -324,7 +379,8 @@ final class Sources {
     for (Client client : clients.values()) {
       for (LineSource seat : vacantSeats()) {
         if (client.before.contains(seat.key())
-            && Succession.mayHold(source(client.seat), seat, fromEarlierRun.contains(seat.key()))) {
+            && Succession.mayHold(
+                source(client.seat), seat, fromEarlierRun.contains(seat.key()), isSole())) {
           pairs.add(new Pair(source(client.seat), seat));
         }
       }
@@ -357,7 +413,8 @@ final class Sources {
     }
     staging.put(source(client.seat).in(state).through(client.lastMs));
     LineSource held = heldBy(client);
-    if (held != null && (state == State.VACANT || Succession.replaces(source(client.seat), held))) {
+    if (held != null
+        && (state == State.VACANT || Succession.ends(source(client.seat), held, isSole()))) {
       mergeIntoHolder(held);
     } else if (held != null) {
       staging.put(held.heldBy("").through(client.lastMs));
@@ -367,9 +424,17 @@ final class Sources {
 
   /** From now on the two count as one program, whose next client must do the job of both. */
   private void mergeIntoHolder(LineSource held) {
-    LineSource holder = source(held.holder()).showing(held.shown());
+    LineSource holder = source(held.holder()).showing(held.isUnheard() ? List.of() : held.shown());
+    if (wasBesideUnheard(held.key())) {
+      putBesideUnheard(holder.key());
+    }
     staging.put(holder.concerns().isAll() ? holder.concerning(held.concerns()) : holder);
     forget(held.key());
+  }
+
+  /** Whether there is only one client and one seat that it may hold. */
+  private boolean isSole() {
+    return staging.sources().stream().filter(source -> source.state() != State.QUIET).count() == 2;
   }
 
   private @Nullable LineSource heldBy(Client client) {
@@ -467,6 +532,9 @@ final class Sources {
 
   private void forget(String key) {
     staging.remove(key);
+    if (wasBesideUnheard(key)) {
+      staging.put(source(LineSource.UNHEARD).notShowing(key));
+    }
     fromEarlierRun.remove(key);
     clients.values().forEach(client -> client.before.remove(key));
     dropLocator(key);
@@ -493,7 +561,11 @@ final class Sources {
 
   private static LineSource described(LineSource source, Line line) {
     LineSource named = line.concerns() == null ? source : source.concerning(line.concerns());
-    return line.hasEvent() ? named.showing(Succession.shownBy(line.event())) : named;
+    return named.showing(Succession.shownBy(line));
+  }
+
+  private static boolean counts(LineSource source) {
+    return !source.isHeld() && source.state() != State.QUIET;
   }
 
   private static boolean isAwaited(LineSource source) {

@@ -10,15 +10,22 @@ import jigsaw.core.log.Event;
  * what each of the two has named, or else by what it has reported.
  */
 final class Succession {
+  /** Shown by a line that reports no position and no action. */
+  private static final String IDLE = "idle";
+
   private Succession() {}
 
-  /** The word of {@link Concerns} for what a line with this event reports, if any. */
-  static List<String> shownBy(Event event) {
+  /** The word of {@link Concerns} for what the line reports, if any. */
+  static List<String> shownBy(Line line) {
+    if (!line.hasEvent()) {
+      return line.kind() == Line.Kind.LEAVE ? List.of() : List.of(IDLE);
+    }
+    Event event = line.event();
     return switch (event.type()) {
       case POSITION -> Concerns.POSITION.words();
       case EMIT -> Concerns.EMIT.words();
       case COLLECT -> Concerns.collect(event.label()).words();
-      case BLIND, OFF, OTHER -> List.of();
+      case BLIND, OFF, OTHER -> List.of(IDLE);
     };
   }
 
@@ -27,8 +34,9 @@ final class Succession {
    *
    * @param earlier the seat is from an earlier run, since when a program may have been given
    *     concerns
+   * @param sole there is no other source, so there may only ever have been one program
    */
-  static boolean mayHold(LineSource client, LineSource seat, boolean earlier) {
+  static boolean mayHold(LineSource client, LineSource seat, boolean earlier, boolean sole) {
     List<String> job = jobOf(seat);
     if (seat.isUnheard()) {
       return true;
@@ -40,11 +48,20 @@ final class Succession {
           : !job.isEmpty() && replaces(client, seat);
     } else if (names(seat)) {
       // It may name its concerns only after its first events.
-      return !client.shown().isEmpty() && includes(job, client.shown());
+      return !jobOf(client).isEmpty() && includes(job, jobOf(client));
     }
-    return client.shown().isEmpty()
-        || includes(Concerns.POSITION.words(), job)
-        || shared(client, seat) > 0;
+    return shared(client, seat) > 0
+        || (earlier && jobOf(client).isEmpty())
+        || (job.isEmpty() && (client.shown().contains(IDLE) || !seat.shown().contains(IDLE)))
+        || (!acts(seat) && (sole || seat.holder().equals(client.key())));
+  }
+
+  /**
+   * Whether the client's end is also that of the seat which it holds. A seat that has shown no
+   * action may have been there for another than the client's.
+   */
+  static boolean ends(LineSource client, LineSource seat, boolean sole) {
+    return replaces(client, seat) && (sole || names(seat) || acts(seat) || !acts(client));
   }
 
   /** The same for a numbered feed that is new in this run, and a seat of an earlier one. */
@@ -52,8 +69,8 @@ final class Succession {
     return !names(seat) || jobOf(feed).isEmpty() || shared(feed, seat) > 0;
   }
 
-  /** Whether the client has shown all of the seat's job, so that its end is the seat's too. */
-  static boolean replaces(LineSource client, LineSource seat) {
+  /** Whether the client has shown all of the seat's job. */
+  private static boolean replaces(LineSource client, LineSource seat) {
     return includes(jobOf(client), jobOf(seat));
   }
 
@@ -85,7 +102,16 @@ final class Succession {
   }
 
   private static List<String> jobOf(LineSource source) {
-    return names(source) ? source.concerns().words() : source.shown();
+    if (names(source)) {
+      return source.concerns().words();
+    }
+    return source.isUnheard()
+        ? List.of()
+        : source.shown().stream().filter(word -> !word.equals(IDLE)).toList();
+  }
+
+  private static boolean acts(LineSource source) {
+    return !includes(Concerns.POSITION.words(), jobOf(source));
   }
 
   private static boolean names(LineSource source) {

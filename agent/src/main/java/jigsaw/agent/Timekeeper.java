@@ -20,9 +20,6 @@ final class Timekeeper implements ClusterTime {
   /** While stamps may be off by more than the tolerance, doubt is recorded this far ahead. */
   private static final long LOOSE_AHEAD_MS = 5000;
 
-  /** An action that is older than this, and than the mission, more likely has a wrong time. */
-  private static final long MISDATED_MS = 60_000;
-
   private final RobotClock clock;
   private final StallDetector stalls;
   private final ResentLines repeats;
@@ -53,8 +50,14 @@ final class Timekeeper implements ClusterTime {
     earlierBytes = staging.undatedBytes();
     for (ByteReader in = new ByteReader(staging.undated()); in.remaining() > 0; ) {
       // A start mostly leads to a blind, which takes a number too.
+      Waiting next = Waiting.read(in);
+      if (next instanceof Waiting.Inherited(Line line)) {
+        repeats.rememberInherited(line);
+      } else if (next instanceof Waiting.Said said && said.ageMs() == Waiting.Said.UNTOLD) {
+        repeats.rememberInherited(said.line());
+      }
       boolean numbered =
-          switch (Waiting.read(in)) {
+          switch (next) {
             case Waiting.Said said -> takesNumber(said.line());
             case Waiting.Inherited old -> takesNumber(old.line());
             case Waiting.Started _ -> true;
@@ -87,10 +90,12 @@ final class Timekeeper implements ClusterTime {
       String cause = "it is dated " + (line.timeMs() - nowMs) + " ms ahead of the clock";
       return line.hasEvent() ? refuse(line.at(nowMs), cause) : Receipt.refused(cause);
     }
-    if (line.hasEvent()
-        && StandIns.isAction(line.event())
-        && nowMs - line.timeMs() > MISDATED_MS
-        && feeds.isBeforeAnyWindow(line.timeMs() + clock.offsetMs())) {
+    if (clock.isSure()
+        && Dating.isMisdated(
+            line.shifted(clock.offsetMs()),
+            nowMs - line.timeMs(),
+            log.floorMs(),
+            feeds.countsFromMs())) {
       return refuse(line.at(nowMs), "it is dated before the mission; 't' is in epoch milliseconds");
     }
     long spreadMs = line.timing().spreadMs();
@@ -157,8 +162,7 @@ final class Timekeeper implements ClusterTime {
       return feeds.take(line);
     }
     noteStart();
-    boolean mustFit = line.isHangUp() || line.kind() == Line.Kind.FINAL;
-    if (!mustFit && (overflowed || !recorder.hasRoomToWait())) {
+    if (!line.mustFit() && (overflowed || !recorder.hasRoomToWait())) {
       if (!overflowed) {
         overflowed = true;
         // It ends any off, so that the loss shows even if this run never learns the time.
@@ -187,12 +191,16 @@ final class Timekeeper implements ClusterTime {
   }
 
   private void stage(Line line) {
-    staging.addUndated(new Waiting.Said(line, clock.wasEverSure(), clock.leaptMs()).encode());
+    long ageMs = Math.max(0, clock.nowMs() - line.timeMs());
+    staging.addUndated(
+        new Waiting.Said(line, clock.wasEverSure(), clock.leaptMs(), ageMs).encode());
   }
 
   private void doubtIfLoose(Line line) {
     long looseMs = clock.looseByMs();
-    boolean needsTime = line.hasEvent() || (line.kind() != Line.Kind.END && !feeds.isOff());
+    boolean needsTime =
+        line.hasEvent()
+            || (line.kind() != Line.Kind.END && line.kind() != Line.Kind.OPEN && !feeds.isOff());
     if (looseMs > 0 && needsTime && line.timeMs() + looseMs >= looseUntilMs) {
       looseUntilMs = line.timeMs() + looseMs + LOOSE_AHEAD_MS;
       feeds.doubtUntil(looseUntilMs);
@@ -203,7 +211,7 @@ final class Timekeeper implements ClusterTime {
   private void release(Dating.Before before) {
     byte[] waiting = staging.undated();
     staging.clearUndated();
-    Dating dating = new Dating(clock, before, log.floorMs(), startSteadyMs);
+    Dating dating = new Dating(clock, before, log.floorMs(), startSteadyMs, feeds.countsFromMs());
     long[] earliestMs = earliestFromEachOn(dating, waiting);
     dating.read(
         waiting,

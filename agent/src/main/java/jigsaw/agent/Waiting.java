@@ -16,12 +16,16 @@ sealed interface Waiting {
    *
    * @param dated its run had had the cluster's time
    * @param leaptMs as {@link RobotClock#leaptMs} was when it came
+   * @param ageMs how long before it came it is dated
    */
-  record Said(Line line, boolean dated, long leaptMs) implements Waiting {
+  record Said(Line line, boolean dated, long leaptMs, long ageMs) implements Waiting {
+    /** The age of a line of a release up to 0.4.0. */
+    static final long UNTOLD = -1;
+
     byte[] encode() {
       ByteWriter out = new ByteWriter().u8(SAID);
       line.write(out);
-      return out.bool(dated).varint(leaptMs).toBytes();
+      return out.bool(dated).varint(leaptMs).varint(ageMs).toBytes();
     }
   }
 
@@ -40,13 +44,13 @@ sealed interface Waiting {
   static Waiting read(ByteReader in) {
     int tag = in.u8();
     if (tag == SAID) {
-      return new Said(Line.read(in), in.bool(), in.varint());
+      return new Said(Line.read(in), in.bool(), in.varint(), in.varint());
     } else if (tag == STARTED) {
       return new Started(
           in.signed(), in.bool(), new RobotClock.Origin(in.int64(), in.signed(), in.int64()));
     } else if (tag <= Line.Kind.LOST.ordinal()) {
       Line line = Line.readOld(Line.Kind.values()[tag], in);
-      return in.bool() ? new Said(line, true, 0) : new Inherited(line);
+      return in.bool() ? new Said(line, true, 0, Said.UNTOLD) : new Inherited(line);
     }
     throw new MalformedException("the spool has a waiting line of the unknown kind " + tag);
   }

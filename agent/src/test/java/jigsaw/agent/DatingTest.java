@@ -161,4 +161,38 @@ class DatingTest {
 
     assertThat(robot.stored(EventType.COLLECT)).extracting(Event::timeMs).containsExactly(actedMs);
   }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 5", "false, 0"})
+  void anActionThatIsDatedInSecondsIsDoubt(boolean outOfRange, int workedSeconds) {
+    robot.world.runFor(3000);
+    if (outOfRange) {
+      robot.rig.robot.radio().jam();
+      robot.reboot(0, 0);
+    }
+    robot.work(workedSeconds, robot::numbered);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.numbered(robot.picture(actedMs - actedMs / 1000)));
+    robot.work(3, robot::numbered);
+    robot.rig.robot.radio().up();
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
+  }
+
+  @Test
+  void aBacklogOfARobotWhoseClockIsADaySlowIsNotBeforeTheMission() {
+    robot.reboot(0, -86_400_000);
+    robot.work(15, robot::numbered);
+    robot.rig.robot.radio().jam();
+    robot.restart(75_000, false);
+    long actedMs = robot.world.wallMs() - 70_000;
+    assertThat(robot.tell(robot.numbered(robot.picture(70_000))).refusal()).isNull();
+    robot.rig.robot.radio().up();
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT))
+        .singleElement()
+        .satisfies(picture -> assertThat(picture.timeMs()).isCloseTo(actedMs, offset(100L)));
+  }
 }

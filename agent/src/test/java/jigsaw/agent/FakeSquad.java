@@ -49,6 +49,9 @@ final class FakeSquad {
   long welcomeDelayMs;
   long pongDelayMs;
 
+  /** What is due later is rejected. */
+  long endsMs = Mission.NO_END;
+
   int hellos;
   int futureRejections;
   boolean conflicting;
@@ -250,6 +253,11 @@ final class FakeSquad {
 
     private boolean answer(RangeSet numbers, RangeSet windows, long dueMs) {
       boolean future = dueMs > loop.wallMs() + 100;
+      if (dueMs > endsMs) {
+        ToAgent.Reject.Cause cause = ToAgent.Reject.Cause.OUTSIDE_MISSION;
+        link.send(new ToAgent.Reject(cause, numbers, windows, loop.wallMs()).encode());
+        return false;
+      }
       if (future || conflicting) {
         futureRejections += future ? 1 : 0;
         ToAgent.Reject.Cause cause =

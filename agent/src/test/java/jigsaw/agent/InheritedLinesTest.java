@@ -58,7 +58,7 @@ class InheritedLinesTest implements Dating.Listener {
     EventCodec.write(picture, EventCodec.ORIGIN, waiting);
     int earlierBytes = waiting.bool(false).bool(false).size();
     waiting.raw(new Waiting.Started(nowMs, false, clock.origin()).encode());
-    new Dating(clock, new Dating.Before(false, 0, 0, Long.MAX_VALUE), floorMs, nowMs)
+    new Dating(clock, new Dating.Before(false, 0, 0, Long.MAX_VALUE), floorMs, nowMs, 0)
         .read(waiting.toBytes(), earlierBytes, this);
   }
 }

@@ -13,6 +13,8 @@ import jigsaw.core.log.LateRecord;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lines that are dated behind the log's end. */
 class LateLinesTest {
@@ -157,5 +159,26 @@ class LateLinesTest {
         .map(LateRecord::heldBy)
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"idles", "moves"})
+  void aLateOffHoldsFromNowUnlessTheRobotHasGoneOnSince(String since) {
+    robot.work(7);
+    long untilMs = robot.world.wallMs() + 3_600_000;
+    Line off = robot.off(untilMs).from(2);
+    robot.world.runFor(500);
+    robot.work(4, line -> since.equals("idles") ? robot.alive() : line);
+    robot.tell(off);
+    robot.world.runFor(12_000);
+
+    assertThat(robot.stored(EventType.OFF))
+        .hasSize(since.equals("idles") ? 1 : 0)
+        .allMatch(stored -> stored.value() == untilMs);
+    if (since.equals("idles")) {
+      assertThat(robot.squad.markers.lastEntry().getValue().lastSeq())
+          .isEqualTo(robot.stored(EventType.OFF).getFirst().seq());
+      robot.assertNoViolation();
+    }
   }
 }

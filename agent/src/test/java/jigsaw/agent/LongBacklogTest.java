@@ -7,6 +7,7 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.RangeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What was answered as recorded is delivered, however it had to wait. */
@@ -59,6 +60,19 @@ class LongBacklogTest {
     rig.work(60_000);
 
     assertThat(rig.acknowledged.within(1, last)).isEqualTo(RangeSet.of(1, last));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2200, false", "2200, true", "4000, false"})
+  void aLinkOpensHoweverSlowItsFirstRoundTrip(int roundTripMs, boolean wasQuick) {
+    Rig rig = new Rig(1);
+    rig.idle(wasQuick ? 5000 : 0);
+    rig.robot.radio().delay(roundTripMs * 500, 0);
+    rig.robot.radio().reset();
+    long seq = rig.step().seq();
+    rig.world.runFor(120_000);
+
+    assertThat(rig.acknowledged.contains(seq)).isTrue();
   }
 
   @Test

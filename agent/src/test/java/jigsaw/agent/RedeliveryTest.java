@@ -125,6 +125,23 @@ class RedeliveryTest {
         .isEqualTo(List.of(then.version(), then.service(0), then.rules()));
   }
 
+  @Test
+  void theLastMarkerGoesAgainOnceALostOrderHasPutOffTheEndAgain() {
+    work(45);
+    robot.tell(robot.numbered(robot.off(robot.rig.systemMs() + 3_600_000)));
+    robot.world.runFor(15_000);
+    long marked = robot.squad.markers.lastKey();
+    robot.squad.restore(BACKUP_MS, robot.mission);
+    robot.squad.endsMs = World.START_MS + 30_000;
+    robot.world.runFor(10_000);
+    robot.squad.endsMs = Mission.NO_END;
+    robot.squad.follow(robot.mission);
+    robot.world.runFor(10_000);
+
+    assertThat(robot.squad.markers.lastKey()).isEqualTo(marked);
+    robot.squad.assertSealed();
+  }
+
   private void work(int seconds) {
     for (int i = 0; i < 20 * seconds; i++) {
       assertThat(robot.tell(robot.numbered(robot.position(0))).refusal()).isNull();

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +48,33 @@ class ResentLinesTest {
 
     assertThat(robot.stored(EventType.COLLECT)).isEmpty();
     assertThat(robot.stored(EventType.OTHER)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linesThatWereNotKeptAreKnownAfterNewerOnesAndAnotherRestart(boolean fastClock) {
+    robot.reboot(0, fastClock ? 5000 : 0);
+    robot.number = 5;
+    robot.work(5, _ -> robot.numbered(robot.alive()));
+    Line fourth = robot.picture(1500).numbered("main", 4);
+    Line fifth = robot.picture(1200).numbered("main", 5);
+    if (fastClock) {
+      robot.rig.robot.radio().jam();
+    }
+    robot.restart(1000, true);
+    robot.tell(fourth);
+    robot.rig.robot.radio().up();
+    robot.world.runFor(3000);
+    robot.tell(fifth);
+    robot.work(2, robot::numbered);
+    robot.restart(1000, false);
+    robot.tell(fourth);
+    robot.tell(fifth);
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.squad.events.values())
+        .map(LateRecord::unwrapped)
+        .noneMatch(StandIns::isAction);
   }
 
   @Test

@@ -15,9 +15,11 @@ class SuccessionTest {
   private static final Concerns CAMERA = Concerns.collect("imagery");
   private static final Concerns PILOT = Concerns.POSITION.and(Concerns.EMIT);
   private static final Line HANG_UP = Line.of(Line.Kind.END, 0).onArrival();
+  private static final Line OPEN = Line.of(Line.Kind.OPEN, 0).onArrival();
   private static final Line END = Line.of(Line.Kind.LEAVE, 0).onArrival();
 
   private final LineRig robot = new LineRig();
+  private boolean numbered;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -117,6 +119,96 @@ class SuccessionTest {
     robot.assertAllClear();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"emits", "emits and ends", "idles, emits and ends", "flies"})
+  void aCameraThatHasOnlyIdledIsNotReplacedByAClientThatDoesOtherwise(String visitor) {
+    robot.tell(robot.alive().from(2));
+    fly(5);
+    robot.tell(HANG_UP.from(2));
+    fly(3);
+    if (visitor.startsWith("idles")) {
+      robot.tell(robot.alive().from(3));
+    }
+    robot.tell((visitor.equals("flies") ? robot.position(0) : emission()).from(3));
+    if (visitor.endsWith("ends")) {
+      leave(3);
+    }
+
+    assertThat(isInDoubt()).isTrue();
+    robot.tell(robot.alive().from(4));
+    assertThat(isInDoubt()).isFalse();
+  }
+
+  @Test
+  void aClientThatOnlyIdlesIsNotTheCameraThatTookPictures() {
+    robot.tell(robot.alive().from(2));
+    robot.tell(camera(false).from(2));
+    fly(5);
+    robot.tell(HANG_UP.from(2));
+    robot.tell(robot.alive().from(3));
+
+    assertThat(isInDoubt()).isTrue();
+    robot.tell(camera(false).from(3));
+    assertThat(isInDoubt()).isFalse();
+  }
+
+  @Test
+  void theOnlyProgramMayComeBackWithAnotherFirstLine() {
+    robot.tell(robot.alive().from(2));
+    robot.world.runFor(3000);
+    robot.tell(HANG_UP.from(2));
+    fly(3);
+    robot.tell(emission().from(3));
+    leave(3);
+
+    assertThat(isInDoubt()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unnumbered", "ends", "numbered"})
+  void aPilotThatWasThereDoesNotReplaceAnUnheardClientAfterARestart(String pilot) {
+    numbered = pilot.equals("numbered");
+    fly(5);
+    robot.tell(HANG_UP.from(2));
+    fly(2);
+    if (pilot.equals("ends")) {
+      leave(1);
+    }
+    robot.restart(1000, true);
+
+    assertThat(isInDoubt()).isTrue();
+    robot.tell(camera(true).from(5));
+    assertThat(isInDoubt()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientThatWasQuietUntilTheAgentStoppedIsInDoubtUntilANewOneSpeaks(boolean cleanly) {
+    numbered = true;
+    robot.tell(OPEN.from(1));
+    fly(3);
+    robot.tell(OPEN.from(2));
+    assertThat(isInDoubt()).as("while it is connected").isFalse();
+    robot.restart(1000, cleanly);
+
+    assertThat(isInDoubt()).isTrue();
+    robot.tell(camera(true).from(5));
+    assertThat(isInDoubt()).isFalse();
+  }
+
+  @Test
+  void aNumberedProgramThatIsCutOffBeforeItsFirstLineLeavesNoLastingDoubt() {
+    numbered = true;
+    robot.tell(OPEN.from(2));
+    robot.work(5, line -> robot.numbered(line).from(2));
+    robot.tell(OPEN.from(3));
+    robot.tell(HANG_UP.from(2));
+    robot.restart(1000, true);
+    robot.tell(OPEN.from(1));
+
+    assertThat(isInDoubt()).isFalse();
+  }
+
   private Line camera(boolean named) {
     return named ? robot.alive().concerning(CAMERA) : robot.picture(0);
   }
@@ -126,7 +218,7 @@ class SuccessionTest {
   }
 
   private void fly(int seconds) {
-    robot.work(seconds, line -> line.from(1));
+    robot.work(seconds, line -> (numbered ? robot.numbered(line) : line).from(1));
   }
 
   private void leave(int client) {

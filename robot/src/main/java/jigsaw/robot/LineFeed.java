@@ -72,6 +72,9 @@ public final class LineFeed {
   void serve(InputStream requests, OutputStream out, int client, long sinceMs)
       throws IOException, InterruptedException {
     Replies replies = new Replies(out);
+    if (client != Line.SOLE_CLIENT) {
+      var _ = agent.apply(Line.of(Line.Kind.OPEN, 0).from(client).onArrival());
+    }
     try (TimedLines lines = new TimedLines(requests, steadyMs, sinceMs)) {
       for (List<Timed> read = lines.next(); !read.isEmpty(); read = lines.next()) {
         for (Timed line : read) {

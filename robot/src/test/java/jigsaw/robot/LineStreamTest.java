@@ -47,7 +47,8 @@ class LineStreamTest {
     assertThat(told)
         .allMatch(line -> line.client() == 7)
         .extracting(Line::kind)
-        .containsExactly(Line.Kind.EVENT, Line.Kind.EVENT, Line.Kind.EVENT, Line.Kind.END);
+        .containsExactly(
+            Line.Kind.OPEN, Line.Kind.EVENT, Line.Kind.EVENT, Line.Kind.EVENT, Line.Kind.END);
   }
 
   @Test

@@ -32,6 +32,7 @@ final class NodeSearch implements ReplicaLink.Owner {
   private @Nullable ReplicaLink call;
   private long nextCallMs = FailureDetector.NEVER;
   private int turn;
+  private long unansweredMs;
 
   NodeSearch(
       SquadRoute route,
@@ -119,13 +120,15 @@ final class NodeSearch implements ReplicaLink.Owner {
   private long expiresMs() {
     return call == null
         ? FailureDetector.NEVER
-        : call.dialledMs + (call.reached() ? HANDSHAKE_MS : Timings.NEXT_CALL_MS);
+        : call.dialledMs + (call.reached() ? HANDSHAKE_MS : unansweredMs);
   }
 
   private void callNext() {
     int[] others =
         nodes.stream().mapToInt(ToAgent.Address::node).filter(isReplica.negate()).toArray();
     if (others.length > 0) {
+      // Every other round waits longer, or a slow link could never be opened.
+      unansweredMs = turn / others.length % 2 == 0 ? Timings.NEXT_CALL_MS : HANDSHAKE_MS;
       call =
           new ReplicaLink(
               others[Math.floorMod(turn++, others.length)], loop, mission, new Backoff(), this);

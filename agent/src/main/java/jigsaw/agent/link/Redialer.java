@@ -14,6 +14,9 @@ final class Redialer {
   /** Some calls wait longer, or a link with a longer round trip could never be opened. */
   private static final long PATIENT_UNANSWERED_MS = 1500;
 
+  /** That wait doubles, at most this often, for calls that come ever more seldom. */
+  private static final int MOST_DOUBLINGS = 2;
+
   /**
    * Giving up a handshake sooner would add to the storm that delays it. But a node that lost power
    * after taking the call never ends it.
@@ -61,6 +64,7 @@ final class Redialer {
   private long homeRefusedMs = FailureDetector.NEVER;
 
   private boolean alone;
+  private boolean lingering;
   private long roundTripMs;
 
   Redialer(int node, RandomGenerator random) {
@@ -101,8 +105,14 @@ final class Redialer {
     return call != null && call.reached();
   }
 
+  /** Whether its call waits for so long that the other replicas must be called quickly. */
+  boolean lingers() {
+    return call != null && lingering;
+  }
+
   /** A call that is made beside another's handshake has the shorter patience. */
-  void dial(ReplicaLink link, Dialer dialer, boolean besideHandshake, boolean spare) {
+  void dial(
+      ReplicaLink link, Dialer dialer, boolean besideHandshake, boolean spare, boolean mayLinger) {
     call = link;
     alone = !besideHandshake;
     handshakeMs = spare || hangingSinceMs != Long.MAX_VALUE ? PATIENT_HANDSHAKE_MS : HANDSHAKE_MS;
@@ -112,8 +122,11 @@ final class Redialer {
     }
     boolean roundTripKnown = roundTripMs > 0;
     boolean patient = calls % (roundTripKnown ? 64 : 8) == 0;
-    unansweredMs =
-        jittered(Math.max(patient ? PATIENT_UNANSWERED_MS : UNANSWERED_MS, 3 * roundTripMs));
+    int rarity = Integer.numberOfTrailingZeros(calls) - (roundTripKnown ? 6 : 4);
+    int doublings = patient && mayLinger ? Math.clamp(rarity, 0, MOST_DOUBLINGS) : 0;
+    lingering = doublings > 0;
+    long aboutMs = patient ? PATIENT_UNANSWERED_MS << doublings : UNANSWERED_MS;
+    unansweredMs = jittered(Math.max(aboutMs, 3 * roundTripMs));
     link.dial(dialer);
   }
 

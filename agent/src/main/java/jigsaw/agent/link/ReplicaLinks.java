@@ -367,7 +367,8 @@ final class ReplicaLinks implements ReplicaLink.Owner {
               new ReplicaLink(redialer.node, loop, mission, backoff, this),
               search.dialer(),
               isHandshaking(),
-              spare);
+              spare,
+              redialers.stream().noneMatch(Redialer::lingers));
         } else {
           nextMs = Math.min(nextMs, fromMs);
         }

@@ -67,6 +67,7 @@ public final class Uplink {
   private final Alarm alarm;
   private final Alarm starter;
   private final EntryRanges unanswered = EntryRanges.none();
+  private EntryRanges outside = EntryRanges.none();
   private final LongSupplier presentMs;
   private final long recentMs;
   private long hotRules;
@@ -217,6 +218,16 @@ public final class Uplink {
     review();
   }
 
+  /** The mission has changed, so what was rejected as outside it may be taken now. */
+  public void offerRejectedAgain() {
+    if (!outside.isEmpty()) {
+      unanswered.addAll(outside);
+      backlog.waiting.addAll(outside);
+      outside = EntryRanges.none();
+      review();
+    }
+  }
+
   /** Asks what the cluster holds, if a link answers. */
   public void inquire() {
     ReplicaLink link = links.active();
@@ -365,6 +376,9 @@ public final class Uplink {
         requeue(items);
       } else if (!items.isEmpty()) {
         settle(items);
+        if (reject.cause() == ToAgent.Reject.Cause.OUTSIDE_MISSION) {
+          outside.addAll(items);
+        }
         listener.rejected(reject.cause(), items);
       }
     }

@@ -13,7 +13,8 @@ import jigsaw.core.log.Concerns;
  * @param throughMs it has reported, or is in doubt for, everything up to then
  * @param concerns what it says that it reports; everything if it has not said
  * @param companion of a seat, the key of a feed that its client has also spoken for, or empty
- * @param shown of a seat, the words of {@link Concerns} for the events that it has reported
+ * @param shown of a seat, the words of {@link Concerns} for the events that it has reported. Of
+ *     clients that never spoke, the keys of the sources that were connected beside them
  * @param holder of a vacant seat, the key of the client that vouches in its place, or empty
  */
 public record LineSource(
@@ -32,13 +33,18 @@ public record LineSource(
   /** The one seat of all clients that hung up before their first line. */
   public static final String UNHEARD = SEAT + "?";
 
+  /** Stands for the clients that are connected and have not spoken. */
+  public static final String CONNECTED = SEAT + "!";
+
   /** The order is part of the spool's format. */
   public enum State {
     PRESENT,
     /** It has said that it is done. */
     ENDED,
     /** Its client has hung up, or was there before a restart. */
-    VACANT
+    VACANT,
+    /** Of {@link #CONNECTED} alone. */
+    QUIET
   }
 
   public static String feedKey(String name) {
@@ -55,6 +61,10 @@ public record LineSource(
 
   public boolean isFeed() {
     return key.startsWith(FEED);
+  }
+
+  String feedName() {
+    return key.substring(FEED.length());
   }
 
   public LineSource in(State other) {
@@ -86,6 +96,11 @@ public record LineSource(
     List<String> both =
         Stream.concat(shown.stream(), words.stream()).distinct().limit(MOST_SHOWN).toList();
     return new LineSource(key, state, number, throughMs, concerns, companion, both, holder);
+  }
+
+  public LineSource notShowing(String word) {
+    List<String> rest = shown.stream().filter(other -> !other.equals(word)).toList();
+    return new LineSource(key, state, number, throughMs, concerns, companion, rest, holder);
   }
 
   public LineSource heldBy(String other) {

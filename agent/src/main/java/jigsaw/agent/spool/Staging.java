@@ -49,12 +49,14 @@ public final class Staging {
     SET_LOCATOR,
     SET_OFF,
     TAKE_UNCLEAN_STOP,
-    ADD_SEEN
+    ADD_SEEN,
+    PUT_UNSEEN
   }
 
   private final NavigableMap<Long, Deque<Event>> queue = new TreeMap<>();
   private final Map<String, LineSource> sources = new TreeMap<>();
   private final SequencedMap<String, SequencedMap<Long, SeenLine>> seen = new LinkedHashMap<>();
+  private final Map<String, LineSource> unseen = new TreeMap<>();
   private ByteWriter undated = new ByteWriter(0);
   private int queuedEvents;
   private long queuedBytes;
@@ -197,6 +199,30 @@ public final class Staging {
     }
   }
 
+  /**
+   * How far the feed had come with no line kept, as under 0.4.0. The feed with no name stands for
+   * those that had ended, which that release forgot.
+   */
+  public @Nullable LineSource unseen(String feed) {
+    return unseen.get(LineSource.feedKey(feed));
+  }
+
+  /** Notes how far each feed has come that has numbers and no line kept. */
+  public void noteUnseen() {
+    for (LineSource feed : sources.values()) {
+      if (feed.number() > 0
+          && !seen.containsKey(feed.feedName())
+          && !unseen.containsKey(feed.key())) {
+        putUnseen(feed);
+      }
+    }
+  }
+
+  private void putUnseen(LineSource feed) {
+    feed.write(begin(Change.PUT_UNSEEN));
+    unseen.put(feed.key(), feed);
+  }
+
   public boolean isEmpty() {
     return undated.size() == 0 && queuedEvents == 0;
   }
@@ -220,6 +246,10 @@ public final class Staging {
   void upgrade(SpooledLog log) {
     if (sources.isEmpty() && log.floorMs() > 0) {
       setUnnumbered(true);
+    }
+    if (log.lastSeq() > 0 || queuedEvents > 0) {
+      long throughMs = Math.max(log.last().timeMs(), lastQueuedMs());
+      putUnseen(LineSource.of(LineSource.feedKey(""), throughMs).numbered(Long.MAX_VALUE));
     }
     Event last = log.last();
     if (last.type() == EventType.OFF && queue.isEmpty()) {
@@ -254,6 +284,7 @@ public final class Staging {
       case SET_OFF -> setLastOff(LastOff.read(in));
       case TAKE_UNCLEAN_STOP -> takeUncleanStop();
       case ADD_SEEN -> addSeen(in.text(), SeenLine.read(in));
+      case PUT_UNSEEN -> putUnseen(LineSource.read(in));
     }
   }
 
@@ -266,6 +297,7 @@ public final class Staging {
     rest.list(
         seen.entrySet(),
         (feed, to) -> to.text(feed.getKey()).list(feed.getValue().values(), SeenLine::write));
+    rest.list(unseen.values(), LineSource::write);
     return out ->
         out.blob(lines)
             .list(events, (event, to) -> EventCodec.write(event, EventCodec.ORIGIN, to))
@@ -288,6 +320,7 @@ public final class Staging {
       String feed = in.text();
       in.list(SeenLine::read).forEach(line -> addSeen(feed, line));
     }
+    in.list(LineSource::read).forEach(this::putUnseen);
   }
 
   private ByteWriter begin(Change change) {

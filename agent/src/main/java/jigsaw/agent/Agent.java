@@ -112,7 +112,7 @@ public final class Agent {
     time =
         clock == null
             ? ClusterTime.OF_A_TRACE
-            : new Timekeeper(group.loop(), clock, log, feeds, recorder);
+            : new Timekeeper(group, clock, log, feeds, recorder, this::reportDamage);
     if (clock == null) {
       feeds.restart(log.staging().takeUncleanStop(), group.clockMs().getAsLong());
     }
@@ -278,6 +278,12 @@ public final class Agent {
 
   void report(Trouble.Kind kind, String cause) {
     group.listener().trouble(new Trouble(kind, log.agent(), name + ": " + cause));
+  }
+
+  private void reportDamage() {
+    report(
+        Trouble.Kind.DAMAGED,
+        "some lines that waited in the spool cannot be read, so all until now is blind");
   }
 
   private void reportGone(RangeSet events) {

@@ -3,13 +3,15 @@ package jigsaw.agent;
 import jigsaw.core.log.Event;
 
 /**
- * An agent's own limits on memory and on trust in its sensors.
+ * An agent's own limits on room and on trust in its sensors.
  *
- * @param spoolBytes the most that it holds of events, at about ten bytes each, and markers. Memory
- *     holds this much, and the disk up to five times as much
+ * @param spoolBytes the most that it holds of events, at about ten bytes each, and markers. The
+ *     disk holds up to five times as much
  * @param silenceMs how long its feed may be silent before that time is recorded as blind
+ * @param memoryBytes how much of the spool a robot's agent keeps in memory. Further lines wait on
+ *     disk until earlier ones are acknowledged
  */
-public record AgentSettings(long spoolBytes, long silenceMs) {
+public record AgentSettings(long spoolBytes, long silenceMs, long memoryBytes) {
   /** Three days of jamming at twenty events a second. */
   public static final AgentSettings DEFAULT = new AgentSettings(64 << 20, 3000);
 
@@ -19,7 +21,7 @@ public record AgentSettings(long spoolBytes, long silenceMs) {
   /** A snapshot of the spool is one array. */
   public static final long MAX_SPOOL_BYTES = 512 << 20;
 
-  /** Storing and recovering a spool takes several copies of it, beside the rest of the program. */
+  /** Storing and recovering what is in memory takes several copies of it. */
   private static final int HEAP_PARTS = 12;
 
   public AgentSettings {
@@ -29,11 +31,15 @@ public record AgentSettings(long spoolBytes, long silenceMs) {
     if (silenceMs < 1 || silenceMs > Event.MAX_TIME_MS) {
       throw new IllegalArgumentException("silenceMs is " + silenceMs + ", not a positive time");
     }
+    memoryBytes = Math.clamp(memoryBytes, MIN_SPOOL_BYTES, spoolBytes);
   }
 
-  /** The same, with a spool that fills before a heap of that size does. */
+  public AgentSettings(long spoolBytes, long silenceMs) {
+    this(spoolBytes, silenceMs, spoolBytes);
+  }
+
+  /** The same, with no more in memory than a heap of that size can take. */
   AgentSettings fitting(long heapBytes) {
-    return new AgentSettings(
-        Math.clamp(heapBytes / HEAP_PARTS, MIN_SPOOL_BYTES, spoolBytes), silenceMs);
+    return new AgentSettings(spoolBytes, silenceMs, Math.min(memoryBytes, heapBytes / HEAP_PARTS));
   }
 }

@@ -1,15 +1,64 @@
 package jigsaw.agent;
 
+import java.util.List;
 import java.util.OptionalLong;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 
 /**
  * Reads the lines that waited, once the cluster's time is known, and gives each the interval in
- * which it happened. A sleep or an earlier run can make that wide.
+ * which it happened. A sleep or an earlier run can make that wide. It is stored with the lines,
+ * which may outlast its run.
  */
 final class Dating {
   /** The clock as it was just before the pong. Drift is steady from that time on, if any. */
   record Before(boolean everSure, long offsetMs, long leaptMs, long driftFromMs) {}
+
+  /** What a pong showed. Earlier runs lie between the log's floor and the start of its run. */
+  record Terms(
+      Before before,
+      RobotClock.Origin origin,
+      long offsetMs,
+      long nowSteadyMs,
+      long floorMs,
+      long startMs,
+      long countsFromMs,
+      long datedWithinMs,
+      long looseMs) {
+    static Terms of(
+        RobotClock clock, Before before, long floorMs, long startSteadyMs, long countsFromMs) {
+      long startMs = startSteadyMs + clock.offsetMs();
+      return new Terms(
+          before,
+          clock.origin(),
+          clock.offsetMs(),
+          clock.steadyMs(),
+          Math.min(floorMs, startMs),
+          startMs,
+          countsFromMs,
+          clock.datedWithinMs(),
+          clock.looseByMs());
+    }
+
+    private void write(ByteWriter out) {
+      out.bool(before.everSure).int64(before.offsetMs).int64(before.leaptMs);
+      origin.write(out.int64(before.driftFromMs)).int64(offsetMs).int64(nowSteadyMs);
+      out.int64(floorMs).int64(startMs).int64(countsFromMs).int64(datedWithinMs).int64(looseMs);
+    }
+
+    private static Terms read(ByteReader in) {
+      return new Terms(
+          new Before(in.bool(), in.int64(), in.int64(), in.int64()),
+          RobotClock.Origin.read(in),
+          in.int64(),
+          in.int64(),
+          in.int64(),
+          in.int64(),
+          in.int64(),
+          in.int64(),
+          in.int64());
+    }
+  }
 
   /** Hears what waited, in the order in which it came. */
   interface Listener {
@@ -19,7 +68,8 @@ final class Dating {
     /** Nothing but lines that may have drifted vouches for the time until then. */
     default void drifted(long untilMs) {}
 
-    void said(Line line);
+    /** Its time may be wrong by so much, if that is beyond the tolerance. */
+    void said(Line line, long looseMs);
   }
 
   /** An action that is older than this, and than the mission, more likely has a wrong time. */
@@ -28,23 +78,64 @@ final class Dating {
   /** The same in a log that has not begun, which may still get the time before the mission. */
   private static final long MISDATED_AT_FIRST_MS = 365L * 86_400_000;
 
-  private final RobotClock clock;
-  private final Before before;
-  private final long offsetMs;
-  private final long nowSteadyMs;
-  private final long floorMs;
-  private final long startMs;
-  private final long countsFromMs;
+  private final Terms terms;
+  private final long earlierUntil;
+  private final long until;
 
-  /** Earlier runs lie between the log's floor and this run's start. */
-  Dating(RobotClock clock, Before before, long floorMs, long startSteadyMs, long countsFromMs) {
-    this.countsFromMs = countsFromMs;
-    this.clock = clock;
-    this.before = before;
-    offsetMs = clock.offsetMs();
-    nowSteadyMs = clock.steadyMs();
-    startMs = startSteadyMs + offsetMs;
-    this.floorMs = Math.min(floorMs, startMs);
+  /** From the steady clock of the run whose lines are being read to that of the pong's run. */
+  private OptionalLong shiftMs = OptionalLong.empty();
+
+  private boolean drifted;
+  private long logEndMs;
+
+  /** It covers the stream up to one position. Before the other, earlier runs wrote that. */
+  Dating(Terms terms, long earlierUntil, long until) {
+    this.terms = terms;
+    this.earlierUntil = earlierUntil;
+    this.until = until;
+    logEndMs = terms.floorMs;
+  }
+
+  long until() {
+    return until;
+  }
+
+  /** Some of the stream is lost, and a run may have begun there. */
+  void missSome() {
+    shiftMs = OptionalLong.empty();
+  }
+
+  void write(ByteWriter out) {
+    terms.write(out);
+    out.varint(earlierUntil).varint(until).bool(drifted).signed(logEndMs);
+    out.signed(shiftMs.orElse(0)).bool(shiftMs.isPresent());
+  }
+
+  static Dating read(ByteReader in) {
+    Dating dating = new Dating(Terms.read(in), in.varint(), in.varint());
+    dating.drifted = in.bool();
+    dating.logEndMs = in.signed();
+    long shiftMs = in.signed();
+    dating.shiftMs = in.bool() ? OptionalLong.of(shiftMs) : OptionalLong.empty();
+    return dating;
+  }
+
+  /** Reads a part of the stream, each line by the first of the datings that covers it. */
+  static void read(List<Dating> datings, byte[] waiting, long position, Listener listener) {
+    ByteReader in = new ByteReader(waiting);
+    for (Dating dating : datings) {
+      OptionalLong inheritedMs = dating.shiftOfInherited(waiting);
+      while (in.remaining() > 0 && position + in.position() < dating.until) {
+        boolean earlier = position + in.position() < dating.earlierUntil;
+        dating.take(Waiting.read(in), earlier, inheritedMs, listener);
+      }
+    }
+    while (in.remaining() > 0) {
+      if (!(Waiting.read(in) instanceof Waiting.Timed(Line line, long looseMs))) {
+        throw new IllegalStateException("a line is released before it is dated");
+      }
+      listener.said(line, looseMs);
+    }
   }
 
   /** The line has the cluster's time, which was so long ago when it came. */
@@ -55,66 +146,61 @@ final class Dating {
         && ageMs > (logEndMs > countsFromMs ? MISDATED_MS : MISDATED_AT_FIRST_MS);
   }
 
-  void read(byte[] waiting, int earlierBytes, Listener listener) {
-    long logEndMs = floorMs;
-    OptionalLong inheritedMs = shiftOfInherited(waiting);
-    OptionalLong shiftMs = OptionalLong.empty();
-    boolean drifted = false;
-    for (ByteReader in = new ByteReader(waiting); in.remaining() > 0; ) {
-      boolean earlier = in.position() < earlierBytes;
-      boolean first = in.position() == 0;
-      Waiting next = Waiting.read(in);
-      if (earlier && first && !(next instanceof Waiting.Started)) {
-        // That run's start is in the log already, but who was connected to it is forgotten.
-        listener.started(false, floorMs);
+  private void take(Waiting next, boolean earlier, OptionalLong inheritedMs, Listener listener) {
+    switch (next) {
+      case Waiting.Started run -> {
+        shiftMs = earlier ? shiftOf(run) : OptionalLong.of(0);
+        listener.started(
+            run.afterUncleanStop(),
+            shiftMs.isEmpty()
+                ? terms.startMs
+                : run.timeMs() + shiftMs.getAsLong() + terms.offsetMs);
       }
-      Line unvouched = null;
-      switch (next) {
-        case Waiting.Started run -> {
-          shiftMs = earlier ? shiftOf(run) : OptionalLong.of(0);
-          long atMs = shiftMs.isEmpty() ? startMs : run.timeMs() + shiftMs.getAsLong() + offsetMs;
-          listener.started(run.afterUncleanStop(), atMs);
-        }
-        case Waiting.Said(Line line, boolean dated, long leaptMs, long ageMs) -> {
-          if (!earlier || (shiftMs.isPresent() && leaptMs == 0)) {
-            Line timed = onThisClock(line.shifted(shiftMs.orElse(0)), leaptMs);
-            if (isMisdated(timed, ageMs, logEndMs, countsFromMs)) {
-              timed = onThisClock(line.shifted(ageMs + shiftMs.orElse(0)), leaptMs);
-              timed = timed.with(StandIns.of(line.event(), timed.timeMs(), timed.timeMs()));
-            }
-            logEndMs = Math.max(logEndMs, timed.timeMs());
-            listener.said(timed);
-          } else if (dated && leaptMs == 0 && line.timeMs() <= startMs) {
-            unvouched = isMisdated(line, ageMs, logEndMs, countsFromMs) ? undated(line) : line;
-          } else {
-            listener.said(undated(line));
+      case Waiting.Timed(Line line, long looseMs) -> listener.said(line, looseMs);
+      case Waiting.Said(Line line, boolean dated, long leaptMs, long ageMs) -> {
+        if (!earlier || (shiftMs.isPresent() && leaptMs == 0)) {
+          Line steady = line.shifted(earlier ? shiftMs.getAsLong() : 0);
+          Line timed = onThisClock(steady, leaptMs);
+          if (isMisdated(timed, ageMs, logEndMs, terms.countsFromMs)) {
+            timed = onThisClock(steady.shifted(ageMs), leaptMs);
+            timed = timed.with(StandIns.of(line.event(), timed.timeMs(), timed.timeMs()));
           }
-        }
-        case Waiting.Inherited(Line line) -> {
-          if (inheritedMs.isPresent()) {
-            unvouched = onThisClock(line.shifted(inheritedMs.getAsLong()), 0);
-          } else {
-            listener.said(undated(line));
-          }
+          logEndMs = Math.max(logEndMs, timed.timeMs());
+          listener.said(timed, terms.looseMs);
+        } else if (dated
+            && leaptMs == 0
+            && line.timeMs() <= terms.startMs
+            && !isMisdated(line, ageMs, logEndMs, terms.countsFromMs)) {
+          takeUnvouched(line, listener);
+        } else {
+          listener.said(undated(line), terms.looseMs);
         }
       }
-      if (unvouched != null) {
-        if (!drifted) {
-          drifted = true;
-          listener.drifted(startMs);
+      case Waiting.Inherited(Line line) -> {
+        if (inheritedMs.isPresent()) {
+          takeUnvouched(onThisClock(line.shifted(inheritedMs.getAsLong()), 0), listener);
+        } else {
+          listener.said(undated(line), terms.looseMs);
         }
-        listener.said(unvouched);
       }
     }
   }
 
+  private void takeUnvouched(Line line, Listener listener) {
+    if (!drifted) {
+      drifted = true;
+      listener.drifted(terms.startMs);
+    }
+    listener.said(line, terms.looseMs);
+  }
+
   private Line undated(Line line) {
-    return line.shifted(startMs - line.timeMs()).spread(startMs - floorMs);
+    return line.shifted(terms.startMs - line.timeMs()).spread(terms.startMs - terms.floorMs);
   }
 
   /** From an earlier run's steady clock to this one's, if that is known. */
   private OptionalLong shiftOf(Waiting.Started run) {
-    RobotClock.Origin origin = clock.origin();
+    RobotClock.Origin origin = terms.origin;
     return origin.continues(run.origin())
         ? OptionalLong.of(origin.timeMs() - run.origin().timeMs())
         : OptionalLong.empty();
@@ -139,7 +225,7 @@ final class Dating {
             shiftMs.isPresent()
                 && Boot.stayedAwake(0, run.origin().sleptMs())
                 && firstMs >= run.origin().timeMs()
-                && firstMs >= floorMs - shiftMs.getAsLong() - offsetMs
+                && firstMs >= terms.floorMs - shiftMs.getAsLong() - terms.offsetMs
                 && lastMs <= run.timeMs();
         return fits ? shiftMs : OptionalLong.empty();
       }
@@ -152,10 +238,11 @@ final class Dating {
    * does not. The offsets before and after bound that in between.
    */
   private Line onThisClock(Line line, long leaptMs) {
-    long mostMs = offsetMs - before.offsetMs;
-    if (before.driftFromMs < nowSteadyMs) {
+    Before before = terms.before;
+    long mostMs = terms.offsetMs - before.offsetMs;
+    if (before.driftFromMs < terms.nowSteadyMs) {
       long driftedMs = Math.max(0, line.timeMs() - before.offsetMs - before.driftFromMs);
-      return line.shifted(mostMs * driftedMs / (nowSteadyMs - before.driftFromMs));
+      return line.shifted(mostMs * driftedMs / (terms.nowSteadyMs - before.driftFromMs));
     }
     long leastMs = mostMs - (before.leaptMs - leaptMs);
     if (before.everSure && leastMs < mostMs) {
@@ -163,7 +250,7 @@ final class Dating {
       mostMs = Math.min(mostMs, leaptMs);
     }
     long widthMs = Math.abs(mostMs - leastMs);
-    return widthMs <= clock.datedWithinMs()
+    return widthMs <= terms.datedWithinMs
         ? line.shifted((leastMs + mostMs) / 2)
         : line.shifted(Math.max(leastMs, mostMs)).spread(line.timing().spreadMs() + widthMs);
   }

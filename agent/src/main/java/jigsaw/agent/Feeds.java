@@ -147,6 +147,14 @@ final class Feeds {
     nextWaitingMs = timeMs;
   }
 
+  /** Lines that waited go on coming. The pause before them was no feed's fault. */
+  void resume() {
+    long nowMs = presentMs.getAsLong();
+    for (int left = waits.size(); left > 0; left--) {
+      waits.add(new Wait(waits.removeFirst().timeMs, nowMs));
+    }
+  }
+
   /** The agent has stood still, so one client's lines must not overtake another's unread ones. */
   void drain() {
     drainsUntilMs = staging.sources().size() > 1 ? presentMs.getAsLong() + DRAIN_MS : 0;

@@ -126,6 +126,10 @@ public record Line(
     return kind == Kind.EVENT || kind == Kind.FIX;
   }
 
+  boolean takesNumber() {
+    return hasEvent() || kind == Kind.LOST;
+  }
+
   boolean isHangUp() {
     return kind == Kind.END && !isNumbered();
   }

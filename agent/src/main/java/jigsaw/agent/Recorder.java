@@ -4,6 +4,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import jigsaw.agent.spool.Spool;
 import jigsaw.agent.spool.SpooledLog;
+import jigsaw.agent.spool.WaitingLines;
 import jigsaw.core.fold.AgentMonitor;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Concerns;
@@ -23,6 +24,9 @@ final class Recorder {
 
   /** A robot that says each second that it has not moved gets a fix each time. */
   private static final long REPEAT_FIX_AFTER_MS = 750;
+
+  /** A line that waits takes about this many times the room of its event in the log. */
+  private static final int PAGED_BYTES_A_BYTE = 4;
 
   private final Mission mission;
   private final AgentSettings settings;
@@ -218,7 +222,25 @@ final class Recorder {
   }
 
   boolean hasRoomToWait() {
-    return spool.accepting() && log.heldBytes() < settings.spoolBytes();
+    WaitingLines waiting = log.staging().waiting();
+    return spool.accepting()
+        && waiting.tailBytes() < settings.memoryBytes()
+        && log.heldBytes() + waiting.pagedBytes() / PAGED_BYTES_A_BYTE < settings.spoolBytes();
+  }
+
+  /** Whether new lines must wait on disk, where the spool has more room than in memory. */
+  boolean isMemoryFull() {
+    return settings.memoryBytes() < settings.spoolBytes() && isLogBeyond(settings.memoryBytes());
+  }
+
+  /** A page's lines cannot be refused, so they must not fill the spool. */
+  boolean hasRoomForPage() {
+    return spool.accepting()
+        && !isLogBeyond(Math.min(settings.memoryBytes(), settings.spoolBytes() * 3 / 4));
+  }
+
+  private boolean isLogBeyond(long bytes) {
+    return log.heldBytes() - log.staging().bytes() >= bytes && !log.allAcknowledged();
   }
 
   boolean hasRoom() {
@@ -256,9 +278,9 @@ final class Recorder {
             || log.allAcknowledged());
   }
 
-  /** Whether the lines that wait for a feed take half of the spool. */
+  /** Whether the lines that wait for a feed take half of the spool's memory. */
   boolean isQueueLong() {
-    return log.staging().bytes() > settings.spoolBytes() / 2;
+    return log.staging().bytes() > settings.memoryBytes() / 2;
   }
 
   private Event lastPlace() {

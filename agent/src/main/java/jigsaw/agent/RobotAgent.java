@@ -93,7 +93,8 @@ public final class RobotAgent implements AutoCloseable {
       Enrolment enrolment, int log, Path folder, GroupListener listener) throws IOException {
     long leavesMs = enrolment.mission().service(log).leavesMs();
     AgentSettings roomy =
-        new AgentSettings(AgentSettings.MAX_SPOOL_BYTES, AgentSettings.DEFAULT.silenceMs());
+        new AgentSettings(AgentSettings.MAX_SPOOL_BYTES, AgentSettings.DEFAULT.silenceMs())
+            .fitting(Runtime.getRuntime().maxMemory());
     RobotAgent agent = new RobotAgent(enrolment, log, folder, roomy, listener, leavesMs);
     agent.tell(Line.of(Line.Kind.FINAL, 0).onArrival());
     return agent;

@@ -2,6 +2,8 @@ package jigsaw.agent;
 
 import java.util.function.LongSupplier;
 import jigsaw.agent.link.Alarm;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.host.Loop;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +81,14 @@ public final class RobotClock {
    * @param sleptMs as the kernel had counted when the run began
    */
   record Origin(long boot, long timeMs, long sleptMs) {
+    ByteWriter write(ByteWriter out) {
+      return out.int64(boot).signed(timeMs).int64(sleptMs);
+    }
+
+    static Origin read(ByteReader in) {
+      return new Origin(in.int64(), in.signed(), in.int64());
+    }
+
     /** Whether the two steady clocks differ only by their origins: one boot, and no sleep. */
     boolean continues(Origin earlier) {
       boolean untold = sleptMs == Boot.UNTOLD || earlier.sleptMs == Boot.UNTOLD;

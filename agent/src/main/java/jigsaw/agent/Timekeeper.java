@@ -1,14 +1,12 @@
 package jigsaw.agent;
 
-import java.util.stream.LongStream;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.host.Loop;
 
 /**
  * Gives a robot's lines the cluster's time. While it is not sure of that, they wait in the spool,
- * because a stamp in the log cannot be taken back.
+ * because a stamp in the log cannot be taken back. They also wait while the log fills its memory.
  */
 final class Timekeeper implements ClusterTime {
   /**
@@ -27,48 +25,48 @@ final class Timekeeper implements ClusterTime {
   private final Staging staging;
   private final Feeds feeds;
   private final Recorder recorder;
+  private final WaitingRoom room;
+  private final Runnable damage;
   private final long startSteadyMs;
-
-  /** How many of the waiting bytes are from earlier runs. */
-  private int earlierBytes;
 
   private boolean startNoted;
   private boolean overflowed;
-  private long waitingEvents;
   private long lagMs;
   private long looseUntilMs;
 
-  Timekeeper(Loop loop, RobotClock clock, SpooledLog log, Feeds feeds, Recorder recorder) {
+  /** It runs {@code damage} when lines that waited on disk cannot be read. */
+  Timekeeper(
+      GroupParts group,
+      RobotClock clock,
+      SpooledLog log,
+      Feeds feeds,
+      Recorder recorder,
+      Runnable damage) {
+    this.damage = damage;
     this.clock = clock;
     this.log = log;
     this.feeds = feeds;
     this.recorder = recorder;
     staging = log.staging();
-    stalls = new StallDetector(loop, clock, feeds::drain);
+    stalls = new StallDetector(group.loop(), clock, feeds::drain);
     repeats = new ResentLines(staging, clock);
     startSteadyMs = clock.steadyMs();
-    earlierBytes = staging.undatedBytes();
-    for (ByteReader in = new ByteReader(staging.undated()); in.remaining() > 0; ) {
-      // A start mostly leads to a blind, which takes a number too.
+    room =
+        new WaitingRoom(
+            group, log, () -> clock.isSure() && recorder.hasRoomForPage(), new Release());
+    for (ByteReader in = new ByteReader(staging.waiting().tail()); in.remaining() > 0; ) {
       Waiting next = Waiting.read(in);
       if (next instanceof Waiting.Inherited(Line line)) {
         repeats.rememberInherited(line);
       } else if (next instanceof Waiting.Said said && said.ageMs() == Waiting.Said.UNTOLD) {
         repeats.rememberInherited(said.line());
       }
-      boolean numbered =
-          switch (next) {
-            case Waiting.Said said -> takesNumber(said.line());
-            case Waiting.Inherited old -> takesNumber(old.line());
-            case Waiting.Started _ -> true;
-          };
-      waitingEvents += numbered ? 1 : 0;
     }
   }
 
   @Override
   public boolean isSure() {
-    return clock.isSure();
+    return clock.isSure() && room.isEmpty();
   }
 
   @Override
@@ -124,6 +122,7 @@ final class Timekeeper implements ClusterTime {
   @Override
   public void close() {
     stalls.close();
+    room.close();
   }
 
   @Override
@@ -142,10 +141,9 @@ final class Timekeeper implements ClusterTime {
       feeds.admit(Line.of(Line.Kind.LOST, clock.nowMs()));
     }
     noteStart();
-    if (staging.undatedBytes() > 0) {
-      long driftFromMs = reading == RobotClock.Reading.DRIFTED ? staleFromMs : Long.MAX_VALUE;
-      release(new Dating.Before(everSure, offsetMs, leaptMs, driftFromMs));
-    }
+    long driftFromMs = reading == RobotClock.Reading.DRIFTED ? staleFromMs : Long.MAX_VALUE;
+    Dating.Before before = new Dating.Before(everSure, offsetMs, leaptMs, driftFromMs);
+    room.date(Dating.Terms.of(clock, before, log.floorMs(), startSteadyMs, feeds.countsFromMs()));
     return true;
   }
 
@@ -157,47 +155,48 @@ final class Timekeeper implements ClusterTime {
 
   private Receipt pass(Line steady) {
     Line line = steady.shifted(clock.offsetMs());
-    if (clock.isSure()) {
-      doubtIfLoose(line);
+    boolean sure = clock.isSure();
+    if (sure && room.isEmpty() && !recorder.isMemoryFull()) {
+      doubtIfLoose(line, clock.looseByMs());
       return feeds.take(line);
     }
     noteStart();
+    if (overflowed && sure && recorder.hasRoomToWait()) {
+      overflowed = false;
+      stage(Line.of(Line.Kind.LOST, clock.nowMs()), true);
+    }
     if (!line.mustFit() && (overflowed || !recorder.hasRoomToWait())) {
       if (!overflowed) {
         overflowed = true;
         // It ends any off, so that the loss shows even if this run never learns the time.
-        stage(Line.of(Line.Kind.LOST, line.timeMs()));
+        stage(Line.of(Line.Kind.LOST, line.timeMs()), sure);
       }
       return Receipt.FULL;
     }
-    stage(line);
-    if (!takesNumber(line)) {
+    stage(line, sure);
+    if (!line.takesNumber()) {
       return Receipt.NOTED;
     }
-    long seq = feeds.forecastSeq(line) + ++waitingEvents;
+    long seq = feeds.forecastSeq(line) + room.events();
     return line.isDated() ? Receipt.of(seq) : Receipt.undated(seq);
-  }
-
-  private static boolean takesNumber(Line line) {
-    return line.hasEvent() || line.kind() == Line.Kind.LOST;
   }
 
   private void noteStart() {
     if (!startNoted) {
       startNoted = true;
-      boolean unclean = staging.takeUncleanStop();
-      staging.addUndated(new Waiting.Started(startSteadyMs, unclean, clock.origin()).encode());
+      room.add(new Waiting.Started(startSteadyMs, staging.takeUncleanStop(), clock.origin()));
     }
   }
 
-  private void stage(Line line) {
+  private void stage(Line line, boolean sure) {
     long ageMs = Math.max(0, clock.nowMs() - line.timeMs());
-    staging.addUndated(
-        new Waiting.Said(line, clock.wasEverSure(), clock.leaptMs(), ageMs).encode());
+    room.add(
+        sure
+            ? new Waiting.Timed(line, clock.looseByMs())
+            : new Waiting.Said(line, clock.wasEverSure(), clock.leaptMs(), ageMs));
   }
 
-  private void doubtIfLoose(Line line) {
-    long looseMs = clock.looseByMs();
+  private void doubtIfLoose(Line line, long looseMs) {
     boolean needsTime =
         line.hasEvent()
             || (line.kind() != Line.Kind.END && line.kind() != Line.Kind.OPEN && !feeds.isOff());
@@ -207,54 +206,46 @@ final class Timekeeper implements ClusterTime {
     }
   }
 
-  /** Logs the waiting lines. None overtakes another, since all have been answered as recorded. */
-  private void release(Dating.Before before) {
-    byte[] waiting = staging.undated();
-    staging.clearUndated();
-    Dating dating = new Dating(clock, before, log.floorMs(), startSteadyMs, feeds.countsFromMs());
-    long[] earliestMs = earliestFromEachOn(dating, waiting);
-    dating.read(
-        waiting,
-        earlierBytes,
-        new Dating.Listener() {
-          private int next;
+  private final class Release implements WaitingRoom.Exit {
+    @Override
+    public void started(boolean afterUncleanStop, long timeMs) {
+      feeds.restart(afterUncleanStop, timeMs);
+    }
 
-          @Override
-          public void started(boolean afterUncleanStop, long timeMs) {
-            feeds.restart(afterUncleanStop, timeMs);
-          }
+    @Override
+    public void drifted(long untilMs) {
+      feeds.doubtUntil(untilMs);
+    }
 
-          @Override
-          public void drifted(long untilMs) {
-            feeds.doubtUntil(untilMs);
-          }
+    @Override
+    public void resumed() {
+      feeds.resume();
+    }
 
-          @Override
-          public void said(Line line) {
-            feeds.expect(earliestMs[++next]);
-            doubtIfLoose(line);
-            feeds.admit(line);
-          }
-        });
-    if (overflowed) {
+    @Override
+    public void expect(long timeMs) {
+      feeds.expect(timeMs);
+    }
+
+    @Override
+    public void said(Line line, long looseMs) {
+      doubtIfLoose(line, looseMs);
+      feeds.admit(line);
+    }
+
+    @Override
+    public void damaged() {
+      feeds.restart(true, log.floorMs());
       feeds.admit(Line.of(Line.Kind.LOST, clock.nowMs()));
+      damage.run();
     }
-    overflowed = false;
-    earlierBytes = 0;
-    waitingEvents = 0;
-  }
 
-  /** For each line, the earliest time of an event from that line on. It ends with no bound. */
-  private long[] earliestFromEachOn(Dating dating, byte[] waiting) {
-    LongStream.Builder each = LongStream.builder();
-    dating.read(
-        waiting,
-        earlierBytes,
-        line -> each.add(takesNumber(line) ? line.earliestMs() : Long.MAX_VALUE));
-    long[] timesMs = each.add(Long.MAX_VALUE).build().toArray();
-    for (int i = timesMs.length - 2; i >= 0; i--) {
-      timesMs[i] = Math.min(timesMs[i], timesMs[i + 1]);
+    @Override
+    public void emptied() {
+      if (overflowed) {
+        overflowed = false;
+        feeds.admit(Line.of(Line.Kind.LOST, clock.nowMs()));
+      }
     }
-    return timesMs;
   }
 }

@@ -21,6 +21,8 @@ public record Trouble(Kind kind, int agent, String message) {
     /**
      * The spool's disk, or the library, failed. Nothing more is recorded or marked until a restart.
      */
-    FAILED
+    FAILED,
+    /** Lines that waited on disk cannot be read. Doubt stands for them. */
+    DAMAGED
   }
 }

@@ -4,12 +4,32 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 
-/** What the spool holds while the cluster's time is not known. */
+/** What the spool holds while the cluster's time is not known, or memory is full. */
 sealed interface Waiting {
   /** Releases up to 0.4.0 began with a line's kind, which is below these. */
   int SAID = 0x80;
 
   int STARTED = 0x81;
+  int TIMED = 0x82;
+
+  /** What this release writes. */
+  sealed interface Written extends Waiting {
+    byte[] encode();
+  }
+
+  /**
+   * A line that has the cluster's time, and waits only for its turn.
+   *
+   * @param looseMs as {@link RobotClock#looseByMs} was when it came
+   */
+  record Timed(Line line, long looseMs) implements Written {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(TIMED);
+      line.write(out);
+      return out.varint(looseMs).toBytes();
+    }
+  }
 
   /**
    * A line, by the offset that its run had then.
@@ -18,11 +38,12 @@ sealed interface Waiting {
    * @param leaptMs as {@link RobotClock#leaptMs} was when it came
    * @param ageMs how long before it came it is dated
    */
-  record Said(Line line, boolean dated, long leaptMs, long ageMs) implements Waiting {
+  record Said(Line line, boolean dated, long leaptMs, long ageMs) implements Written {
     /** The age of a line of a release up to 0.4.0. */
     static final long UNTOLD = -1;
 
-    byte[] encode() {
+    @Override
+    public byte[] encode() {
       ByteWriter out = new ByteWriter().u8(SAID);
       line.write(out);
       return out.bool(dated).varint(leaptMs).varint(ageMs).toBytes();
@@ -34,20 +55,32 @@ sealed interface Waiting {
 
   /** A run's start, at that time of its steady clock. */
   record Started(long timeMs, boolean afterUncleanStop, RobotClock.Origin origin)
-      implements Waiting {
-    byte[] encode() {
+      implements Written {
+    @Override
+    public byte[] encode() {
       ByteWriter out = new ByteWriter().u8(STARTED).signed(timeMs).bool(afterUncleanStop);
-      return out.int64(origin.boot()).signed(origin.timeMs()).int64(origin.sleptMs()).toBytes();
+      return origin.write(out).toBytes();
     }
+  }
+
+  /** A start mostly leads to a blind, which takes a number too. */
+  default boolean takesNumber() {
+    return switch (this) {
+      case Said said -> said.line.takesNumber();
+      case Timed timed -> timed.line.takesNumber();
+      case Inherited old -> old.line.takesNumber();
+      case Started _ -> true;
+    };
   }
 
   static Waiting read(ByteReader in) {
     int tag = in.u8();
     if (tag == SAID) {
       return new Said(Line.read(in), in.bool(), in.varint(), in.varint());
+    } else if (tag == TIMED) {
+      return new Timed(Line.read(in), in.varint());
     } else if (tag == STARTED) {
-      return new Started(
-          in.signed(), in.bool(), new RobotClock.Origin(in.int64(), in.signed(), in.int64()));
+      return new Started(in.signed(), in.bool(), RobotClock.Origin.read(in));
     } else if (tag <= Line.Kind.LOST.ordinal()) {
       Line line = Line.readOld(Line.Kind.values()[tag], in);
       return in.bool() ? new Said(line, true, 0, Said.UNTOLD) : new Inherited(line);

@@ -39,7 +39,7 @@ class InheritedLinesTest implements Dating.Listener {
   }
 
   @Override
-  public void said(Line line) {
+  public void said(Line line, long looseMs) {
     lines.add(line);
   }
 
@@ -58,7 +58,9 @@ class InheritedLinesTest implements Dating.Listener {
     EventCodec.write(picture, EventCodec.ORIGIN, waiting);
     int earlierBytes = waiting.bool(false).bool(false).size();
     waiting.raw(new Waiting.Started(nowMs, false, clock.origin()).encode());
-    new Dating(clock, new Dating.Before(false, 0, 0, Long.MAX_VALUE), floorMs, nowMs, 0)
-        .read(waiting.toBytes(), earlierBytes, this);
+    Dating.Before before = new Dating.Before(false, 0, 0, Long.MAX_VALUE);
+    Dating.Terms terms = Dating.Terms.of(clock, before, floorMs, nowMs, 0);
+    Dating dating = new Dating(terms, earlierBytes, waiting.size());
+    Dating.read(List.of(dating), waiting.toBytes(), 0, this);
   }
 }

@@ -89,8 +89,9 @@ class LongBacklogTest {
   }
 
   @Test
-  void aSpoolFillsBeforeTheHeapDoes() {
-    assertThat(AgentSettings.DEFAULT.fitting(60 << 20).spoolBytes()).isEqualTo(5 << 20);
+  void aSmallHeapCutsWhatIsInMemoryAndNotTheSpool() {
+    assertThat(AgentSettings.DEFAULT.fitting(60 << 20))
+        .isEqualTo(new AgentSettings(64 << 20, 3000, 5 << 20));
     assertThat(AgentSettings.DEFAULT.fitting(1 << 30)).isEqualTo(AgentSettings.DEFAULT);
   }
 }

@@ -12,6 +12,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
+import jigsaw.host.Disk;
 import jigsaw.host.GroupCommit;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
@@ -47,6 +48,7 @@ public final class Spool {
   private final Loop writer;
   private final Loop compactor;
   private final SpoolFiles files;
+  private final WaitingPages pages;
   private final Consumer<UncheckedIOException> onFailure;
   private final List<SpooledLog> logs = new ArrayList<>();
   private final ByteWriter unwritten = new ByteWriter();
@@ -90,7 +92,9 @@ public final class Spool {
     this.loop = loop;
     this.onFailure = onFailure;
     agents.forEach(agent -> logs.add(new SpooledLog(logs.size(), agent, mission)));
-    files = new SpoolFiles(host.disk(folder), ofRobot);
+    Disk disk = host.disk(folder);
+    files = new SpoolFiles(disk, ofRobot);
+    pages = new WaitingPages(disk);
     generation =
         1
             + files.recover(
@@ -114,6 +118,7 @@ public final class Spool {
         ofRobot ? new DeliveredEvents(host.disk(folder + "-delivered"), DELIVERED_BYTES) : null;
     if (ofRobot) {
       logs.getFirst().keepReleased();
+      pages.keepOnly(logs.getFirst().staging().waiting().pages());
     }
     writer = host.newWorker(folder + "-sync");
     compactor = host.newWorker(folder + "-compact");
@@ -142,6 +147,54 @@ public final class Spool {
                 }
               });
         });
+  }
+
+  /** Moves the lines that now wait in memory to a page, and then runs the task. */
+  public void pageOut(SpooledLog log, long events, Runnable done) {
+    WaitingLines lines = log.staging().waiting();
+    long position = lines.tailPosition();
+    byte[] tail = lines.tail();
+    onCompactor(
+        () -> {
+          pages.write(position, tail);
+          return () -> {
+            lines.pageOut(tail.length, events);
+            done.run();
+          };
+        });
+  }
+
+  /** Later gives the lines of the oldest page, or null if its file is damaged. */
+  public void readPage(SpooledLog log, Consumer<byte @Nullable []> reader) {
+    WaitingLines.Page page = log.staging().waiting().pages().iterator().next();
+    onCompactor(
+        () -> {
+          byte[] content = pages.read(page);
+          return () -> reader.accept(content);
+        });
+  }
+
+  /** The oldest page's file is deleted once all that this task appends is durable. */
+  public void dropPage(SpooledLog log) {
+    WaitingLines.Page page = log.staging().waiting().pages().iterator().next();
+    log.staging().waiting().dropPage();
+    whenSynced(false, () -> compactor.execute(() -> attempt(() -> pages.delete(page))));
+  }
+
+  /** What the disk's work returns runs on the loop, unless the spool has stopped. */
+  private void onCompactor(Supplier<Runnable> diskWork) {
+    if (stopped) {
+      return;
+    }
+    Consumer<Runnable> then =
+        task ->
+            loop.execute(
+                () -> {
+                  if (!stopped) {
+                    task.run();
+                  }
+                });
+    compactor.execute(() -> attempt(() -> then.accept(diskWork.get())));
   }
 
   /** It comes before any snapshot that lacks them. */

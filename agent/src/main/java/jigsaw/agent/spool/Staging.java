@@ -36,9 +36,9 @@ public final class Staging {
   private static final int MOST_FEEDS_SEEN = 128;
 
   /** The order is part of the spool's format. */
-  private enum Change {
-    ADD_UNDATED,
-    CLEAR_UNDATED,
+  enum Change {
+    ADD_WAITING,
+    DROP_TAIL,
     ENQUEUE,
     DEQUEUE,
     OLD_PUT_FEED,
@@ -50,14 +50,17 @@ public final class Staging {
     SET_OFF,
     TAKE_UNCLEAN_STOP,
     ADD_SEEN,
-    PUT_UNSEEN
+    PUT_UNSEEN,
+    PAGE_OUT,
+    DROP_PAGE,
+    SET_DATINGS
   }
 
   private final NavigableMap<Long, Deque<Event>> queue = new TreeMap<>();
   private final Map<String, LineSource> sources = new TreeMap<>();
   private final SequencedMap<String, SequencedMap<Long, SeenLine>> seen = new LinkedHashMap<>();
   private final Map<String, LineSource> unseen = new TreeMap<>();
-  private ByteWriter undated = new ByteWriter(0);
+  private final WaitingLines waiting = new WaitingLines(this::begin);
   private int queuedEvents;
   private long queuedBytes;
   private String locator = "";
@@ -69,22 +72,8 @@ public final class Staging {
 
   Staging() {}
 
-  public byte[] undated() {
-    return undated.toBytes();
-  }
-
-  public int undatedBytes() {
-    return undated.size();
-  }
-
-  public void addUndated(byte[] line) {
-    begin(Change.ADD_UNDATED).blob(line);
-    undated.raw(line);
-  }
-
-  public void clearUndated() {
-    begin(Change.CLEAR_UNDATED);
-    undated = new ByteWriter(0);
+  public WaitingLines waiting() {
+    return waiting;
   }
 
   public int queuedEvents() {
@@ -224,12 +213,12 @@ public final class Staging {
   }
 
   public boolean isEmpty() {
-    return undated.size() == 0 && queuedEvents == 0;
+    return waiting.isEmpty() && queuedEvents == 0;
   }
 
   /** Roughly the memory that it takes. */
   public long bytes() {
-    return undated.size() + queuedBytes;
+    return waiting.tailBytes() + queuedBytes;
   }
 
   /** What a snapshot holds beside {@link #bytes}. It takes no room from events. */
@@ -271,8 +260,11 @@ public final class Staging {
 
   void replay(ByteReader in) {
     switch (in.choice(Change.values())) {
-      case ADD_UNDATED -> addUndated(in.blob());
-      case CLEAR_UNDATED -> clearUndated();
+      case ADD_WAITING -> waiting.add(in.blob());
+      case DROP_TAIL -> waiting.dropTail();
+      case PAGE_OUT -> waiting.pageOut(in.index(), in.varint());
+      case DROP_PAGE -> waiting.dropPage();
+      case SET_DATINGS -> waiting.setDatings(in.blob());
       case ENQUEUE -> enqueue(EventCodec.read(0, EventCodec.ORIGIN, in));
       case DEQUEUE -> dequeue();
       case OLD_PUT_FEED -> put(LineSource.readOld(in));
@@ -290,14 +282,14 @@ public final class Staging {
 
   /** Captures the present state; any thread may then write it out. */
   Consumer<ByteWriter> snapshot() {
-    byte[] lines = undated();
+    byte[] lines = waiting.tail();
     List<Event> events = queued();
     ByteWriter rest = new ByteWriter().list(sources.values(), LineSource::write);
     lastOff.write(rest.text(locator).bool(uncleanStop));
     rest.list(
         seen.entrySet(),
         (feed, to) -> to.text(feed.getKey()).list(feed.getValue().values(), SeenLine::write));
-    rest.list(unseen.values(), LineSource::write);
+    waiting.write(rest.list(unseen.values(), LineSource::write));
     return out ->
         out.blob(lines)
             .list(events, (event, to) -> EventCodec.write(event, EventCodec.ORIGIN, to))
@@ -305,7 +297,7 @@ public final class Staging {
   }
 
   void restore(ByteReader in, int version) {
-    addUndated(in.blob());
+    waiting.add(in.blob());
     in.list(from -> EventCodec.read(0, EventCodec.ORIGIN, from)).forEach(this::enqueue);
     if (version < 4) {
       in.list(LineSource::readOld).forEach(this::put);
@@ -321,6 +313,7 @@ public final class Staging {
       in.list(SeenLine::read).forEach(line -> addSeen(feed, line));
     }
     in.list(LineSource::read).forEach(this::putUnseen);
+    waiting.restore(in);
   }
 
   private ByteWriter begin(Change change) {

@@ -128,6 +128,10 @@ public final class Drive {
     return List.copyOf(folders.keySet());
   }
 
+  public List<String> fileNames(String folder) {
+    return List.copyOf(folder(folder).files().keySet());
+  }
+
   public long usedBytes() {
     return files().mapToLong(file -> file.content().size()).sum();
   }

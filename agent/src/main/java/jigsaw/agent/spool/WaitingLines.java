@@ -1,0 +1,117 @@
+package jigsaw.agent.spool;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.function.Function;
+import jigsaw.agent.spool.Staging.Change;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+
+/**
+ * The lines that wait for the cluster's time or for room in memory, as one stream of bytes. Its
+ * older part is in {@link WaitingPages}, and its tail in memory.
+ */
+public final class WaitingLines {
+  /**
+   * A part of the stream that has a file of its own.
+   *
+   * @param events how many numbers its lines will probably take
+   */
+  public record Page(long position, int bytes, long events) {}
+
+  private final Function<Change, ByteWriter> journal;
+  private final Deque<Page> pages = new ArrayDeque<>(0);
+  private ByteWriter tail = new ByteWriter(0);
+  private long tailPosition;
+  private byte[] datings = new byte[0];
+
+  WaitingLines(Function<Change, ByteWriter> journal) {
+    this.journal = journal;
+  }
+
+  public boolean isEmpty() {
+    return tail.size() == 0 && pages.isEmpty();
+  }
+
+  /** The oldest first. */
+  public Collection<Page> pages() {
+    return Collections.unmodifiableCollection(pages);
+  }
+
+  public long pagedBytes() {
+    return pages.isEmpty() ? 0 : tailPosition - pages.getFirst().position;
+  }
+
+  public byte[] tail() {
+    return tail.toBytes();
+  }
+
+  public int tailBytes() {
+    return tail.size();
+  }
+
+  public long tailPosition() {
+    return tailPosition;
+  }
+
+  public long endPosition() {
+    return tailPosition + tail.size();
+  }
+
+  /** What has been learnt of the lines' times, in a format of the caller's. */
+  public byte[] datings() {
+    return datings.clone();
+  }
+
+  public void setDatings(byte[] encoded) {
+    journal.apply(Change.SET_DATINGS).blob(encoded);
+    datings = encoded.clone();
+  }
+
+  public void add(byte[] line) {
+    journal.apply(Change.ADD_WAITING).blob(line);
+    tail.raw(line);
+  }
+
+  public void dropTail() {
+    journal.apply(Change.DROP_TAIL);
+    cutTail(tail.size());
+  }
+
+  /** The tail's first bytes are durable in a page. */
+  void pageOut(int bytes, long events) {
+    journal.apply(Change.PAGE_OUT).varint(bytes).varint(events);
+    if (bytes > tail.size()) {
+      throw new MalformedException("the spool's log pages out more lines than wait");
+    }
+    pages.add(new Page(tailPosition, bytes, events));
+    cutTail(bytes);
+  }
+
+  void dropPage() {
+    journal.apply(Change.DROP_PAGE);
+    if (pages.poll() == null) {
+      throw new MalformedException("the spool's log drops a page that it lacks");
+    }
+  }
+
+  /** All but the tail. */
+  void write(ByteWriter out) {
+    out.varint(tailPosition).blob(datings);
+    out.list(pages, (page, to) -> to.varint(page.position).varint(page.bytes).varint(page.events));
+  }
+
+  void restore(ByteReader in) {
+    tailPosition = in.varint();
+    datings = in.blob();
+    pages.addAll(in.list(from -> new Page(from.varint(), from.index(), from.varint())));
+  }
+
+  private void cutTail(int bytes) {
+    tail = new ByteWriter(0).raw(tail.array(), bytes, tail.size() - bytes);
+    tailPosition += bytes;
+  }
+}

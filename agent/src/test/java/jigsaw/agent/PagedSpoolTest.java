@@ -1,0 +1,152 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A spool holds many times what fits in memory. */
+class PagedSpoolTest {
+  private static final long MEMORY_BYTES = 16 << 10;
+  private static final AgentSettings SETTINGS =
+      new AgentSettings(256 << 10, 3000).fitting(12 * MEMORY_BYTES);
+
+  private final LineRig robot = new LineRig(1, 10_000, 2000, SETTINGS);
+  private final List<Long> picturesMs = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongJamLosesNothingAndEndsClear(boolean bootsInIt) {
+    work(5);
+    robot.rig.robot.radio().jam();
+    if (bootsInIt) {
+      robot.reboot(0, -3_600_000);
+    }
+    work(600);
+    assertThat(pages()).hasSizeGreaterThan(20);
+    robot.rig.robot.radio().up();
+    work(30);
+
+    assertEachPictureOnce();
+    assertThat(robot.squad.blinds()).noneMatch(blind -> blind.value() > picturesMs.get(1));
+    robot.assertAllClear();
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  void pagesComeBackOnlyAsTheLogIsAcknowledged() {
+    robot.squad.withholding.addAll(List.of(0, 1, 2));
+    work(600);
+    assertThat(robot.squad.events.size()).isLessThan((int) MEMORY_BYTES / 4);
+    robot.squad.withholding.clear();
+    robot.rig.robot.radio().reset();
+    work(30);
+
+    assertEachPictureOnce();
+    robot.assertAllClear();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 23, 61})
+  void powerCutsWhileThePagesComeBackLoseNothing(int stepMs) {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 3_600_000);
+    work(400);
+    robot.world.runFor(500);
+    robot.rig.robot.radio().up();
+    int cuts = 0;
+    for (int left = pages().size(); left > 0; left = pages().size()) {
+      while (pages().size() > Math.max(0, left - 12)) {
+        robot.world.runFor(stepMs);
+      }
+      robot.reboot(100, -60_000);
+      cuts++;
+    }
+    work(30);
+
+    assertThat(cuts).isGreaterThan(2);
+    assertEachPictureOnce();
+    robot.assertNoViolation();
+  }
+
+  @Test
+  void aFullSpoolRefusesWithDoubtAndGoesOn() {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 0);
+    while (robot.tell(robot.numbered(robot.position(0))).refusal() == null) {
+      robot.world.runFor(49);
+    }
+    long refusedMs = robot.world.wallMs();
+    assertThat(robot.number).isGreaterThan(SETTINGS.spoolBytes() / 10);
+    robot.rig.robot.radio().up();
+    robot.world.runFor(60_000);
+    work(30);
+
+    assertThat(robot.doubtsPictureAt(refusedMs + 1000)).isTrue();
+    assertEachPictureOnce();
+    robot.assertNoViolation();
+  }
+
+  @Test
+  void aDamagedPageIsDoubtAndTheRestIsDelivered() {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 0);
+    work(200);
+    robot.rig.robot.disk().flipBit("spool", pages().get(3), 4000);
+    robot.rig.robot.radio().up();
+    work(30);
+
+    assertThat(robot.rig.troubles).extracting(Trouble::kind).containsExactly(Trouble.Kind.DAMAGED);
+    List<Long> storedMs = storedPicturesMs();
+    assertThat(storedMs).hasSizeBetween(picturesMs.size() - 6, picturesMs.size() - 1);
+    assertThat(picturesMs)
+        .allMatch(timeMs -> isNear(storedMs, timeMs) || robot.doubtsPictureAt(timeMs));
+    robot.assertNoViolation();
+  }
+
+  /** Twenty lines a second from two feeds, one of which lags. */
+  private void work(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      long number = picturesMs.size() + 1;
+      picturesMs.add(robot.world.wallMs() - 200);
+      assertThat(robot.tell(robot.picture(200).numbered("camera", number)).refusal()).isNull();
+      for (int i = 0; i < 19; i++) {
+        assertThat(robot.tell(robot.numbered(robot.position(0))).refusal()).isNull();
+        robot.world.runFor(51);
+      }
+    }
+    robot.tell(robot.alive().numbered("camera", picturesMs.size()));
+    robot.tell(robot.numbered(robot.position(0)));
+    robot.world.runFor(1500);
+  }
+
+  private void assertEachPictureOnce() {
+    List<Long> storedMs = storedPicturesMs();
+    assertThat(storedMs).hasSameSizeAs(picturesMs);
+    assertThat(picturesMs).allMatch(timeMs -> isNear(storedMs, timeMs));
+  }
+
+  private List<Long> storedPicturesMs() {
+    return robot.squad.events.values().stream()
+        .map(LateRecord::unwrapped)
+        .filter(event -> event.type() == EventType.COLLECT)
+        .map(Event::timeMs)
+        .toList();
+  }
+
+  private static boolean isNear(List<Long> timesMs, long timeMs) {
+    return timesMs.stream().anyMatch(other -> Math.abs(other - timeMs) <= 100);
+  }
+
+  private List<String> pages() {
+    return robot.rig.robot.disk().fileNames("spool").stream()
+        .filter(name -> name.startsWith("waiting-"))
+        .toList();
+  }
+}

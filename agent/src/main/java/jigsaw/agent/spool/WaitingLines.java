@@ -77,7 +77,7 @@ public final class WaitingLines {
   }
 
   public void dropTail() {
-    journal.apply(Change.DROP_TAIL);
+    var _ = journal.apply(Change.DROP_TAIL);
     cutTail(tail.size());
   }
 
@@ -92,7 +92,7 @@ public final class WaitingLines {
   }
 
   void dropPage() {
-    journal.apply(Change.DROP_PAGE);
+    var _ = journal.apply(Change.DROP_PAGE);
     if (pages.poll() == null) {
       throw new MalformedException("the spool's log drops a page that it lacks");
     }

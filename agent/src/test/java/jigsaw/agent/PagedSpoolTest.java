@@ -113,7 +113,7 @@ class PagedSpoolTest {
   /** Twenty lines a second from two feeds, one of which lags. */
   private void work(int seconds) {
     for (int second = 0; second < seconds; second++) {
-      long number = picturesMs.size() + 1;
+      long number = picturesMs.size() + 1L;
       picturesMs.add(robot.world.wallMs() - 200);
       assertThat(robot.tell(robot.picture(200).numbered("camera", number)).refusal()).isNull();
       for (int i = 0; i < 19; i++) {

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * hears every breach, so that it can name the agent that contradicts one of its Clears.
  */
 final class LimitsDecider {
+  private static final int MOST_LATE_RANGES = 64;
+
   private final Mission mission;
   private final Ownership ownership;
   private final NavigableMap<Integer, RangeSet> breachedWindows = new TreeMap<>();
@@ -49,6 +51,9 @@ final class LimitsDecider {
 
   /** By agent, the windows that had ended when a change put it in a squad or a region for them. */
   private final NavigableMap<Integer, RangeSet> backdated = new TreeMap<>();
+
+  /** By agent, the numbers of its late records. The oldest ranges are joined, with their gaps. */
+  private final NavigableMap<Integer, RangeSet> lateSeqs = new TreeMap<>();
 
   private boolean blamesByCause = true;
   private final List<Breach> unpublished = new ArrayList<>();
@@ -75,8 +80,7 @@ final class LimitsDecider {
       return earlyFixes.containsKey(breach.agent());
     }
     if (breach.excused()) {
-      Verdict last = excusing.get(breach.agent());
-      return last != null && last.toMs() >= mission.endOf(breach.window());
+      return breach.events().stream().allMatch(this::holdsLateRecord);
     }
     RangeSet windows = breachedWindows.get(breach.agent());
     return breach.window() > mission.lastWindow()
@@ -93,6 +97,7 @@ final class LimitsDecider {
     if (breach.isOfEarlyFix(mission)) {
       earlyFixes.put(breach.agent(), recordOf(breach, breach.window() + 1));
     } else if (breach.excused()) {
+      breach.events().forEach(this::noteLate);
       excuse(breach, recordOf(breach, breach.window()));
     } else if (breach.window() > mission.lastWindow()) {
       // It has no window of its own, but its event can prove a stay within the mission.
@@ -108,6 +113,19 @@ final class LimitsDecider {
             .add(breach.window(), breach.window());
       }
     }
+  }
+
+  private void noteLate(EventRange record) {
+    RangeSet seqs = lateSeqs.computeIfAbsent(record.agent(), _ -> new RangeSet());
+    seqs.add(record.first(), record.last());
+    if (seqs.rangeCount() > MOST_LATE_RANGES) {
+      seqs.add(seqs.first(0), seqs.first(1));
+    }
+  }
+
+  private boolean holdsLateRecord(EventRange events) {
+    RangeSet seqs = lateSeqs.get(events.agent());
+    return seqs != null && seqs.intersects(events.first(), events.last());
   }
 
   private void excuse(Breach breach, Verdict record) {
@@ -204,8 +222,14 @@ final class LimitsDecider {
   private @Nullable Verdict offenceIn(Contradiction contradiction) {
     Set<Integer> agents =
         contradiction.events().stream().map(EventRange::agent).collect(Collectors.toSet());
-    for (Verdict record : excusing.sequencedValues().reversed()) {
-      if (agents.contains(record.place())) {
+    List<Verdict> suspects =
+        excusing.sequencedValues().reversed().stream()
+            .filter(record -> agents.contains(record.place()))
+            .toList();
+    for (Verdict record : suspects) {
+      if (!standsForLateRecord(record)
+          || contradiction.events().stream()
+              .anyMatch(range -> range.agent() == record.place() && holdsLateRecord(range))) {
         return record;
       }
     }
@@ -216,7 +240,8 @@ final class LimitsDecider {
         breach = candidate;
       }
     }
-    return breach != null ? breach : earlyFixIn(contradiction);
+    breach = breach != null ? breach : earlyFixIn(contradiction);
+    return breach != null || suspects.isEmpty() ? breach : suspects.getFirst();
   }
 
   private @Nullable Verdict earlyFixIn(Contradiction contradiction) {
@@ -229,13 +254,17 @@ final class LimitsDecider {
     return null;
   }
 
+  private boolean standsForLateRecord(Verdict record) {
+    return onlyLate.contains(record.place()) && record.equals(excusing.get(record.place()));
+  }
+
   /** Names the offender among the events' agents; false if no breach has come yet. */
   private boolean blame(Contradiction contradiction, List<Verdict> out) {
     Verdict breach = offenceIn(contradiction);
     if (breach == null) {
       return false;
     }
-    if (onlyLate.contains(breach.place())) {
+    if (standsForLateRecord(breach)) {
       // Unless it has been shown already, one record is enough, and pages once.
       out.remove(Verdict.clear(contradiction.clear(), true));
       out.add(Verdict.contradictedClear(contradiction.clear(), contradiction.events()));
@@ -273,6 +302,7 @@ final class LimitsDecider {
     onlyLate.write(out.list(earlyFixes.values(), Verdict::write));
     out.list(
         backdated.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
+    out.list(lateSeqs.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
   }
 
   void restore(ByteReader in, int version) {
@@ -300,6 +330,9 @@ final class LimitsDecider {
       onlyLate.addAll(RangeSet.read(in));
       for (int left = in.count(); left > 0; left--) {
         backdated.put(in.index(), RangeSet.read(in));
+      }
+      for (int left = in.count(); left > 0; left--) {
+        lateSeqs.put(in.index(), RangeSet.read(in));
       }
     }
   }

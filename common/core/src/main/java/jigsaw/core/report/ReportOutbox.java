@@ -13,7 +13,8 @@ public final class ReportOutbox implements FoldSink {
   /** Like items are neighbours in this order, which makes a report short. */
   private static final Comparator<Fact> FACT_ORDER = Comparator.comparingLong(ReportOutbox::rank);
 
-  private record BreachKey(int agent, long window, int changeNumber, boolean excused) {}
+  /** {@code lateSeq} is the number of a late record, and 0 for a breach of limits. */
+  private record BreachKey(int agent, long window, int changeNumber, long lateSeq) {}
 
   private record DoubtKey(int rule, int place, int agent, long seq, int cause, long fromMs) {}
 
@@ -44,9 +45,9 @@ public final class ReportOutbox implements FoldSink {
 
   @Override
   public void breach(Breach breach) {
+    long lateSeq = breach.excused() ? breach.events().getFirst().first() : 0;
     breaches.putIfAbsent(
-        new BreachKey(breach.agent(), breach.window(), breach.changeNumber(), breach.excused()),
-        breach);
+        new BreachKey(breach.agent(), breach.window(), breach.changeNumber(), lateSeq), breach);
   }
 
   @Override

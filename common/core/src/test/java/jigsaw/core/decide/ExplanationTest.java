@@ -10,8 +10,10 @@ import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
@@ -44,6 +46,27 @@ class ExplanationTest {
         .filteredOn(record -> !record.contradicts().isEmpty())
         .extracting(Verdict::place)
         .containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void andNotToALateRecordThatHasNoPartInIt(int lateAgent) {
+    ScriptedShard shard = new ScriptedShard(agent("cheat", 3000), agent("other", 0));
+    shard.record(1, Event.emit(at(1), lat(0), lon(0), 60));
+    shard.run(10, 10, 1);
+    shard.record(0, Event.emit(at(2), lat(0), lon(0), 60));
+    shard.decideOnce(14);
+    Event nowhere = Event.position(at(14), 0, 0);
+    shard.record(
+        lateAgent,
+        Objects.requireNonNull(LateRecord.holding(Event.position(at(13), 0, 0), nowhere)));
+    shard.decide(15);
+
+    assertThat(shard.feed())
+        .filteredOn(
+            record -> record.contradicts().stream().anyMatch(clear -> clear.rule() == ZONES))
+        .extracting(Verdict::place)
+        .containsOnly(0);
   }
 
   @Test

@@ -168,8 +168,10 @@ final class Doubts {
           if (!beganBefore || !endsWithService(missing.cause(), missing.sinceMs(), leavesMs)) {
             return to;
           }
+          // A span is cut to the open windows, so only a later start says when the agent was in
+          // reach.
           long end =
-              mission.startOf(from) >= leavesMs
+              from > settlement.settledTo() && mission.startOf(from) >= leavesMs
                   ? from
                   : mission.windowOf(rule.lastDoubtedMs(leavesMs - 1)) + 1;
           return Math.max(end, settlement.settledTo());

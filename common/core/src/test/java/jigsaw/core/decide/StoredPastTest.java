@@ -51,6 +51,22 @@ class StoredPastTest {
   }
 
   @Test
+  void aBlindInAnAddedSitesLookbackStaysWhenItsAgentIsRetired() {
+    shard.record(0, Event.blind(at(1), lat(0), lon(20), at(5)));
+    shard.record(0, Event.position(at(6), lat(0), lon(20)));
+    change(rule -> rule.withPlaces(List.of(Edits.site("store", 0), Edits.site("quay", 40))));
+    shard.decide(14);
+    shard.follow(Amendment.end(shard.mission(), "a", at(20), false));
+    shard.run(20, 20, 0);
+    shard.run(20, 90, 1);
+
+    assertThat(shard.verdict(SITES, ADDED, 50).missing())
+        .extracting(Missing::cause)
+        .containsExactly(Missing.Cause.BLIND);
+    assertThat(shard.verdict(SITES, ADDED, 70).answer()).isEqualTo(Answer.CLEAR);
+  }
+
+  @Test
   void aRenamedSiteKeepsItsCollects() {
     shard.record(0, Event.collect(at(1), lat(0), lon(20), "a", "depot"));
     shard.record(1, Event.collect(at(1), lat(0), lon(0), "b", "depot"));

@@ -84,8 +84,7 @@ final class Doubts {
       return;
     }
 
-    AgentSpec agent =
-        mission.rosterHistory(doubt.agent()).loosestSince(doubt.fromMs(), doubt.anchor());
+    AgentSpec agent = limitsDuring(doubt);
     long earliestMs =
         rule.spec().scope() == RuleSpec.Scope.FLEET
                 || (!doubt.late() && wasInReachAlready(agent, doubt))
@@ -114,6 +113,16 @@ final class Doubts {
         questions.raise(closed(from, to), missing);
       }
     }
+  }
+
+  /** A row that begins after the doubt allows nothing within it. */
+  private AgentSpec limitsDuring(Doubt doubt) {
+    Fix anchor = doubt.anchor();
+    return mission
+        .rosterHistory(doubt.agent())
+        .loosestDuring(
+            anchor == null ? doubt.fromMs() : Math.min(doubt.fromMs(), anchor.timeMs()),
+            settlement.decidesAs() > 4 ? doubt.throughMs() : Event.MAX_TIME_MS);
   }
 
   /** Open windows need nothing: they wait for a good key to seal the log. */
@@ -146,11 +155,14 @@ final class Doubts {
   }
 
   /**
-   * What an agent may do unrecorded, by its own word, gives way to the operator's that it does
-   * nothing.
+   * What an agent may do unrecorded, and wherever it may be, gives way to the operator's word that
+   * it has left.
    */
-  private static boolean endsWithService(Missing.Cause cause, long fromMs, long leavesMs) {
-    return cause == Missing.Cause.BLIND && fromMs < leavesMs && leavesMs != Mission.NO_END;
+  private boolean endsWithService(Missing.Cause cause, long fromMs, long leavesMs) {
+    return (cause == Missing.Cause.BLIND
+            || (cause == Missing.Cause.NO_FIX && rule.countsPresence()))
+        && fromMs < leavesMs
+        && leavesMs != Mission.NO_END;
   }
 
   /**

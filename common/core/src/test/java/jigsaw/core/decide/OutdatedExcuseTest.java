@@ -109,4 +109,17 @@ class OutdatedExcuseTest {
     assertThat(shard.verdict(rule, 50).answer()).isEqualTo(Answer.UNKNOWN);
     assertThat(shard.verdict(rule, 120).answer()).isEqualTo(Answer.CLEAR);
   }
+
+  @Test
+  void butOneThatEndsBeforeItDoesNot() {
+    ScriptedShard shard = new ScriptedShard(Edits.harmless("a", 150));
+    shard.follow(
+        Amendment.apply(
+            shard.mission(), shard.mission().withAgents(List.of(agent("a", 150))), at(40)));
+    shard.record(0, Event.blind(at(1), lat(0), lon(150), at(25)));
+    shard.record(0, Event.position(at(25), lat(0), lon(150)));
+    shard.run(30, 30, 0);
+
+    assertThat(shard.verdict(ScriptedShard.CELLS, 20).isAllClear()).isTrue();
+  }
 }

@@ -66,6 +66,21 @@ class StoredPastTest {
     assertThat(shard.verdict(SITES, ADDED, 70).answer()).isEqualTo(Answer.CLEAR);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOffWithNoFixLeavesNoCellInDoubtAfterItsAgentIsRetired(boolean heardFirst) {
+    shard.record(0, Event.off(at(1), 0, 0, at(86_400)));
+    shard.seal(10, 0, 1);
+    if (heardFirst) {
+      shard.decide(13);
+    }
+    shard.follow(Amendment.end(shard.mission(), "a", at(20), false));
+    shard.run(20, 40, 1);
+
+    assertThat(shard.verdict(ScriptedShard.CELLS, 10).answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(shard.verdict(ScriptedShard.CELLS, 20).isAllClear()).isTrue();
+  }
+
   @Test
   void aRenamedSiteKeepsItsCollects() {
     shard.record(0, Event.collect(at(1), lat(0), lon(20), "a", "depot"));

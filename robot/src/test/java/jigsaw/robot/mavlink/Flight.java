@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 
@@ -93,11 +94,13 @@ final class Flight {
   }
 
   /** Its camera is wired to the autopilot, which must say that it is idle. */
-  static List<Event> live(List<Packet> packets) {
-    return live(packets, new LiveVehicle.Cameras("imagery", Set.of("imagery"), Set.of(AUTOPILOT)));
+  static List<Event> live(List<Packet> packets, long... lateMs) {
+    return live(
+        packets, new LiveVehicle.Cameras("imagery", Set.of("imagery"), Set.of(AUTOPILOT)), lateMs);
   }
 
-  static List<Event> live(List<Packet> packets, LiveVehicle.Cameras cameras) {
+  /** All comes out in order of time, but for a picture or a doubt that is dated {@code lateMs}. */
+  static List<Event> live(List<Packet> packets, LiveVehicle.Cameras cameras, long... lateMs) {
     long nowMs = packets.getFirst().arrivalMs;
     LiveVehicle vehicle = new LiveVehicle(cameras, nowMs);
     List<Event> events = new ArrayList<>();
@@ -111,7 +114,10 @@ final class Flight {
     }
     events.addAll(vehicle.finish(nowMs));
     assertThat(events)
-        .filteredOn(event -> event.type() == EventType.POSITION)
+        .filteredOn(
+            event ->
+                event.type() == EventType.POSITION
+                    || LongStream.of(lateMs).noneMatch(ms -> event.timeMs() == START_MS + ms))
         .isSortedAccordingTo(Comparator.comparingLong(Event::timeMs));
     return events;
   }

@@ -46,6 +46,7 @@ class RealLinksTest {
   private static final Object IDLE = CameraCaptureStatus.builder().build();
 
   private final boolean live;
+  private long[] lateMs = {};
   private final Flight flight =
       new Flight().send(0, AUTOPILOT, IDLE).send(0, AUTOPILOT, Flight.ONLY_PICTURES);
 
@@ -101,6 +102,7 @@ class RealLinksTest {
 
   @Test
   void aCameraThatTriggersItselfCountsByItsFeedbackPin() throws IOException {
+    lateMs = new long[] {6000};
     flight.positions(0, 20_000);
     for (int count : List.of(1, 2, 4)) {
       long ms = count * 3000L;
@@ -121,6 +123,7 @@ class RealLinksTest {
 
   @Test
   void aLostPictureZeroIsDoubtAlsoAfterABoot() throws IOException {
+    lateMs = new long[] {2000};
     flight.positions(0, 10_000).send(2000, AUTOPILOT, captured(0, 2000));
     for (long ms = 11_400; ms < 30_000; ms += 100) {
       flight.send(ms, AUTOPILOT, Flight.position(ms - 11_000, ms));
@@ -158,6 +161,7 @@ class RealLinksTest {
 
   @Test
   void aReportThatComesAfterTheHoldKeepsItsTimeToo() throws IOException {
+    lateMs = new long[] {10_000};
     flight.positions(0, 40_000).send(20_000, AUTOPILOT, captured(0, 10_000));
     assertThat(collects()).containsExactly(10_000L);
     assertThat(hear(List::of)).noneMatch(RealLinksTest::isBlind);
@@ -251,7 +255,7 @@ class RealLinksTest {
   }
 
   private List<Event> hear(Function<Long, List<Long>> link) throws IOException {
-    return live ? Flight.live(flight.over(link)) : Flight.logged(flight.over(link));
+    return live ? Flight.live(flight.over(link), lateMs) : Flight.logged(flight.over(link));
   }
 
   /** The times of the collections. They and all fixes must lie on the track. */

@@ -53,6 +53,7 @@ class RecordingStateTest {
   private final Flight flight = new Flight().heartbeats(CAMERA, END_MS);
   private Set<Integer> named = Set.of(CAMERA);
   private List<Event> events = List.of();
+  private long[] lateMs = {};
 
   RecordingStateTest(boolean live) {
     this.live = live;
@@ -140,6 +141,7 @@ class RecordingStateTest {
 
   @Test
   void aPictureWhoseClockMayNotBeTheAutopilotsIsDoubt() throws IOException {
+    lateMs = new long[] {22_050};
     idleFlight()
         .send(
             30_050,
@@ -224,7 +226,8 @@ class RecordingStateTest {
     List<Flight.Packet> packets = flight.over(ms -> ms == lostMs ? List.of() : List.of(ms));
     events =
         live
-            ? Flight.live(packets, new LiveVehicle.Cameras("imagery", Set.of("imagery"), named))
+            ? Flight.live(
+                packets, new LiveVehicle.Cameras("imagery", Set.of("imagery"), named), lateMs)
             : Flight.logged(packets);
     return Arrays.stream(timesMs).mapToObj(ms -> recordOf(START_MS + ms)).toList();
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.Hearing;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Seals;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ record Case(
     Seals earliest,
     Seals latest,
     Seals received,
+    Hearing hearing,
     Findings findings,
     int rule,
     int place) {

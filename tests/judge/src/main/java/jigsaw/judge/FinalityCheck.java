@@ -15,6 +15,7 @@ final class FinalityCheck {
     @Nullable Verdict[] finals = subject.byWindow(readings.finals);
     double[] decidedMs = new double[finals.length];
     Arrays.fill(decidedMs, Double.POSITIVE_INFINITY);
+    double[] markedMs = decidedMs.clone();
     readings
         .firstSeenMs()
         .forEach(
@@ -22,7 +23,11 @@ final class FinalityCheck {
               for (int i : subject.offsets(verdict)) {
                 if (verdict.answer() != Answer.UNKNOWN) {
                   decidedMs[i] = Math.min(decidedMs[i], atMs);
-                  if (Case.answerOf(finals[i]) != verdict.answer()) {
+                  if (!verdict.isAllClear()) {
+                    markedMs[i] = Math.min(markedMs[i], atMs);
+                  }
+                  if (Case.answerOf(finals[i]) != verdict.answer()
+                      || isUnmarked(verdict, finals[i])) {
                     report(subject, Fault.NOT_FINAL, i, verdict, "ends as " + finals[i]);
                   }
                 }
@@ -34,6 +39,10 @@ final class FinalityCheck {
       for (int i = 0; i < shown.length; i++) {
         if (decidedMs[i] < poll.askedMs() && Case.answerOf(shown[i]) == Answer.UNKNOWN) {
           report(subject, Fault.NOT_FINAL, i, finals[i], "is Unknown in a later poll");
+        }
+        Verdict polled = shown[i];
+        if (markedMs[i] < poll.askedMs() && polled != null && polled.isAllClear()) {
+          report(subject, Fault.NOT_FINAL, i, finals[i], "is all-clear in a later poll");
         }
       }
     }
@@ -57,7 +66,8 @@ final class FinalityCheck {
           && last.answer() != Answer.UNKNOWN
           && (fed == null
               || fed.answer() != last.answer()
-              || fed.contradicted() != last.contradicted())) {
+              || fed.contradicted() != last.contradicted()
+              || fed.isAllClear() != last.isAllClear())) {
         report(subject, Fault.FEED_GAP, i, last, "is in a feed as " + fed);
       }
     }
@@ -66,14 +76,20 @@ final class FinalityCheck {
   private static boolean goesBack(Verdict before, Verdict after) {
     return before.answer() != Answer.UNKNOWN
         && (after.answer() != before.answer()
-            || (before.contradicted() && !after.contradicted())
+            || isUnmarked(before, after)
             || (before.evidence() == Evidence.COMPLETE
                 && after.evidence() != Evidence.COMPLETE
                 && !isMarked(after)));
   }
 
+  private static boolean isUnmarked(Verdict before, @Nullable Verdict after) {
+    return after != null
+        && ((before.contradicted() && !after.contradicted())
+            || (isMarked(before) && after.isAllClear()));
+  }
+
   /**
-   * Whether it is a Clear in doubt. {@link OutcomeCheck} asks whether something late explains that.
+   * Whether it is a Clear in doubt. {@link RecordCheck} asks whether something late explains that.
    */
   static boolean isMarked(Verdict verdict) {
     return verdict.answer() == Answer.CLEAR

@@ -16,6 +16,8 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.Hearing;
+import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Seals;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class Judge {
   private final Seals earliest;
   private final Seals latest;
   private final Seals received;
+  private final Hearing hearing;
   private final Map<Answer, Long> answers = new ConcurrentHashMap<>();
 
   private Judge(Oracle oracle, Run run, Findings findings) {
@@ -39,6 +42,7 @@ public final class Judge {
     earliest = new Seals(oracle, run.earliest(), true);
     latest = new Seals(oracle, run.latest(), false);
     received = run.lapses().received(latest);
+    hearing = new Hearing(oracle, run.heard());
   }
 
   /** Judges a whole run: its verdicts, its acknowledgements and its stored evidence. */
@@ -64,7 +68,7 @@ public final class Judge {
     }
     Map<Readings.Key, Readings> readings = Readings.sort(run, keys, this::admit);
     List<Verdict.Subject> contradicted =
-        run.finalVerdicts().stream().flatMap(Judge::explainedBy).toList();
+        run.finalVerdicts().stream().flatMap(this::explainedBy).toList();
     // A stream splits its list into runs, and one rule's places cost far more than another's.
     Collections.shuffle(keys, new Random(0));
     List<Timing> timings =
@@ -75,8 +79,8 @@ public final class Judge {
   }
 
   /** A Clear that a late record contradicts names the events itself. */
-  private static Stream<Verdict.Subject> explainedBy(Verdict verdict) {
-    return verdict.contradicted() && !verdict.events().isEmpty()
+  private Stream<Verdict.Subject> explainedBy(Verdict verdict) {
+    return verdict.contradicted() && oracle.anyLateRecord(Held.named(verdict.events()))
         ? Stream.of(verdict.subject())
         : verdict.contradicts().stream();
   }
@@ -84,14 +88,15 @@ public final class Judge {
   private Timing judgePlace(
       Readings.Key key, Readings readings, List<Verdict.Subject> contradicted) {
     Case subject =
-        new Case(oracle, run, earliest, latest, received, findings, key.rule(), key.place());
+        new Case(
+            oracle, run, earliest, latest, received, hearing, findings, key.rule(), key.place());
     FinalityCheck.check(subject, readings);
     if (key.rule() == Verdict.LIMITS) {
       LimitsVerdictCheck.check(subject, readings);
       return Timing.NONE;
     }
     BitSet broken = oracle.broken(key.rule(), key.place());
-    readings.firstSeenMs().forEach(new RecordCheck(subject, broken)::check);
+    new RecordCheck(subject, broken).check(readings.firstSeenMs());
     BitSet explained = new BitSet();
     for (Verdict.Subject clear : contradicted) {
       if (clear.rule() == key.rule() && clear.place() == key.place()) {

@@ -53,6 +53,28 @@ public final class Lapses {
     return spans.isEmpty() ? latest : latest.given(received(latest.arrivals()));
   }
 
+  /** When promise 4 has the monitor act on evidence. It sets no time for a backlog. */
+  Arrivals heard(Arrivals latest, long liveFromMs, long deadlineMs) {
+    Arrivals received = received(latest);
+    return new Arrivals() {
+      @Override
+      public long eventMs(int agent, int seq, long eventTimeMs) {
+        return heardMs(agent, received.eventMs(agent, seq, eventTimeMs));
+      }
+
+      @Override
+      public long markerMs(int agent, long windowEndMs) {
+        return heardMs(agent, received.markerMs(agent, windowEndMs));
+      }
+
+      private long heardMs(int agent, long atMs) {
+        return atMs == NEVER || atMs < liveFromMs || latest.returnsAt(agent, atMs)
+            ? NEVER
+            : dueMs(atMs, deadlineMs);
+      }
+    };
+  }
+
   private Arrivals received(Arrivals latest) {
     return new Arrivals() {
       @Override

@@ -65,8 +65,8 @@ final class OutcomeCheck {
             && ((owed.get(i) && !contradicted)
                 || RecordCheck.brokenByHonestAgents(subject, window))) {
           subject.report(Fault.FALSE_CLEAR, window, String.valueOf(verdict));
-        } else if (verdict != null && !contradicted) {
-          checkMark(verdict, window);
+        } else if (verdict != null && verdict.isAllClear()) {
+          checkUnmarked(verdict, window);
         }
       } else if (Case.answerOf(verdict) == Answer.UNKNOWN && owed.get(i)) {
         subject.report(Fault.MISSED_VIOLATION, window, String.valueOf(verdict));
@@ -78,21 +78,10 @@ final class OutcomeCheck {
     }
   }
 
-  /** Only what came late marks a Clear, and once all has come it must. */
-  private void checkMark(Verdict clear, long window) {
+  /** Once all has come, what came late must have marked the Clears that it affects. */
+  private void checkUnmarked(Verdict clear, long window) {
     Oracle oracle = subject.oracle();
-    if (!clear.isAllClear()) {
-      Set<Integer> may =
-          setOf(blockers.mayDoubt(place, window).filter(Loss::late).mapToInt(Loss::agent));
-      if (oracle.hasLateRecords()) {
-        may.addAll(setOf(oracle.closeness(subject.rule()).suspects(place, window)));
-      }
-      boolean last = clear.toMs() == oracle.mission().endOf(window);
-      if (may.isEmpty()
-          || (last && !clear.missing().stream().allMatch(gap -> may.contains(gap.agent())))) {
-        subject.report(Fault.WRONG_BLOCKERS, window, "only " + may + " may mark " + clear);
-      }
-    } else if (allSealed
+    if (allSealed
         && (blockers.mustMark(place, window).anyMatch(this::hasCome)
             || (oracle.hasLateRecords()
                 && oracle.closenessInTheEnd(subject.rule()).surely(place, window)))) {

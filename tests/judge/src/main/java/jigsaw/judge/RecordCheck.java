@@ -2,6 +2,11 @@ package jigsaw.judge;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Held;
@@ -14,14 +19,32 @@ final class RecordCheck {
   private final Oracle oracle;
   private final BitSet broken;
 
+  /** By offset, when any reader was first told that the window is broken. */
+  private final Map<Integer, Long> calledBrokenMs = new HashMap<>();
+
   RecordCheck(Case subject, BitSet broken) {
     this.subject = subject;
     this.broken = broken;
     oracle = subject.oracle();
   }
 
-  void check(Verdict verdict, double seenMs) {
-    long atMs = Math.min((long) seenMs, Arrivals.IN_THE_END);
+  void check(Map<Verdict, Double> firstSeenMs) {
+    firstSeenMs.forEach(
+        (verdict, seenMs) -> {
+          if (verdict.answer() == Answer.VIOLATION || verdict.contradicted()) {
+            for (int i : subject.offsets(verdict)) {
+              calledBrokenMs.merge(i, timeOf(seenMs), Math::min);
+            }
+          }
+        });
+    firstSeenMs.forEach((verdict, seenMs) -> check(verdict, timeOf(seenMs)));
+  }
+
+  private static long timeOf(double seenMs) {
+    return Math.min((long) seenMs, Arrivals.IN_THE_END);
+  }
+
+  private void check(Verdict verdict, long atMs) {
     int[] offsets = subject.offsets(verdict);
     if (offsets.length == 0) {
       return;
@@ -33,6 +56,9 @@ final class RecordCheck {
         Arrays.stream(offsets).forEach(i -> checkClear(subject.firstWindow() + i, atMs));
         if (!verdict.events().isEmpty()) {
           checkViolation(verdict, from, offsets, atMs);
+        }
+        if (!verdict.isAllClear()) {
+          Arrays.stream(offsets).forEach(i -> checkMark(verdict, subject.firstWindow() + i, atMs));
         }
       }
       case UNKNOWN -> {
@@ -52,22 +78,9 @@ final class RecordCheck {
    */
   static boolean brokenByHonestAgents(Case subject, long window) {
     Held honest =
-        new Held() {
-          @Override
-          public boolean event(int agent, int seq) {
-            return subject.oracle().breaches(agent).stream().allMatch(breach -> breach.seq() > seq);
-          }
-
-          @Override
-          public boolean lateRecords() {
-            return false;
-          }
-
-          @Override
-          public boolean endsOff(int agent, int seq) {
-            return true;
-          }
-        };
+        Held.timely(
+            (agent, seq) ->
+                subject.oracle().breaches(agent).stream().allMatch(breach -> breach.seq() > seq));
     return subject
         .oracle()
         .pieces(subject.rule())
@@ -77,9 +90,10 @@ final class RecordCheck {
 
   private void checkViolation(Verdict verdict, long from, int[] offsets, long atMs) {
     long through = from + offsets.length - 1;
-    BitSet proved = proves(from, through, Held.named(verdict.events()).beforeAnyReturn());
-    BitSet provable = proves(from, through, subject.earliest().heldAt(atMs).beforeAnyReturn());
+    BitSet proved = proves(from, through, Held.named(verdict.events()));
+    BitSet provable = proves(from, through, subject.earliest().heldAt(atMs));
     for (int i = 0; i < offsets.length; i++) {
+      provable.set(i, provable.get(i) || restedOnAnUnheardReturn(offsets[i]));
       if (!broken.get(offsets[i]) && !provable.get(i)) {
         subject.report(Fault.FALSE_VIOLATION, from + i, verdict.toString());
       } else if (!proved.get(i)) {
@@ -87,6 +101,39 @@ final class RecordCheck {
       } else if (!provable.get(i) || atMs < oracle.mission().startOf(from + i)) {
         subject.report(Fault.EARLY_VIOLATION, from + i, "seen at " + atMs + ": " + verdict);
       }
+    }
+  }
+
+  /** A Violation stands if it was given before the early return that undoes it was heard of. */
+  private boolean restedOnAnUnheardReturn(int offset) {
+    long atMs = calledBrokenMs.getOrDefault(offset, Arrivals.IN_THE_END);
+    long window = subject.firstWindow() + offset;
+    Held heard = (agent, seq) -> subject.hearing().knows(agent, seq, atMs);
+    return proves(window, window, subject.earliest().heldAt(atMs).withReturns(heard)).get(0);
+  }
+
+  /** Only what has come by then marks a Clear. */
+  private void checkMark(Verdict clear, long window, long atMs) {
+    Held held = subject.earliest().heldAt(atMs);
+    if (clear.contradicted()) {
+      if (!proves(window, window, held.withReturns(Held.NOTHING)).get(0)) {
+        subject.report(Fault.WRONG_CONTRADICTION, window, "seen at " + atMs + ": " + clear);
+      }
+      return;
+    }
+    Set<Integer> may = new TreeSet<>();
+    oracle
+        .blockers(subject.rule())
+        .mayDoubt(subject.place(), window)
+        .filter(loss -> loss.late() && held.event(loss.agent(), (int) loss.seq()))
+        .forEach(loss -> may.add(loss.agent()));
+    if (oracle.anyLateRecord(held)) {
+      oracle.closeness(subject.rule()).suspects(subject.place(), window).forEach(may::add);
+    }
+    boolean last = clear.toMs() == oracle.mission().endOf(window);
+    if (may.isEmpty()
+        || (last && !clear.missing().stream().allMatch(gap -> may.contains(gap.agent())))) {
+      subject.report(Fault.WRONG_BLOCKERS, window, "only " + may + " may mark " + clear);
     }
   }
 
@@ -104,7 +151,7 @@ final class RecordCheck {
     }
     OracleBlockers blockers = oracle.blockers(subject.rule());
     blockers
-        .mustAwait(subject.place(), window, subject.earliest(), atMs)
+        .mustAwait(subject.place(), window, subject.earliest(), atMs, subject.hearing())
         .findFirst()
         .ifPresent(
             agent ->
@@ -117,7 +164,7 @@ final class RecordCheck {
                         + subject.agentName(agent)
                         + " was unsealed and in reach"));
     blockers
-        .mustDoubt(subject.place(), window)
+        .mustDoubt(subject.place(), window, subject.hearing())
         .findFirst()
         .ifPresent(loss -> subject.report(Fault.EARLY_CLEAR, window, "in spite of " + loss));
   }

@@ -14,6 +14,7 @@ import jigsaw.judge.oracle.Arrivals;
  * @param deadlineMs the longest live wait that keeps promise 4: 5,000 at normal load
  * @param feeds each reader's whole feed, from the start. Waits are measured on the first
  * @param finalVerdicts the answer to a query for everything, after the monitor had settled
+ * @param heard by when whoever decides must have heard of it; never, if nothing promises that
  */
 public record Run(
     Arrivals earliest,
@@ -23,8 +24,31 @@ public record Run(
     List<List<Seen>> feeds,
     List<Poll> polls,
     List<Verdict> finalVerdicts,
-    Lapses lapses) {
+    Lapses lapses,
+    Arrivals heard) {
   public static final long PROMISED_WAIT_MS = 5000;
+
+  /** A run in which only promise 4 says by when evidence is heard of. */
+  public Run(
+      Arrivals earliest,
+      Arrivals latest,
+      long liveFromMs,
+      long deadlineMs,
+      List<List<Seen>> feeds,
+      List<Poll> polls,
+      List<Verdict> finalVerdicts,
+      Lapses lapses) {
+    this(
+        earliest,
+        latest,
+        liveFromMs,
+        deadlineMs,
+        feeds,
+        polls,
+        finalVerdicts,
+        lapses,
+        lapses.heard(latest, liveFromMs, deadlineMs));
+  }
 
   /** A run in which promise 4 holds throughout. */
   public Run(

@@ -32,7 +32,8 @@ final class Stopwatch {
     Arrays.fill(seenMs, Double.POSITIVE_INFINITY);
     for (Run.Seen seen : feed) {
       for (int i : subject.offsets(seen.verdict())) {
-        if (seen.verdict().answer() == (broken.get(i) ? Answer.VIOLATION : Answer.CLEAR)) {
+        if (seen.verdict().answer() == (broken.get(i) ? Answer.VIOLATION : Answer.CLEAR)
+            || seen.verdict().contradicted()) {
           seenMs[i] = Math.min(seenMs[i], seen.atMs());
         }
       }

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
+import jigsaw.judge.oracle.Hearing;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Seals;
 
@@ -26,11 +27,13 @@ public final class ViolationJudge {
     // Such a monitor checks no limits, so every agent's word is taken.
     Seals latest = new Seals(oracle, run.latest(), true);
     Seals received = run.lapses().received(latest);
+    Hearing hearing = new Hearing(oracle, run.heard());
     List<Case> cases = new ArrayList<>();
     List<RuleSpec> rules = oracle.mission().rules();
     for (int rule = 0; rule < rules.size(); rule++) {
       for (int place = 0; place < rules.get(rule).places().size(); place++) {
-        cases.add(new Case(oracle, run, earliest, latest, received, findings, rule, place));
+        cases.add(
+            new Case(oracle, run, earliest, latest, received, hearing, findings, rule, place));
       }
     }
     Map<Readings.Key, List<Run.Seen>> feed =

@@ -21,6 +21,8 @@ import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Trace;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * One right run, written out, and each way of corrupting it. Agents x and y complete the near site
@@ -286,6 +288,34 @@ class JudgeTest {
   void failsAContradictionThatNothingExplains() {
     replace(LATE_CLEAR, Verdict.clear(LATE_CLEAR.subject(), true));
     assertFaults(Fault.WRONG_CONTRADICTION);
+  }
+
+  @Test
+  void failsAMarkThatNothingLateExplainsThoughItIsTakenBack() {
+    Missing blind = new Missing(2, 1, 1, START_MS, Missing.Cause.BLIND);
+    Verdict marked = Verdict.questionedClear(LATE_CLEAR.subject(), List.of(blind));
+    polls.add(new Run.Poll(START_MS + 34_000, START_MS + 34_000, (_, _) -> false, List.of(marked)));
+    assertFaults(Fault.WRONG_BLOCKERS, Fault.NOT_FINAL);
+  }
+
+  /** Agent x parks in the near cell until 40 s and is seen outside at 13 s. Then y enters. */
+  @ParameterizedTest
+  @CsvSource({"16000, false", "19000, true"})
+  void failsACrowdThatRestsOnAnOffLongAfterTheReturn(long entersMs, boolean fails) {
+    record(0, Event.off(START_MS + 8000, lat(0), lon(5), START_MS + 40_000));
+    record(0, Event.position(START_MS + 13_000, lat(0), lon(30)));
+    record(1, Event.position(START_MS + entersMs, lat(0), lon(-5)));
+    List<EventRange> crowd = List.of(new EventRange(0, 2, 2), new EventRange(1, 2, 2));
+    move(Verdict.clear(about(2, 0, 1), false), entersMs + 10);
+    replace(Verdict.clear(about(2, 0, 1), false), violation(2, 0, 1, crowd));
+    assertThat(judge().findings().faults().contains(Fault.FALSE_VIOLATION)).isEqualTo(fails);
+  }
+
+  /** Agent z is carried to the near places at 5 s, and is sealed there before its jam. */
+  @Test
+  void failsAClearThatRestsOnAnAnchorFromBeforeAJump() {
+    record(2, Event.position(START_MS + 5000, lat(0), lon(40)));
+    assertThat(judge().findings().faults()).contains(Fault.EARLY_CLEAR);
   }
 
   @Test

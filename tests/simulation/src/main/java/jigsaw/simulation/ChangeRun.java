@@ -12,7 +12,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.World;
@@ -197,11 +199,17 @@ final class ChangeRun {
       finals = settle(open);
     }
     cluster.noteAudit();
+    stage.noteHistory(latest);
     if (latest.endsMs() != stage.mission().endsMs()) {
       stage.invariantChecker().note("ends early", "");
     }
     ChangedMissionCheck finalCheck =
-        new ChangedMissionCheck(stage, latest, wiped, expiry != null, departures::heardByMs);
+        new ChangedMissionCheck(
+            stage,
+            latest,
+            wiped,
+            expiry == null ? _ -> new RangeSet() : expiry::expiredOf,
+            departures::heardByMs);
     finalCheck.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
     finalCheck.judgeShown(beforeImport, finals);
     finalCheck.judgeFinal(finals);
@@ -312,21 +320,24 @@ final class ChangeRun {
 
   /** A stage on which each robot acts only from its joining to this mission's end. */
   private Stage stageFor(Mission mission, Placement placement, int agent) {
-    long joinsMs = mission.countsFromMs(agent);
-    Mission part =
-        new Mission(
-                mission.name(),
-                1,
-                joinsMs,
-                mission.endsMs(),
-                mission.windowMs(),
-                mission.positionErrorM(),
-                mission.agents(),
-                mission.areas(),
-                stage.mission().rules())
-            .withTolerance(mission.tolerance());
+    Mission part = partFrom(mission, agent, stage.mission().rules());
     return stageWith(
         stage.setup().with(mission, RandomLog.trace(part, random, true, 3), placement));
+  }
+
+  /** The mission as if it began, with these rules, when the agent joins. */
+  static Mission partFrom(Mission mission, int agent, List<RuleSpec> rules) {
+    return new Mission(
+            mission.name(),
+            1,
+            mission.countsFromMs(agent),
+            mission.endsMs(),
+            mission.windowMs(),
+            mission.positionErrorM(),
+            mission.agents(),
+            mission.areas(),
+            rules)
+        .withTolerance(mission.tolerance());
   }
 
   private List<Verdict> settle(Predicate<Verdict> awaited) {

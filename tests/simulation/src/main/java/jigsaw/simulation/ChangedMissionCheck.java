@@ -5,14 +5,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -20,10 +25,14 @@ import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Closeness;
+import jigsaw.judge.oracle.Held;
+import jigsaw.judge.oracle.Loss;
 import jigsaw.judge.oracle.Oracle;
+import jigsaw.judge.oracle.OracleBlockers;
 import jigsaw.judge.oracle.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * been as it was stated for that window, so the oracle needs to know nothing of changes.
  */
 final class ChangedMissionCheck {
-  private record Cell(int rule, int place, long window) {}
+  record Cell(int rule, int place, long window) {}
 
   /**
    * {@code delivered} lacks what only a wiped spool held, which {@code oracle} knows. In {@code
@@ -43,31 +52,35 @@ final class ChangedMissionCheck {
   private final Stage stage;
   private final Mission mission;
   private final Set<Integer> wiped;
-  private final boolean expiring;
+  private final IntFunction<RangeSet> expired;
   private final IntToLongFunction departureHeardMs;
 
-  /** By agent, the start of the first window in which it broke its limits. */
-  private final Map<Integer, Long> firstBreachMs = new HashMap<>();
-
+  private final Map<Integer, Long> keptUntilMs = new HashMap<>();
   private final Map<Long, Reference> references = new HashMap<>();
 
   ChangedMissionCheck(
       Stage stage,
       Mission mission,
       Set<Integer> wiped,
-      boolean expiring,
+      IntFunction<RangeSet> expired,
       IntToLongFunction departureHeardMs) {
     this.departureHeardMs = departureHeardMs;
-    this.expiring = expiring;
+    this.expired = expired;
     this.wiped = wiped;
     this.stage = stage;
     this.mission = mission;
   }
 
-  /** Every Violation is true, and every Clear is true or has since been contradicted. */
+  /** Every Violation is true, and every Clear is true or has since been rightly marked. */
   void judgeShown(List<Verdict> shown, List<Verdict> finals) {
     Map<Cell, Verdict> last = byCell(finals);
     for (Verdict verdict : shown) {
+      if (verdict.rule() == Verdict.LIMITS
+          && keptLimitsUntilMs(verdict.place()) == Mission.NO_END) {
+        stage
+            .invariantChecker()
+            .broken(Invariant.VIOLATION_IS_PROVED, "it kept its limits: %s", verdict);
+      }
       byCell(List.of(verdict)).keySet().forEach(cell -> judge(cell, verdict, last.get(cell)));
     }
   }
@@ -76,45 +89,100 @@ final class ChangedMissionCheck {
   void judgeFinal(List<Verdict> finals) {
     judgeShown(finals, finals);
     Map<Cell, Verdict> last = byCell(finals);
-    finals.stream()
-        .filter(verdict -> verdict.rule() == Verdict.LIMITS)
-        .forEach(breach -> firstBreachMs.merge(breach.place(), breach.fromMs(), Math::min));
+    Set<Cell> explained =
+        byCell(
+                finals.stream()
+                    .flatMap(verdict -> verdict.contradicts().stream())
+                    .map(subject -> Verdict.clear(subject, true))
+                    .toList())
+            .keySet();
     for (int rule = 0; rule < mission.rules().size(); rule++) {
       for (int place = 0; place < mission.rules().get(rule).places().size(); place++) {
         for (long window = mission.firstWindow(); window <= mission.lastWindow(); window++) {
           Cell cell = new Cell(rule, place, window);
           if (placeOf(cell).span().holds(mission.startOf(window))) {
-            judgeFinal(cell, last.get(cell));
+            judgeFinal(cell, last.get(cell), explained.contains(cell));
           }
         }
       }
     }
   }
 
-  private void judgeFinal(Cell cell, @Nullable Verdict verdict) {
+  /** A reader who keeps each window's latest record ends with the final verdicts. */
+  void judgeFeed(List<Verdict> fed, List<Verdict> finals) {
+    Map<Cell, Verdict> latest = byCell(fed);
+    byCell(finals)
+        .forEach(
+            (cell, verdict) -> {
+              Verdict read = latest.get(cell);
+              if (read == null
+                  || read.answer() != verdict.answer()
+                  || read.isAllClear() != verdict.isAllClear()) {
+                stage
+                    .invariantChecker()
+                    .broken(
+                        Invariant.FEED_IS_WRITTEN_ONCE,
+                        "%s is %s, and in the feed %s",
+                        cell,
+                        verdict,
+                        read);
+              }
+            });
+  }
+
+  /**
+   * Whether one order of arrival may end with {@code one} and another with {@code other}. A
+   * Violation may come before what undoes its proof, and a Clear before doubt beyond the limits.
+   */
+  boolean agrees(Cell cell, Verdict one, Verdict other) {
+    if (!one.isAllClear() || other.isAllClear()) {
+      return true;
+    }
+    if (other.answer() == Answer.VIOLATION || other.contradicted()) {
+      return !isBroken(cell, Reference::oracle, Held.EVERYTHING);
+    }
+    Predicate<Missing> offends = gap -> keptLimitsUntilMs(gap.agent()) < other.toMs();
+    boolean closeByOffence =
+        other.missing().stream()
+            .filter(gap -> gap.cause() == Missing.Cause.TOO_CLOSE)
+            .anyMatch(offends);
+    return other.missing().stream()
+        .allMatch(
+            gap ->
+                gap.cause() == Missing.Cause.TOO_CLOSE
+                    ? closeByOffence
+                    : offends.test(gap) || outlivesService(gap, cell));
+  }
+
+  /** Doubt that a shard held before it heard of the order is cut by time alone, not by reach. */
+  private boolean outlivesService(Missing gap, Cell cell) {
+    return mission.service(gap.agent()).isOverBy(mission.startOf(cell.window));
+  }
+
+  private void judgeFinal(Cell cell, @Nullable Verdict verdict, boolean explained) {
     if (verdict == null) {
       stage
           .invariantChecker()
           .broken(Invariant.UNAVAILABLE_IS_NOT_ABSENT, "%s has no verdict", cell);
       return;
     }
-    if (verdict.answer() == Answer.CLEAR
-        && ((firstBreachMs.isEmpty() && !verdict.isAllClear() && !isRightlyMarked(cell, verdict))
-            || isLost(cell))) {
+    if (verdict.contradicted() != explained
+        && !(verdict.contradicted() && verdict.events().stream().anyMatch(this::holdsLateRecord))) {
+      stage
+          .invariantChecker()
+          .broken(
+              Invariant.CLEAR_IS_COMPLETE,
+              "named by limits: %s; %s in %s",
+              explained,
+              cell,
+              verdict);
+    }
+    if (verdict.answer() == Answer.CLEAR && isLost(cell, verdict.isAllClear())) {
       stage
           .invariantChecker()
           .broken(Invariant.CLEAR_IS_COMPLETE, "in doubt: %s in %s", cell, verdict);
     }
-    // A later version of a collection rule cannot place a collect that had no fix.
-    boolean excused =
-        placeOf(cell).span().changeNumber() > 0
-            && mission.rules().get(cell.rule).type().equals("collection")
-            && verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.NO_FIX);
-    // ExpiryWatch checks where this cause may appear.
-    excused |=
-        expiring
-            && verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED);
-    if (verdict.answer() == Answer.UNKNOWN && isBroken(cell, Reference::delivered) && !excused) {
+    if (verdict.answer() == Answer.UNKNOWN && isBrokenByWhatIsStored(cell, verdict)) {
       stage
           .invariantChecker()
           .broken(Invariant.VIOLATION_IS_PROMPT, "missed: %s in %s", cell, verdict);
@@ -126,24 +194,69 @@ final class ChangedMissionCheck {
     }
   }
 
-  /** With no limit broken, only a late record or a theft before the window's end marks a Clear. */
+  /** Where the verdict says that events have expired, those that did prove nothing. */
+  private boolean isBrokenByWhatIsStored(Cell cell, Verdict verdict) {
+    return isBroken(
+        cell,
+        Reference::delivered,
+        (agent, seq) ->
+            !lacksExpired(verdict) || !expired.apply(agent).contains(seq + earlyEvents(agent)));
+  }
+
+  private static boolean lacksExpired(Verdict verdict) {
+    return verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED);
+  }
+
+  /** Only a breach, a late record, doubt within an off, or a theft before its end marks a Clear. */
   private boolean isRightlyMarked(Cell cell, Verdict clear) {
     if (clear.contradicted()) {
-      return clear.events().stream().anyMatch(range -> hasLateRecord(range.agent()));
+      return isBroken(cell, Reference::promised, Held.EVERYTHING);
     }
+    long endMs = clear.toMs();
     return clear.missing().stream()
         .allMatch(
             gap ->
-                gap.cause() == Missing.Cause.REVOKED_KEY
-                    ? mission.trustedUntilMs(gap.agent()) < mission.endOf(cell.window)
-                    : gap.cause() == Missing.Cause.TOO_CLOSE
-                        ? IntStream.range(0, stage.logs().size()).anyMatch(this::hasLateRecord)
-                        : hasLateRecord(gap.agent()));
+                switch (gap.cause()) {
+                  case REVOKED_KEY ->
+                      mission.trustedUntilMs(gap.agent()) < mission.endOf(cell.window);
+                  case TOO_CLOSE ->
+                      IntStream.range(0, stage.logs().size())
+                          .anyMatch(
+                              agent ->
+                                  mayComeLate(new EventRange(agent, 1, Long.MAX_VALUE), endMs));
+                  default ->
+                      mayComeLate(new EventRange(gap.agent(), gap.first(), gap.last()), endMs);
+                });
   }
 
-  private boolean hasLateRecord(int agent) {
+  /** Whether a Clear that ends then need not have awaited one of these events. */
+  private boolean mayComeLate(EventRange range, long endMs) {
+    NavigableMap<Long, Event> log = stage.logs().get(range.agent()).events();
+    return keptLimitsUntilMs(range.agent()) < endMs
+        || holdsLateRecord(range)
+        || eventsOf(range)
+            .anyMatch(
+                event ->
+                    event.timeMs() < endMs
+                        && log.headMap(event.seq()).values().stream()
+                            .anyMatch(
+                                e -> e.type() == EventType.OFF && e.value() > event.timeMs()));
+  }
+
+  private boolean holdsLateRecord(EventRange range) {
+    return eventsOf(range).anyMatch(event -> LateRecord.heldBy(event) != null);
+  }
+
+  private Stream<Event> eventsOf(EventRange range) {
+    return stage.logs().get(range.agent()).events().values().stream()
+        .filter(event -> range.first() <= event.seq() && event.seq() <= range.last());
+  }
+
+  /** The events from before the agent joined, which the oracle's numbers leave out. */
+  private long earlyEvents(int agent) {
     return stage.logs().get(agent).events().values().stream()
-        .anyMatch(event -> LateRecord.heldBy(event) != null);
+        .takeWhile(event -> event.timeMs() < mission.service(agent).joinsMs())
+        .count();
   }
 
   private void judge(Cell cell, Verdict verdict, @Nullable Verdict last) {
@@ -154,15 +267,48 @@ final class ChangedMissionCheck {
       stage
           .invariantChecker()
           .broken(Invariant.VERDICT_IS_FINAL, "%s was not in force: %s", cell, verdict);
-    } else if (verdict.answer() == Answer.VIOLATION && !isBroken(cell, Reference::promised)) {
+    } else if (verdict.answer() == Answer.VIOLATION
+        && !isBroken(cell, Reference::promised, Held.EVERYTHING)) {
       stage.invariantChecker().broken(Invariant.VIOLATION_IS_PROVED, "%s in %s", cell, verdict);
-    } else if (verdict.answer() == Answer.CLEAR
-        && isBroken(cell, Reference::oracle)
-        && !last.contradicted()
-        && !isBrokenOnlyInAWipedSpoolBeyondLimits(cell)
-        && !(expiring && !last.isAllClear())) {
+    } else if (verdict.answer() == Answer.CLEAR && isFalse(cell, last)) {
       stage.invariantChecker().broken(Invariant.CLEAR_IS_COMPLETE, "%s in %s", cell, verdict);
+    } else if (verdict.answer() == Answer.CLEAR
+        && !verdict.isAllClear()
+        && !isRightlyMarked(cell, verdict)) {
+      stage
+          .invariantChecker()
+          .broken(Invariant.CLEAR_IS_COMPLETE, "nothing marks %s in %s", cell, verdict);
     }
+  }
+
+  /** No mark excuses a Clear that timely events break, of agents that had kept their limits. */
+  private boolean isFalse(Cell cell, Verdict last) {
+    Held honest = Held.timely(withinLimits(referenceAt(cell.window).oracle.trace()));
+    return isBroken(cell, Reference::oracle, Held.EVERYTHING)
+        && (isBroken(cell, Reference::oracle, honest)
+            || !(last.contradicted()
+                || (lacksExpired(last) && !isBrokenByWhatIsStored(cell, last))
+                || isBrokenOnlyInAWipedSpoolBeyondLimits(cell)));
+  }
+
+  private Held withinLimits(Trace truth) {
+    return new Held() {
+      @Override
+      public boolean event(int agent, int seq) {
+        return truth.log(agent).timeMs(seq) < keptLimitsUntilMs(agent);
+      }
+
+      @Override
+      public boolean marker(int agent, long window) {
+        return mission.endOf(window)
+            <= Math.min(keptLimitsUntilMs(agent), mission.service(agent).leavesMs());
+      }
+
+      @Override
+      public boolean sealed(int agent, long window) {
+        return keptLimitsUntilMs(agent) == Mission.NO_END;
+      }
+    };
   }
 
   /**
@@ -170,12 +316,14 @@ final class ChangedMissionCheck {
    */
   private boolean isBrokenOnlyInAWipedSpoolBeyondLimits(Cell cell) {
     return !wiped.isEmpty()
-        && wiped.stream()
-            .allMatch(
-                a ->
-                    Math.min(keptFirstLimitsUntilMs(a), keptServiceUntilMs(a))
-                        < mission.endOf(cell.window))
-        && !isBroken(cell, Reference::delivered);
+        && wiped.stream().allMatch(agent -> keptLimitsUntilMs(agent) < mission.endOf(cell.window))
+        && !isBroken(cell, Reference::delivered, Held.EVERYTHING);
+  }
+
+  /** Up to then the agent's log is known to keep its limits and its service. */
+  private long keptLimitsUntilMs(int agent) {
+    return keptUntilMs.computeIfAbsent(
+        agent, _ -> Math.min(keptFirstLimitsUntilMs(agent), keptServiceUntilMs(agent)));
   }
 
   /** A clock that has run ahead stamps events after the agent has left, which breaks its limits. */
@@ -188,21 +336,29 @@ final class ChangedMissionCheck {
         .orElse(Mission.NO_END);
   }
 
-  private boolean isBroken(Cell cell, Function<Reference, Oracle> by) {
+  private boolean isBroken(Cell cell, Function<Reference, Oracle> by, Held held) {
     Reference reference = referenceAt(cell.window);
     Cell there = within(reference.mission, cell);
     return by.apply(reference)
-        .broken(there.rule, there.place)
-        .get((int) (cell.window - mission.firstWindow()));
+        .pieces(there.rule)
+        .broken(there.place, cell.window, cell.window, held)
+        .get(0);
   }
 
   /** Whether a blind spell or a lost fix could hide a piece, or the log is too close to call. */
-  private boolean isLost(Cell cell) {
+  private boolean isLost(Cell cell, boolean evenLate) {
     Reference reference = referenceAt(cell.window);
     Cell there = within(reference.mission, cell);
     long startMs = mission.startOf(cell.window);
 
-    Closeness closeness = reference.delivered.closeness(there.rule);
+    Closeness closeness =
+        evenLate
+            ? reference.delivered.closenessInTheEnd(there.rule)
+            : reference.delivered.closeness(there.rule);
+    Stream<Loss> late =
+        evenLate
+            ? reference.delivered.blockers(there.rule).mustMark(there.place, cell.window)
+            : Stream.empty();
     // An order's time is the cluster's, so no clock error keeps an agent present after it. Its
     // actions still count for their lookback.
     boolean presence = mission.rules().get(cell.rule).type().equals("occupancy");
@@ -210,24 +366,39 @@ final class ChangedMissionCheck {
             there.place,
             cell.window,
             agent ->
-                keptFirstLimitsUntilMs(agent) > mission.endOf(cell.window)
+                keptLimitsUntilMs(agent) > mission.endOf(cell.window)
                     && (!presence || !mission.service(agent).isOverBy(startMs)))
-        || reference
-            .oracle
-            .blockers(there.rule)
-            .mustDoubt(there.place, cell.window)
+        || Stream.concat(
+                late, reference.oracle.blockers(there.rule).mustDoubt(there.place, cell.window))
             // The oracle takes an agent that joins late as silent until its first fix.
             .filter(
                 loss -> loss.seq() > 0 || mission.countsFromMs(loss.agent()) == mission.startsMs())
-            .filter(loss -> loss.fromMs() < keptFirstLimitsUntilMs(loss.agent()))
-            .anyMatch(loss -> !mission.service(loss.agent()).isOverBy(startMs));
+            .filter(loss -> loss.fromMs() < keptLimitsUntilMs(loss.agent()))
+            .anyMatch(
+                loss ->
+                    outlastsService(
+                        loss, cell, reference.delivered.blockers(there.rule), there.place));
+  }
+
+  /**
+   * Doubt ends with its agent's service, and what it hides from before then counts for a lookback.
+   */
+  private boolean outlastsService(Loss loss, Cell cell, OracleBlockers blockers, int place) {
+    ServicePeriod service = mission.service(loss.agent());
+    return !service.isOverBy(mission.startOf(cell.window))
+        || blockers.surelyBlocks(loss.endingBy(service.leavesMs()), place, cell.window);
   }
 
   /** The oracle knows an agent's first limits, which say nothing once it or a change cuts them. */
   private long keptFirstLimitsUntilMs(int agent) {
     RosterHistory rosterHistory = mission.rosterHistory(agent);
     AgentSpec first = rosterHistory.at(mission.countsFromMs(agent));
-    long untilMs = firstBreachMs.getOrDefault(agent, Mission.NO_END);
+    Oracle oracle = referenceAt(mission.lastWindow()).oracle;
+    long untilMs =
+        oracle.breaches(agent).stream()
+            .mapToLong(breach -> oracle.trace().log(agent).timeMs((int) breach.seq()))
+            .min()
+            .orElse(Mission.NO_END);
     for (ServicePeriod.Row row : rosterHistory.service().earlierRows()) {
       AgentSpec next = rosterHistory.at(row.untilMs());
       if (next.maxSpeedMps() < first.maxSpeedMps()
@@ -322,7 +493,7 @@ final class ChangedMissionCheck {
     return mission.rules().get(cell.rule).places().get(cell.place);
   }
 
-  private Map<Cell, Verdict> byCell(List<Verdict> verdicts) {
+  Map<Cell, Verdict> byCell(List<Verdict> verdicts) {
     Map<Cell, Verdict> cells = new LinkedHashMap<>();
     for (Verdict verdict : verdicts) {
       for (long ms = verdict.fromMs();

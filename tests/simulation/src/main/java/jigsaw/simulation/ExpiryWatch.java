@@ -248,7 +248,7 @@ final class ExpiryWatch {
         .allMatch(item -> stage.copies().durableMicros(item) <= stage.world().nowMicros());
   }
 
-  private RangeSet expiredOf(int agent) {
+  RangeSet expiredOf(int agent) {
     return expired.computeIfAbsent(agent, _ -> new RangeSet());
   }
 

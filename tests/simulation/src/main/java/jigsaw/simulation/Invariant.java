@@ -61,5 +61,11 @@ public enum Invariant {
   EVIDENCE_EXPIRES,
 
   /** Only an injected fault stops a process, and no message or record is malformed. */
-  ONLY_FAULTS_STOP_A_PROCESS
+  ONLY_FAULTS_STOP_A_PROCESS,
+
+  /** One history ends with the same Clears, in whatever order it arrives. */
+  ARRIVAL_DECIDES_NOTHING,
+
+  /** After a restore nothing later is decided until the operator resumes. */
+  RESTORE_AWAITS_ORDERS
 }

@@ -23,6 +23,10 @@ final class RaftLeaders {
     this.cluster = cluster;
   }
 
+  void forget() {
+    byGroupAndTerm.clear();
+  }
+
   void look() {
     if (++steps % STEPS_BETWEEN_LOOKS != 0) {
       return;

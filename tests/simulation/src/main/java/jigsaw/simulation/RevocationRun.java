@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
@@ -240,7 +241,8 @@ final class RevocationRun {
                 .orElse(""));
     List<Verdict> finals = poll();
     ChangedMissionCheck finalCheck =
-        new ChangedMissionCheck(stage, cluster.configuration().mission(), Set.of(), false, _ -> 0);
+        new ChangedMissionCheck(
+            stage, cluster.configuration().mission(), Set.of(), _ -> new RangeSet(), _ -> 0);
     finalCheck.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
     finalCheck.judgeFinal(finals);
   }

@@ -32,6 +32,7 @@ final class Shown {
   private final Stage stage;
   private final Map<Cell, Verdict> decided = new LinkedHashMap<>();
   private final Map<Position, Verdict> feed = new HashMap<>();
+  private boolean restored;
 
   Shown(Stage stage) {
     this.stage = stage;
@@ -39,6 +40,21 @@ final class Shown {
 
   Floor floor() {
     return new Floor(new LinkedHashMap<>(decided));
+  }
+
+  /** Verdicts may be gone, and the feed skips positions. */
+  void restored() {
+    decided.clear();
+    restored = true;
+  }
+
+  void requireUndecidedAfter(long timeMs) {
+    decided.forEach(
+        (cell, verdict) -> {
+          if (cell.rule != Verdict.LIMITS && stage.mission().startOf(cell.window) >= timeMs) {
+            stage.invariantChecker().broken(Invariant.RESTORE_AWAITS_ORDERS, "%s", verdict);
+          }
+        });
   }
 
   /** One record of a reader's feed, which was at {@code before}. */
@@ -50,12 +66,15 @@ final class Shown {
             .findFirst()
             .orElse(0);
     long position = before.positions().get(shard);
+    boolean follows =
+        restored
+            ? item.cursor().covers(before.with(shard, position + 1))
+            : item.cursor().equals(before.with(shard, position + 1));
     Verdict first = feed.putIfAbsent(new Position(shard, position), verdict);
     if (first == null) {
       stage.invariantChecker().note("record", verdict);
     }
-    if (!item.cursor().equals(before.with(shard, position + 1))
-        || (first != null && !first.equals(verdict))) {
+    if (!follows || (first != null && !first.equals(verdict))) {
       stage
           .invariantChecker()
           .broken(Invariant.FEED_IS_WRITTEN_ONCE, "%s after %s, which had %s", item, before, first);

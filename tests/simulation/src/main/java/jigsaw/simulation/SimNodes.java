@@ -2,6 +2,7 @@ package jigsaw.simulation;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +15,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
+import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.RestoreMark;
+import jigsaw.mission.control.Restores;
 import jigsaw.server.Node;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,8 @@ final class SimNodes {
   private final Stage stage;
   private final @Nullable Node[] nodes;
   private final Set<Integer> off = new HashSet<>();
+  private final Map<Integer, Long> restoreMarks = new HashMap<>();
+  private final RaftLeaders leaders;
   private int size;
 
   SimNodes(Stage stage) {
@@ -44,7 +50,8 @@ final class SimNodes {
       JournalTap tap = new JournalTap(stage, index);
       stage.world().addMachine().boot(host -> boot(host, tap));
     }
-    stage.world().checkAlways(new RaftLeaders(stage, this)::look);
+    leaders = new RaftLeaders(stage, this);
+    stage.world().checkAlways(leaders::look);
   }
 
   int size() {
@@ -60,6 +67,19 @@ final class SimNodes {
     if (off.add(index)) {
       machine(index).restart();
     }
+  }
+
+  /** Gives the machine a backup, marked as {@code cluster restore} does. Raft's logs go back. */
+  void restore(int index, Drive.Image backup, long mark) {
+    machine(index).disk().restore(backup);
+    restoreMarks.put(index, mark);
+    leaders.forget();
+  }
+
+  /** Whether a restore has been taken up since then, and awaits the operator's word. */
+  boolean isInDoubt(long sinceMs) {
+    Configuration latest = configuration();
+    return Restores.doubtSinceMs(latest).isPresent() && latest.audit().getLast().atMs() > sinceMs;
   }
 
   Machine machine(int index) {
@@ -182,6 +202,10 @@ final class SimNodes {
   private void boot(SimHost host, JournalTap tap) {
     if (host.machine().node() >= size || off.contains(host.machine().node())) {
       return;
+    }
+    Long mark = restoreMarks.remove(host.machine().node());
+    if (mark != null) {
+      RestoreMark.put(host.disk(RestoreMark.FOLDER), mark);
     }
     Setup setup = stage.setup();
     Node node =

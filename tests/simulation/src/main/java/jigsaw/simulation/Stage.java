@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.sim.World;
 
@@ -42,6 +43,16 @@ record Stage(
 
   Mission mission() {
     return setup.mission();
+  }
+
+  /** Ends a seed's story with the mission and every log. */
+  void noteHistory(Mission latest) {
+    invariantChecker.note("mission", latest);
+    for (int agent = 0; agent < logs.size(); agent++) {
+      for (Event event : logs.get(agent).events().values()) {
+        invariantChecker.note("event", agent + " " + event);
+      }
+    }
   }
 
   /** Runs until nothing is awaited, and breaks the invariant if that takes too long. */

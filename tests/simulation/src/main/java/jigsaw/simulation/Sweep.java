@@ -31,7 +31,21 @@ public final class Sweep {
           "--revocations",
           0L,
           "--moves",
+          0L,
+          "--arrivals",
+          0L,
+          "--restores",
           0L);
+
+  /** The first whose option is given is run. */
+  private static final List<Map.Entry<String, LongFunction<Simulation.Result>>> SCENARIOS =
+      List.of(
+          Map.entry("--restores", ArrivalRun::runRestoring),
+          Map.entry("--arrivals", ArrivalRun::run),
+          Map.entry("--revocations", RevocationRun::run),
+          Map.entry("--moves", MoveRun::run),
+          Map.entry("--retention", ChangeRun::runExpiring),
+          Map.entry("--changes", ChangeRun::run));
 
   private final AtomicLong next;
   private final long endSeed;
@@ -74,13 +88,11 @@ public final class Sweep {
     System.setProperty("java.util.concurrent.ForkJoinPool.common.parallelism", "0");
     Sweep sweep =
         new Sweep(
-            option.applyAsLong("--revocations") > 0
-                ? RevocationRun::run
-                : option.applyAsLong("--moves") > 0
-                    ? MoveRun::run
-                    : option.applyAsLong("--retention") > 0
-                        ? ChangeRun::runExpiring
-                        : option.applyAsLong("--changes") > 0 ? ChangeRun::run : Simulation::run,
+            SCENARIOS.stream()
+                .filter(scenario -> option.applyAsLong(scenario.getKey()) > 0)
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse(Simulation::run),
             option.applyAsLong("--from"),
             count,
             option.applyAsLong("--failures"));

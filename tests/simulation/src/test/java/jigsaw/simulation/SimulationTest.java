@@ -2,7 +2,9 @@ package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import jigsaw.wire.Membership;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +69,32 @@ class SimulationTest {
     assertThat(plain.failures()).isEmpty();
     assertThat(changing.failures()).isEmpty();
     assertThat(plain.reached()).contains("ends clear complete", "ends unknown lost");
+  }
+
+  @Test
+  @Tag("slow")
+  void oneHistoryEndsAlikeInAnyOrderOfArrival() throws InterruptedException {
+    Sweep exact = new Sweep(ArrivalRun::run, 1, 5, 3);
+    Sweep tolerant = new Sweep(ArrivalRun::run, Setup.TOLERANT_FROM_SEED + 41, 5, 3);
+    exact.run(2);
+    tolerant.run(2);
+
+    assertThat(exact.failures()).isEmpty();
+    assertThat(tolerant.failures()).isEmpty();
+    assertThat(Stream.concat(exact.reached().stream(), tolerant.reached().stream()))
+        .contains("compared", "marked Clear", "event expires", "agent joins", "power loss");
+  }
+
+  @Test
+  @Tag("slow")
+  void aRestoredClusterDecidesByTheOrdersThatAreGivenAgain() throws InterruptedException {
+    Sweep sweep = new Sweep(ArrivalRun::runRestoring, 1, 20, 3);
+    sweep.run(2);
+
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached())
+        .contains("restore of all", "restore beside a survivor", "restore beside an empty disk")
+        .contains("lost order", "order after a restore");
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Limit;
 
 /**
  * Which windows a history within the tolerance could break. The contract allows rounding outwards,
@@ -51,13 +52,25 @@ public final class Closeness {
         agent ->
             counted.test(agent)
                 && blockers.alwaysReached(agent, window - 1, place, window)
-                && oracle.breaches(agent).isEmpty();
+                && keptLimitsAround(agent, window);
     return windowsOf(place).surely.get(offset)
         && reaching(
                 place,
                 during(place, window, 0).filter(one -> awaited.test(one.agent())),
                 Leeway::surely)
             .get(offset);
+  }
+
+  /** Up to its first fix beyond the next window. Only a clock or an off can reach further back. */
+  private boolean keptLimitsAround(int agent, long window) {
+    OracleLog log = oracle.trace().log(agent);
+    int fixSeq =
+        IntStream.rangeClosed(oracle.markers().lastSeq(agent, window + 1) + 1, log.size())
+            .filter(seq -> log.event(seq).hasFix())
+            .findFirst()
+            .orElse(log.size());
+    return oracle.breaches(agent).stream()
+        .allMatch(b -> b.seq() > fixSeq && b.limit() != Limit.CLOCK && b.limit() != Limit.OFF);
   }
 
   /** The agents that a monitor may name as too close; none if the window must not be so. */

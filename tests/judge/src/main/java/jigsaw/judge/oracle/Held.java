@@ -8,6 +8,7 @@ import jigsaw.core.verdict.EventRange;
 /** The part of the agents' evidence that a proof may use. */
 public interface Held {
   Held EVERYTHING = (agent, seq) -> true;
+  Held NOTHING = (agent, seq) -> false;
 
   boolean event(int agent, int seq);
 
@@ -29,10 +30,8 @@ public interface Held {
     return event(agent, seq);
   }
 
-  /**
-   * The same evidence, for a Violation that may have been given before an early return was heard.
-   */
-  default Held beforeAnyReturn() {
+  /** The same evidence, for a monitor that has heard of only these early returns. */
+  default Held withReturns(Held returns) {
     Held all = this;
     return new Held() {
       @Override
@@ -52,7 +51,37 @@ public interface Held {
 
       @Override
       public boolean endsOff(int agent, int seq) {
+        return returns.event(agent, seq);
+      }
+    };
+  }
+
+  /** This evidence without what late records hold. Any early return ends its off. */
+  static Held timely(Held events) {
+    return new Held() {
+      @Override
+      public boolean event(int agent, int seq) {
+        return events.event(agent, seq);
+      }
+
+      @Override
+      public boolean marker(int agent, long window) {
+        return events.marker(agent, window);
+      }
+
+      @Override
+      public boolean sealed(int agent, long window) {
+        return events.sealed(agent, window);
+      }
+
+      @Override
+      public boolean lateRecords() {
         return false;
+      }
+
+      @Override
+      public boolean endsOff(int agent, int seq) {
+        return true;
       }
     };
   }

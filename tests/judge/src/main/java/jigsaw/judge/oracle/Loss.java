@@ -38,6 +38,10 @@ public record Loss(
     this(agent, seq, fromMs, toMs, unsureUntilMs, anchor, false);
   }
 
+  public Loss endingBy(long timeMs) {
+    return new Loss(agent, seq, fromMs, Math.min(toMs, timeMs), unsureUntilMs, anchor, late);
+  }
+
   static List<Loss> of(Trace trace, int agent, OracleRule rule) {
     OracleLog log = trace.log(agent);
     List<Loss> losses = new ArrayList<>();

@@ -9,6 +9,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +26,22 @@ public final class Oracle {
   private final List<OracleBlockers> blockers;
   private final List<Closeness> closeness;
   private final Map<Integer, Closeness> lateCloseness = new ConcurrentHashMap<>();
-  private final boolean anyLate;
+  private final List<EventRange> lateRecords;
 
   /** The trace must not grow afterwards. */
   public Oracle(Trace trace) {
     this.trace = trace;
     markers = new Markers(trace);
-    anyLate =
+    lateRecords =
         IntStream.range(0, trace.mission().agents().size())
             .parallel()
-            .anyMatch(
-                a -> trace.log(a).events().stream().anyMatch(e -> LateRecord.heldBy(e) != null));
+            .boxed()
+            .flatMap(
+                a ->
+                    trace.log(a).events().stream()
+                        .filter(e -> LateRecord.heldBy(e) != null)
+                        .map(e -> new EventRange(a, e.seq(), e.seq())))
+            .toList();
     rules = trace.mission().rules().stream().map(OracleRule::new).toList();
     areas = trace.mission().areas().stream().map(area -> new OracleShape(area.shape())).toList();
     pieces = rules.stream().map(rule -> new Pieces(trace, markers, rule)).toList();
@@ -79,12 +85,16 @@ public final class Oracle {
   }
 
   public boolean hasLateRecords() {
-    return anyLate;
+    return !lateRecords.isEmpty();
+  }
+
+  public boolean anyLateRecord(Held held) {
+    return lateRecords.stream().anyMatch(late -> held.event(late.agent(), (int) late.first()));
   }
 
   /** The same once every late record has come. */
   public Closeness closenessInTheEnd(int rule) {
-    return anyLate
+    return hasLateRecords()
         ? lateCloseness.computeIfAbsent(
             rule, _ -> new Closeness(this, rule(rule), blockers(rule), true))
         : closeness(rule);

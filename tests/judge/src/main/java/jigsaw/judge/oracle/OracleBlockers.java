@@ -3,10 +3,11 @@ package jigsaw.judge.oracle;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import jigsaw.core.log.EventType;
-import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Limit;
 
 /** Which agents block one rule's verdicts: those that a monitor must name, and those it may. */
 public final class OracleBlockers {
@@ -61,6 +62,40 @@ public final class OracleBlockers {
         .filter(agent -> alwaysReached(agent, earliest.sealedThrough(agent, atMs), place, window));
   }
 
+  /**
+   * The same for a monitor that has heard of breaches. No anchor from before a sealed jump excuses
+   * an agent, and one that has left its area or its kinds blocks everywhere until that is sealed.
+   */
+  public IntStream mustAwait(int place, long window, Seals earliest, long atMs, Hearing hearing) {
+    long endMs = mission.endOf(window);
+    return earliest
+        .unsealed(window, atMs)
+        .filter(
+            agent -> {
+              long sealed = earliest.sealedThrough(agent, atMs);
+              for (long w = sealed; reaches(agent, w, place, window); w--) {
+                if (w < markers.firstWindow() || isKnownToJump(agent, w, sealed, hearing, endMs)) {
+                  return true;
+                }
+              }
+              return owedAfter(agent, sealed)
+                  .filter(breach -> breach.limit() == Limit.AREA || breach.limit() == Limit.KIND)
+                  .anyMatch(breach -> hearing.knows(agent, breach.seq(), endMs));
+            });
+  }
+
+  /** Whether the agent outran its speed in that window, and a seal of it has been heard of. */
+  private boolean isKnownToJump(int agent, long window, long sealed, Hearing hearing, long atMs) {
+    return LongStream.rangeClosed(window, sealed).anyMatch(w -> hearing.knowsSealed(agent, w, atMs))
+        && owedAfter(agent, window - 1)
+            .anyMatch(b -> b.limit() == Limit.SPEED && b.seq() <= markers.lastSeq(agent, window));
+  }
+
+  private Stream<Limits.Breach> owedAfter(int agent, long window) {
+    return oracle.breaches(agent).stream()
+        .filter(breach -> breach.owed() && breach.seq() > markers.lastSeq(agent, window));
+  }
+
   /** The unsealed agents that block a monitor that is ideal but rounds reach as far as it may. */
   public IntStream awaitedAfterRounding(int place, long window, Seals seals, long atMs) {
     return seals
@@ -81,6 +116,7 @@ public final class OracleBlockers {
         mayAwaitUnsealed(place, window, earliest, latest),
         offsCutShort.stream()
             .filter(off -> lacksWhatFollowed(off, window, held))
+            .filter(off -> showsWhatFollowed(off, earliest.heldAt(Arrivals.IN_THE_END)))
             .mapToInt(Off::agent));
   }
 
@@ -100,11 +136,22 @@ public final class OracleBlockers {
             });
   }
 
-  /** A marker shows that an event followed a sealed off too soon, but not that it is harmless. */
+  /** An event followed an off too soon, and nothing says that it is harmless. */
   private boolean lacksWhatFollowed(Off off, long window, Held held) {
     return oracle.trace().log(off.agent).timeMs(off.seq) < mission.endOf(window)
         && held.event(off.agent, off.seq)
         && !held.event(off.agent, off.seq + 1);
+  }
+
+  /** Whether something has come that counts that event before the off is over. */
+  private boolean showsWhatFollowed(Off off, Held held) {
+    OracleLog log = oracle.trace().log(off.agent);
+    long untilMs = log.event(off.seq).value();
+    return IntStream.rangeClosed(off.seq + 1, log.size())
+            .anyMatch(seq -> log.timeMs(seq) < untilMs && held.event(off.agent, seq))
+        || LongStream.rangeClosed(markers.firstWindow(), markers.lastWindow())
+            .filter(w -> mission.endOf(w) <= untilMs && held.marker(off.agent, w))
+            .anyMatch(w -> markers.lastSeq(off.agent, w) > off.seq);
   }
 
   private Stream<Off> offsCutShort(int agent) {
@@ -119,7 +166,17 @@ public final class OracleBlockers {
 
   /** The losses that could hide a piece for this verdict. */
   public Stream<Loss> mustDoubt(int place, long window) {
-    return blocking(place, window).filter(loss -> !loss.late() || isBeyondOff(loss, window));
+    return blocking(place, window).filter(loss -> !loss.late() || precedesClear(loss, window));
+  }
+
+  /** The same with the late ones that were heard of before the window's end. */
+  public Stream<Loss> mustDoubt(int place, long window, Hearing hearing) {
+    return blocking(place, window)
+        .filter(
+            loss ->
+                !loss.late()
+                    || precedesClear(loss, window)
+                    || hearing.knows(loss.agent(), loss.seq(), mission.endOf(window)));
   }
 
   /** Those that may come after a Clear, and must then mark it. */
@@ -127,10 +184,10 @@ public final class OracleBlockers {
     return blocking(place, window).filter(Loss::late);
   }
 
-  /** Only the windows before the end of an off can be Clear without the events that follow it. */
-  private boolean isBeyondOff(Loss loss, long window) {
+  /** Whether the window's seal needs the event that tells of the loss. An off can seal without. */
+  private boolean precedesClear(Loss loss, long window) {
     OracleLog log = oracle.trace().log(loss.agent());
-    return LateRecord.heldBy(log.event((int) loss.seq())) == null
+    return loss.seq() <= markers.lastSeq(loss.agent(), window)
         && log.events(1, (int) loss.seq()).stream()
             .noneMatch(e -> e.type() == EventType.OFF && e.value() >= mission.endOf(window));
   }
@@ -152,13 +209,19 @@ public final class OracleBlockers {
               boolean overlaps =
                   loss.fromMs() < endMs
                       && toMs + lateMs() + rule.spec().withinMs() >= mission.startOf(window);
-              return !oracle.breaches(loss.agent()).isEmpty()
+              List<Limits.Breach> breaches = oracle.breaches(loss.agent());
+              // A breach voids the agent's reach, and one of its clock or an off also its spans.
+              return breaches.stream()
+                      .anyMatch(b -> b.limit() == Limit.CLOCK || b.limit() == Limit.OFF)
                   || (overlaps
-                      && reach.possibly(loss.agent(), loss.anchor(), Math.min(toMs, endMs), place));
+                      && (!breaches.isEmpty()
+                          || reach.possibly(
+                              loss.agent(), loss.anchor(), Math.min(toMs, endMs), place)));
             });
   }
 
-  private boolean surelyBlocks(Loss loss, int place, long window) {
+  /** Whether the loss could hide a piece for this verdict that any monitor would have awaited. */
+  public boolean surelyBlocks(Loss loss, int place, long window) {
     long lastMs = Math.min(loss.toMs(), mission.endOf(window)) - 1;
     long trueMs = lastMs + lateMs();
     long countsThroughMs =

@@ -154,7 +154,7 @@ public final class Pieces {
 
   private void addBounded(int place, Visit visit, List<Bounded> visits) {
     WeightedSpans alone = new WeightedSpans();
-    weigh(visit, Held.EVERYTHING.beforeAnyReturn(), alone);
+    weigh(visit, Held.EVERYTHING.withReturns(Held.NOTHING), alone);
     long fromMs = Long.MAX_VALUE;
     long toMs = Long.MIN_VALUE;
     for (WeightedSpans.Span span : alone.spans()) {

@@ -103,6 +103,19 @@ public class EnginePropertyTest {
         .noneMatch(outcome -> outcome.startsWith("limits"));
   }
 
+  @Test
+  void andTheyHideNoOffender() {
+    assertThat(
+            forEachSeed(
+                SEEDS / 3,
+                random ->
+                    playAndJudge(
+                        LateLogs.of(
+                            RandomLog.trace(RandomMission.of(random), random, false), random),
+                        random)))
+        .contains("contradicted", "CLEAR LOST", "limits SPEED");
+  }
+
   private static Mission tolerant(Random random) {
     return RandomMission.of(random).withTolerance(RandomMission.tolerance(random));
   }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.Lapses;
 import jigsaw.judge.Run;
 import jigsaw.judge.oracle.Arrivals;
 
@@ -52,7 +53,15 @@ final class EngineRun {
       run.decide(endMs + 300);
     }
     return new Run(
-        deliveries, deliveries, 0, Arrivals.NEVER, List.of(run.feed), run.polls, run.query());
+        deliveries,
+        deliveries,
+        0,
+        Arrivals.NEVER,
+        List.of(run.feed),
+        run.polls,
+        run.query(),
+        new Lapses(List.of()),
+        run.replicas.getFirst().reported());
   }
 
   private void step(long nowMs) {

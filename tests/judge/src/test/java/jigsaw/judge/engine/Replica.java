@@ -28,6 +28,7 @@ import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.judge.oracle.Arrivals;
 
 /** One node's folds of every squad, its store, and its stream of reports to each shard. */
 final class Replica implements FoldSink, EventSource {
@@ -39,6 +40,9 @@ final class Replica implements FoldSink, EventSource {
   private final List<SquadFold> folds = new ArrayList<>();
   private final List<ReportOutbox> outboxes = new ArrayList<>();
   private final List<RangeSet> nearByShard = new ArrayList<>();
+  private final List<ReplicaArrivals.Delivery> unreported = new ArrayList<>();
+  private final Map<List<Long>, Long> eventsReportedMs = new HashMap<>();
+  private final Map<List<Long>, Long> markersReportedMs = new HashMap<>();
   private byte[] checkpoint = {};
   private long stream;
 
@@ -54,6 +58,7 @@ final class Replica implements FoldSink, EventSource {
 
   void receive(ReplicaArrivals.Delivery delivery) {
     journal.add(delivery);
+    unreported.add(delivery);
     if (delivery.batch() != null) {
       delivery.batch().events().forEach(e -> storedOf(delivery.agent()).put(e.seq(), e));
     }
@@ -88,6 +93,38 @@ final class Replica implements FoldSink, EventSource {
           }
         }
       }
+    }
+    if (all) {
+      unreported.forEach(delivery -> noteReported(delivery, nowMs));
+      unreported.clear();
+    }
+  }
+
+  /** By when it had told the shards all that it had to of each event and marker. */
+  Arrivals reported() {
+    return new Arrivals() {
+      @Override
+      public long eventMs(int agent, int seq, long eventTimeMs) {
+        return eventsReportedMs.getOrDefault(List.of((long) agent, (long) seq), NEVER);
+      }
+
+      @Override
+      public long markerMs(int agent, long windowEndMs) {
+        return markersReportedMs.getOrDefault(List.of((long) agent, windowEndMs), NEVER);
+      }
+    };
+  }
+
+  private void noteReported(ReplicaArrivals.Delivery delivery, long nowMs) {
+    long agent = delivery.agent();
+    if (delivery.batch() == null) {
+      long endMs = rulebook.mission().endOf(Objects.requireNonNull(delivery.marker()).window());
+      markersReportedMs.putIfAbsent(List.of(agent, endMs), nowMs);
+    } else {
+      delivery
+          .batch()
+          .events()
+          .forEach(e -> eventsReportedMs.putIfAbsent(List.of(agent, e.seq()), nowMs));
     }
   }
 

@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-sys.path.insert(0, str(HERE.parent / "robots"))
+sys.path.insert(0, str(Path("../shared/bugs/robots").resolve()))
 
 from rig import *
 

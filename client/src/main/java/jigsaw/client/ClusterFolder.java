@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.AgentSpec;
@@ -100,6 +101,27 @@ public final class ClusterFolder extends SettingsFolder {
     return agents.stream()
         .map(agent -> secretOf(agent, secrets.getOrDefault(agent.name(), List.of())))
         .toList();
+  }
+
+  /**
+   * For each of these agents, the first public key that this folder has made for it since the last
+   * that the cluster knows or was revoked, if any. The order that named it was refused, or a
+   * restore has lost it.
+   */
+  public Map<String, String> unusedKeys(List<String> agents, Set<String> known) {
+    Map<String, List<String>> secrets =
+        Files.exists(path().resolve(AGENT_KEYS))
+            ? readText(AGENT_KEYS, ClusterFolder::parseAgentKeys)
+            : Map.of();
+    Set<String> revoked = revokedKeys().byKey().keySet();
+    Map<String, String> unused = new HashMap<>();
+    for (String agent : agents) {
+      secrets.getOrDefault(agent, List.of()).reversed().stream()
+          .map(secret -> SigningKey.fromBase64(secret).publicBase64())
+          .takeWhile(key -> !known.contains(key) && !revoked.contains(key))
+          .forEach(key -> unused.put(agent, key));
+    }
+    return unused;
   }
 
   /** Adds private keys, by agent name, to those that the folder holds. */

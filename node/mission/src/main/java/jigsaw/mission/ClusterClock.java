@@ -1,8 +1,12 @@
 package jigsaw.mission;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
@@ -28,24 +32,30 @@ final class ClusterClock {
   /** Two clocks this close need no third to say which is right. */
   private static final long AGREEMENT_MS = 250;
 
-  /** The least and most that a node's clock is ahead of this node's monotonic one. */
-  private record Reading(long least, long most) {
+  /** A node that has not answered for this long may be dead, and its clock with it. */
+  private static final long STALE_MS = 3000;
+
+  /**
+   * The least and most that a node's clock is ahead of this node's monotonic one, and as of when.
+   */
+  private record Reading(long least, long most, long atMs) {
     /**
      * A slow answer says less than earlier ones did, unless it shows that the clock has stepped.
      */
     Reading narrowedBy(Reading earlier) {
       long low = Math.max(least, earlier.least - SLACK_MS);
       long high = Math.min(most, earlier.most + SLACK_MS);
-      return low <= high ? new Reading(low, high) : this;
+      return low <= high ? new Reading(low, high, atMs) : this;
     }
   }
+
+  private static final Comparator<Reading> BY_AGE = Comparator.comparingLong(Reading::atMs);
 
   private final WallClock clock;
   private final Loop loop;
   private final Peers peers;
   private final Supplier<Placement> placement;
 
-  /** A dead node's reading stays, since it still tells which of two living clocks is wrong. */
   private final Map<Integer, Reading> readings = new HashMap<>();
 
   private long ticks;
@@ -85,15 +95,15 @@ final class ClusterClock {
       peers.send(node, TOPIC, answer.signed(clock.machineMs()).toBytes());
     } else if (asker == peers.incarnation()) {
       long theirsMs = in.signed();
-      Reading fresh =
-          new Reading(theirsMs - clock.monotonicMs() - 1, theirsMs - askedMs + SLACK_MS);
+      long nowMs = clock.monotonicMs();
+      Reading fresh = new Reading(theirsMs - nowMs - 1, theirsMs - askedMs + SLACK_MS, nowMs);
       readings.merge(node, fresh, (earlier, later) -> later.narrowedBy(earlier));
       clock.holdTo(bounds());
     }
   }
 
   private WallClock.Bounds bounds() {
-    List<Reading> known = others().filter(readings::containsKey).mapToObj(readings::get).toList();
+    List<Reading> known = votes();
     if (known.isEmpty()) {
       return WallClock.Bounds.UNHEARD;
     }
@@ -109,6 +119,39 @@ final class ClusterClock {
     return agreed || clock.isAgreed()
         ? new WallClock.Bounds(Long.MIN_VALUE, most[0], least[0], true)
         : WallClock.Bounds.UNHEARD;
+  }
+
+  /**
+   * One reading for each other machine that is heard. A dead one's makes them up to two, since it
+   * still tells which of two living clocks is wrong.
+   */
+  private List<Reading> votes() {
+    Map<Object, Reading> byMachine = new LinkedHashMap<>();
+    IntFunction<Object> machineOf = machines();
+    others()
+        .filter(readings::containsKey)
+        .forEach(
+            node ->
+                byMachine.merge(
+                    machineOf.apply(node), readings.get(node), BinaryOperator.maxBy(BY_AGE)));
+    byMachine.remove(machineOf.apply(peers.self()));
+    long heard =
+        byMachine.values().stream()
+            .filter(reading -> clock.monotonicMs() - reading.atMs < STALE_MS)
+            .count();
+    return byMachine.values().stream().sorted(BY_AGE.reversed()).limit(Math.max(2, heard)).toList();
+  }
+
+  /** Fewer than three hosts have no median, so there each node counts by itself. */
+  private IntFunction<Object> machines() {
+    List<Placement.Node> nodes = placement.get().nodes();
+    long hosts =
+        nodes.stream()
+            .filter(node -> !node.isRevoked())
+            .map(Placement.Node::host)
+            .distinct()
+            .count();
+    return node -> hosts >= 3 && node < nodes.size() ? nodes.get(node).host() : node;
   }
 
   private IntStream others() {

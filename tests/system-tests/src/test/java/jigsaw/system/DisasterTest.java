@@ -24,6 +24,7 @@ import jigsaw.host.Loop;
 import jigsaw.net.NettyHost;
 import jigsaw.net.TlsDialer;
 import jigsaw.wire.Cursor;
+import jigsaw.wire.keys.KeyRing;
 import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,6 +156,26 @@ class DisasterTest {
     assertThat(RevokedKeys.in(client.mission(), client.allKeys())).isEqualTo(revoked);
     assertThat(client.placement().nodes().get(3).isRevoked()).isTrue();
     assertThat(client.placement().version()).isGreaterThan(lostVersion);
+  }
+
+  @Test
+  void ordersThatAreGivenAgainNameTheKeysThatTheRobotsHave() throws Exception {
+    Path backup = temp.resolve("backup");
+    order("cluster", "backup", backup);
+    List<KeyRing.Key> lost = rotateTwice();
+    restoreAll(backup);
+    cluster.up();
+
+    assertThat(rotateTwice())
+        .extracting(KeyRing.Key::base64)
+        .isEqualTo(lost.stream().map(KeyRing.Key::base64).toList());
+  }
+
+  private List<KeyRing.Key> rotateTwice() throws Exception {
+    order("key", "rotate", mission.agents().getFirst().name());
+    order("key", "rotate", mission.agents().getFirst().name());
+    ClusterClient client = ClusterClient.connect(cluster.folder());
+    return client.allKeys().of(client.mission(), 0);
   }
 
   @Test

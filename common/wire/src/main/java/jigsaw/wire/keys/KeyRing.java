@@ -3,9 +3,11 @@ package jigsaw.wire.keys;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -93,6 +95,15 @@ public record KeyRing(Map<Integer, List<KeyRing.Key>> changed) {
     Map<Integer, List<Key>> newest = new TreeMap<>();
     changed.forEach((agent, keys) -> newest.put(agent, List.of(keys.getFirst())));
     return new KeyRing(newest);
+  }
+
+  /** All the public keys that any agent has had. */
+  public Set<String> everyKey(Mission mission) {
+    return IntStream.range(0, mission.agents().size())
+        .mapToObj(agent -> of(mission, agent))
+        .flatMap(List::stream)
+        .map(Key::base64)
+        .collect(Collectors.toSet());
   }
 
   public byte[] encode() {

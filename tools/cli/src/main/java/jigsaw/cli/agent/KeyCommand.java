@@ -118,7 +118,7 @@ public final class KeyCommand {
           throw new InputException(String.valueOf(file), i + 1, "expected 'PUBLIC_KEY AGENT'");
         }
       }
-      order.newKeys(agents).forEach(keys::put);
+      order.keysFor(agents).forEach(keys::put);
       order.sendAndKeep("key-rotate", graceS == null ? fields : fields.put("grace_s", graceS));
       return 0;
     }

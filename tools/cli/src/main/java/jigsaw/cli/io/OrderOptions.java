@@ -2,6 +2,7 @@ package jigsaw.cli.io;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,22 @@ public final class OrderOptions {
     }
     return keys.entrySet().stream()
         .collect(Collectors.toMap(Map.Entry::getKey, key -> key.getValue().publicBase64()));
+  }
+
+  /**
+   * The same, but an order that is given again after a restore gets the keys that it first had,
+   * since the robots have those.
+   */
+  public Map<String, String> keysFor(List<String> agents) {
+    Map<String, String> keys = new HashMap<>();
+    if (!agents.isEmpty()) {
+      ClusterClient client = ClusterClient.connect(folder());
+      if (client.document("node").has("restore_doubt")) {
+        keys.putAll(folder().unusedKeys(agents, client.allKeys().everyKey(client.mission())));
+      }
+    }
+    keys.putAll(newKeys(agents.stream().filter(agent -> !keys.containsKey(agent)).toList()));
+    return keys;
   }
 
   public void backUp(int node, Path backup, boolean acceptLoss) {

@@ -1,0 +1,57 @@
+package jigsaw.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import jigsaw.mission.control.NodeChanges;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Test;
+
+/** With four nodes, two slow clocks would set the time. One machine must not count as two. */
+class ClockVotesTest {
+  private static final long HOUR_MS = 3_600_000;
+  private static final int SPARE = 3;
+
+  private final SimulatedOperations cluster = new SimulatedOperations(1);
+
+  @Test
+  void twoNodesOnOneHostHaveOneClock() {
+    add(new Placement.Node("n3", "", SimulatedOperations.at(0).host(), 4, 5, 6));
+
+    cluster.world.machine(0).stepClock(-HOUR_MS);
+    cluster.world.machine(SPARE).stepClock(-HOUR_MS);
+
+    assertRightOn(0, 1, 2, SPARE);
+  }
+
+  @Test
+  void aDeadNodesClockCountsOnlyWhileTooFewOthersAreHeard() {
+    add(SimulatedOperations.at(SPARE));
+    cluster.world.machine(1).stepClock(-HOUR_MS);
+    cluster.world.runFor(2000);
+    cluster.world.machine(1).crash();
+    cluster.world.runFor(5000);
+
+    cluster.world.machine(0).stepClock(-HOUR_MS);
+    assertRightOn(0, 2, SPARE);
+
+    cluster.world.machine(SPARE).crash();
+    cluster.world.runFor(5000);
+    assertRightOn(0, 2);
+  }
+
+  private void add(Placement.Node node) {
+    cluster.order(0, NodeChanges.add(node));
+    cluster.boot(SPARE);
+    cluster.world.runFor(3000);
+  }
+
+  private void assertRightOn(int... nodes) {
+    cluster.world.runFor(2000);
+    for (int node : nodes) {
+      assertThat(cluster.world.machine(node).host().clock().nowMs())
+          .as("node %d", node)
+          .isCloseTo(cluster.world.wallMs(), within(100L));
+    }
+  }
+}

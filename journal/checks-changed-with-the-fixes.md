@@ -8,9 +8,9 @@ An independent tester (a model) that had not made the change read each of these,
 | `MoveTrackerTest` | a silent node is never given up | two assertions had gone; they are back, for a revoked node |
 | `DisasterTest` | a restore ends with `resume` | as strict, but it reads the doubt from text |
 | `RobotClockTest`, `DatingTest` | the two slow clocks are back. A set clock is doubt only where [the kernel cannot tell](sleep-or-set-clock.md) | none yet |
-| `SimRobot` | awaits no answer | stricter in that, but **excuses any lost action inside an `off` with `until`** |
-| `FeedsTest` | the stall's interval is given, and late lines moved to `LateLinesTest` | **the stall case is weaker**; the rest follows the contract |
-| `ReturnFromOffTest` | uses `submit` | **no longer covers the library's `tell`** |
+| `SimRobot` | awaits no answer. It excuses a lost action inside an `off` only if the next start came before `until` | stricter in the first; none yet of the second |
+| `FeedsTest` | a library call that waits out a stall keeps its true time. `LineStreamTest` measures a JSON line's interval. Late lines moved to `LateLinesTest` | none yet of the stall; the rest follows the contract |
+| `ReturnFromOffTest` | `submit` must survive the cut. `tell`, which waits for no disk, must survive it or leave doubt | none yet |
 | the judge's `Limits` | a `blind` with no fix breaks no `off` | slightly wider than the contract |
 | the judge's `RecordCheck` | ignores an early return | **weaker**: also one that came long before the verdict |
 | the judge's marks, `FinalityCheck` | allow Clears that late records mark | **weaker**: only final marks are checked, and doubt inside an `off` may follow a Clear |

@@ -173,14 +173,14 @@ final class Dating {
             && !isMisdated(line, ageMs, logEndMs, terms.countsFromMs)) {
           takeUnvouched(line, listener);
         } else {
-          listener.said(undated(line), terms.looseMs);
+          listener.said(undated(line, Math.max(0, ageMs)), terms.looseMs);
         }
       }
       case Waiting.Inherited(Line line) -> {
         if (inheritedMs.isPresent()) {
           takeUnvouched(onThisClock(line.shifted(inheritedMs.getAsLong()), 0), listener);
         } else {
-          listener.said(undated(line), terms.looseMs);
+          listener.said(undated(line, 0), terms.looseMs);
         }
       }
     }
@@ -194,8 +194,11 @@ final class Dating {
     listener.said(line, terms.looseMs);
   }
 
-  private Line undated(Line line) {
-    return line.shifted(terms.startMs - line.timeMs()).spread(terms.startMs - terms.floorMs);
+  /** A line that was late when it came may lie as far before the log's floor. */
+  private Line undated(Line line, long ageMs) {
+    long lateMs = ageMs + line.timing().spreadMs();
+    return line.shifted(terms.startMs - line.timeMs())
+        .spread(terms.startMs - terms.floorMs + (lateMs > RobotClock.SLACK_MS ? lateMs : 0));
   }
 
   /** From an earlier run's steady clock to this one's, if that is known. */

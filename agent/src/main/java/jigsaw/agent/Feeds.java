@@ -70,6 +70,7 @@ final class Feeds {
   /** A run began to listen at that time, or before. */
   void restart(boolean afterUncleanStop, long timeMs) {
     off.restart(afterUncleanStop, timeMs);
+    recorder.restart(timeMs);
     sources.restart(timeMs);
     heard = false;
     undatedFix = null;
@@ -108,10 +109,12 @@ final class Feeds {
     if (recorder.hasRoom() || line.mustFit()) {
       return admit(line);
     }
-    // A numbered feed may send the line again, and its next number shows if it has not. Any other
-    // line is lost now.
+    // A numbered feed may send the line again, and its next number shows if it has not, but only
+    // as far back as its last word. Any other line is lost now.
     boolean unread = line.kind() == Line.Kind.LOST;
-    if (unread || (line.hasEvent() && (!line.isNumbered() || line.kind() == Line.Kind.FIX))) {
+    boolean gapShows =
+        line.isNumbered() && line.kind() == Line.Kind.EVENT && !sources.isBehindItsFeed(line);
+    if (unread || (line.hasEvent() && !gapShows)) {
       off.end(line.earliestMs());
       recorder.refuse(unread ? Concerns.ALL : Concerns.of(line.event()), line.timeMs());
     }
@@ -284,6 +287,7 @@ final class Feeds {
       return;
     }
     if (staging.first() == null && blind.timeMs() <= horizonMs()) {
+      requireReporters(blind.timeMs());
       recordOwn(blind);
     } else {
       enqueue(blind);
@@ -336,6 +340,7 @@ final class Feeds {
   }
 
   private void requireReporters(long timeMs) {
+    sources.doubtOfUnheardChanges(timeMs).forEach(this::recordOwn);
     Event blind = sources.doubtOfUnreported(timeMs);
     if (blind != null && !recorder.putsOff(blind)) {
       recordOwn(blind);

@@ -57,6 +57,9 @@ final class Recorder {
   /** The robot was where the log last put it until then. */
   private long placedMs;
 
+  /** An event that could not be dated may be this late, and so be the return from an off. */
+  private long undatedUntilMs;
+
   /** When the robot itself last gave a fix in this run. */
   private long fixedMs;
 
@@ -149,10 +152,26 @@ final class Recorder {
 
   /** Something of that time went unrecorded for lack of room. */
   void refuse(Concerns concerns, long timeMs) {
-    refusedFromMs = Math.min(refusedFromMs, timeMs);
+    noteRefusedFrom(Math.min(refusedFromMs, timeMs));
     owe(concerns, timeMs);
     // The lost event would have ended any off, so that off proves nothing from here on.
     log.retract(Math.max(timeMs, log.floorMs()));
+  }
+
+  /** A run began at that time. The one before may have ended with no room for its doubt. */
+  void restart(long timeMs) {
+    if (log.staging().refusedFromMs() != Long.MAX_VALUE) {
+      refuse(Concerns.ALL, log.staging().refusedFromMs());
+      owe(Concerns.ALL, timeMs);
+    }
+  }
+
+  /** A trace's restart is all in doubt anyway, but a robot's feeds vouch across one. */
+  private void noteRefusedFrom(long timeMs) {
+    refusedFromMs = timeMs;
+    if (ofRobot) {
+      log.staging().setRefusedFrom(timeMs);
+    }
   }
 
   private void owe(Concerns concerns, long untilMs) {
@@ -300,7 +319,7 @@ final class Recorder {
       if (isLate(refusedFromMs)) {
         appendLate(Event.blind(refusedFromMs, 0, 0, log.floorMs(), refused));
       }
-      refusedFromMs = Long.MAX_VALUE;
+      noteRefusedFrom(Long.MAX_VALUE);
       long fromMs = Math.min(completeMs(), timeMs);
       append(Event.blind(fromMs, 0, 0, Math.max(timeMs, refusedMs), refused), fromMs);
       refused = null;
@@ -311,7 +330,7 @@ final class Recorder {
   private void declareSilence(long timeMs) {
     Event last = log.last();
     if (timeMs - placedMs > settings.silenceMs()
-        && last.type() != EventType.OFF
+        && (last.type() != EventType.OFF || last.timeMs() < undatedUntilMs)
         && (log.lastSeq() == 0 || isPlaced(last))) {
       long fromMs = Math.max(placedMs, log.floorMs());
       append(Event.blind(fromMs, 0, 0, timeMs, Concerns.POSITION), fromMs);
@@ -328,6 +347,9 @@ final class Recorder {
         timeMs = log.floorMs();
         event = Event.blind(timeMs, last.latE7(), last.lonE7(), event.value(), Concerns.of(event));
       }
+    }
+    if (event.type() == EventType.BLIND && !event.extra().isEmpty()) {
+      undatedUntilMs = Math.max(undatedUntilMs, event.value());
     }
     markThrough(timeMs);
     boolean deniesNoPlace =

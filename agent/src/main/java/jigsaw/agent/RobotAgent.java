@@ -62,6 +62,7 @@ public final class RobotAgent implements AutoCloseable {
   private final AtomicLong calls = new AtomicLong();
   private final SpoolLock lock;
   private final RobotClock clock;
+  private final SleepCounter sleeps;
   private final NettyHost host;
   private final Loop loop;
   private final AgentGroup group;
@@ -127,9 +128,10 @@ public final class RobotAgent implements AutoCloseable {
             });
     try {
       loop = host.newLoop("jigsaw-agent");
-      RobotClock robotClock =
-          new RobotClock(loop, enrolment.mission().tolerance(), Boot.ofThisMachine());
+      Boot boot = Boot.ofThisMachine();
+      RobotClock robotClock = new RobotClock(loop, enrolment.mission().tolerance(), boot);
       clock = robotClock;
+      sleeps = new SleepCounter(robotClock, boot);
       Dialer dialer = new TlsDialer(enrolment.trust(), enrolment.placement().nodes());
       group =
           new AgentGroup(
@@ -219,9 +221,22 @@ public final class RobotAgent implements AutoCloseable {
     return clock.steadyMs();
   }
 
+  /**
+   * How long the machine has slept in this run, on Linux. {@link #steadyMs} does not count that, so
+   * a time that was taken before a sleep is that much earlier after it.
+   */
+  public long sleptMs() {
+    return sleeps.sleptMs();
+  }
+
   /** An event whose times are by {@link #steadyMs}. */
   public long recordSteady(Event event) {
-    return seqOf(join(take(Line.SOLE_CLIENT, () -> checked(Line.of(event)), false)));
+    return seqOf(tellSteady(Line.of(event)));
+  }
+
+  /** The same for any line. A refusal is in the receipt. */
+  public Receipt tellSteady(Line line) {
+    return join(take(line.client(), () -> checked(line), false));
   }
 
   /** Says that nothing went unrecorded up to that time by {@link #steadyMs}. */

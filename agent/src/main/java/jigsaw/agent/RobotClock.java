@@ -216,12 +216,18 @@ public final class RobotClock {
    */
   private long longestSleepMs(long leapMs) {
     long beforeMs = sleptSeenMs;
-    sleptSeenMs = everSure ? Boot.UNTOLD : boot.sleptMs().getAsLong();
+    sleptSeenMs = boot.sleptMs().getAsLong();
+    long byLeapMs = leapMs > 0 && leapMs < LONGEST_SLEEP_MS ? leapMs : 0;
     if (beforeMs == Boot.UNTOLD || sleptSeenMs == Boot.UNTOLD) {
-      return leapMs > 0 && leapMs < LONGEST_SLEEP_MS ? leapMs : 0;
+      return byLeapMs;
     }
     long sleptMs = Math.abs(sleptSeenMs - beforeMs);
-    return Boot.stayedAwake(beforeMs, sleptSeenMs) ? 0 : sleptMs + SLEEP_ERROR_MS + sleptMs / 1000;
+    boolean awake = Boot.stayedAwake(beforeMs, sleptSeenMs);
+    if (everSure) {
+      // A clock that is set back just before a sleep leaps by less than that.
+      return awake || sleptMs <= byLeapMs + SLACK_MS ? byLeapMs : sleptMs;
+    }
+    return awake ? 0 : sleptMs + SLEEP_ERROR_MS + sleptMs / 1000;
   }
 
   boolean wasEverSure() {

@@ -19,9 +19,7 @@ import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
-import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.RosterHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +63,9 @@ final class Sources {
   private final Set<Integer> quiet = new HashSet<>();
   private final Set<String> fromEarlierRun = new HashSet<>();
   private final Set<String> stuck = new HashSet<>();
-  private RosterHistory roster;
+  private final List<Event> raised = new ArrayList<>();
+  private final Map<String, Long> gapsSeenMs = new HashMap<>();
+  private final AllowedActions allowed;
   private long startMs;
   private @Nullable Concerns unreported;
   private long unreportedThroughMs;
@@ -80,11 +80,11 @@ final class Sources {
     clockMs = group.clockMs();
     silenceMs = group.settings().silenceMs();
     countsFromMs = group.mission().countsFromMs(log.agent());
-    roster = group.mission().rosterHistory(log.agent());
+    allowed = new AllowedActions(staging, group.mission().rosterHistory(log.agent()));
   }
 
   void follow(Mission latest) {
-    roster = latest.rosterHistory(log.agent());
+    allowed.follow(latest.rosterHistory(log.agent()));
   }
 
   /** A run began at that time, and no client of the one before is connected. */
@@ -121,7 +121,7 @@ final class Sources {
     }
     if (line.hasEvent()) {
       off.hear(line.event(), line.earliestMs());
-      if (line.event().type() == EventType.POSITION && line.event().hasFix()) {
+      if (placesRobot(line)) {
         staging.setLocator(keyOf(line));
       }
     }
@@ -134,6 +134,7 @@ final class Sources {
       leave(line, State.ENDED);
       match(line);
     }
+    logDoubts();
     quiet.remove(line.client());
     noteQuiet();
   }
@@ -156,6 +157,7 @@ final class Sources {
       }
     }
     match(line);
+    logDoubts();
     quiet.remove(line.client());
     noteQuiet();
   }
@@ -193,15 +195,39 @@ final class Sources {
     staging.put(source(LineSource.UNHEARD).showing(List.of(key)));
   }
 
+  /** The earliest goes first, since the log's end follows each and no doubt can begin before it. */
+  private void logDoubts() {
+    List<Event> blinds = raised.stream().sorted(Comparator.comparingLong(Event::timeMs)).toList();
+    raised.clear();
+    blinds.forEach(doubts);
+  }
+
   /** Whether the line's source can say that the robot has not moved. */
   boolean locates(Line line) {
     LineSource source = staging.source(keyOf(line));
     if (source == null || !source.concerns().isAll()) {
-      return source != null && source.concerns().position();
+      return source != null && source.concerns().position() && !staging.locator().isEmpty();
     }
-    return staging.locator().equals(source.key())
-        || (staging.locator().isEmpty()
-            && staging.sources().stream().filter(Sources::counts).count() == 1);
+    return staging.locator().equals(source.key());
+  }
+
+  /** A position does, and so does any other fix of the source that answers for the position. */
+  private boolean placesRobot(Line line) {
+    Event event = line.event();
+    LineSource source = staging.source(keyOf(line));
+    boolean answers =
+        source != null
+            && (source.concerns().isAll()
+                ? line.client() == Line.SOLE_CLIENT && !line.isNumbered()
+                : source.concerns().position());
+    return event.hasFix()
+        && (event.type() == EventType.POSITION || (answers && event.type() != EventType.BLIND));
+  }
+
+  /** Whether the line is dated before its own feed's last word. */
+  boolean isBehindItsFeed(Line line) {
+    LineSource feed = staging.source(keyOf(line));
+    return feed == null || line.earliestMs() < feed.throughMs();
   }
 
   /** The time that every numbered feed has reached. */
@@ -229,6 +255,7 @@ final class Sources {
         doubtThrough(source, timeMs, AHEAD_MS);
       }
     }
+    logDoubts();
   }
 
   /** Everything is in doubt up to then, so no feed's word is needed. */
@@ -238,17 +265,35 @@ final class Sources {
 
   /** The blind that must be logged before that time, for actions that no source reports. */
   @Nullable Event doubtOfUnreported(long timeMs) {
+    return doubtOfUnreported(timeMs, AHEAD_MS);
+  }
+
+  private @Nullable Event doubtOfUnreported(long timeMs, long aheadMs) {
     Concerns concerns = unreportedAt(timeMs);
     if (!Objects.equals(concerns, unreported)) {
       unreported = concerns;
       unreportedThroughMs = 0;
     }
-    Event blind = concerns == null ? null : owed(unreportedThroughMs, timeMs, AHEAD_MS, concerns);
+    Event blind = concerns == null ? null : owed(unreportedThroughMs, timeMs, aheadMs, concerns);
     unreportedThroughMs = blind == null ? unreportedThroughMs : blind.value();
     return blind;
   }
 
+  /** The blinds for what a change has allowed, and no source reported, before it was heard of. */
+  List<Event> doubtOfUnheardChanges(long timeMs) {
+    Concerns reported = reportedAt(timeMs);
+    return reported == null ? List.of() : allowed.catchUp(reported, recorder.completeMs());
+  }
+
   private @Nullable Concerns unreportedAt(long timeMs) {
+    Concerns reported = reportedAt(timeMs);
+    if (reported == null || reported.isAll()) {
+      return reported == null ? Concerns.ALL : null;
+    }
+    return allowed.beyond(reported, Math.min(recorder.completeMs(), timeMs), timeMs);
+  }
+
+  private @Nullable Concerns reportedAt(long timeMs) {
     Concerns reported = null;
     for (LineSource source : staging.sources()) {
       // The feeds of a robot that shuts down end one after another.
@@ -257,24 +302,14 @@ final class Sources {
         reported = reported == null ? source.concerns() : reported.and(source.concerns());
       }
     }
-    if (reported == null || reported.isAll()) {
-      return reported == null ? Concerns.ALL : null;
-    }
-    AgentSpec row = roster.loosestDuring(Math.min(recorder.completeMs(), timeMs), timeMs);
-    List<Concerns> lacking = new ArrayList<>();
-    for (String kind : row.kinds()) {
-      if (!reported.collectionOf(kind)) {
-        lacking.add(Concerns.collect(kind));
-      }
-    }
-    if (row.maxEmit() > 0 && !reported.emissions()) {
-      lacking.add(Concerns.EMIT);
-    }
-    return lacking.stream().reduce(Concerns::and).orElse(null);
+    return reported;
   }
 
   private void seat(Line line, boolean alone) {
     boolean first = spoken.add(line.client());
+    if (first && !line.isNumbered() && log.floorMs() > 0) {
+      doubtUnreportedUntil(vouchesFromMs(line));
+    }
     Client client = clients.get(line.client());
     if (line.isNumbered()) {
       feedOfClient.put(line.client(), keyOf(line));
@@ -295,6 +330,14 @@ final class Sources {
       }
     } else if (line.kind() != Line.Kind.LEAVE) {
       newClient(line, alone, false);
+    }
+  }
+
+  /** A new client may report more than any before it, but it does not vouch for the past. */
+  private void doubtUnreportedUntil(long timeMs) {
+    Event blind = reportedAt(timeMs) == null ? null : doubtOfUnreported(timeMs, 0);
+    if (blind != null) {
+      raised.add(blind);
     }
   }
 
@@ -452,26 +495,46 @@ final class Sources {
   private void count(Line line) {
     LineSource feed = staging.source(keyOf(line));
     if (feed == null && !makeRoomForFeed()) {
-      doubts.accept(
-          Event.blind(Math.min(recorder.completeMs(), line.timeMs()), 0, 0, line.timeMs()));
+      raised.add(Event.blind(Math.min(recorder.completeMs(), line.timeMs()), 0, 0, line.timeMs()));
       return;
     }
     if (feed == null) {
-      feed = LineSource.of(keyOf(line), Math.min(recorder.completeMs(), line.earliestMs()));
+      // What it numbered before its first line may be of any time, whatever the others have said.
+      boolean skips = line.number() > (line.kind() == Line.Kind.EVENT ? 1 : 0);
+      long sinceMs = skips ? countsFromMs : recorder.completeMs();
+      feed = LineSource.of(keyOf(line), Math.min(sinceMs, line.earliestMs()));
     }
     stuck.remove(feed.key());
     LineSource next = line.concerns() == null ? feed : feed.concerning(line.concerns());
-    if (line.number() - (line.kind() == Line.Kind.EVENT ? 1 : 0) != feed.number()) {
+    long number = line.number();
+    if (number - (line.kind() == Line.Kind.EVENT ? 1 : 0) != feed.number()) {
+      number = closesGap(line) ? number : feed.number();
       long fromMs = Math.min(feed.throughMs(), line.earliestMs());
       Concerns lost =
           feed.number() == 0 ? reportedBy(next) : reportedBy(next).and(reportedBy(feed));
       if (line.timeMs() >= off.beganMs()) {
         off.end(fromMs);
       }
-      doubts.accept(Event.blind(fromMs, 0, 0, line.timeMs() + 1, lost));
+      if (lost.position()) {
+        // Its "not moved" is since a fix that may be lost, whatever fix another source has given.
+        staging.setLocator("");
+      }
+      raised.add(Event.blind(fromMs, 0, 0, line.timeMs() + 1, lost));
     }
     State state = line.kind() == Line.Kind.END ? State.ENDED : State.PRESENT;
-    staging.put(next.in(state).numbered(line.number()).through(line.earliestMs()));
+    staging.put(next.in(state).numbered(number).through(line.earliestMs()));
+  }
+
+  /** An action may be reported late, and the lines that were lost before it be of later times. */
+  private boolean closesGap(Line line) {
+    long seenMs = gapsSeenMs.computeIfAbsent(keyOf(line), _ -> clockMs.getAsLong());
+    boolean closes =
+        !(line.hasEvent() && StandIns.isAction(line.event()))
+            || line.timeMs() >= seenMs - RobotClock.SLACK_MS;
+    if (closes) {
+      gapsSeenMs.remove(keyOf(line));
+    }
+    return closes;
   }
 
   /** If there are too many, it forgets the feed that ended first. */
@@ -495,7 +558,7 @@ final class Sources {
     Event blind = owed(silent.throughMs(), timeMs, aheadMs, reportedBy(silent));
     staging.put(silent.through(blind == null ? timeMs : Math.max(timeMs, blind.value())));
     if (blind != null) {
-      doubts.accept(blind);
+      raised.add(blind);
     }
   }
 
@@ -504,12 +567,12 @@ final class Sources {
     Event blind = owed(throughMs, untilMs, 0, concerns);
     long fromMs = recorder.completeMs();
     if (blind != null) {
-      doubts.accept(blind);
+      raised.add(blind);
     } else if (throughMs <= untilMs
         && off.coversMs() < fromMs
         && (untilMs >= log.completeMs() || fromMs == log.floorMs())) {
       // A clock that has stepped back must not hide the gap.
-      doubts.accept(Event.blind(fromMs, 0, 0, Math.max(fromMs, untilMs), concerns));
+      raised.add(Event.blind(fromMs, 0, 0, Math.max(fromMs, untilMs), concerns));
     }
   }
 

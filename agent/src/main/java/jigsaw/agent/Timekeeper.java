@@ -1,8 +1,11 @@
 package jigsaw.agent;
 
+import java.util.HashMap;
+import java.util.Map;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.log.Concerns;
 
 /**
  * Gives a robot's lines the cluster's time. While it is not sure of that, they wait in the spool,
@@ -18,6 +21,12 @@ final class Timekeeper implements ClusterTime {
   /** While stamps may be off by more than the tolerance, doubt is recorded this far ahead. */
   private static final long LOOSE_AHEAD_MS = 5000;
 
+  /** Doubt for a late line that finds no room begins this early, so that few need a new one. */
+  private static final long LOST_STEP_MS = 1000;
+
+  private record Speaker(int client, String feed) {}
+
+  private final Map<Speaker, Concerns> named = new HashMap<>();
   private final RobotClock clock;
   private final StallDetector stalls;
   private final ResentLines repeats;
@@ -31,6 +40,10 @@ final class Timekeeper implements ClusterTime {
 
   private boolean startNoted;
   private boolean overflowed;
+
+  /** Since it overflowed, the earliest time from which a staged line says that all is lost. */
+  private long lostFromMs;
+
   private long lagMs;
   private long looseUntilMs;
 
@@ -156,20 +169,27 @@ final class Timekeeper implements ClusterTime {
   private Receipt pass(Line steady) {
     Line line = steady.shifted(clock.offsetMs());
     boolean sure = clock.isSure();
+    boolean renames = namesOtherConcerns(line);
     if (sure && room.isEmpty() && !recorder.isMemoryFull()) {
       doubtIfLoose(line, clock.looseByMs());
-      return feeds.take(line);
+      return renames ? feeds.admit(line) : feeds.take(line);
     }
     noteStart();
     if (overflowed && sure && recorder.hasRoomToWait()) {
       overflowed = false;
       stage(Line.of(Line.Kind.LOST, clock.nowMs()), true);
     }
-    if (!line.mustFit() && (overflowed || !recorder.hasRoomToWait())) {
+    if (!line.mustFit() && !renames && (overflowed || !recorder.hasRoomToWait())) {
       if (!overflowed) {
         overflowed = true;
         // It ends any off, so that the loss shows even if this run never learns the time.
-        stage(Line.of(Line.Kind.LOST, line.timeMs()), sure);
+        lostFromMs = clock.nowMs();
+        stage(Line.of(Line.Kind.LOST, lostFromMs), sure);
+      }
+      if (line.takesNumber() && line.earliestMs() < lostFromMs - RobotClock.SLACK_MS) {
+        long nowMs = clock.nowMs();
+        lostFromMs = line.earliestMs() - LOST_STEP_MS;
+        stage(Line.of(Line.Kind.LOST, nowMs).spread(nowMs - lostFromMs), sure);
       }
       return Receipt.FULL;
     }
@@ -179,6 +199,17 @@ final class Timekeeper implements ClusterTime {
     }
     long seq = feeds.forecastSeq(line) + room.events();
     return line.isDated() ? Receipt.of(seq) : Receipt.undated(seq);
+  }
+
+  /** Such a sign of life is taken with no room, or its source would vouch for every action. */
+  private boolean namesOtherConcerns(Line line) {
+    if (line.isHangUp()) {
+      named.keySet().removeIf(speaker -> speaker.client == line.client());
+    }
+    Concerns concerns = line.concerns();
+    return concerns != null
+        && line.kind() == Line.Kind.ALIVE
+        && !concerns.equals(named.put(new Speaker(line.client(), line.feed()), concerns));
   }
 
   private void noteStart() {

@@ -100,6 +100,22 @@ class FeedsTest {
   }
 
   @Test
+  void aCallOfTheLibraryThatWaitedOutSuchAStallKeepsItsTrueTime() {
+    robot.work(8);
+    robot.rig.robot.pause();
+    long pausedMs = robot.world.wallMs();
+    List<Receipt> receipts = new ArrayList<>();
+    robot.rig.post(robot.position(0).onArrival(), receipts);
+    robot.rig.post(robot.picture(0).onArrival(), receipts);
+    robot.world.runFor(6000);
+    robot.rig.robot.resume();
+    robot.work(10);
+
+    assertThat(receipts).hasSize(2).allMatch(receipt -> receipt.refusal() == null);
+    assertThat(robot.stored(EventType.COLLECT)).extracting(Event::timeMs).containsExactly(pausedMs);
+  }
+
+  @Test
   void aliveRepeatsTheFixSoThatNoToleranceFindsASilence() {
     robot.work(1);
     for (int i = 0; i < 15; i++) {

@@ -27,4 +27,27 @@ class ReturnFromOffTest {
 
     assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
   }
+
+  /** The library answers before the sync, so the cut comes at each moment from then until after. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 5, 10, 50, 250, 1500})
+  void oneThatTheLibraryHasAnsweredIsStoredOrInDoubtAfterAPowerCut(long cutAfterMs) {
+    LineRig robot = new LineRig(cutAfterMs, 10_000, 2000);
+    robot.work(5);
+    robot.tell(robot.off(Event.NO_UNTIL));
+    robot.world.runFor(5000);
+
+    long takenMs = robot.world.wallMs();
+    assertThat(robot.tell(robot.picture(0)).refusal()).isNull();
+    robot.world.runFor(cutAfterMs);
+    robot.reboot(1000, 0);
+    robot.work(15);
+
+    if (cutAfterMs > 1000 || !robot.doubtsPictureAt(takenMs)) {
+      assertThat(robot.stored(EventType.COLLECT))
+          .extracting(Event::timeMs)
+          .containsExactly(takenMs);
+    }
+    robot.squad.assertSealed();
+  }
 }

@@ -3,6 +3,7 @@ package jigsaw.agent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
@@ -71,6 +72,7 @@ final class Rig implements GroupListener {
   private @Nullable Loop loop;
   private @Nullable AgentGroup group;
   private @Nullable RobotClock clock;
+  private @Nullable SleepCounter sleeps;
 
   Rig(long seed) {
     this(seed, AgentSettings.DEFAULT);
@@ -89,14 +91,12 @@ final class Rig implements GroupListener {
         host -> {
           Loop agents = host.newLoop("agent");
           loop = agents;
+          Boot kernel = new Boot(boot, () -> tellsSleeps ? sleptMs - unseenMs : Boot.UNTOLD);
           RobotClock own =
               robotClock
-                  ? new RobotClock(
-                      agents::wallMs,
-                      this::uptimeMs,
-                      mission.tolerance(),
-                      new Boot(boot, () -> tellsSleeps ? sleptMs - unseenMs : Boot.UNTOLD))
+                  ? new RobotClock(agents::wallMs, this::uptimeMs, mission.tolerance(), kernel)
                   : null;
+          sleeps = own == null ? null : new SleepCounter(own, kernel);
           clock = own;
           AgentGroup.Setup setup =
               new AgentGroup.Setup(
@@ -155,20 +155,36 @@ final class Rig implements GroupListener {
     return world.wallMs() - World.START_MS - sleptMs;
   }
 
+  SleepCounter sleeps() {
+    return Objects.requireNonNull(sleeps);
+  }
+
   long steadyMs() {
     return Objects.requireNonNull(clock).steadyMs();
   }
 
   /** Leaves the line for a loop that may be standing still. It is answered with no sync. */
   void post(Line line, List<Receipt> receipts) {
+    post(line, receipts::add);
+  }
+
+  void post(Line line, Consumer<Receipt> answer) {
     Line steady = line.onSteadyClock(Objects.requireNonNull(clock));
-    Objects.requireNonNull(loop).execute(() -> receipts.add(agent().take(steady)));
+    execute(() -> answer.accept(agent().take(steady)));
   }
 
   /** The same as for a JSON line. */
   void submit(Line line, List<Receipt> receipts) {
+    submit(line, receipts::add);
+  }
+
+  void submit(Line line, Consumer<Receipt> answer) {
     Line steady = line.onSteadyClock(Objects.requireNonNull(clock));
-    Objects.requireNonNull(loop).execute(() -> agent().takeDurably(steady, receipts::add));
+    execute(() -> agent().takeDurably(steady, answer));
+  }
+
+  void execute(Runnable task) {
+    Objects.requireNonNull(loop).execute(task);
   }
 
   /** Takes a line whose times are by the robot's system clock. */

@@ -121,7 +121,7 @@ public final class LineFeed {
     return known.own;
   }
 
-  private CompletableFuture<String> answer(Timed timed, int client) {
+  CompletableFuture<String> answer(Timed timed, int client) {
     ObjectNode reply = Json.MAPPER.createObjectNode().put("recorded", true);
     long readMs = InstantSource.system().millis();
     String cause;

@@ -15,10 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import jigsaw.agent.Line;
 import jigsaw.agent.NotRecordedException;
+import jigsaw.agent.Receipt;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.files.text.FileProblem;
 import jigsaw.robot.mavlink.Frame;
@@ -39,8 +43,12 @@ public final class MavlinkFeed {
   private static final int TICK_MS = 100;
   private static final int ASK_EVERY_MS = 1000;
 
-  private final Consumer<Event> recorder;
+  private final Function<Line, Receipt> recorder;
+  private final LongSupplier sleptMs;
+
+  /** It counts sleeps, so one is a silence of the vehicle and moves no event that is held. */
   private final LongSupplier clock;
+
   private final Supplier<LiveVehicle.Cameras> cameras;
   private final Consumer<String> notes;
   private final Map<Integer, LiveVehicle> vehicles = new HashMap<>();
@@ -50,6 +58,7 @@ public final class MavlinkFeed {
   private final StatusRequests requests = new StatusRequests();
   private @Nullable SocketAddress vehicleAddress;
   private long askedMs = Long.MIN_VALUE;
+  private Concerns reported = Concerns.ALL;
   private long recorded;
   private long refused;
 
@@ -57,17 +66,19 @@ public final class MavlinkFeed {
   private LongUnaryOperator toClock = LongUnaryOperator.identity();
 
   /**
-   * The recorder gets events in order, but for late ones, with times of the clock, which must never
-   * step.
+   * The first three are a {@link jigsaw.agent.RobotAgent}'s tellSteady, steadyMs and sleptMs. The
+   * recorder gets events in order, but for late ones.
    */
   public MavlinkFeed(
-      Consumer<Event> recorder,
-      LongSupplier clock,
+      Function<Line, Receipt> recorder,
+      LongSupplier steadyMs,
+      LongSupplier sleptMs,
       int system,
       Supplier<LiveVehicle.Cameras> cameras,
       Consumer<String> notes) {
     this.recorder = recorder;
-    this.clock = clock;
+    this.sleptMs = sleptMs;
+    clock = () -> steadyMs.getAsLong() + sleptMs.getAsLong();
     this.system = system;
     this.cameras = cameras;
     this.notes = notes;
@@ -154,6 +165,10 @@ public final class MavlinkFeed {
     notes.accept(recorded + " events recorded, " + refused + " refused.");
   }
 
+  long nowMs() {
+    return clock.getAsLong();
+  }
+
   void take(Frame frame, long nowMs) {
     if (system == ANY_SYSTEM && frame.isOfVehicle()) {
       system = frame.system();
@@ -172,6 +187,7 @@ public final class MavlinkFeed {
   void release(long nowMs) {
     LiveVehicle.Cameras carried = cameras.get();
     tellOfDoubt(carried);
+    reported = carried.reported();
     vehicles.forEach(
         (id, vehicle) -> {
           vehicle.carry(carried);
@@ -197,10 +213,13 @@ public final class MavlinkFeed {
 
   private void record(Event event) {
     try {
-      recorder.accept(EventTimes.moved(event, toClock));
-      recorded++;
+      long lagMs = sleptMs.getAsLong();
+      Line line = Line.of(EventTimes.moved(event, ms -> toClock.applyAsLong(ms) - lagMs));
+      boolean taken = recorder.apply(line.concerning(reported)).refusal() == null;
+      // The library reports a refusal's cause, and records the span as blind.
+      recorded += taken ? 1 : 0;
+      refused += taken ? 0 : 1;
     } catch (NotRecordedException _) {
-      // The library reports the cause, and records the span as blind.
       refused++;
     }
   }

@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import jigsaw.agent.Receipt;
 import jigsaw.core.log.Event;
 import jigsaw.robot.mavlink.LiveVehicle;
 import jigsaw.robot.mavlink.PacketStream;
@@ -34,8 +35,9 @@ class MavlinkFeedTest {
     BlockingQueue<Event> events = new LinkedBlockingQueue<>();
     MavlinkFeed feed =
         new MavlinkFeed(
-            events::add,
+            line -> Receipt.of(events.add(line.event()) ? 1 : 0),
             InstantSource.system()::millis,
+            () -> 0,
             MavlinkFeed.ANY_SYSTEM,
             () -> new LiveVehicle.Cameras("imagery", Set.of(), Set.of()),
             notes::add);
@@ -79,8 +81,9 @@ class MavlinkFeedTest {
     AtomicReference<Set<String>> kinds = new AtomicReference<>(Set.of("imagery"));
     MavlinkFeed feed =
         new MavlinkFeed(
-            events::add,
+            line -> Receipt.of(events.add(line.event()) ? 1 : 0),
             InstantSource.system()::millis,
+            () -> 0,
             MavlinkFeed.ANY_SYSTEM,
             () ->
                 new LiveVehicle.Cameras(

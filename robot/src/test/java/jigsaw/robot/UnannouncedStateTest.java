@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import jigsaw.agent.Receipt;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -155,7 +156,14 @@ class UnannouncedStateTest {
     Trip(int camera) {
       LiveVehicle.Cameras named =
           new LiveVehicle.Cameras("imagery", Set.of("imagery"), Set.of(camera));
-      MavlinkFeed heard = new MavlinkFeed(events::add, () -> nowMs, 1, () -> named, _ -> {});
+      MavlinkFeed heard =
+          new MavlinkFeed(
+              line -> Receipt.of(events.add(line.event()) ? 1 : 0),
+              () -> nowMs,
+              () -> 0,
+              1,
+              () -> named,
+              _ -> {});
       feed = heard;
       vehicle = new SimVehicle(camera, () -> nowMs, frame -> heard.take(frame, nowMs));
     }

@@ -53,7 +53,9 @@ public final class Staging {
     PUT_UNSEEN,
     PAGE_OUT,
     DROP_PAGE,
-    SET_DATINGS
+    SET_DATINGS,
+    SET_KNOWN_ROW,
+    SET_REFUSED_FROM
   }
 
   private final NavigableMap<Long, Deque<Event>> queue = new TreeMap<>();
@@ -66,6 +68,8 @@ public final class Staging {
   private String locator = "";
   private LastOff lastOff = LastOff.NONE;
   private boolean uncleanStop;
+  private long refusedFromMs = Long.MAX_VALUE;
+  private @Nullable KnownRow knownRow;
 
   /** Begins a record. Until recovery is over, the records go nowhere. */
   private Supplier<ByteWriter> journal = ByteWriter::new;
@@ -157,6 +161,27 @@ public final class Staging {
     if (!off.equals(lastOff)) {
       off.write(begin(Change.SET_OFF));
       lastOff = off;
+    }
+  }
+
+  public @Nullable KnownRow knownRow() {
+    return knownRow;
+  }
+
+  public void setKnownRow(KnownRow row) {
+    row.write(begin(Change.SET_KNOWN_ROW));
+    knownRow = row;
+  }
+
+  /** The earliest time of what found no room and has no blind yet, or Long.MAX_VALUE. */
+  public long refusedFromMs() {
+    return refusedFromMs;
+  }
+
+  public void setRefusedFrom(long timeMs) {
+    if (timeMs != refusedFromMs) {
+      begin(Change.SET_REFUSED_FROM).varint(timeMs);
+      refusedFromMs = timeMs;
     }
   }
 
@@ -275,6 +300,8 @@ public final class Staging {
       case SET_LOCATOR -> setLocator(in.text());
       case SET_OFF -> setLastOff(LastOff.read(in));
       case TAKE_UNCLEAN_STOP -> takeUncleanStop();
+      case SET_KNOWN_ROW -> setKnownRow(KnownRow.read(in));
+      case SET_REFUSED_FROM -> setRefusedFrom(in.varint());
       case ADD_SEEN -> addSeen(in.text(), SeenLine.read(in));
       case PUT_UNSEEN -> putUnseen(LineSource.read(in));
     }
@@ -290,6 +317,8 @@ public final class Staging {
         seen.entrySet(),
         (feed, to) -> to.text(feed.getKey()).list(feed.getValue().values(), SeenLine::write));
     waiting.write(rest.list(unseen.values(), LineSource::write));
+    rest.list(knownRow == null ? List.<KnownRow>of() : List.of(knownRow), KnownRow::write);
+    rest.varint(refusedFromMs);
     return out ->
         out.blob(lines)
             .list(events, (event, to) -> EventCodec.write(event, EventCodec.ORIGIN, to))
@@ -314,6 +343,8 @@ public final class Staging {
     }
     in.list(LineSource::read).forEach(this::putUnseen);
     waiting.restore(in);
+    in.list(KnownRow::read).forEach(this::setKnownRow);
+    refusedFromMs = in.varint();
   }
 
   private ByteWriter begin(Change change) {

@@ -77,8 +77,12 @@ final class BootClock {
       lastArrivalMs = arrivalMs;
       return Reading.UNTIMED;
     }
-    if (stepMs < 0) {
-      boolean rebooted = quietMs >= SHORTEST_REBOOT_MS && at.timeBootMs() <= quietMs;
+    // After a long silence, the new boot's time may already have passed the old one's.
+    long sinceSentMs = Math.max(quietMs, arrivalMs - epoch.timeOf(last.timeBootMs()));
+    boolean rebooted =
+        (stepMs < 0 ? sinceSentMs : quietMs) >= SHORTEST_REBOOT_MS
+            && at.timeBootMs() <= sinceSentMs;
+    if (stepMs < 0 || rebooted) {
       if (!rebooted && quietMs < LOST_MS && -stepMs < Repeats.MEMORY_MS) {
         return Reading.OLD;
       }

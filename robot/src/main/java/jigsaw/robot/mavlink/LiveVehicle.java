@@ -56,6 +56,14 @@ public final class LiveVehicle {
       return new Cameras(kind, carried, components);
     }
 
+    /**
+     * What the vehicle vouches for. The agent doubts any other kind, however late it hears of it.
+     */
+    public Concerns reported() {
+      Concerns always = Concerns.POSITION.and(Concerns.EMIT);
+      return components.isEmpty() ? always : always.and(Concerns.collect(kind));
+    }
+
     /** The kinds of which no message need tell. An unnamed camera may have a dead link. */
     public List<String> unreported() {
       return carried.stream()

@@ -68,19 +68,22 @@ final class Recordings {
   private final Map<Integer, Camera> cameras = new TreeMap<>();
   private final boolean autopilotMayRecord;
   private final boolean autopilotIsNamed;
+  private final boolean areAsked;
   private int boots;
   private long nowMs;
 
   /** {@code named} is empty if the cameras are to be found by listening. */
   Recordings(Set<Integer> named) {
     named.forEach(this::camera);
+    areAsked = !named.isEmpty();
     autopilotIsNamed = named.contains(Frame.AUTOPILOT);
     autopilotMayRecord = named.isEmpty() || autopilotIsNamed;
     cameras.values().forEach(camera -> camera.videoUnheard = true);
   }
 
   boolean anyRecords() {
-    return cameras.values().stream().anyMatch(camera -> camera.state == State.RECORDING);
+    return cameras.values().stream()
+        .anyMatch(camera -> camera.state == State.RECORDING && !isOverdue(camera));
   }
 
   List<Integer> notKnown() {
@@ -94,7 +97,7 @@ final class Recordings {
   /** The first moment that is not known, if all was known up to that time. */
   long notKnownSinceMs(long timeMs) {
     return cameras.values().stream()
-        .filter(this::mayHaveRolled)
+        .filter(this::isOverdue)
         .mapToLong(camera -> camera.statusMs)
         .reduce(timeMs, Math::min);
   }
@@ -108,15 +111,16 @@ final class Recordings {
   private boolean isNotKnown(int id) {
     Camera camera = camera(id);
     return camera.state == State.NOT_KNOWN
-        || mayHaveRolled(camera)
+        || isOverdue(camera)
         || (camera.streamUnheard && camera.can.streams())
         || (id == Frame.AUTOPILOT && mayHideVideo(camera));
   }
 
-  private boolean mayHaveRolled(Camera camera) {
-    return camera.state == State.IDLE
-        && camera.startPending
-        && camera.can.records()
+  /** Its last status no longer holds, since it was about to roll or its answers have stopped. */
+  private boolean isOverdue(Camera camera) {
+    boolean mayHaveRolled =
+        camera.state == State.IDLE && camera.startPending && camera.can.records();
+    return (mayHaveRolled || (areAsked && camera.answersRegularly))
         && nowMs - camera.statusMs > ANSWER_MS;
   }
 

@@ -21,8 +21,6 @@ final class Vehicle {
   /** A receiver that has spoken within this need not be asked. */
   private static final long STREAMED_MS = 900;
 
-  private static final int NOBODY = -1;
-
   private record Receiver(int component, int number) {}
 
   private record Quality(long timeMs, int fixType) {}
@@ -32,7 +30,7 @@ final class Vehicle {
   private final Imagery imagery;
 
   /** The component that sends positions. */
-  private int locator = NOBODY;
+  private int locator = Frame.AUTOPILOT;
 
   /** The first position that was taken for a fix before any receiver had spoken. */
   private long believedSinceMs = Long.MAX_VALUE;
@@ -81,7 +79,7 @@ final class Vehicle {
     imagery.toAsk().forEach(id -> questions.add(new Question(id, Question.About.CAMERA)));
     boolean told =
         receivers.values().stream().anyMatch(last -> latestMs - last.timeMs() < STREAMED_MS);
-    if (locator != NOBODY && !told) {
+    if (!told) {
       questions.add(new Question(locator, Question.About.GPS));
     }
     return questions;

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import jigsaw.agent.Agent;
 import jigsaw.agent.AgentGroup;
 import jigsaw.agent.AgentSettings;
@@ -36,6 +38,9 @@ final class SimRobot implements GroupListener {
 
   /** Each action as the library stamped it, or without a number if it never reached the library. */
   private final List<Event> done = new ArrayList<>();
+
+  /** When it started, by how many actions it had done. */
+  private final NavigableMap<Integer, Long> startsMs = new TreeMap<>();
 
   private @Nullable Agent agent;
   private SigningKey key;
@@ -149,11 +154,14 @@ final class SimRobot implements GroupListener {
    */
   void checkActions() {
     Map<Long, Event> sent = stage.logs().get(index).events();
-    for (Event action : done) {
+    for (int i = 0; i < done.size(); i++) {
+      Event action = done.get(i);
+      Map.Entry<Integer, Long> nextStart = startsMs.higherEntry(i);
+      long startMs = nextStart == null ? Long.MAX_VALUE : nextStart.getValue();
       if (!clockWentBack
           && !action.equals(sent.get(action.seq()))
           && action.timeMs() < stage.mission().endsMs()
-          && sent.values().stream().noneMatch(event -> spans(event, action.timeMs()))) {
+          && sent.values().stream().noneMatch(event -> spans(event, action.timeMs(), startMs))) {
         stage
             .invariantChecker()
             .broken(Invariant.ACTION_IS_LOGGED_OR_BLIND, "agent %d: %s", index, action);
@@ -161,11 +169,11 @@ final class SimRobot implements GroupListener {
     }
   }
 
-  /** A dishonest script acts before an off's until, which a restart takes at its word. */
-  private static boolean spans(Event event, long timeMs) {
+  /** A dishonest script acts before an off's until. Only a start before then believes that off. */
+  private static boolean spans(Event event, long timeMs, long nextStartMs) {
     return event.timeMs() <= timeMs
         && ((event.type() == EventType.BLIND && timeMs <= event.value())
-            || (event.type() == EventType.OFF && timeMs < event.value()));
+            || (event.type() == EventType.OFF && Math.max(timeMs, nextStartMs) < event.value()));
   }
 
   /** A dishonest script dates some actions back, but they happen in order. */
@@ -211,6 +219,7 @@ final class SimRobot implements GroupListener {
     while (!toDo.isEmpty() && toDo.getFirst().timeMs() < loop.wallMs()) {
       done.add(unrecorded(toDo.removeFirst()));
     }
+    startsMs.putIfAbsent(done.size(), loop.wallMs());
     Agent started = group.agents().getFirst();
     loop.execute(
         () -> {

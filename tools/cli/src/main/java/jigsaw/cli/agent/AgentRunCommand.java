@@ -165,8 +165,9 @@ final class AgentRunCommand implements Callable<Integer> {
   private void follow(RobotAgent agent, Mission mission) throws IOException, InterruptedException {
     MavlinkFeed mavlink =
         new MavlinkFeed(
-            agent::recordSteady,
+            agent::tellSteady,
             agent::steadyMs,
+            agent::sleptMs,
             system,
             cameras(agent, mission),
             AgentRunCommand::say);

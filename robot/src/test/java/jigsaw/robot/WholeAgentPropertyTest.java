@@ -1,0 +1,61 @@
+package jigsaw.robot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Through any mix of faults and by any way in, no true breach ends as an unmarked Clear, an honest
+ * robot gets no Violation, each action counts once, and a healthy robot gets Clear. {@code
+ * -DfirstSeed=N -Dseeds=N} runs other seeds.
+ */
+@Tag("slow")
+class WholeAgentPropertyTest {
+  @Test
+  void theLogAndItsVerdictsAreTrueOfTheRobot() {
+    long first = Long.getLong("firstSeed", 0);
+    List<String> broken =
+        LongStream.range(first, first + Long.getLong("seeds", 100))
+            .parallel()
+            .mapToObj(WholeAgentPropertyTest::brokenBy)
+            .flatMap(List::stream)
+            .toList();
+    assertThat(broken).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      longs = {
+        17, 83, 139, 229, 262, 280, 369, 391, 569, 693, 1466, 1893, 3423, 3454, 4497, 6037, 8574
+      })
+  void aSeedThatFoundABugKeepsEveryPromise(long seed) {
+    assertThat(brokenBy(seed)).isEmpty();
+  }
+
+  @Test
+  void aSeedRepeatsExactly() {
+    for (long seed = 0; seed < 2L * Story.Way.values().length; seed++) {
+      assertThat(played(seed).agent.log()).isEqualTo(played(seed).agent.log());
+    }
+  }
+
+  private static Story played(long seed) {
+    Story story = new Story(seed);
+    story.play();
+    return story;
+  }
+
+  /** The first promise that is broken, if any, with all that happened. */
+  private static List<String> brokenBy(long seed) {
+    Story story = played(seed);
+    return StoryCheck.of(story).stream()
+        .limit(1)
+        .map(promise -> "seed %d: %s%n%s".formatted(seed, promise, story))
+        .toList();
+  }
+}

@@ -10,7 +10,10 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.HotPlaces;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which squads the Unknowns at risk wait for. A squad has one incident in each shard, however many
@@ -32,6 +35,9 @@ final class Blockages {
 
   private final Map<Party, Integer> placesWaiting = new HashMap<>();
   private final Map<Party, Incident> open = new LinkedHashMap<>();
+
+  /** The mission by which all waits were last cut short. */
+  private @Nullable Mission endedBy;
 
   Stream<Incident> incidents(long nowMs) {
     Map<Party, Long> oldestMs = new HashMap<>();
@@ -103,6 +109,51 @@ final class Blockages {
     }
     if (bySquad.isEmpty()) {
       waits.remove(keyOf(record));
+    }
+  }
+
+  /**
+   * A change that is dated in the past takes windows from a place, and no record follows their
+   * Unknowns. Takes the latest record, if any, which may be one of those.
+   */
+  void endOutOfForce(
+      Mission mission, @Nullable Verdict record, long nowMs, Consumer<Incident> ended) {
+    if (record == null || !isEndedBy(mission)) {
+      endedBy = mission;
+      List.copyOf(waits.keySet()).forEach(place -> endOutOfForce(mission, place, nowMs, ended));
+    } else if (hasWaitsAt(record)) {
+      endOutOfForce(mission, keyOf(record), nowMs, ended);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing two missions costs more than it saves.
+  private boolean isEndedBy(Mission mission) {
+    return mission == endedBy;
+  }
+
+  private void endOutOfForce(Mission mission, long key, long nowMs, Consumer<Incident> ended) {
+    List<RuleSpec> rules = mission.rules();
+    int rule = HotPlaces.ruleOf(key);
+    int place = HotPlaces.placeOf(key);
+    // A node that has just started may have saved waits by a later mission than it knows yet.
+    if (rule >= rules.size() || place >= rules.get(rule).places().size()) {
+      return;
+    }
+    long endMs =
+        Math.min(
+            rules.get(rule).places().get(place).span().toMs(), mission.endOf(mission.lastWindow()));
+    Map<Party, Wait> bySquad = Objects.requireNonNull(waits.get(key));
+    for (Party squad : List.copyOf(bySquad.keySet())) {
+      Wait wait = Objects.requireNonNull(bySquad.get(squad));
+      if (wait.firstEndMs() > endMs) {
+        noteWait(squad, wait, nowMs);
+        release(bySquad, squad, nowMs, ended);
+      } else if (wait.lastEndMs() > endMs) {
+        bySquad.put(squad, new Wait(wait.firstEndMs(), endMs));
+      }
+    }
+    if (bySquad.isEmpty()) {
+      waits.remove(key);
     }
   }
 

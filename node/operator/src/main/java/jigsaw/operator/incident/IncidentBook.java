@@ -90,6 +90,7 @@ public final class IncidentBook {
     } else if (!record.missing().isEmpty() && blockages.hasWaitsAt(record)) {
       blockages.waitOnlyFor(awaitedSince(mission, record), record, decidedMs, this::keepIfLong);
     }
+    blockages.endOutOfForce(mission, record, decidedMs, this::keepIfLong);
   }
 
   /** Takes the latest mission, by which breaches of removed places are shown as ended. */
@@ -114,6 +115,7 @@ public final class IncidentBook {
    */
   public void tidy(Mission mission, Predicate<Incident> isPending, long nowMs) {
     follow(mission);
+    blockages.endOutOfForce(mission, null, nowMs, this::keepIfLong);
     closeCalls.end(
         one -> places.removedMs(one) <= nowMs || nowMs - Breaches.QUIET_MS > mission.endsMs(),
         nowMs);

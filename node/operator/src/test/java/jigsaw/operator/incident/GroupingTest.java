@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
@@ -82,6 +85,36 @@ class GroupingTest {
     assertThat(shift.incidents().stream().filter(shift.notes()::isOpen))
         .extracting(Incident::place)
         .containsExactly("squad-1");
+  }
+
+  @Test
+  void nothingWaitsForWindowsThatAChangeHasTakenFromThePlace() {
+    for (boolean knownFirst : List.of(false, true)) {
+      ScriptedShift own = new ScriptedShift();
+      List<RuleSpec> rules = new ArrayList<>(own.mission.rules());
+      RuleSpec sites = rules.get(ScriptedShift.SITES);
+      Span cut = new Span(0, 0, own.mission.startOf(10));
+      rules.set(
+          ScriptedShift.SITES,
+          sites.withPlaces(sites.places().stream().map(place -> place.during(cut)).toList()));
+      Mission changed = own.mission.withRules(rules);
+      own.mission = knownFirst ? changed : own.mission;
+      own.hear(silent(9, 3), silent(10, 3), silent(11, 3));
+      own.mission = changed;
+      own.hear(clear(9));
+      assertThat(own.notes().isOpen(own.only())).as("window 9 still waits").isTrue();
+
+      own.hear(Verdict.clear(ScriptedShift.window(ScriptedShift.SITES, 0, 9), false));
+      assertThat(own.notes().isOpen(own.only())).isFalse();
+    }
+  }
+
+  @Test
+  void aWaitBeyondAnEarlierEndOfTheMissionEndsWithNoFurtherRecord() {
+    shift.hear(silent(10, 3));
+    shift.book().tidy(shift.mission.endingAt(shift.mission.startOf(10)), _ -> true, shift.nowMs);
+
+    assertThat(shift.notes().isOpen(shift.only())).isFalse();
   }
 
   @Test

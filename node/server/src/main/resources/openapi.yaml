@@ -187,6 +187,25 @@ paths:
                 required: [agent]
                 properties: {agent: {type: integer}, events: {type: string}, marker: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/clears:
+    get:
+      summary: The node's signed word, for a proof, on which windows of a place are Clear and not marked
+      parameters:
+        - {name: rule, in: query, required: true, schema: {type: string}}
+        - {name: place, in: query, required: true, schema: {type: string}}
+        - {name: fingerprint, in: query, required: true, description: Of the proof that it is for, schema: {type: string}, example: "c827cbf4c827cbf4c827cbf4c827cbf4c827cbf4c827cbf4c827cbf4c827cbf4"}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/TimeInput"}}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/TimeInput"}}
+      responses:
+        "200":
+          description: The statement, the node's certificate and its signature, in base64
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [statement, node, signature]
+                properties: {statement: {type: string}, node: {type: string}, signature: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/explain:
     get:
       summary: Why one verdict is what it is

@@ -123,7 +123,7 @@ class OperatorTest {
       List<String> whole = new ArrayList<>();
       ProofTerms terms =
           ProofTerms.of(client, ClusterFolder.open(cluster.dir()).trust().certificate());
-      Prover.write(terms, client::signedLog, List.of(verdict), whole::add);
+      Prover.write(terms, client, List.of(verdict), whole::add);
       assertThat(Verifier.verify(whole.iterator()).verdicts().getFirst().answer())
           .isEqualTo(atMs == 5000 ? Answer.CLEAR : Answer.VIOLATION);
       assertRejected(whole, line -> line.startsWith("{\"agent\":0,") ? "" : line);

@@ -87,6 +87,14 @@ public final class SquadFold {
     this.markedMs = new long[agents.length];
   }
 
+  /**
+   * From now on an off proves a stay only as far as a later marker or event. For logs from which
+   * somebody may have cut an early return.
+   */
+  public void countOnlyMarkedStays() {
+    trusted.distrustOffs();
+  }
+
   /** Folds a batch in the form that {@link EventBatch#write} gives. It keeps none of the bytes. */
   public void fold(int agent, byte[] bytes, int offset, int length) {
     of(agent).fold(bytes, offset, length);

@@ -27,11 +27,16 @@ final class TrustedMarkers {
   private final Mission mission;
   private final Predicate<Marker> signed;
   private final Map<Integer, RangeSet> windows = new TreeMap<>();
+  private boolean trustsOffs = true;
 
   /** {@code signed} says whether a key that has not been revoked signed the marker. */
   TrustedMarkers(Mission mission, Predicate<Marker> signed) {
     this.mission = mission;
     this.signed = signed;
+  }
+
+  void distrustOffs() {
+    trustsOffs = false;
   }
 
   void check(Marker marker) {
@@ -51,7 +56,7 @@ final class TrustedMarkers {
 
   /** What the marker that ends then proves, with the off that it has sealed, if any. */
   Promise promise(int agent, long markedMs, long offUntilMs) {
-    long untilMs = Math.max(markedMs, offUntilMs);
+    long untilMs = trustsOffs ? Math.max(markedMs, offUntilMs) : markedMs;
     Promise whole = new Promise(markedMs, untilMs, 0);
     Revocation revocation = mission.history().revocations().get(agent);
     if (revocation == null || untilMs <= mission.trustedUntilMs(agent)) {

@@ -29,6 +29,7 @@ final class ProofFold implements EventSource {
   private final ReportOutbox outbox = new ReportOutbox();
   private final Map<Integer, SquadFold> folds = new HashMap<>();
   private final Map<Integer, List<EventBatch>> recent = new HashMap<>();
+  private boolean onlyMarkedStays;
 
   /** {@code requested} has the milliseconds whose events an event request may ask for. */
   ProofFold(
@@ -40,6 +41,11 @@ final class ProofFold implements EventSource {
     this.rulebook = rulebook;
     this.requested = requested;
     this.reports = reports;
+  }
+
+  /** See {@link SquadFold#countOnlyMarkedStays}. Call it before anything is folded. */
+  void countOnlyMarkedStays() {
+    onlyMarkedStays = true;
   }
 
   void add(EventBatch batch) {
@@ -83,7 +89,14 @@ final class ProofFold implements EventSource {
 
   SquadFold ofSquad(int squad) {
     return folds.computeIfAbsent(
-        squad, _ -> new SquadFold(rulebook, squad, this, outbox, unrevoked));
+        squad,
+        _ -> {
+          SquadFold fold = new SquadFold(rulebook, squad, this, outbox, unrevoked);
+          if (onlyMarkedStays) {
+            fold.countOnlyMarkedStays();
+          }
+          return fold;
+        });
   }
 
   private SquadFold ofAgent(int agent) {

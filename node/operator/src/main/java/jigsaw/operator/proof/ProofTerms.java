@@ -21,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * All that a proof takes on trust, and so all that its fingerprint covers.
  *
- * @param witnesses null if nobody may sign a base
+ * @param witnesses null in a proof of version 1 or 2, which no node has signed
  */
 public record ProofTerms(Mission mission, KeyRing ring, @Nullable Witnesses witnesses) {
   /** {@code authority} is the cluster's CA certificate. */

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.log.Marker;
@@ -15,9 +16,11 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.files.verdict.VerdictText;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -26,23 +29,41 @@ import tools.jackson.databind.node.ObjectNode;
  * logs.
  */
 public final class Prover {
-  /** A bundle of one window has one claim, as it had before there were periods. */
-  static final int ONE_WINDOW = 1;
-
-  static final int PERIOD = 2;
-
-  /** A bundle of a cluster whose evidence may expire. */
-  static final int WITNESSED = 3;
+  static final int VERSION = 3;
 
   /** Gives an agent's stored log, through its first marker from a window on. */
-  public interface Logs {
+  interface Logs {
     List<String> signedLog(int agent, long window);
+  }
+
+  /** Gives a node's signed {@link StandingClears} for a place and a period. */
+  interface Witness {
+    JsonNode clears(String fingerprint, String rule, String place, long fromMs, long toMs);
   }
 
   private Prover() {}
 
   public static void write(
-      ProofTerms terms, Logs logs, List<Verdict> runs, Consumer<String> lines) {
+      ProofTerms terms, ClusterClient cluster, List<Verdict> runs, Consumer<String> lines) {
+    Witness witness =
+        (fingerprint, rule, place, fromMs, toMs) ->
+            cluster.document(
+                "clears",
+                "fingerprint",
+                fingerprint,
+                "rule",
+                rule,
+                "place",
+                place,
+                "from",
+                Long.toString(fromMs),
+                "to",
+                Long.toString(toMs));
+    write(terms, cluster::signedLog, witness, runs, lines);
+  }
+
+  static void write(
+      ProofTerms terms, Logs logs, Witness witness, List<Verdict> runs, Consumer<String> lines) {
     Mission mission = terms.mission();
     for (Verdict run : runs) {
       if (run.answer() == Answer.UNKNOWN
@@ -55,14 +76,20 @@ public final class Prover {
     }
     Claims claims = new Claims(runs);
     VerdictJson json = new VerdictJson(mission);
-    ObjectNode header = Json.MAPPER.createObjectNode();
-    if (terms.witnesses() == null
-        && claims.toMs() - runs.getFirst().fromMs() == mission.windowMs()) {
-      header.put("jigsaw_proof", ONE_WINDOW).set("verdict", json.toJson(runs.getFirst(), null));
-    } else {
-      header.put("jigsaw_proof", terms.witnesses() == null ? PERIOD : WITNESSED);
-      ArrayNode listed = header.putArray("verdicts");
-      runs.forEach(run -> listed.add(json.toJson(run, null)));
+    ObjectNode header = Json.MAPPER.createObjectNode().put("jigsaw_proof", VERSION);
+    ArrayNode listed = header.putArray("verdicts");
+    runs.forEach(run -> listed.add(json.toJson(run, null)));
+    if (claims.anyClear()) {
+      Names names = new Names(mission);
+      Verdict first = runs.getFirst();
+      header.set(
+          "clears",
+          witness.clears(
+              terms.fingerprint(),
+              names.rule(first.rule()),
+              names.place(first.rule(), first.place()),
+              first.fromMs(),
+              claims.toMs()));
     }
     terms.addTo(header);
     lines.accept(header.toString());

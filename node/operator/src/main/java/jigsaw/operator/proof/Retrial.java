@@ -13,6 +13,7 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
@@ -32,23 +33,64 @@ final class Retrial {
   private final Decider decider;
   private final ProofFold fold;
   private final Set<Integer> agents = new TreeSet<>();
+  private boolean tooClose;
 
-  /** The claims are of one place, in order of time. */
+  /** The claims are of one place and one answer, in order of time. */
   Retrial(Rulebook rulebook, Predicate<Marker> unrevoked, List<Verdict> claims) {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.claims = claims;
-    RangeSet requested = new RangeSet();
-    for (Verdict run : claims) {
-      if (run.answer() == Answer.VIOLATION
-          && run.rule() != Verdict.LIMITS
-          && rulebook.rules().get(run.rule()).raisesEventRequests()) {
-        requested.add(
-            Math.max(0, run.fromMs() - mission.rules().get(run.rule()).withinMs()), run.toMs());
-      }
-    }
+    Verdict first = claims.getFirst();
+    long lookbackMs = claims.stream().mapToLong(this::lookbackOfTotalsMs).max().orElseThrow();
+    // Totals are proved in order, and the events of an earlier one may have expired.
+    long neededFromMs = lookbackMs == 0 ? 0 : first.fromMs() - lookbackMs;
     decider = new Decider(rulebook, new Claims(claims)::isAbout);
-    fold = new ProofFold(rulebook, unrevoked, requested, report -> decider.accept(0, report));
+    fold =
+        new ProofFold(
+            rulebook,
+            unrevoked,
+            lookbackMs == 0 ? new RangeSet() : brokenOrBehind(lookbackMs),
+            report -> decider.accept(0, withFactsFrom(neededFromMs, report)));
+    if (first.answer() == Answer.VIOLATION) {
+      fold.countOnlyMarkedStays();
+    }
+  }
+
+  /** How far before the run a total can matter to it, or 0 if its rule has no totals. */
+  private long lookbackOfTotalsMs(Verdict run) {
+    return run.rule() != Verdict.LIMITS && rulebook.rules().get(run.rule()).raisesEventRequests()
+        ? rulebook.rules().get(run.rule()).lookbackMs() + mission.windowMs()
+        : 0;
+  }
+
+  /** The times whose events can be behind a broken window: one that is claimed, or near a claim. */
+  private RangeSet brokenOrBehind(long lookbackMs) {
+    RangeSet times = new RangeSet();
+    long reachedMs = claims.getFirst().fromMs();
+    for (Verdict run : claims) {
+      boolean clear = run.answer() == Answer.CLEAR;
+      times.add(
+          Math.max(0, (clear ? reachedMs : run.fromMs()) - 2 * lookbackMs),
+          clear ? run.fromMs() : run.toMs());
+      reachedMs = run.toMs();
+    }
+    return times;
+  }
+
+  private static Report withFactsFrom(long fromMs, Report report) {
+    return fromMs <= 0
+        ? report
+        : new Report(
+            report.facts().stream().filter(fact -> fact.throughMs() >= fromMs).toList(),
+            report.doubts(),
+            report.breaches(),
+            report.coverage(),
+            report.outlines());
+  }
+
+  /** Whether {@link #confirm} passed a Clear whose logs come too close to breaking the rule. */
+  boolean wasTooClose() {
+    return tooClose;
   }
 
   void add(EventBatch batch) {
@@ -117,7 +159,6 @@ final class Retrial {
           && record.place() == claim.place()
           && unconfirmed.intersects(record.fromMs(), record.toMs() - 1)) {
         requireAnswer(claim, record);
-        requireMarkedStays(record, Math.min(claim.toMs(), record.toMs()));
         unconfirmed.remove(record.fromMs(), record.toMs() - 1);
         events.addAll(record.events());
         reached = record;
@@ -127,19 +168,18 @@ final class Retrial {
       throw new RejectedException(
           "its logs give no verdict for the window from " + Times.format(unconfirmed.first(0)));
     }
-    return reached.over(claim.fromMs(), claim.toMs(), EventRange.joined(events));
+    return claim.answer() == Answer.CLEAR
+        ? Verdict.clear(claim.subject(), false)
+        : reached.over(claim.fromMs(), claim.toMs(), EventRange.joined(events));
   }
 
-  /** Anybody can cut a log after an off, and so hide the early return that ended its stay. */
-  private void requireMarkedStays(Verdict reached, long toMs) {
-    if (reached.answer() != Answer.VIOLATION
-        || reached.rule() == Verdict.LIMITS
-        || !rulebook.rules().get(reached.rule()).countsPresence()) {
-      return;
-    }
-    for (EventRange range : reached.events()) {
+  /** Says why a log that stops at an off does not show the crowd that the cluster saw. */
+  private void explainUnmarkedStay(Verdict claim, long toMs) {
+    for (EventRange range : claim.events()) {
       Coverage log = fold.coverage(range.agent());
-      if (range.last() >= log.sealedSeq() && log.markedEndMs() < Math.min(toMs, log.offUntilMs())) {
+      if (claim.rule() != Verdict.LIMITS
+          && rulebook.rules().get(claim.rule()).countsPresence()
+          && log.markedEndMs() < Math.min(toMs, log.offUntilMs())) {
         throw new RejectedException(
             "the log of "
                 + fold.nameOf(range.agent())
@@ -154,6 +194,16 @@ final class Retrial {
         : reached.answer() == claim.answer()) {
       return;
     }
+    // An earlier release drew that line elsewhere, and its Clears are final.
+    if (claim.answer() == Answer.CLEAR
+        && reached.answer() == Answer.UNKNOWN
+        && reached.settled()
+        && !reached.missing().isEmpty()
+        && reached.missing().stream().allMatch(gap -> gap.cause() == Missing.Cause.TOO_CLOSE)) {
+      tooClose = true;
+      return;
+    }
+    explainUnmarkedStay(claim, Math.min(claim.toMs(), reached.toMs()));
     if (reached.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED)) {
       throw new ExpiredException();
     }

@@ -19,7 +19,9 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
 import jigsaw.files.trace.LogLines;
 import jigsaw.files.verdict.VerdictJson;
 import org.jspecify.annotations.Nullable;
@@ -28,15 +30,19 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Checks a bundle with no cluster: every signature and digest, and then the verdicts. Violations
- * and Clears are judged apart, since only a Clear may rest on a base that the cluster has signed.
+ * and Clears are judged apart, since only a Clear may rest on a node's signature.
  */
 public final class Verifier {
+  /** The version that had one claim, under another name. */
+  private static final int ONE_WINDOW = 1;
+
   private final ProofTerms terms;
   private final Rulebook rulebook;
   private final Claims claims;
   private final Predicate<Marker> signed;
   private final @Nullable Retrial violations;
   private final @Nullable Retrial clears;
+  private final @Nullable StandingClears standing;
 
   /** By agent, the marker of the signed base from which its log counts for the Clears. */
   private final Map<Integer, Marker> starts = new HashMap<>();
@@ -66,6 +72,9 @@ public final class Verifier {
    * @param fingerprint of the mission that it rests on, with the keys and limits
    * @param statedStarts how many logs begin from a position, and a freedom from blindness, that the
    *     cluster has signed and the agent has not
+   * @param clearAtMs when a node saw that its Clears stood, or 0 if it has none
+   * @param tooClose whether its logs, though they break no rule there, leave a Clear too close to
+   *     call for this release
    */
   public record Proved(
       Mission mission,
@@ -74,11 +83,13 @@ public final class Verifier {
       String fingerprint,
       int agents,
       long events,
-      int statedStarts) {}
+      int statedStarts,
+      long clearAtMs,
+      boolean tooClose) {}
 
   private Verifier(JsonNode header) {
     int version = header.path("jigsaw_proof").asInt(0);
-    if (version < Prover.ONE_WINDOW || version > Prover.WITNESSED) {
+    if (version < ONE_WINDOW || version > Prover.VERSION) {
       throw new MalformedException("it is not a proof of version 1, 2 or 3");
     }
     terms = ProofTerms.read(header);
@@ -86,12 +97,39 @@ public final class Verifier {
     signed = terms.signatureCheck();
     VerdictJson json = new VerdictJson(terms.mission());
     Stream<JsonNode> stated =
-        version == Prover.ONE_WINDOW
+        version == ONE_WINDOW
             ? Stream.of(header.required("verdict"))
             : header.required("verdicts").valueStream();
     claims = Claims.of(terms.mission(), stated.map(run -> json.read(run).verdict()).toList());
     violations = retrialOf(Answer.VIOLATION);
     clears = retrialOf(Answer.CLEAR);
+    standing = clears == null ? null : standingClears(header);
+  }
+
+  private StandingClears standingClears(JsonNode header) {
+    Witnesses witnesses = terms.witnesses();
+    if (witnesses == null || !header.has("clears")) {
+      throw new MalformedException(
+          "no node has signed that its Clears stand, so its logs may be cut short; make the proof again");
+    }
+    return StandingClears.read(header.get("clears"), witnesses);
+  }
+
+  private void requireClearsIn(StandingClears stated) {
+    Names names = new Names(terms.mission());
+    Verdict first = claims.runs().getFirst();
+    if (!stated.fingerprint().equals(terms.fingerprint())
+        || !stated.rule().equals(names.rule(first.rule()))
+        || !stated.place().equals(names.place(first.rule(), first.place()))) {
+      throw new RejectedException("its node signed the Clears of another mission or place");
+    }
+    for (Verdict run : claims.runs()) {
+      long otherMs = stated.clear().nextAbsent(run.fromMs());
+      if (run.answer() == Answer.CLEAR && otherMs < run.toMs()) {
+        throw new RejectedException(
+            "no node has signed a Clear for the window from " + Times.format(otherMs));
+      }
+    }
   }
 
   private @Nullable Retrial retrialOf(Answer answer) {
@@ -119,6 +157,9 @@ public final class Verifier {
             .flatMap(retrial -> retrial.confirm().stream())
             .sorted(Comparator.comparingLong(Verdict::fromMs))
             .toList();
+    if (standing != null) {
+      requireClearsIn(standing);
+    }
     return new Proved(
         terms.mission(),
         reached,
@@ -127,7 +168,9 @@ public final class Verifier {
         terms.fingerprint(),
         agents.size(),
         events,
-        starts.size());
+        starts.size(),
+        standing == null ? 0 : standing.atMs(),
+        clears != null && clears.wasTooClose());
   }
 
   private void read(String line) {
@@ -166,11 +209,7 @@ public final class Verifier {
       clears.skipTo(base);
     } else if (clears != null && followsStart(base.marker())) {
       // Nodes sign only a log's latest base, so a log that ends before that has an unsigned one.
-      if (witnesses != null) {
-        throw new ExpiredException();
-      }
-      throw new MalformedException(
-          "a Clear cannot rest on a base that the cluster has not signed; make the proof again");
+      throw new ExpiredException();
     } else {
       give(false, retrial -> retrial.skipTo(LogBase.bare(base.marker())));
     }

@@ -20,13 +20,13 @@ import jigsaw.core.log.LogBase;
 import jigsaw.files.text.Json;
 import jigsaw.files.trace.LogLines;
 import jigsaw.wire.Placement;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The nodes whose signature counts for a log's base, which no agent has signed: those that the
- * cluster's authority has certified, unless they have been revoked. The fingerprint covers this.
+ * The nodes whose signature counts for what no agent can sign, a log's base and that a Clear
+ * stands: those that the cluster's authority has certified, unless they have been revoked. The
+ * fingerprint covers this.
  */
 public record Witnesses(PublicKey authority, List<String> revoked) {
   private static final String ALGORITHM = "SHA256withECDSA";
@@ -34,28 +34,28 @@ public record Witnesses(PublicKey authority, List<String> revoked) {
   /** A node's key signs handshakes too, and none of those begins with this. */
   private static final String PURPOSE = "jigsaw base 1";
 
-  /** Null for a cluster that has never had retention: none of its logs can have a base. */
-  public static @Nullable Witnesses of(ClusterClient cluster, X509Certificate authority) {
-    boolean expires =
-        cluster.audit().stream()
-            .map(Json.MAPPER::readTree)
-            .anyMatch(entry -> entry.path("action").asString().equals("retention-set"));
+  static Witnesses of(ClusterClient cluster, X509Certificate authority) {
     List<String> revoked =
         cluster.placement().nodes().stream()
             .filter(Placement.Node::isRevoked)
             .map(Placement.Node::name)
             .toList();
-    return expires ? new Witnesses(authority.getPublicKey(), revoked) : null;
+    return new Witnesses(authority.getPublicKey(), revoked);
   }
 
   /** The base's line, with a node's signature. */
   public static String signedLine(LogBase base, X509Certificate node, PrivateKey key) {
     ObjectNode line = (ObjectNode) Json.MAPPER.readTree(LogLines.of(base));
+    return sign(line, statement(base), node, key).toString();
+  }
+
+  /** Adds the node's certificate, and its signature of the statement. */
+  static ObjectNode sign(ObjectNode line, byte[] statement, X509Certificate node, PrivateKey key) {
     try {
       Signature signature = Signature.getInstance(ALGORITHM);
       signature.initSign(key);
-      signature.update(statement(base));
-      return line.put("node", node.getEncoded()).put("signature", signature.sign()).toString();
+      signature.update(statement);
+      return line.put("node", node.getEncoded()).put("signature", signature.sign());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JVM cannot use the node's key", e);
     }
@@ -65,9 +65,12 @@ public record Witnesses(PublicKey authority, List<String> revoked) {
     return Json.MAPPER.readTree(baseLine).has("signature");
   }
 
-  /** A proof outlives certificates, so their dates are not checked. */
   void requireSigned(LogBase base, String baseLine) {
-    JsonNode line = Json.MAPPER.readTree(baseLine);
+    requireSigned(Json.MAPPER.readTree(baseLine), statement(base), "base");
+  }
+
+  /** A proof outlives certificates, so their dates are not checked. */
+  void requireSigned(JsonNode line, byte[] statement, String what) {
     try {
       X509Certificate node =
           (X509Certificate)
@@ -77,16 +80,16 @@ public record Witnesses(PublicKey authority, List<String> revoked) {
       node.verify(authority);
       X500Principal signer = node.getSubjectX500Principal();
       if (revoked.stream().anyMatch(name -> signer.equals(new X500Principal("CN=" + name)))) {
-        throw new MalformedException("a node that has been revoked signed this base");
+        throw new MalformedException("a node that has been revoked signed this " + what);
       }
       Signature signature = Signature.getInstance(ALGORITHM);
       signature.initVerify(node.getPublicKey());
-      signature.update(statement(base));
+      signature.update(statement);
       if (!signature.verify(line.required("signature").binaryValue())) {
-        throw new MalformedException("this base is not as the cluster signed it");
+        throw new MalformedException("this " + what + " is not as the cluster signed it");
       }
     } catch (GeneralSecurityException e) {
-      throw new MalformedException("no node of the cluster signed this base");
+      throw new MalformedException("no node of the cluster signed this " + what);
     }
   }
 

@@ -14,22 +14,27 @@ import java.util.stream.IntStream;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
-import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
 import jigsaw.files.trace.LogLines;
 import jigsaw.files.verdict.VerdictJson;
-import jigsaw.wire.keys.KeyRing;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Somebody with no key alters a real proof at random. What still verifies must be true. */
 class ProofForgeryTest {
+  private static final JsonNode ALL_CLEAR =
+      TestWitness.clears(window -> Verdict.clear(SignedFlight.about(window), false));
+
   @Test
+  @Tag("slow")
   void whatStillVerifiesIsTrue() {
     int altered = 0;
     for (int seed = 0; seed < 100; seed++) {
@@ -63,6 +68,52 @@ class ProofForgeryTest {
       }
     }
     assertThat(altered).as("harmless changes that still verify").isGreaterThan(50);
+  }
+
+  @Test
+  @Tag("slow")
+  void noCutOrSkipHidesAReturnOrALateRecord() {
+    int altered = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      RestlessFlight flight = new RestlessFlight(random);
+      JsonNode clears = TestWitness.clears(flight::truth);
+      List<List<String>> whole =
+          IntStream.range(0, AGENTS).mapToObj(agent -> linesOf(flight.legs(agent))).toList();
+      for (int window = FIRST; window < END; window++) {
+        Verdict truth = flight.truth(window);
+        assertThat(verify(List.of(truth), clears, whole))
+            .as("the whole logs of seed %d, window %d", seed, window)
+            .hasSize(1);
+        for (int attempt = 0; attempt < 4; attempt++) {
+          List<List<String>> logs =
+              IntStream.range(0, AGENTS)
+                  .mapToObj(agent -> cut(flight.legs(agent), random))
+                  .toList();
+          assertThat(verify(List.of(opposite(truth)), clears, logs))
+              .as("seed %d, window %d", seed, window)
+              .isEmpty();
+          altered += attempt == 0 ? verify(List.of(truth), clears, logs).size() : 0;
+        }
+      }
+    }
+    assertThat(altered).as("harmless cuts that still verify").isGreaterThan(50);
+  }
+
+  /** Keeps a beginning of the log, and may skip from there to one of its later markers. */
+  private static List<String> cut(List<RestlessFlight.Leg> legs, Random random) {
+    int kept = random.nextInt(legs.size() + 1);
+    List<String> log = new ArrayList<>(linesOf(legs.subList(0, kept)));
+    if (kept < legs.size() && random.nextBoolean()) {
+      int base = random.nextInt(kept, legs.size());
+      log.add(LogLines.of(LogBase.bare(legs.get(base).marker())));
+      log.addAll(linesOf(legs.subList(base + 1, random.nextInt(base, legs.size()) + 1)));
+    }
+    return log;
+  }
+
+  private static List<String> linesOf(List<RestlessFlight.Leg> legs) {
+    return legs.stream().flatMap(leg -> leg.lines().stream()).toList();
   }
 
   @Test
@@ -140,12 +191,18 @@ class ProofForgeryTest {
         : Verdict.clear(claim.subject(), false);
   }
 
-  /** Nothing if it is rejected. */
+  /** With a node's word for any Clear, so that the logs alone must tell. */
   private static List<Verdict> verify(List<Verdict> claims, List<List<String>> logs) {
-    ObjectNode header = Json.MAPPER.createObjectNode().put("jigsaw_proof", 2);
+    return verify(claims, ALL_CLEAR, logs);
+  }
+
+  /** Nothing if it is rejected. */
+  private static List<Verdict> verify(
+      List<Verdict> claims, JsonNode clears, List<List<String>> logs) {
+    ObjectNode header = Json.MAPPER.createObjectNode().put("jigsaw_proof", 3).set("clears", clears);
     ArrayNode listed = header.putArray("verdicts");
     claims.forEach(claim -> listed.add(new VerdictJson(MISSION).toJson(claim, null)));
-    header.put("keys", KeyRing.NONE.encode()).put("mission", MissionCodec.encode(MISSION));
+    TestWitness.terms(MISSION).addTo(header);
     List<String> lines = new ArrayList<>(List.of(header.toString()));
     logs.forEach(lines::addAll);
     try {

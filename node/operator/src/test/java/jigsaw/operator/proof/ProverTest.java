@@ -12,13 +12,21 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.core.change.Amendment;
+import jigsaw.core.log.DigestChain;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
 import jigsaw.files.trace.LogLines;
+import jigsaw.files.verdict.VerdictJson;
 import jigsaw.net.Authority;
 import jigsaw.net.NodeIdentity;
 import jigsaw.wire.keys.KeyRing;
@@ -28,7 +36,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** True verdicts can be proved from what a cluster stores. Agent 0 enters the cell once. */
 class ProverTest {
   private static final int BROKEN = FIRST + 4;
-  private static final ProofTerms PLAIN = new ProofTerms(MISSION, KeyRing.NONE, null);
+  private static final ProofTerms TERMS = TestWitness.terms(MISSION);
+  private static final Prover.Witness WITNESS = TestWitness.credulous(TestWitness.NODE);
 
   private final SignedFlight flight =
       new SignedFlight((agent, window) -> agent == 0 && window == BROKEN);
@@ -47,7 +56,7 @@ class ProverTest {
       List<String> stored = flight.lines(0, FIRST);
       stored.set(3, LogLines.of(bad));
 
-      assertProves(PLAIN, (agent, _) -> agent == 0 ? stored : flight.lines(agent, FIRST));
+      assertProves((agent, _) -> agent == 0 ? stored : flight.lines(agent, FIRST));
     }
   }
 
@@ -58,8 +67,9 @@ class ProverTest {
     Verdict clear = calm.truth(FIRST).over(MISSION.startOf(FIRST), MISSION.startOf(END), List.of());
     List<String> proof = new ArrayList<>();
     Prover.write(
-        new ProofTerms(changed, KeyRing.NONE, null),
+        TestWitness.terms(changed),
         (agent, _) -> calm.lines(agent, FIRST).subList(0, agent == 0 ? 2 * (END - FIRST) : 6),
+        WITNESS,
         List.of(clear),
         proof::add);
 
@@ -68,14 +78,9 @@ class ProverTest {
 
   @Test
   void aClearRestsOnlyOnABaseThatAWitnessHasSigned() {
-    Authority authority = Authority.create();
-    Witnesses witnesses =
-        new Witnesses(authority.trust().certificate().getPublicKey(), List.of("n3"));
-    ProofTerms terms = new ProofTerms(MISSION, KeyRing.NONE, witnesses);
-    NodeIdentity node = authority.issue("n1", "localhost");
-
-    List<String> proof = assertProves(terms, expired(node));
-    assertThat(Verifier.verify(proof.iterator()).fingerprint()).isNotEqualTo(PLAIN.fingerprint());
+    List<String> proof = assertProves(expired(TestWitness.NODE));
+    assertThat(Verifier.verify(proof.iterator()).fingerprint())
+        .isNotEqualTo(new ProofTerms(MISSION, KeyRing.NONE, null).fingerprint());
 
     LogBase moved =
         flight.leg(0, FIRST).base(SignedFlight.fix(2, MISSION.startsMs() + 1500, 40_000));
@@ -84,33 +89,147 @@ class ProverTest {
     proof.set(1, altered.toString());
     assertThatThrownBy(() -> Verifier.verify(proof.iterator()))
         .hasMessageContaining("not as the cluster signed it");
-    assertThatThrownBy(() -> assertProves(PLAIN, expired(node)))
-        .hasMessageContaining("the cluster has not signed");
-    assertThatThrownBy(() -> assertProves(terms, expired(authority.issue("n3", "localhost"))))
+    assertThatThrownBy(() -> assertProves(expired(TestWitness.AUTHORITY.issue("n3", "localhost"))))
         .hasMessageContaining("revoked");
     NodeIdentity stranger = Authority.create().issue("n1", "localhost");
-    assertThatThrownBy(() -> assertProves(terms, expired(stranger)))
+    assertThatThrownBy(() -> assertProves(expired(stranger)))
         .hasMessageContaining("no node of the cluster");
   }
 
   @Test
   void aClearHasExpiredOnlyIfItsLogsKeepComingWithoutASignedBase() {
-    Authority authority = Authority.create();
-    Witnesses witnesses = new Witnesses(authority.trust().certificate().getPublicKey(), List.of());
-    ProofTerms terms = new ProofTerms(MISSION, KeyRing.NONE, witnesses);
-    Prover.Logs signed = expired(authority.issue("n1", "localhost"));
+    Prover.Logs signed = expired(TestWitness.NODE);
     Prover.Logs unsigned =
         (agent, window) -> {
           List<String> lines = signed.signedLog(agent, window);
           lines.set(0, LogLines.of(LogBase.bare(flight.leg(agent, FIRST).marker())));
           return lines;
         };
-    assertThatThrownBy(() -> assertProves(terms, unsigned))
-        .isInstanceOf(Verifier.ExpiredException.class);
+    assertThatThrownBy(() -> assertProves(unsigned)).isInstanceOf(Verifier.ExpiredException.class);
 
     Set<Integer> asked = new HashSet<>();
     assertProves(
-        terms, (agent, window) -> (asked.add(agent) ? unsigned : signed).signedLog(agent, window));
+        (agent, window) -> (asked.add(agent) ? unsigned : signed).signedLog(agent, window));
+  }
+
+  @Test
+  void aClearNeedsTheWordOfAWitnessForThatMissionPlaceAndWindow() {
+    NodeIdentity revoked = TestWitness.AUTHORITY.issue("n3", "localhost");
+    NodeIdentity stranger = Authority.create().issue("n1", "localhost");
+    assertRejected(TestWitness.credulous(revoked), "revoked");
+    assertRejected(TestWitness.credulous(stranger), "no node of the cluster");
+    assertRejected(
+        (_, rule, place, from, to) -> WITNESS.clears("0", rule, place, from, to),
+        "another mission");
+    assertRejected(
+        (print, _, place, from, to) -> WITNESS.clears(print, "r", place, from, to), "or place");
+    assertRejected(
+        (print, rule, _, from, to) -> WITNESS.clears(print, rule, "p", from, to), "or place");
+    assertRejected(
+        (print, rule, place, from, to) -> WITNESS.clears(print, rule, place, from, to - 2000),
+        "no node has signed a Clear");
+    assertRejected(
+        (print, rule, place, from, to) ->
+            ((ObjectNode) WITNESS.clears(print, rule, place, from, from + 1))
+                .set("statement", WITNESS.clears(print, rule, place, from, to).get("statement")),
+        "not as the cluster signed it");
+  }
+
+  @Test
+  void ofAnEarlierReleasesProofsOnlyViolationsStillCount() {
+    ProofTerms earlier = new ProofTerms(MISSION, KeyRing.NONE, null);
+    for (Verdict claim : period) {
+      ObjectNode header = Json.MAPPER.createObjectNode().put("jigsaw_proof", 1);
+      earlier.addTo(header.set("verdict", new VerdictJson(MISSION).toJson(claim, null)));
+      List<String> proof = new ArrayList<>(List.of(header.toString()));
+      proof.addAll(flight.lines(0, FIRST));
+      proof.addAll(flight.lines(1, FIRST));
+      if (claim.isAllClear()) {
+        assertThatThrownBy(() -> Verifier.verify(proof.iterator()))
+            .hasMessageContaining("make the proof again");
+      } else {
+        assertThat(Verifier.verify(proof.iterator()).fingerprint())
+            .isEqualTo(earlier.fingerprint());
+      }
+    }
+  }
+
+  @Test
+  void aClearThatIsTooCloseForThisReleaseRestsOnTheNodeAndSaysSo() {
+    SignedFlight calm = new SignedFlight((_, _) -> false);
+    for (int fixM : List.of(5, 300)) {
+      List<String> proof = new ArrayList<>();
+      Prover.write(
+          TestWitness.terms(slowly(MISSION).withTolerance(new Tolerance(0, fixM, 3000))),
+          (agent, _) -> calm.lines(agent, FIRST),
+          WITNESS,
+          List.of(calm.truth(BROKEN)),
+          proof::add);
+
+      Verifier.Proved proved = Verifier.verify(proof.iterator());
+      assertThat(proved.verdicts()).singleElement().matches(Verdict::isAllClear);
+      assertThat(proved.tooClose()).isEqualTo(fixM == 300);
+    }
+  }
+
+  private static Mission slowly(Mission mission) {
+    return mission.withAgents(
+        mission.agents().stream()
+            .map(
+                row ->
+                    new AgentSpec(
+                        row.name(),
+                        row.squad(),
+                        row.region(),
+                        null,
+                        1,
+                        List.of(),
+                        0,
+                        AgentSpec.UNLIMITED,
+                        AgentSpec.NO_AREA,
+                        row.key()))
+            .toList());
+  }
+
+  /** Agent 0 breaks the budget at once and keeps its whole log. Agent 1's has a later base. */
+  @Test
+  void aBreachBeforeTheBaseOfASquadMateHoldsUpNoLaterClear() {
+    PlaceSpec zone =
+        new PlaceSpec("zone", MISSION.rules().getFirst().places().getFirst().shape(), 100);
+    Mission budget =
+        MISSION.withRules(
+            List.of(
+                new RuleSpec(
+                    "radio", "budget", RuleSpec.Scope.REACH, List.of(zone), 4000, List.of())));
+    long atMs = MISSION.startsMs() + 500;
+    Event emit = Event.emit(atMs, SignedFlight.INSIDE, SignedFlight.LON, 150).stamped(1, atMs);
+    DigestChain chain = new DigestChain(MISSION.windowMs());
+    chain.add(emit);
+    Marker account = new Marker(0, END - 1, 1, chain.close(), true, new byte[0]);
+    List<String> emitter =
+        List.of(
+            LogLines.of(new EventBatch(0, List.of(emit))),
+            LogLines.of(SignedFlight.signed(account, SignedFlight.key(0))));
+    Prover.Logs mate = expired(TestWitness.NODE);
+    for (int window = FIRST + 3; window < END; window++) {
+      List<String> proof = new ArrayList<>();
+      Prover.write(
+          TestWitness.terms(budget),
+          (agent, asked) -> agent == 0 ? emitter : mate.signedLog(agent, asked),
+          WITNESS,
+          List.of(Verdict.clear(SignedFlight.about(window), false)),
+          proof::add);
+
+      assertThat(Verifier.verify(proof.iterator()).verdicts())
+          .singleElement()
+          .matches(Verdict::isAllClear);
+    }
+  }
+
+  private void assertRejected(Prover.Witness witness, String why) {
+    List<String> proof = new ArrayList<>();
+    Prover.write(TERMS, (agent, _) -> flight.lines(agent, FIRST), witness, period, proof::add);
+    assertThatThrownBy(() -> Verifier.verify(proof.iterator())).hasMessageContaining(why);
   }
 
   /** Logs whose first window has expired. */
@@ -124,9 +243,9 @@ class ProverTest {
     };
   }
 
-  private List<String> assertProves(ProofTerms terms, Prover.Logs logs) {
+  private List<String> assertProves(Prover.Logs logs) {
     List<String> proof = new ArrayList<>();
-    Prover.write(terms, logs, period, proof::add);
+    Prover.write(TERMS, logs, WITNESS, period, proof::add);
     assertThat(Verifier.verify(proof.iterator()).verdicts())
         .map(Verdict::answer)
         .containsExactly(Answer.CLEAR, Answer.VIOLATION, Answer.CLEAR);

@@ -148,6 +148,10 @@ public final class HttpApi implements AutoCloseable {
                 current.get().mission(), selections.get(), services, node::identity);
     get.accept("/v1/evidence", () -> queryReaders.around(evidence.get()::evidence));
     get.accept("/v1/log", () -> queryReaders.around(evidence.get()::signedLog));
+    Supplier<ClearsEndpoint> clears =
+        () ->
+            new ClearsEndpoint(selections.get(), queries, services.clusterTimeMs(), node::identity);
+    get.accept("/v1/clears", () -> queryReaders.around(clears.get()::clears));
     Supplier<MissionStatusEndpoint> status =
         () ->
             new MissionStatusEndpoint(

@@ -61,7 +61,7 @@ public final class ProveCommand implements Callable<Integer> {
                   new OutputStreamWriter(
                       new GZIPOutputStream(Files.newOutputStream(draft)),
                       StandardCharsets.UTF_8)))) {
-        Prover.write(terms, client::signedLog, verdicts, out::println);
+        Prover.write(terms, client, verdicts, out::println);
       }
       Verifier.Proved proved = VerifyCommand.verify(draft);
       Files.move(draft, bundle, StandardCopyOption.REPLACE_EXISTING);

@@ -15,6 +15,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.InputException;
+import jigsaw.files.text.Times;
 import jigsaw.files.verdict.VerdictText;
 import jigsaw.operator.proof.Verifier;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,16 @@ public final class VerifyCommand implements Callable<Integer> {
                   proved.mission().name(),
                   proved.mission().version()));
       proved.orders().forEach(order -> out.text("It rests on an operator's order: " + order + "."));
+      if (proved.clearAtMs() > 0) {
+        out.text(
+            "A node has signed that no later evidence had overturned a Clear by "
+                + Times.format(proved.clearAtMs())
+                + ".");
+      }
+      if (proved.tooClose()) {
+        out.text(
+            "Where it says Clear, the logs break no rule, but come too close to call. That Clear is the cluster's word.");
+      }
       if (proved.statedStarts() > 0) {
         out.text(
             "%,d logs begin after expired evidence. Where those agents then were, and that they were not blind, is signed by the cluster, and not by them."

@@ -1,0 +1,47 @@
+package jigsaw.operator.proof;
+
+import java.util.List;
+import java.util.function.LongFunction;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.net.Authority;
+import jigsaw.net.NodeIdentity;
+import jigsaw.wire.keys.KeyRing;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster whose node n1 signs for proofs, and whose n3 has been revoked. */
+final class TestWitness {
+  static final Authority AUTHORITY = Authority.create();
+  static final NodeIdentity NODE = AUTHORITY.issue("n1", "localhost");
+
+  private TestWitness() {}
+
+  static ProofTerms terms(Mission mission) {
+    return new ProofTerms(
+        mission,
+        KeyRing.NONE,
+        new Witnesses(AUTHORITY.trust().certificate().getPublicKey(), List.of("n3")));
+  }
+
+  /** A node that calls every window Clear. */
+  static Prover.Witness credulous(NodeIdentity node) {
+    return (fingerprint, rule, place, fromMs, toMs) ->
+        new StandingClears(fingerprint, rule, place, RangeSet.of(fromMs, toMs - 1), toMs)
+            .signedBy(node.certificate(), node.key());
+  }
+
+  /** What an honest node says of a whole flight. */
+  static JsonNode clears(LongFunction<Verdict> truth) {
+    RangeSet clear = new RangeSet();
+    for (int window = SignedFlight.FIRST; window < SignedFlight.END; window++) {
+      Verdict verdict = truth.apply(window);
+      if (verdict.isAllClear()) {
+        clear.add(verdict.fromMs(), verdict.toMs() - 1);
+      }
+    }
+    return new StandingClears(
+            terms(SignedFlight.MISSION).fingerprint(), "crowding", "cell", clear, 1)
+        .signedBy(NODE.certificate(), NODE.key());
+  }
+}

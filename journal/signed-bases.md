@@ -11,8 +11,8 @@ whether it was blind or off. The marker's digest covers those events, but checki
 | A new cluster secret | Every node would hold it, and revoking a node would have to replace it |
 | **A node signs with its own key** | Chosen. The fingerprint covers the CA's key and the revoked nodes |
 
-The fingerprint gains that part only once retention has been set. So other clusters keep theirs, and no base proves a Clear for them.
+A node also [signs the Clears themselves](signed-clears.md), so every fingerprint has that part.
 
 What remains is the stated model of trust: a node that is not revoked can sign a false base, and `verify` says that it rests on one.
-An offline proof also cannot show that no later evidence has marked a Clear. A `two_accounts` Violation still cannot be proved, and
+A `two_accounts` Violation still cannot be proved, and
 no way to prove one was tried.

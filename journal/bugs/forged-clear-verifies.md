@@ -11,5 +11,4 @@ bases](../signed-bases.md).
 
 **Test.** `ProofForgeryTest`; `ProverTest.aClearRestsOnlyOnABaseThatAWitnessHasSigned`.
 
-**Cost.** Proof version 3 and one new fingerprint, only for clusters that have had retention. Their older proofs of Clears must be made
-again.
+**Cost.** Proof version 3 and one new fingerprint. Older proofs of Clears must be made again.

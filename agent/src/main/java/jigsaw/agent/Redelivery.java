@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Redelivery {
   private static final long ASK_AGAIN_MS = 1000;
+
+  /** A run that has nothing to send gives the cluster this long to say what it has lost. */
+  private static final long FIRST_LINK_MS = 10_000;
+
   private static final long POLL_MS = 100;
   private static final int SPOOL_PARTS = 8;
   private static final long MOST_PORTION_BYTES = 1 << 20;
@@ -34,6 +38,7 @@ final class Redelivery {
   private RangeSet portion = new RangeSet();
   private boolean reading;
   private boolean refused;
+  private long awaitsLinkUntilMs = Long.MIN_VALUE;
 
   /** Tells {@code gone} the events that neither the cluster nor the agent has. */
   Redelivery(
@@ -48,11 +53,15 @@ final class Redelivery {
     this.signer = signer;
     this.gone = gone;
     alarm = new Alarm(group.loop(), this::advance);
+    if (group.robotClock() != null && !log.acknowledged().isEmpty()) {
+      awaitsLinkUntilMs = Alarm.nowMs(group.loop()) + FIRST_LINK_MS;
+    }
   }
 
   /** How many events are still to be read back, and one more while a node is being asked. */
   long owed() {
-    return lacking.size() + (doubted == null || uplink.linkCount() == 0 ? 0 : 1);
+    boolean asking = doubted != null && uplink.linkCount() > 0;
+    return lacking.size() + (asking || Alarm.nowMs(group.loop()) < awaitsLinkUntilMs ? 1 : 0);
   }
 
   /** A node of 0.4.0 knows no Inquiry, and ends the link. */
@@ -74,6 +83,7 @@ final class Redelivery {
     if (doubted == null) {
       return;
     }
+    awaitsLinkUntilMs = Long.MIN_VALUE;
     lacking.addAll(doubted.events().minus(held.events()).sharedWith(log.acknowledged().events()));
     lacking.removeAll(reportedGone);
     // The newest marker seals all the windows before it, so no other is needed.

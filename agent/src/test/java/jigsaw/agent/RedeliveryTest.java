@@ -142,6 +142,19 @@ class RedeliveryTest {
     robot.squad.assertSealed();
   }
 
+  @Test
+  void aRunThatHasJustBegunOwesWhatTheClusterMayHaveLost() {
+    work(60);
+    robot.world.runFor(2000);
+    robot.restart(100, true);
+    robot.rig.robot.radio().jam();
+    robot.world.runFor(1000);
+    assertThat(robot.rig.agent().unacknowledgedEvents()).isPositive();
+
+    robot.world.runFor(12_000);
+    assertThat(robot.rig.agent().unacknowledgedEvents()).as("out of range").isZero();
+  }
+
   private void work(int seconds) {
     for (int i = 0; i < 20 * seconds; i++) {
       assertThat(robot.tell(robot.numbered(robot.position(0))).refusal()).isNull();

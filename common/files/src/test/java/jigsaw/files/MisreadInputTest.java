@@ -186,6 +186,17 @@ class MisreadInputTest {
         .containsExactly(true, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"status", "usual"})
+  void anAnswerAboutOneColumnLeavesTheOthersInForce(String answer) throws IOException {
+    Path file = twoRows("valid,satellites,status", "true,9,1", "false,0,1");
+    assertThatThrownBy(() -> tracks(file, Map.of())).hasMessageContaining("fix=" + answer);
+
+    assertThat(tracks(file, Map.of("fix", answer)).get("a"))
+        .extracting(Event::hasFix)
+        .containsExactly(true, false);
+  }
+
   @Test
   void aColumnThatMayTellOfTheFixIsAQuestion() throws IOException {
     Path file = twoRows("Status", "3", "1");

@@ -75,7 +75,8 @@ final class LimitsDecider {
     return ownership.owns(Verdict.LIMITS, agent);
   }
 
-  boolean knows(Breach breach) {
+  boolean knows(Breach reported) {
+    Breach breach = judged(reported);
     if (breach.isOfEarlyFix(mission)) {
       return earlyFixes.containsKey(breach.agent());
     }
@@ -90,7 +91,8 @@ final class LimitsDecider {
   }
 
   /** {@code clearToMs} is how far readers can have seen the agent as Clear. */
-  void accept(Breach breach, long clearToMs) {
+  void accept(Breach reported, long clearToMs) {
+    Breach breach = judged(reported);
     if (knows(breach) || breach.isOutdatedIn(mission)) {
       return;
     }
@@ -126,6 +128,31 @@ final class LimitsDecider {
   private boolean holdsLateRecord(EventRange events) {
     RangeSet seqs = lateSeqs.get(events.agent());
     return seqs != null && seqs.intersects(events.first(), events.last());
+  }
+
+  /** A log that runs on breaks no limit while its agent serves under a later one. */
+  private Breach judged(Breach breach) {
+    boolean excused =
+        blamesByCause
+            && breach.limit() == Limit.RETIRED
+            && isReplacedAt(breach.agent(), mission.startOf(breach.window()));
+    return excused
+        ? new Breach(
+            breach.agent(),
+            breach.window(),
+            breach.limit(),
+            breach.events(),
+            breach.changeNumber(),
+            true)
+        : breach;
+  }
+
+  private boolean isReplacedAt(int log, long timeMs) {
+    return mission.history().services().entrySet().stream()
+        .filter(
+            later -> later.getValue().earlierLog() == log && later.getValue().joinsMs() <= timeMs)
+        .anyMatch(
+            later -> !later.getValue().isOverBy(timeMs) || isReplacedAt(later.getKey(), timeMs));
   }
 
   private void excuse(Breach breach, Verdict record) {

@@ -53,7 +53,8 @@ record FixColumn(int index, String heading, Scale scale) {
   /**
    * The table's columns of this sort.
    *
-   * @param chosen the heading that the user has named for it, {@code none}, or null
+   * @param chosen a heading that the user has named as one more, {@code usual} for no more, {@code
+   *     none} for none at all, or null
    * @throws IllegalArgumentException with a question, if a column may or may not be one
    */
   static List<FixColumn> allIn(CsvTable table, @Nullable String chosen) {
@@ -66,18 +67,12 @@ record FixColumn(int index, String heading, Scale scale) {
     for (int i = 0; i < headings.size(); i++) {
       String heading = headings.get(i);
       Scale scale = scaleOf(heading);
-      if (chosen != null) {
-        if (plain(heading).equals(plain(chosen))) {
-          return List.of(
-              new FixColumn(
-                      i,
-                      heading,
-                      scale == null || scale == Scale.UNSURE ? Scale.FLAG_OR_TYPE : scale)
-                  .settled(table));
-        }
-      } else if (scale != null) {
+      if (chosen != null && plain(heading).equals(plain(chosen))) {
+        Scale told = scale == null || scale == Scale.UNSURE ? Scale.FLAG_OR_TYPE : scale;
+        columns.add(new FixColumn(i, heading, told).settled(table));
+      } else if (scale != null && !"none".equalsIgnoreCase(chosen)) {
         FixColumn column = new FixColumn(i, heading, scale);
-        if (scale == Scale.UNSURE) {
+        if (scale == Scale.UNSURE && chosen == null) {
           column.askIfItMayTell(table, receiver);
         }
         // A logger that lacks a value leaves its whole column empty, or its count at 0.
@@ -137,7 +132,7 @@ record FixColumn(int index, String heading, Scale scale) {
             || cells(table).anyMatch(cell -> NO.matcher(plain(cell)).matches());
     if (low && (receiver || cells(table).distinct().limit(2).count() > 1)) {
       throw new IllegalArgumentException(
-          "does the column '%1$s' say whether a row has a fix? Add --column fix=%1$s if 0 or false means none, or else --column fix=none"
+          "does the column '%1$s' say whether a row has a fix? Add --column fix=%1$s if 0 or false means none, or else --column fix=usual"
               .formatted(heading));
     }
   }

@@ -194,7 +194,9 @@ public record TrackCsv(
   private <T> T optional(
       Path file, CsvTable table, String role, Function<@Nullable String, T> finder) {
     String chosen = headings.get(role);
-    if (chosen != null && !chosen.equals("none")) {
+    if (chosen != null
+        && !chosen.equals("none")
+        && !(role.equals("fix") && chosen.equals("usual"))) {
       column(file, table, role);
     }
     try {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import jigsaw.agent.RobotAgent;
+import jigsaw.agent.Trouble;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
@@ -60,6 +61,7 @@ final class AgentImportCommand implements Callable<Integer> {
       return 0;
     }
     CompletableFuture<String> trouble = new CompletableFuture<>();
+    CompletableFuture<String> gone = new CompletableFuture<>();
     try (RobotAgent robot =
         RobotAgent.recovered(
             new RobotAgent.Enrolment(
@@ -70,7 +72,7 @@ final class AgentImportCommand implements Callable<Integer> {
                 key(cluster, client, agent)),
             agent,
             folder,
-            found -> trouble.complete(found.message()))) {
+            found -> (isLoss(found) ? gone : trouble).complete(found.message()))) {
       order.send("agent-import", fields);
       for (long left = PATIENCE.toSeconds();
           !robot.awaitAcknowledged(Duration.ofSeconds(1));
@@ -81,11 +83,18 @@ final class AgentImportCommand implements Callable<Integer> {
           throw new UnreachableException("the cluster has not taken all of it; run this again");
         }
       }
+      if (gone.isDone()) {
+        throw new InputException(folder.toString(), 0, gone.join());
+      }
     } catch (MalformedException | IllegalArgumentException e) {
       throw new InputException(folder.toString(), 0, String.valueOf(e.getMessage()));
     }
     System.err.println("All that the spool held is durable.");
     return 0;
+  }
+
+  private static boolean isLoss(Trouble trouble) {
+    return trouble.kind() == Trouble.Kind.GONE || trouble.kind() == Trouble.Kind.DAMAGED;
   }
 
   private SigningKey key(ClusterFolder cluster, ClusterClient client, int agent)

@@ -11,6 +11,7 @@ An independent tester (a model) that had not made the change read each of these,
 | `SimRobot` | awaits no answer. It excuses a lost action inside an `off` only if the next start came before `until` | stricter in the first; none yet of the second |
 | `FeedsTest` | a library call that waits out a stall keeps its true time. `LineStreamTest` measures a JSON line's interval. Late lines moved to `LateLinesTest` | none yet of the stall; the rest follows the contract |
 | `ReturnFromOffTest` | `submit` must survive the cut. `tell`, which waits for no disk, must survive it or leave doubt | none yet |
+| `LongBacklogTest`, `LineStreamTest` | a small heap cuts the memory, not the spool; a connection's first line is its opening | none yet |
 | the judge's `Limits` | a `blind` with no fix breaks no `off` | slightly wider than the contract |
 | the judge's `RecordCheck` | ignores an early return | **weaker**: also one that came long before the verdict |
 | the judge's marks, `FinalityCheck` | allow Clears that late records mark | **weaker**: only final marks are checked, and doubt inside an `off` may follow a Clear |

@@ -6,8 +6,8 @@
 
 **Cause.** The stamp had no sync, and lay in the same sector.
 
-**Fix.** A robot's agent syncs the log's length to a second file before it sends. A shorter log is damage, and is refused.
+**Fix.** A robot's agent syncs the log's length to a second file before it sends. A shorter or missing log is damage, and is refused.
 
-**Test.** `RecordingTest.norOnARobotIfTheStampAfterItIsLostToo`.
+**Test.** `RecordingTest.norOnARobotIfTheStampAfterItIsLostToo` and `norIsARobotsMissingLogTakenForACleanStop`.
 
 **Cost.** Two syncs for each write on a robot, so an urgent event leaves one sync later. The agents of `jigsaw swarm` keep one.

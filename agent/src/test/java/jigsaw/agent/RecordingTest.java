@@ -163,6 +163,16 @@ class RecordingTest {
   }
 
   @Test
+  void norIsARobotsMissingLogTakenForACleanStop() {
+    LineRig robot = new LineRig();
+    robot.work(5);
+    robot.rig.robot.host().disk("spool").delete("log-1");
+    robot.rig.robot.kill();
+
+    assertThatThrownBy(robot.rig.robot::restart).hasStackTraceContaining("log-1 is damaged");
+  }
+
+  @Test
   void damageBeforeTheTailIsRefusedRatherThanNumbersReused() {
     rig.work(5000);
     rig.robot.crash();

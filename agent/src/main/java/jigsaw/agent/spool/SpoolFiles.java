@@ -72,6 +72,7 @@ final class SpoolFiles {
       logged.forEach(block);
       generation = found;
     }
+    generations(SYNCED).tailSet(expected).forEach(lost -> requireAllSynced(lost, List.of()));
     return generation;
   }
 

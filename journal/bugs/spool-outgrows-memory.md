@@ -4,10 +4,13 @@
 
 **How it showed.** With the manual's 120 MiB, it took 23 MiB of lines out of range. Then each run died before it delivered any.
 
-**Cause.** The spool is held in memory, and storing or recovering it takes several copies.
+**Cause.** The spool was held in memory, and storing or recovering it takes several copies. Lines that wait for the time, as all do in a long jam, also take three times
+the room of events.
 
-**Fix.** The spool is cut to a twelfth of the heap, so it refuses lines, with doubt, before memory runs out. A spool on disk would hold more, and was not built.
+**Fix.** Only a twelfth of the heap is in memory. Further lines [wait in pages on disk](../../docs/internals/agent.md#the-spool), which count for a quarter of their size.
+Cutting the whole spool to that twelfth was tried first, and held seven hours. Paging the log's own events would not have helped, since a long jam's lines have no stamp yet.
 
-**Test.** `LongBacklogTest.aSpoolFillsBeforeTheHeapDoes` holds the bound. That a twelfth is enough was seen only with the tester's script.
+**Test.** `PagedSpoolTest`. On real processes, an agent with a heap of 60 MiB took three days at 20 lines a second in 185 MiB of disk. It was killed while it delivered them, and every window was
+then Clear but for the planted Violation.
 
-**Cost.** With 120 MiB the spool holds 5 MiB. All 64 MiB take a heap of 768 MiB.
+**Cost.** What is beyond the memory goes in order, so new lines wait until the backlog before them is nearly acknowledged.

@@ -11,6 +11,7 @@ import jigsaw.core.log.EventType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A time is an interval. A wide one is doubt, and proves nothing. */
 class DatingTest {
@@ -76,6 +77,25 @@ class DatingTest {
 
     assertThat(robot.stored(EventType.COLLECT)).isEmpty();
     assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks just like a slow clock that is set",
+      withExceptions = AssertionError.class)
+  void beforeTheFirstPongAPauseThatTheKernelMissesMovesNothing() {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 0);
+    robot.work(5, robot::numbered);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.rig.unseenMs = 300_000;
+    robot.sleep(300_000);
+    robot.rig.robot.radio().up();
+    robot.work(20, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT))
+        .allMatch(picture -> Math.abs(picture.timeMs() - actedMs) <= 250);
   }
 
   @Test

@@ -11,6 +11,7 @@ import jigsaw.core.spec.Tolerance;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lines that an agent of 0.4.0 left waiting for the cluster's time. */
 class InheritedLinesTest implements Dating.Listener {
@@ -36,6 +37,18 @@ class InheritedLinesTest implements Dating.Listener {
     upgrade(sinceBootMs, sleptMs, loggedForMs == 0 ? 0 : BOOT_MS + loggedForMs);
 
     assertThat(lines).singleElement().matches(line -> !line.isDated());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the spool does not show that the clock was set",
+      withExceptions = AssertionError.class)
+  void oneFromBeforeTheClockWasSetIsNotMoved() {
+    long setByMs = 20_000;
+    upgrade(60_000 - setByMs, 0, 0);
+
+    assertThat(lines)
+        .allMatch(line -> !line.isDated() || line.timeMs() == BOOT_MS + 60_000 + SLOW_BY_MS);
   }
 
   @Override

@@ -9,6 +9,7 @@ import jigsaw.core.log.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vacant seat goes to the client that reports what it reported, and to no other. */
 class SuccessionTest {
@@ -207,6 +208,19 @@ class SuccessionTest {
     robot.tell(OPEN.from(1));
 
     assertThat(isInDoubt()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a radio that idles sends what the camera sent",
+      withExceptions = AssertionError.class)
+  void anotherProgramThatSendsTheSameLinesIsNotTheCamera() {
+    robot.tell(robot.alive().from(2));
+    fly(5);
+    robot.tell(HANG_UP.from(2));
+    robot.tell(robot.alive().from(3));
+
+    assertThat(isInDoubt()).isTrue();
   }
 
   private Line camera(boolean named) {

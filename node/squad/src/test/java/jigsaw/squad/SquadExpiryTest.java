@@ -1,5 +1,6 @@
 package jigsaw.squad;
 
+import jigsaw.core.log.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -122,6 +123,22 @@ class SquadExpiryTest {
 
     assertThat(rebooted.ackedEvents.isEmpty()).isTrue();
     assertThat(rebooted.rejectCauses()).containsExactly(ToAgent.Reject.Cause.CONFLICT);
+    assertThat(cluster.shard.hasViolation(Verdict.LIMITS)).isTrue();
+  }
+
+  @Test
+  void anotherAccountOfAnExpiredEventIsFoundOutByItsMarker() {
+    expire(new NeededEvidence());
+    Event told = first.first();
+    Event other = Event.emit(told.timeMs(), told.latE7(), told.lonE7(), 61).stamped(1, told.timeMs());
+    DigestChain chain = new DigestChain(TestCluster.WINDOW_MS);
+    chain.add(other);
+    TestLink link = cluster.connect(0, 1);
+    link.sendUrgent(new EventBatch(0, List.of(other)));
+    link.send(signed(markers.getFirst().window(), 1, chain.close()));
+    world.runFor(2000);
+
+    assertThat(link.rejectCauses()).containsExactly(ToAgent.Reject.Cause.CONFLICT);
     assertThat(cluster.shard.hasViolation(Verdict.LIMITS)).isTrue();
   }
 

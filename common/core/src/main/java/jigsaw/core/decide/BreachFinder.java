@@ -505,7 +505,7 @@ final class BreachFinder {
 
   void restore(ByteReader in, int version) {
     keptFrom = in.varint();
-    state.restore(in);
+    state.restore(in, version);
     changed.addAll(RangeSet.read(in));
     broken.addAll(RangeSet.read(in));
     reserved.addAll(RangeSet.read(in));

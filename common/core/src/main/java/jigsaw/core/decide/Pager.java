@@ -200,13 +200,13 @@ final class Pager {
     past.write(out);
   }
 
-  void restore(ByteReader in) {
+  void restore(ByteReader in, int version) {
     savedTo = in.varint();
     latestWindow = in.varint();
     cuts = RangeSet.read(in);
     if (in.bool()) {
       late = rule.newPlaceState(place);
-      late.restore(in);
+      late.restore(in, version);
     }
     past.restore(in);
   }

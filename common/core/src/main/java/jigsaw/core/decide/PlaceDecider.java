@@ -385,7 +385,7 @@ final class PlaceDecider {
     if (version > 2) {
       settlement.restorePending(in);
       questions.restore(in);
-      pager.restore(in);
+      pager.restore(in, version);
     }
     if (version > 4) {
       doubts.closeCalls().restore(in);

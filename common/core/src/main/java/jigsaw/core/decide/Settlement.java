@@ -207,7 +207,7 @@ final class Settlement {
   /** Is called as windows are settled, or leave memory. Facts that come later recall them. */
   void noteTooCloseInMemory(long from, long to) {
     long first = Math.max(from, findings.residentFrom());
-    if (first < to && !mission.tolerance().isNone()) {
+    if (first < to && (!mission.tolerance().isNone() || rule.countsPresence())) {
       noteTooClose(RangeSet.of(first, to - 1));
     }
   }

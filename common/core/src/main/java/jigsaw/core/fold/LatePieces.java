@@ -96,9 +96,14 @@ final class LatePieces {
       factsOf(run).stream()
           .map(
               fact ->
-                  Doubt.ofLatePiece(fact.rule(), fact.place(), agent, held.seq(), held.timeMs()))
+                  Doubt.ofLatePiece(
+                      fact.rule(), fact.place(), agent, held.seq(), held.timeMs(), held.timeMs()))
           .distinct()
           .forEach(sink::doubt);
+    } else if (held.hasFix() && !held.hidesPosition() && stampMs > held.timeMs() + 1) {
+      for (Track track : tracks) {
+        track.mayHaveStayed(held, stampMs);
+      }
     }
   }
 

@@ -107,6 +107,7 @@ final class OrderedChecks {
     if (counts(run.first())) {
       for (int i = 0; i < run.size() && !isExcused(run); i++) {
         limits.inspect(run.get(i));
+        strayCheck.inspect(run.get(i));
       }
       reportIfBehindMarker(run.first());
     }

@@ -12,6 +12,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.verdict.Limit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether an agent's unsealed events show that it may have made pieces where its limits excused it.
@@ -26,6 +27,11 @@ final class StrayCheck {
   private final Sealer sealer;
   private final List<Event> suspects = new ArrayList<>(0);
   private long lastSeq;
+
+  /** The first fix of the latest unbroken range beyond a gap, and that range's last number. */
+  private @Nullable Event rangeFix;
+
+  private long rangeLastSeq;
 
   StrayCheck(Rulebook rulebook, int agent, Sealer sealer) {
     this.rulebook = rulebook;
@@ -51,6 +57,23 @@ final class StrayCheck {
       lastSeq = Math.max(lastSeq, event.seq());
       suspects.removeIf(suspect -> suspect.seq() <= lastSeq);
     } else if (limit == Limit.SPEED && event.seq() > lastSeq) {
+      suspects.add(event.toEvent());
+    }
+  }
+
+  /**
+   * Takes an event from beyond a gap. A seal is compared only with the ends of its range, which do
+   * not speak for a fix that was too fast for them.
+   */
+  void inspect(EventView event) {
+    Event from = event.seq() == rangeLastSeq + 1 ? rangeFix : null;
+    rangeLastSeq = event.seq();
+    rangeFix = from == null && event.hasFix() ? event.toEvent() : from;
+    if (from != null
+        && event.hasFix()
+        && event.seq() > lastSeq
+        && suspects.size() < MOST_SUSPECTS
+        && isBeyondReach(event, new Fix(from.timeMs(), from.latE7(), from.lonE7()))) {
       suspects.add(event.toEvent());
     }
   }
@@ -93,7 +116,10 @@ final class StrayCheck {
   }
 
   private boolean isBeyondReach(EventView fix) {
-    Fix anchor = sealer.sealed().anchor();
+    return isBeyondReach(fix, sealer.sealed().anchor());
+  }
+
+  private boolean isBeyondReach(EventView fix, @Nullable Fix anchor) {
     AgentSpec spec =
         rulebook.mission().rosterHistory(agent).loosestSince(sealer.markedEndMs(), anchor);
     return anchor != null

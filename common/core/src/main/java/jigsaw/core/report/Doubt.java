@@ -55,10 +55,11 @@ public record Doubt(
     this(rule, agent, seq, cause, fromMs, throughMs, anchor, List.of(), ANY_PLACE, false);
   }
 
-  /** Tells a place that a late record of that time is a piece for it, or nearly one. */
-  public static Doubt ofLatePiece(int rule, int place, int agent, long seq, long timeMs) {
+  /** Tells a place that a late record of that span is a piece for it, or nearly one. */
+  public static Doubt ofLatePiece(
+      int rule, int place, int agent, long seq, long fromMs, long throughMs) {
     return new Doubt(
-        rule, agent, seq, Missing.Cause.TOO_CLOSE, timeMs, timeMs, null, List.of(), place, true);
+        rule, agent, seq, Missing.Cause.TOO_CLOSE, fromMs, throughMs, null, List.of(), place, true);
   }
 
   public boolean isOfLatePiece() {

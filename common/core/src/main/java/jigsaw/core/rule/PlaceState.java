@@ -159,6 +159,11 @@ public interface PlaceState {
 
   void restore(ByteReader in);
 
+  /** The same from that version of a shard's saved state. */
+  default void restore(ByteReader in, int version) {
+    restore(in);
+  }
+
   /**
    * Takes events; {@code lasting} says that they matter to the time asked about, or a later one.
    */

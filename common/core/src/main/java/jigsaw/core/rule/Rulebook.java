@@ -93,7 +93,7 @@ public final class Rulebook implements Fact.Reader {
   @Override
   public Near readNear(int rule, int place, Columns columns, ByteReader in) {
     requirePlace(rule, place);
-    if (mission.tolerance().isNone()) {
+    if (mission.tolerance().isNone() && !rules.get(rule).countsPresence()) {
       throw new MalformedException("the mission has no tolerance");
     }
     return new Near(rules.get(rule).readNearFact(place, columns, in));

@@ -29,6 +29,9 @@ public interface Track {
     fold(run, null, null);
   }
 
+  /** Without a tolerance: a late fix holds until the agent's next event, at that time or before. */
+  default void mayHaveStayed(Event late, long untilMs) {}
+
   /** A marker proves that the agent had no event after this one for so long. */
   default void stayed(Event last, Promise promise) {}
 

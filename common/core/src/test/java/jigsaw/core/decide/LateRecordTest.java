@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import static org.assertj.core.api.Assertions.tuple;
 import static jigsaw.core.decide.ScriptedShard.CELLS;
 import static jigsaw.core.decide.ScriptedShard.SITES;
 import static jigsaw.core.decide.ScriptedShard.ZONES;
@@ -77,6 +78,39 @@ class LateRecordTest {
     tellLate(shard, Event.position(at(15), lat(0), lon(0)), seconds, 20);
 
     assertContradicted(shard, CELLS, new EventRange(LATE, 1, 1), new EventRange(OTHER, 1, 2));
+  }
+
+  /** On time, the fix would have kept its agent inside until its next event. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 40, 900})
+  void andMayHaveMetWhoeverCameNext(long seconds) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 20), agent("b", 20));
+    shard.record(OTHER, Event.position(at(16), lat(0), lon(0)));
+    shard.record(OTHER, Event.position(at(18), lat(0), lon(-20)));
+    shard.run(10, seconds, LATE, OTHER);
+    shard.restart();
+
+    shard.record(LATE, late(Event.position(at(15), lat(0), lon(0)), Math.max(19, seconds), 20));
+    shard.run(seconds + 30, seconds + 30, LATE, OTHER);
+
+    assertThat(shard.verdict(CELLS, 10))
+        .returns(seconds == 0 ? Answer.UNKNOWN : Answer.CLEAR, Verdict::answer)
+        .returns(Evidence.LOST, Verdict::evidence);
+    assertThat(shard.verdict(CELLS, 10).missing())
+        .extracting(Missing::agent, Missing::cause)
+        .contains(tuple(LATE, Missing.Cause.TOO_CLOSE));
+    assertThat(List.of(shard.verdict(CELLS, 0), shard.verdict(CELLS, 20))).allMatch(Verdict::isAllClear);
+  }
+
+  @Test
+  void aLateFixInACellWithRoomLeavesItClear() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 20));
+    shard.record(LATE, Event.position(at(1), lat(0), lon(0)));
+    shard.run(10, 40, LATE, OTHER);
+
+    tellLate(shard, Event.position(at(15), lat(0), lon(0)), 40, 0);
+
+    assertThat(shard.feed()).allMatch(Verdict::isAllClear);
   }
 
   @ParameterizedTest

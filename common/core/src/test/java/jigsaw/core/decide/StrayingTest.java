@@ -37,6 +37,19 @@ class StrayingTest {
     assertThat(secondWindowOnceTheFirstIsSealed()).isEqualTo(Answer.UNKNOWN);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andSoDoesOneInTheMiddleOfWhatCameBeyondTheGap(boolean jumps) {
+    shard.recordOnly(0, fix(9, 1000));
+    shard.recordOnly(0, fix(10, 1000));
+    shard.record(0, fix(10, 1000));
+    shard.record(0, fix(11, jumps ? 950 : 995));
+    shard.record(0, fix(19, 1000));
+    shard.deliver(0, 1);
+
+    assertThat(secondWindowOnceTheFirstIsSealed()).isEqualTo(jumps ? Answer.UNKNOWN : Answer.CLEAR);
+  }
+
   @Test
   void aLawfulStepAfterAJumpWithinReachCanLeaveIt() {
     shard.record(0, fix(9, 1000));

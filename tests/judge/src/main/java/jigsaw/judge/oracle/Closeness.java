@@ -33,11 +33,17 @@ public final class Closeness {
     this.blockers = blockers;
     mission = oracle.mission();
     byPlace =
-        IntStream.range(0, mission.tolerance().isNone() ? 0 : mission.agents().size())
+        IntStream.range(0, hasLeeway(oracle, rule) ? mission.agents().size() : 0)
             .parallel()
             .mapToObj(agent -> new Leeways(oracle.trace(), agent, rule, sureOfLate).find())
             .flatMap(List::stream)
             .collect(Collectors.groupingBy(Leeway::place));
+  }
+
+  /** Without a tolerance, only the stay after a late fix is unsure. */
+  private static boolean hasLeeway(Oracle oracle, OracleRule rule) {
+    return !oracle.mission().tolerance().isNone()
+        || (rule.type() == OracleRule.Type.OCCUPANCY && oracle.hasLateRecords());
   }
 
   /** Whether agents that kept their limits, and that any monitor awaited, could have broken it. */

@@ -68,7 +68,7 @@ final class Leeways {
       }
       Event late = LateRecord.heldBy(event);
       if (late != null && late.timeMs() >= mission.startsMs()) {
-        addLate(late);
+        addLate(late, event.timeMs());
       }
     }
     return byPlace.entrySet().stream()
@@ -79,14 +79,14 @@ final class Leeways {
         .toList();
   }
 
-  private void addLate(Event late) {
+  private void addLate(Event late, long stampMs) {
     discardsSure = !sureOfLate;
     if (rule.type() == OracleRule.Type.COLLECTION) {
       addCollect(late);
     } else if (rule.type() == OracleRule.Type.BUDGET && late.type() == EventType.EMIT) {
       addEmit(late);
     } else if (rule.type() == OracleRule.Type.OCCUPANCY && late.hasFix()) {
-      addPresence(late, Event.position(late.timeMs(), 0, 0), true);
+      addPresence(late, Event.position(tolerance.isNone() ? stampMs : late.timeMs(), 0, 0), true);
     }
     discardsSure = false;
   }
@@ -236,6 +236,8 @@ final class Leeways {
   private Tallies of(int place) {
     Tallies own =
         byPlace.computeIfAbsent(place, _ -> new Tallies(new WeightedSpans(), new WeightedSpans()));
-    return discardsSure ? new Tallies(new WeightedSpans(), own.possibly) : own;
+    return discardsSure || tolerance.isNone()
+        ? new Tallies(new WeightedSpans(), own.possibly)
+        : own;
   }
 }

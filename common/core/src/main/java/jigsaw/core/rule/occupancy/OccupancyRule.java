@@ -92,9 +92,7 @@ public final class OccupancyRule extends Rule {
 
   @Override
   public PlaceState newPlaceState(int place) {
-    return mission().tolerance().isNone()
-        ? new CellState(mission(), limit(place))
-        : new TolerantCell(this, limit(place));
+    return new TolerantCell(this, limit(place));
   }
 
   @Override

@@ -8,6 +8,7 @@ import jigsaw.core.geo.Places;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
+import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Near;
@@ -89,6 +90,18 @@ final class StayTrack implements Track {
       if (!rule.mission().tolerance().isNone()) {
         new NearStays(rule, sink).fold(agent, List.of(event), 0, false);
       }
+    }
+  }
+
+  @Override
+  public void mayHaveStayed(Event late, long untilMs) {
+    long seenToMs = late.timeMs() + 1;
+    Stay stay =
+        new Stay(late.timeMs(), seenToMs, untilMs, untilMs, late.seq(), late.seq(), false, 0);
+    for (int cell : rule.places().holding(late)) {
+      sink.fact(new Near(new Presence(rule.index(), cell, agent, List.of(stay))));
+      sink.doubt(
+          Doubt.ofLatePiece(rule.index(), cell, agent, late.seq(), late.timeMs(), untilMs - 1));
     }
   }
 

@@ -5,12 +5,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.rule.TolerantState;
 import jigsaw.core.rule.occupancy.CellState.Visit;
 import jigsaw.core.verdict.Missing;
 
 /**
  * A cell is too close to its limit whenever more agents could have been inside than it may hold.
+ * Under a tolerance the near facts cover the logged ones. Without one, they are only the stays that
+ * late fixes may have begun.
  */
 final class TolerantCell extends TolerantState<CellState> {
   private final long atMost;
@@ -22,8 +25,7 @@ final class TolerantCell extends TolerantState<CellState> {
 
   @Override
   public void tooClose(long fromWindow, long toWindow, int version, CloseWindows found) {
-    List<Visit> visits =
-        near.visits(mission.startOf(fromWindow), mission.startOf(toWindow), Set.of());
+    List<Visit> visits = possibleVisits(mission.startOf(fromWindow), mission.startOf(toWindow));
     if (visits.size() <= atMost) {
       return;
     }
@@ -50,7 +52,26 @@ final class TolerantCell extends TolerantState<CellState> {
 
   @Override
   public boolean mayComeClose(long fromMs, long toMs, List<Suspect> suspects) {
-    return near.atRisk(fromMs, toMs, suspects);
+    return mission.tolerance().isNone()
+        ? !near.visits(fromMs, toMs, Set.of()).isEmpty()
+        : near.atRisk(fromMs, toMs, suspects);
+  }
+
+  @Override
+  public void restore(ByteReader in, int version) {
+    if (version < 5 && mission.tolerance().isNone()) {
+      logged.restore(in);
+    } else {
+      restore(in);
+    }
+  }
+
+  private List<Visit> possibleVisits(long fromMs, long toMs) {
+    List<Visit> visits = near.visits(fromMs, toMs, Set.of());
+    if (mission.tolerance().isNone() && !visits.isEmpty()) {
+      visits.addAll(logged.visits(fromMs, toMs, Set.of()));
+    }
+    return visits;
   }
 
   private boolean isCrowd(List<Visit> inside) {

@@ -84,4 +84,4 @@ cold code.
 
 A sweep found that a fix which was too fast, but within reach, was judged only once. When the marker before it then
 sealed, reach shrank past that fix and nothing noticed. `Straying` judges such fixes again at each seal, with those
-beside a gap. A fix deep inside a range beyond a gap is still compared with the new seal only when the gap closes.
+beside a gap. A fix deep inside a range beyond a gap needed [another fix](bugs/k16-jump-beyond-gap.md).

@@ -14,5 +14,5 @@ only the lookback's two ends.
 **Test.** `LongLookbackTest.noStepReadsALongLookbackWhole`. In the tester's run the four Violations now come within 0.3 s.
 
 **Cost.** Under such a budget each event is decoded once more, at the lowest priority, and the sums are held in memory. After
-a takeover or a change of the mission they are read again; a breach in that time waits for the reading, but holds up nothing
+a zone is added they are read again; a breach in that time waits for the reading, but holds up nothing
 else.

@@ -1,6 +1,5 @@
 package jigsaw.squad;
 
-import jigsaw.core.log.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import jigsaw.core.change.Amendment;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.DigestChain;
+import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.LogBase;
@@ -33,6 +33,7 @@ import jigsaw.store.DiskStore;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Agent 0 emits 60 of the budget's 100 in the first window, and has a fix in the second. */
 class SquadExpiryTest {
@@ -127,10 +128,22 @@ class SquadExpiryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "nothing is left to compare it with",
+      withExceptions = AssertionError.class)
+  void anotherAccountOfAnExpiredEventIsNotAcknowledged() {
+    expire(new NeededEvidence());
+    TestLink link = cluster.connect(0, 1);
+    link.sendUrgent(new EventBatch(0, List.of(otherFirstEvent())));
+    world.runFor(2000);
+
+    assertThat(link.ackedEvents.isEmpty()).isTrue();
+  }
+
+  @Test
   void anotherAccountOfAnExpiredEventIsFoundOutByItsMarker() {
     expire(new NeededEvidence());
-    Event told = first.first();
-    Event other = Event.emit(told.timeMs(), told.latE7(), told.lonE7(), 61).stamped(1, told.timeMs());
+    Event other = otherFirstEvent();
     DigestChain chain = new DigestChain(TestCluster.WINDOW_MS);
     chain.add(other);
     TestLink link = cluster.connect(0, 1);
@@ -230,6 +243,11 @@ class SquadExpiryTest {
     assertThat(verdict.evidence()).isEqualTo(Evidence.LOST);
     assertThat(verdict.missing())
         .containsExactly(new Missing(0, 1, 2, World.START_MS, Missing.Cause.EXPIRED));
+  }
+
+  private Event otherFirstEvent() {
+    Event told = first.first();
+    return Event.emit(told.timeMs(), told.latE7(), told.lonE7(), 61).stamped(1, told.timeMs());
   }
 
   private static Marker signed(long window, long lastSeq, byte[] digest) {

@@ -14,6 +14,8 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.Network;
 import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
@@ -144,6 +146,27 @@ class TakeoverTest {
     world.runFor(1000);
 
     assertThat(cluster.counter(0, Counters.Name.EVENTS_REFOLDED) - refolded).isBetween(1L, 10L);
+  }
+
+  @Test
+  void aFoldFromTheStartTakesEveryAgentsLatestEventsFirst() {
+    Event forbidden = Event.collect(0, 0, 0, "a kind that nobody carries", "");
+    cluster.store(0, new EventBatch(0, List.of(forbidden.stamped(1, World.START_MS))));
+    for (int first = 2; first < 5000; first += 1000) {
+      cluster.store(0, TestCluster.positions(0, first, first + 999));
+      cluster.store(0, TestCluster.positions(1, first - 1, first + 998));
+    }
+    world.runFor(2 * TestCluster.WINDOW_MS);
+    cluster.store(0, new EventBatch(1, List.of(forbidden.stamped(5001, world.wallMs()))));
+    world.runFor(1000);
+
+    cluster.shard.forgetEverything();
+    world.runFor(5000);
+
+    assertThat(cluster.shard.feed)
+        .filteredOn(record -> record.broke() == Limit.KIND)
+        .extracting(Verdict::place)
+        .containsExactly(1, 0);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import static org.assertj.core.api.Assertions.tuple;
 import static jigsaw.core.decide.ScriptedShard.CELLS;
 import static jigsaw.core.decide.ScriptedShard.SITES;
 import static jigsaw.core.decide.ScriptedShard.ZONES;
@@ -9,6 +8,7 @@ import static jigsaw.core.sample.Field.agent;
 import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -99,7 +99,8 @@ class LateRecordTest {
     assertThat(shard.verdict(CELLS, 10).missing())
         .extracting(Missing::agent, Missing::cause)
         .contains(tuple(LATE, Missing.Cause.TOO_CLOSE));
-    assertThat(List.of(shard.verdict(CELLS, 0), shard.verdict(CELLS, 20))).allMatch(Verdict::isAllClear);
+    assertThat(List.of(shard.verdict(CELLS, 0), shard.verdict(CELLS, 20)))
+        .allMatch(Verdict::isAllClear);
   }
 
   @Test

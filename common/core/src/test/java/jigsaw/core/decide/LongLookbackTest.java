@@ -87,6 +87,25 @@ class LongLookbackTest {
     assertThat(shard.scanned() - before).isLessThanOrEqualTo(ahead ? 7200 : 120);
   }
 
+  @Test
+  void aTakeoverKeepsTheSumsAndStillCountsWhatComesLate() {
+    int seconds = 6 * 3600;
+    ScriptedShard shard = new ScriptedShard(budget(1_000_000, seconds));
+    for (int second = 0; second < seconds + 100; second++) {
+      shard.record(0, Event.emit(at(second), lat(0), lon(0), 1));
+    }
+    shard.seal(seconds + 100, 0);
+    shard.decide(seconds + 103);
+    for (Reducer.Reading ahead = shard.foldOf(0).readAhead(); ahead.step(); ) {}
+    shard.restart();
+    shard.record(1, Event.emit(at(5000), lat(0), lon(0), 7));
+    long before = shard.scanned();
+
+    EventRequest request = new EventRequest(0, 0, 0, at(100), at(seconds + 100), List.of(0));
+    assertThat(shard.foldOf(0).respondTo(request).amount()).isEqualTo(seconds + 7);
+    assertThat(shard.scanned() - before).isLessThanOrEqualTo(1200);
+  }
+
   private static Mission budget(long under, int seconds) {
     PlaceSpec zone = new PlaceSpec("zone", Field.square(-10, -10, 20), under);
     RuleSpec rule =

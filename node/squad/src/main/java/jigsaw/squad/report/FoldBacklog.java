@@ -12,7 +12,8 @@ import jigsaw.squad.state.StoredLogs;
 
 /**
  * Gives a fold that has just begun what is durable here and is not in its snapshot. New evidence
- * does not wait for it, since a fold takes events in any order.
+ * does not wait for it, since a fold takes events in any order. For the same reason the first pass
+ * over the agents takes only their latest events, which live Violations need.
  */
 public final class FoldBacklog {
   /** More than this for each agent is no takeover, and must not crowd out live evidence. */
@@ -30,8 +31,9 @@ public final class FoldBacklog {
   private final StoredLogs logs;
   private int slot;
   private long foldedEvents;
+  private boolean firstPass = true;
 
-  /** Whether this pass over the agents has met something that cannot be read now. */
+  /** Whether this pass over the agents has left something, or met what cannot be read now. */
   private boolean skipped;
 
   FoldBacklog(SquadReplica squad, SquadFold fold, StoredLogs logs) {
@@ -53,6 +55,7 @@ public final class FoldBacklog {
     if (slot == squad.agents.size()) {
       slot = 0;
       skipped = false;
+      firstPass = false;
     }
     int events = 0;
     while (events < EntryBatch.STEP_EVENTS && slot < squad.agents.size()) {
@@ -72,6 +75,14 @@ public final class FoldBacklog {
 
   private int foldNext(AgentReplica agent, int mostEvents) {
     RangeSet events = unfolded(agent, LogKind.EVENTS, fold.foldedEvents(agent.index));
+    if (firstPass && !events.isEmpty()) {
+      long latestFrom = agent.durable.events().max() - SHORT_EVENTS_EACH + 1;
+      events = events.within(Math.max(1, latestFrom), Long.MAX_VALUE);
+      if (events.isEmpty()) {
+        skipped = true;
+        return 0;
+      }
+    }
     if (!events.isEmpty()) {
       long from = events.first(0);
       EventBatch batch =

@@ -219,6 +219,7 @@ final class EmissionReducer implements Reducer {
     if (near != null) {
       near.write(out);
     }
+    subtotals.write(out);
   }
 
   @Override
@@ -239,6 +240,9 @@ final class EmissionReducer implements Reducer {
     wholeFromSecond = version < 3 ? tallies.eventsFromSecond() : in.varint();
     if (near != null) {
       near.restore(in);
+    }
+    if (version > 4) {
+      subtotals.restore(in);
     }
   }
 }

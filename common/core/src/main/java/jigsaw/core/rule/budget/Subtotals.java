@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
@@ -29,6 +32,7 @@ final class Subtotals {
   private static final int READ_EVENTS = 64;
 
   private static final long[] NO_ZONES = {};
+  private static final long NOTHING_EXPIRED = -1;
 
   /** The seconds {@code [from, to)}. */
   private record Span(long from, long to) {}
@@ -74,6 +78,46 @@ final class Subtotals {
 
   void clear() {
     spans.clear();
+  }
+
+  /** Saves the long spans, which a replica that takes over could not read in time. */
+  void write(ByteWriter out) {
+    out.varint(rule.places().count())
+        .list(
+            spans.entrySet().stream()
+                .filter(held -> held.getKey().to() - held.getKey().from() == longSpan)
+                .filter(held -> held.getKey().from() * 1000 > held.getValue().expiredThroughMs())
+                .toList(),
+            (held, to) -> write(held.getValue(), to.varint(held.getKey().from())));
+  }
+
+  private static void write(Sums sums, ByteWriter out) {
+    out.list(
+        new TreeMap<>(sums.byAgent()).entrySet(),
+        (own, to) ->
+            Arrays.stream(own.getValue())
+                .forEach(to.varint(own.getKey()).varint(own.getValue().length)::varint));
+  }
+
+  /** Sums from before a zone was added lack it, and are dropped. */
+  void restore(ByteReader in) {
+    boolean sameZones = in.index() == rule.places().count();
+    for (int left = in.count(); left > 0; left--) {
+      long from = in.varint();
+      Sums sums = new Sums(new HashMap<>(), NOTHING_EXPIRED);
+      for (int agents = in.count(); agents > 0; agents--) {
+        int agent = in.index();
+        long[] own = new long[in.count()];
+        if (own.length % 4 != 0) {
+          throw new MalformedException("a zone's sum is cut short");
+        }
+        Arrays.setAll(own, _ -> in.varint());
+        sums.byAgent().put(agent, own);
+      }
+      if (sameZones) {
+        spans.putLast(new Span(from, from + longSpan), sums);
+      }
+    }
   }
 
   long prefetch() {

@@ -16,7 +16,7 @@ log to the real `Checker`, and compares both with the `Truth`.
 |---|---|
 | a late line that is lost before the agent has synced it | its source had vouched for that time |
 | an action before the first word of a client with no numbers and no `concerns`, beside others like it | they vouch for every action |
-| lasting doubt after a client hangs up before its first line, or among several with no numbers and no `concerns` | the agent cannot tell that each is back |
+| lasting doubt after a connection ends before its first line is stored. Also after one with no numbers and no `concerns` ends, beside others or during an `off` | the agent cannot tell that each is back |
 | a confirmed action that ends as a blind, after a power cut, a sleep or a step of the clock | its time may be lost |
 
 The robot never changes its clock or sleeps while a line is on its way, and never returns from an `off` with no numbers to an agent that was stopped cleanly.

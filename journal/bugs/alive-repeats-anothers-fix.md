@@ -6,7 +6,7 @@
 
 **Cause.** A lone source could vouch for the place without ever having given one, and so could a source of positions after a gap in its numbers.
 
-**Fix.** An `alive` repeats a fix only once its source has given one, and not after a gap until it gives another.
+**Fix.** An `alive` repeats a fix only once its source has given one, and not after a gap or a refused fix until it gives a newer one.
 
 **Test.** `WholeAgentPropertyTest`.
 

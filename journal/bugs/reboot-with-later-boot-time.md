@@ -8,6 +8,8 @@
 
 **Fix.** So does one that is no longer than the silence before it, counted from when the last position was sent.
 
+A picture that is reported before the first position is dated by that position's clock too, where it had been dated at its arrival.
+
 **Test.** `WholeAgentPropertyTest`.
 
 **Cost.** A link that stalls for longer than the vehicle has run counts as a reboot, which is brief doubt.

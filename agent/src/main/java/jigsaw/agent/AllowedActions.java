@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class AllowedActions {
   private final Staging staging;
+  private final RosterHistory enrolled;
   private RosterHistory roster;
   private boolean isClustersWord;
 
   AllowedActions(Staging staging, RosterHistory enrolled) {
     this.staging = staging;
+    this.enrolled = enrolled;
     roster = enrolled;
   }
 
@@ -43,15 +45,16 @@ final class AllowedActions {
 
   /** The doubt, once, for what new rows have allowed before that time and is not reported. */
   List<Event> catchUp(Concerns reported, long untilMs) {
-    KnownRow known = staging.knownRow();
-    if (known != null && (known.fromMs() == roster.amendedMs() || isForgotten(known))) {
+    KnownRow stored = staging.knownRow();
+    if (stored != null && (stored.fromMs() == roster.amendedMs() || isForgotten(stored))) {
       return List.of();
     }
-    staging.setKnownRow(new KnownRow(roster.amendedMs(), actionsOf(roster.latest())));
+    KnownRow known = stored == null ? latestOf(enrolled) : stored;
+    staging.setKnownRow(latestOf(roster));
     List<Event> blinds = new ArrayList<>();
     for (ServicePeriod.Row before : roster.service().earlierRows()) {
       long fromMs = before.untilMs();
-      if (known != null && known.fromMs() < fromMs && fromMs < untilMs) {
+      if (known.fromMs() < fromMs && fromMs < untilMs) {
         ServicePeriod.Row row = roster.rowAt(fromMs);
         Stream<String> added =
             actionsOf(row.spec()).stream().filter(word -> !known.actions().contains(word));
@@ -67,6 +70,10 @@ final class AllowedActions {
   /** After a restore, the cluster's own roster may be the older one. */
   private boolean isForgotten(KnownRow known) {
     return known.fromMs() > roster.amendedMs() && !isClustersWord;
+  }
+
+  private static KnownRow latestOf(RosterHistory rows) {
+    return new KnownRow(rows.amendedMs(), actionsOf(rows.latest()));
   }
 
   private static @Nullable Concerns lacking(Stream<String> actions, Concerns reported) {

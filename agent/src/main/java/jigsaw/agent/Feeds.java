@@ -116,6 +116,9 @@ final class Feeds {
         line.isNumbered() && line.kind() == Line.Kind.EVENT && !sources.isBehindItsFeed(line);
     if (unread || (line.hasEvent() && !gapShows)) {
       off.end(line.earliestMs());
+      if (unread || !StandIns.isAction(line.event())) {
+        sources.loseFix(line.timeMs());
+      }
       recorder.refuse(unread ? Concerns.ALL : Concerns.of(line.event()), line.timeMs());
     }
     return Receipt.FULL;
@@ -241,6 +244,7 @@ final class Feeds {
   private Receipt lose(Line line) {
     long untilMs = Math.min(line.timeMs(), clockMs.getAsLong());
     undatedFix = null;
+    sources.loseFix(untilMs);
     // Once a log's service has ended its clock stands still, and a later loss is outside the log.
     if (line.timeMs() - untilMs <= RobotClock.SLACK_MS || recorder.completeMs() < untilMs) {
       long earliestMs = Math.min(line.earliestMs(), untilMs);

@@ -23,6 +23,9 @@ public final class RobotClock {
   /** While the time is in question, a round trip that is slower than this is tried again. */
   private static final long QUICK_MS = 120;
 
+  /** A round trip that takes longer has sat out a jam, and is no measure of a slow link. */
+  private static final long JAMMED_MS = 4000;
+
   private static final int TRIES = 4;
 
   /** A node's own clock may leap and come back, so a leap of the cluster's must last this long. */
@@ -202,6 +205,7 @@ public final class RobotClock {
     if (Math.abs(gapMs - systemGapMs) > SLACK_MS) {
       leaptMs += longestSleepMs(systemGapMs - gapMs);
       leapSeenMs = steadyMs();
+      tries = 0;
       quickest = null;
       systemGapMs = gapMs;
       systemLeapt = true;
@@ -261,6 +265,9 @@ public final class RobotClock {
     }
     if (!agrees) {
       sure = false;
+      if (roundTripMs > JAMMED_MS) {
+        return Reading.UNSURE;
+      }
       sample = quickestWith(sample, roundTripMs);
       if (sample.widthMs() > QUICK_MS && tries < TRIES) {
         return Reading.UNSURE;

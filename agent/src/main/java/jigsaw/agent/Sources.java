@@ -67,6 +67,8 @@ final class Sources {
   private final Map<String, Long> gapsSeenMs = new HashMap<>();
   private final AllowedActions allowed;
   private long startMs;
+  private long placedMs;
+  private long lostMs;
   private @Nullable Concerns unreported;
   private long unreportedThroughMs;
 
@@ -123,6 +125,7 @@ final class Sources {
       off.hear(line.event(), line.earliestMs());
       if (placesRobot(line)) {
         staging.setLocator(keyOf(line));
+        placedMs = Math.max(placedMs, line.timeMs());
       }
     }
     for (LineSource source : all()) {
@@ -204,11 +207,19 @@ final class Sources {
 
   /** Whether the line's source can say that the robot has not moved. */
   boolean locates(Line line) {
+    if (placedMs < lostMs - RobotClock.SLACK_MS || line.timeMs() < placedMs - RobotClock.SLACK_MS) {
+      return false;
+    }
     LineSource source = staging.source(keyOf(line));
     if (source == null || !source.concerns().isAll()) {
       return source != null && source.concerns().position() && !staging.locator().isEmpty();
     }
     return staging.locator().equals(source.key());
+  }
+
+  /** A fix up to that time may be lost, so no earlier one that comes late may be repeated. */
+  void loseFix(long timeMs) {
+    lostMs = Math.max(lostMs, timeMs);
   }
 
   /** A position does, and so does any other fix of the source that answers for the position. */
@@ -335,6 +346,7 @@ final class Sources {
 
   /** A new client may report more than any before it, but it does not vouch for the past. */
   private void doubtUnreportedUntil(long timeMs) {
+    raised.addAll(doubtOfUnheardChanges(timeMs));
     Event blind = reportedAt(timeMs) == null ? null : doubtOfUnreported(timeMs, 0);
     if (blind != null) {
       raised.add(blind);

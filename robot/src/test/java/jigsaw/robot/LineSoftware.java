@@ -158,7 +158,7 @@ final class LineSoftware implements Software {
     Program program = programs.get(random.nextInt(programs.size()));
     if (way == Way.SOCKET && program.connected && story.isAwake() && random.nextBoolean()) {
       story.note("%s hangs up", program.name);
-      leftSilently |= !program.spoke;
+      leftSilently |= !program.numbered && program.concerns == null && resting;
       var _ = agent.submit(Line.of(Line.Kind.END, 0).from(program.client).onArrival());
       program.lose(true);
       program.connectsMs = nowMs() + random.nextLong(random.nextBoolean() ? 1000 : 20_000);
@@ -166,6 +166,7 @@ final class LineSoftware implements Software {
       program.garbles = way != Way.LIBRARY;
     } else if (program.timed && !resting) {
       program.stallsUntilMs = nowMs() + random.nextLong(random.nextInt(4) == 0 ? 40_000 : 8000);
+      program.pipe.forEach(said -> said.late |= !program.numbered && programs.size() > 1);
       story.note("%s stalls for %d", program.name, program.stallsUntilMs - nowMs());
     }
   }
@@ -276,7 +277,10 @@ final class LineSoftware implements Software {
     int client;
     long number;
     boolean connected;
-    boolean spoke;
+
+    /** When the agent first took a line of this connection. */
+    long heardMs;
+
     boolean garbles;
 
     /** The agent has confirmed one of its events. */
@@ -339,12 +343,14 @@ final class LineSoftware implements Software {
     void lose(boolean keepsWhatWasRead) {
       for (Said said : recent) {
         boolean unsynced = !keepsWhatWasRead && said.writtenMs > nowMs() - SYNCED_MS;
-        boolean lost = !said.answered || (way == Way.LIBRARY && unsynced);
+        boolean lost = !said.answered || ((way == Way.LIBRARY || !said.stored) && unsynced);
         said.stored &= !lost;
         if (lost && said.late && said.action != null) {
           said.action.hidden = true;
         }
       }
+      long safeMs = keepsWhatWasRead ? nowMs() : nowMs() - SYNCED_MS;
+      leftSilently |= way == Way.SOCKET && connected && heardMs > safeMs;
       connected = false;
       stallsUntilMs = 0;
       pipe.clear();
@@ -360,7 +366,7 @@ final class LineSoftware implements Software {
 
     private void connect() {
       connected = true;
-      spoke = false;
+      heardMs = Long.MAX_VALUE;
       client = way == Way.SOCKET ? ++clients : Line.SOLE_CLIENT;
       story.note("%s connects", name);
       if (way == Way.SOCKET) {
@@ -387,7 +393,6 @@ final class LineSoftware implements Software {
       boolean taken = story.isAwake() || way == Way.LIBRARY;
       while (taken && !pipe.isEmpty() && nowMs() >= stallsUntilMs) {
         Said said = pipe.remove();
-        spoke = true;
         said.writtenMs = said.late ? nowMs() : said.writtenMs;
         var _ = deliver(said).thenAccept(recorded -> hear(said, recorded));
       }
@@ -415,6 +420,7 @@ final class LineSoftware implements Software {
     private void hear(Said said, boolean recorded) {
       said.answered = true;
       said.stored |= recorded;
+      heardMs = recorded ? Math.min(heardMs, nowMs()) : heardMs;
       known |= recorded && said.line.kind() == Line.Kind.EVENT;
       if (said.action != null && recorded && way != Way.LIBRARY) {
         said.action.confirmed = true;

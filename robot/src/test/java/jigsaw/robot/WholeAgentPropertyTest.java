@@ -31,7 +31,8 @@ class WholeAgentPropertyTest {
   @ParameterizedTest
   @ValueSource(
       longs = {
-        17, 83, 139, 229, 262, 280, 369, 391, 569, 693, 1466, 1893, 3423, 3454, 4497, 6037, 8574
+        17, 83, 139, 229, 262, 280, 369, 391, 569, 693, 1466, 1893, 3423, 3454, 4497, 6037, 8574,
+        20384, 20869, 22150, 23325, 25003
       })
   void aSeedThatFoundABugKeepsEveryPromise(long seed) {
     assertThat(brokenBy(seed)).isEmpty();

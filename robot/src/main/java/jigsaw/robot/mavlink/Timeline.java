@@ -68,6 +68,12 @@ final class Timeline {
       DatedFrame next;
       do {
         next = waiting.remove();
+        if (next.epoch() == null) {
+          // It came before the first position, whose clock can still date a picture that it tells
+          // of.
+          boolean own = next.frame().component() == position.frame().component();
+          next = new DatedFrame(next.frame(), next.timeMs(), null, position.epoch(), own);
+        }
         dated.add(next.at(Math.min(next.timeMs(), sentMs)));
       } while (!isNewPosition(next));
     }

@@ -1,0 +1,13 @@
+# Jams were taken for a slow link
+
+**Found by** [the agent's property test](../whole-agent-test.md).
+
+**How it showed.** After sleeps between jams, stamps were up to 11 s off. They were under doubt, but still gave false Violations.
+
+**Cause.** The clock settled for the quickest of four round trips. It counted trips that had sat out a jam, and tries from before the last leap.
+
+**Fix.** A round trip of over 4 s settles nothing, and each leap begins the tries again.
+
+**Test.** `WholeAgentPropertyTest`.
+
+**Cost.** On a link whose every round trip takes over 4 s, lines wait in the spool. On one that is slow but quicker than that, stamps are still recorded under doubt, and can prove a Violation.

@@ -27,6 +27,7 @@ import jigsaw.files.trace.ActionLookalikes;
 import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.net.ClusterTrust;
+import jigsaw.net.Kernel;
 import jigsaw.net.NettyHost;
 import jigsaw.net.SpoolLock;
 import jigsaw.net.TlsDialer;
@@ -128,7 +129,7 @@ public final class RobotAgent implements AutoCloseable {
             });
     try {
       loop = host.newLoop("jigsaw-agent");
-      Boot boot = Boot.ofThisMachine();
+      Boot boot = boot();
       RobotClock robotClock = new RobotClock(loop, enrolment.mission().tolerance(), boot);
       clock = robotClock;
       sleeps = new SleepCounter(robotClock, boot);
@@ -382,6 +383,11 @@ public final class RobotAgent implements AutoCloseable {
     } catch (CompletionException e) {
       throw e.getCause() instanceof NotRecordedException cause ? cause : e;
     }
+  }
+
+  static Boot boot() {
+    return new Boot(
+        Kernel.bootId().orElse(Boot.UNNAMED), () -> Kernel.sleptMs().orElse(Boot.UNTOLD));
   }
 
   private static int e7(double degrees) {

@@ -55,6 +55,7 @@ final class WaitingRoom {
   private boolean busy;
   private boolean restarted;
   private long events;
+  private long startPosition = -1;
 
   WaitingRoom(GroupParts group, SpooledLog log, BooleanSupplier mayRelease, Exit exit) {
     this.log = log;
@@ -74,12 +75,13 @@ final class WaitingRoom {
     return lines.isEmpty();
   }
 
-  /** How many numbers the lines that wait will probably take. */
+  /** How many numbers the lines that wait will probably take, less this run's own start. */
   long events() {
-    return events;
+    return events - (startPosition >= lines.tailPosition() - lines.pagedBytes() ? 1 : 0);
   }
 
   void add(Waiting.Written next) {
+    startPosition = next instanceof Waiting.Started ? lines.endPosition() : startPosition;
     lines.add(next.encode());
     undated |= !(next instanceof Waiting.Timed);
     events += next.takesNumber() ? 1 : 0;

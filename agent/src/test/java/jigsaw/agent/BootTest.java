@@ -10,7 +10,7 @@ class BootTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void linuxTellsThatTimeAwakeIsNoSleep() throws InterruptedException {
-    Boot boot = Boot.ofThisMachine();
+    Boot boot = RobotAgent.boot();
     long beforeMs = boot.sleptMs().getAsLong();
     Thread.sleep(3 * RobotClock.SLACK_MS);
 

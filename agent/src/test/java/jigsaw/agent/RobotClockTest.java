@@ -218,6 +218,17 @@ class RobotClockTest {
     assertThat(rig.squad.events).containsKey(urgent.seq());
   }
 
+  @Test
+  void aLineThatWaitsForTheTimeIsToldTheNumberThatItWillGet() {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 0);
+    long seq = robot.tell(robot.numbered(robot.picture(0))).seq();
+    robot.rig.robot.radio().up();
+    robot.work(5, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT)).extracting(Event::seq).containsExactly(seq);
+  }
+
   private void stepCluster(long byMs) {
     for (int node = 0; node < 3; node++) {
       robot.world.machine(node).stepClock(byMs);

@@ -14,8 +14,8 @@ import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.files.text.Json;
+import jigsaw.robot.RobotTruth.Action;
 import jigsaw.robot.Story.Way;
-import jigsaw.robot.Truth.Action;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -51,7 +51,7 @@ final class LineSoftware implements Software {
 
   private final Story story;
   private final SimAgent agent;
-  private final Truth truth;
+  private final RobotTruth truth;
   private final RandomGenerator random;
   private final Way way;
   private final boolean padded;
@@ -75,16 +75,17 @@ final class LineSoftware implements Software {
     feed = newFeed();
     boolean numbered = random.nextBoolean();
     if (random.nextInt(3) == 0 || (!numbered && way != Way.SOCKET)) {
-      programs.add(new Program("main", Truth.DEEDS, null, numbered));
+      programs.add(new Program("main", RobotTruth.DEEDS, null, numbered));
     } else {
       boolean named = random.nextInt(3) > 0;
       boolean mixed = way == Way.SOCKET && random.nextInt(4) == 0;
-      Concerns camera = Concerns.collect(Truth.IMAGERY);
-      List<String> collects = named ? List.of(Truth.IMAGERY) : List.of(Truth.IMAGERY, Truth.RADIO);
+      Concerns camera = Concerns.collect(RobotTruth.IMAGERY);
+      List<String> collects =
+          named ? List.of(RobotTruth.IMAGERY) : List.of(RobotTruth.IMAGERY, RobotTruth.RADIO);
       programs.add(new Program("pilot", List.of(), named ? Concerns.POSITION : null, numbered));
       programs.add(new Program("camera", collects, named ? camera : null, numbered != mixed));
       programs.add(
-          new Program("radio", List.of(Truth.EMIT), named ? Concerns.EMIT : null, numbered));
+          new Program("radio", List.of(RobotTruth.EMIT), named ? Concerns.EMIT : null, numbered));
     }
     pilot = programs.getFirst();
     story.note("%s", programs);

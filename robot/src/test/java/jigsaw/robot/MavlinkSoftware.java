@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.SimAgent;
-import jigsaw.robot.Truth.Action;
-import jigsaw.robot.Truth.Film;
+import jigsaw.robot.RobotTruth.Action;
+import jigsaw.robot.RobotTruth.Film;
 import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.LiveVehicle;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ final class MavlinkSoftware implements Software {
 
   private final Story story;
   private final SimAgent agent;
-  private final Truth truth;
+  private final RobotTruth truth;
   private final RandomGenerator random;
   private final SimVehicle vehicle;
   private final Deque<Frame> queued = new ArrayDeque<>();
@@ -58,7 +58,7 @@ final class MavlinkSoftware implements Software {
 
   @Override
   public List<String> deeds() {
-    return List.of(Truth.IMAGERY);
+    return List.of(RobotTruth.IMAGERY);
   }
 
   @Override
@@ -74,7 +74,11 @@ final class MavlinkSoftware implements Software {
             MavlinkFeed.ANY_SYSTEM,
             () ->
                 LiveVehicle.Cameras.of(
-                        Truth.IMAGERY, agent.mission(), 0, agent.systemMs(), Set.of(vehicle.camera))
+                        RobotTruth.IMAGERY,
+                        agent.mission(),
+                        0,
+                        agent.systemMs(),
+                        Set.of(vehicle.camera))
                     .resumed(resumed),
             _ -> {});
   }
@@ -111,7 +115,7 @@ final class MavlinkSoftware implements Software {
     vehicle.hasFix = nowMs() >= unfixedUntilMs;
     // With no fix, the estimate is good for a while and then wanders off.
     boolean astray = !vehicle.hasFix && nowMs() > unfixedFromMs + ESTIMATE_MS;
-    vehicle.report(Truth.fix(0, truth.eastM(nowMs()) - (astray ? 20 : 0)));
+    vehicle.report(RobotTruth.fix(0, truth.eastM(nowMs()) - (astray ? 20 : 0)));
     List<Report> due = reports.stream().filter(report -> report.dueMs <= nowMs()).toList();
     reports.removeAll(due);
     due.forEach(report -> report.send.run());

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The part of a robot that reports to its agent. It awaits no reply. */
 interface Software {
-  /** What it reports of {@link Truth#DEEDS}, if the roster allows that. */
+  /** What it reports of {@link RobotTruth#DEEDS}, if the roster allows that. */
   List<String> deeds();
 
   /** A run of the agent has begun. */

@@ -55,14 +55,14 @@ final class Story {
     DOWN
   }
 
-  final Truth truth = new Truth();
+  final RobotTruth truth = new RobotTruth();
   final SimAgent agent;
   final RandomGenerator random;
   final Way way;
   private final World world;
   private final Machine machine;
   private final List<Fault> faults = new ArrayList<>();
-  private final List<String> carried = new ArrayList<>(List.of(Truth.IMAGERY));
+  private final List<String> carried = new ArrayList<>(List.of(RobotTruth.IMAGERY));
   private final List<String> notes = new ArrayList<>();
   private final Software software;
   private Mission mission;
@@ -82,9 +82,9 @@ final class Story {
       }
     }
     if (way != Way.MAVLINK) {
-      carried.add(Truth.EMIT);
+      carried.add(RobotTruth.EMIT);
     }
-    mission = Truth.mission(carried);
+    mission = RobotTruth.mission(carried);
     boolean small = faults.contains(Fault.SMALL_SPOOL);
     long spoolBytes =
         small ? 2 * AgentSettings.MIN_SPOOL_BYTES : AgentSettings.DEFAULT.spoolBytes();
@@ -141,7 +141,7 @@ final class Story {
 
   /** Whether the robot has been given a kind that nothing reports. */
   boolean hasUnreportedKind() {
-    return carried.contains(Truth.RADIO) && !software.deeds().contains(Truth.RADIO);
+    return carried.contains(RobotTruth.RADIO) && !software.deeds().contains(RobotTruth.RADIO);
   }
 
   /** Whether an operator must end some doubt, by retiring a client. */
@@ -176,13 +176,13 @@ final class Story {
       return;
     }
     if (random.nextInt(40) == 0) {
-      truth.headFor(random.nextDouble(Truth.LENGTH_M));
+      truth.headFor(random.nextDouble(RobotTruth.LENGTH_M));
     }
     String deed = carried.get(random.nextInt(carried.size()));
     long nowMs = world.wallMs();
     if (random.nextInt(20) > 0
-        || nowMs < Truth.STARTS_MS + 1000
-        || (deed.equals(Truth.RADIO) && nowMs < radioFromMs)) {
+        || nowMs < RobotTruth.STARTS_MS + 1000
+        || (deed.equals(RobotTruth.RADIO) && nowMs < radioFromMs)) {
       return;
     }
     if (software.deeds().contains(deed)) {
@@ -255,10 +255,10 @@ final class Story {
   }
 
   private void addKind() {
-    if (!carried.contains(Truth.RADIO)) {
-      carried.add(Truth.RADIO);
-      radioFromMs = Math.ceilDiv(world.wallMs() + 1, Truth.WINDOW_MS) * Truth.WINDOW_MS;
-      mission = Amendment.apply(mission, Truth.mission(carried), radioFromMs).mission();
+    if (!carried.contains(RobotTruth.RADIO)) {
+      carried.add(RobotTruth.RADIO);
+      radioFromMs = Math.ceilDiv(world.wallMs() + 1, RobotTruth.WINDOW_MS) * RobotTruth.WINDOW_MS;
+      mission = Amendment.apply(mission, RobotTruth.mission(carried), radioFromMs).mission();
       note("it may collect radio from %d", radioFromMs - World.START_MS);
       radioFromMs += 1000;
       agent.announce(mission);

@@ -13,8 +13,8 @@ import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.World;
-import jigsaw.robot.Truth.Action;
-import jigsaw.robot.Truth.Film;
+import jigsaw.robot.RobotTruth.Action;
+import jigsaw.robot.RobotTruth.Film;
 
 /** Compares the log of a {@link Story}, and the verdicts that it gives, with the truth. */
 final class StoryCheck {
@@ -24,16 +24,16 @@ final class StoryCheck {
   /** How far it could get between two fixes, with their error and the rounding of distances. */
   private static final double TOO_CLOSE_M = 40;
 
-  private static final int CROWDING = Truth.DEEDS.size();
+  private static final int CROWDING = RobotTruth.DEEDS.size();
 
   /** The end of a recording shows in the camera's next answer. */
   private static final long ANSWER_MS = 2500 + Story.STEP_MS;
 
   /** Nothing before this is still being settled when the story ends. */
-  private static final long JUDGED_MS = Story.ENDS_MS - 2 * Truth.WINDOW_MS;
+  private static final long JUDGED_MS = Story.ENDS_MS - 2 * RobotTruth.WINDOW_MS;
 
   private final Story story;
-  private final Truth truth;
+  private final RobotTruth truth;
   private final List<Event> log;
   private final List<Verdict> verdicts = new ArrayList<>();
   private final List<String> broken = new ArrayList<>();
@@ -57,20 +57,21 @@ final class StoryCheck {
     check.eachActionCountsOnce();
     check.nothingIsMadeUp();
     if (!story.mayStayInDoubt()) {
-      check.healthIsClear(story.isFaulty() ? JUDGED_MS - 2 * Truth.WINDOW_MS : Truth.STARTS_MS);
+      check.healthIsClear(
+          story.isFaulty() ? JUDGED_MS - 2 * RobotTruth.WINDOW_MS : RobotTruth.STARTS_MS);
     }
     return check.broken;
   }
 
   private void noBreachIsClear() {
     for (Action action : truth.actions) {
-      if (!action.hidden && isNear(Truth.eastM(action.event), -1)) {
+      if (!action.hidden && isNear(RobotTruth.eastM(action.event), -1)) {
         // The breach lasts for a window, and may show in the next if it is that close.
         long timeMs = action.event.timeMs() + CLOCK_MS;
-        require(!isClear(Truth.DEEDS.indexOf(action.deed), timeMs), "FALSE_CLEAR", action);
+        require(!isClear(RobotTruth.DEEDS.indexOf(action.deed), timeMs), "FALSE_CLEAR", action);
       }
     }
-    for (long timeMs : steps(Truth.STARTS_MS, JUDGED_MS).toArray()) {
+    for (long timeMs : steps(RobotTruth.STARTS_MS, JUDGED_MS).toArray()) {
       if (isNear(truth.eastM(timeMs), -1)) {
         boolean shows = !isClear(CROWDING, timeMs) || !isClear(CROWDING, timeMs + CLOCK_MS);
         require(shows, "FALSE_CLEAR", "in the cell at " + since(timeMs));
@@ -86,7 +87,7 @@ final class StoryCheck {
   private void noViolationIsFalse() {
     for (Verdict verdict : verdicts) {
       if (verdict.answer() == Answer.VIOLATION) {
-        for (long ms = verdict.fromMs(); ms < verdict.toMs(); ms += Truth.WINDOW_MS) {
+        for (long ms = verdict.fromMs(); ms < verdict.toMs(); ms += RobotTruth.WINDOW_MS) {
           require(
               verdict.rule() != Verdict.LIMITS && comesClose(verdict.rule(), ms, FIX_M),
               "FALSE_VIOLATION",
@@ -119,7 +120,7 @@ final class StoryCheck {
       if (event.hasFix() && event.type() != EventType.BLIND) {
         boolean wasThere =
             steps(event.timeMs() - CLOCK_MS, event.timeMs() + CLOCK_MS + Story.STEP_MS)
-                .anyMatch(ms -> Math.abs(truth.eastM(ms) - Truth.eastM(event)) <= FIX_M);
+                .anyMatch(ms -> Math.abs(truth.eastM(ms) - RobotTruth.eastM(event)) <= FIX_M);
         // An autopilot's estimate is doubted only once its receiver has spoken.
         boolean withdrawn = story.way == Story.Way.MAVLINK && isUnplacedAt(event.timeMs());
         require(
@@ -127,7 +128,7 @@ final class StoryCheck {
             "MISPLACED",
             "number " + event.seq() + " at " + since(event.timeMs()));
       }
-      if (event.type() == EventType.COLLECT && Truth.idOf(event) == 0) {
+      if (event.type() == EventType.COLLECT && RobotTruth.idOf(event) == 0) {
         boolean filmed = truth.films.stream().anyMatch(film -> mayRoll(film, event.timeMs()));
         require(filmed, "MADE_UP", "number " + event.seq() + " at " + since(event.timeMs()));
       }
@@ -142,8 +143,9 @@ final class StoryCheck {
 
   private void healthIsClear(long fromMs) {
     for (int rule = 0; rule <= CROWDING; rule++) {
-      boolean blind = rule == Truth.DEEDS.indexOf(Truth.RADIO) && story.hasUnreportedKind();
-      for (long ms = fromMs; ms < JUDGED_MS && !blind; ms += Truth.WINDOW_MS) {
+      boolean blind =
+          rule == RobotTruth.DEEDS.indexOf(RobotTruth.RADIO) && story.hasUnreportedKind();
+      for (long ms = fromMs; ms < JUDGED_MS && !blind; ms += RobotTruth.WINDOW_MS) {
         require(
             isClear(rule, ms) || comesClose(rule, ms, TOO_CLOSE_M),
             "NEVER_CLEAR",
@@ -154,17 +156,17 @@ final class StoryCheck {
 
   /** Whether the rule is broken in the window that begins then, or nearly so. */
   private boolean comesClose(int rule, long windowMs, double marginM) {
-    long untilMs = windowMs + Truth.WINDOW_MS + 1000;
+    long untilMs = windowMs + RobotTruth.WINDOW_MS + 1000;
     if (rule == CROWDING) {
       return steps(windowMs - Tolerance.DEFAULT.silenceMs() - CLOCK_MS, untilMs)
           .anyMatch(ms -> isNear(truth.eastM(ms), marginM));
     }
-    long fromMs = windowMs - Truth.WINDOW_MS - 1000;
+    long fromMs = windowMs - RobotTruth.WINDOW_MS - 1000;
     return truth.actions.stream()
-            .filter(action -> action.deed.equals(Truth.DEEDS.get(rule)))
+            .filter(action -> action.deed.equals(RobotTruth.DEEDS.get(rule)))
             .map(action -> action.event)
             .filter(event -> fromMs <= event.timeMs() && event.timeMs() <= untilMs)
-            .anyMatch(event -> isNear(Truth.eastM(event), marginM))
+            .anyMatch(event -> isNear(RobotTruth.eastM(event), marginM))
         || (rule == 0
             && steps(fromMs, untilMs)
                 .filter(ms -> isNear(truth.eastM(ms), marginM))
@@ -184,14 +186,14 @@ final class StoryCheck {
   private static boolean tellsOf(Event event, Action action) {
     return event.type() == action.event.type()
         && event.latE7() == action.event.latE7()
-        && Truth.deedOf(event).equals(action.deed);
+        && RobotTruth.deedOf(event).equals(action.deed);
   }
 
   private static boolean standsFor(Event event, String deed, long timeMs) {
     Concerns concerns = Concerns.of(event);
     boolean unplaced = event.type() == EventType.COLLECT && !event.hasFix();
     return (event.type() == EventType.BLIND || unplaced)
-        && (deed.equals(Truth.EMIT) ? concerns.emissions() : concerns.collectionOf(deed))
+        && (deed.equals(RobotTruth.EMIT) ? concerns.emissions() : concerns.collectionOf(deed))
         && event.timeMs() - CLOCK_MS <= timeMs
         && timeMs <= Math.max(event.timeMs(), event.value()) + CLOCK_MS;
   }
@@ -205,7 +207,7 @@ final class StoryCheck {
   }
 
   private static boolean isNear(double eastM, double marginM) {
-    return Math.abs(eastM - Truth.MIDDLE_M) <= Truth.NEAR_M + marginM;
+    return Math.abs(eastM - RobotTruth.MIDDLE_M) <= RobotTruth.NEAR_M + marginM;
   }
 
   private static LongStream steps(long fromMs, long untilMs) {

@@ -25,7 +25,7 @@ import org.locationtech.jts.geom.GeometryFactory;
  * What a robot really does, as it drives to and fro on a line from west to east. Any one action
  * near the middle of that line breaks a rule, and so does being there.
  */
-final class Truth {
+final class RobotTruth {
   static final long WINDOW_MS = 5000;
   static final long STARTS_MS = World.START_MS + WINDOW_MS;
   static final double LENGTH_M = 200;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -163,6 +164,28 @@ class StolenNodeTest {
             loop.schedule(100_000, () -> call(dialer, loop, told));
           }
         });
+  }
+
+  @Test
+  void aRevocationBringsBackNoTokenThatWasReplacedWhileItWaited() throws Exception {
+    String first = cluster.folder().adminToken();
+    FutureTask<Void> revocation =
+        new FutureTask<>(
+            () -> {
+              revoke();
+              return null;
+            });
+    Thread.ofPlatform().start(revocation);
+    while (cluster.folder().adminToken().equals(first) && !revocation.isDone()) {
+      Thread.sleep(50);
+    }
+    String replaced = cluster.folder().adminToken();
+
+    Jigsaw.succeed("key", "renew-tokens", "--cluster", dir, "--reason", "leaked");
+    revocation.get();
+
+    assertThat(cluster.folder().adminToken()).isNotEqualTo(replaced);
+    order();
   }
 
   private void revoke() throws IOException, InterruptedException {

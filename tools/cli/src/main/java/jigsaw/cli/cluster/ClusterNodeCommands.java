@@ -139,7 +139,9 @@ final class ClusterNodeCommands {
                 + " this command stops sooner, run 'jigsaw key renew-tokens'.%n",
             name, SCRAPERS_NOTICE.toSeconds());
         Thread.sleep(SCRAPERS_NOTICE);
-        order.sendQuietlyWithTokens("tokens-renew", admin, OperatorTokens.newToken(nodes));
+        // Another command may have replaced the admin token meanwhile.
+        order.sendQuietlyWithTokens(
+            "tokens-renew", folder.adminToken(), OperatorTokens.newToken(nodes));
         System.err.printf(
             """
             Both tokens are replaced. %s also held the alert routes' secrets.

@@ -28,6 +28,15 @@ public final class Restores {
     return since.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(since));
   }
 
+  /** When the latest history began, or 0 if there has been no restore. */
+  public static long latestMs(Configuration configuration) {
+    return configuration.settings().entrySet().stream()
+        .filter(setting -> setting.getKey().startsWith(HISTORY))
+        .mapToLong(Restores::firstRevisionOf)
+        .max()
+        .orElse(0);
+  }
+
   /** The doubt for a person, with what ends it. */
   public static Optional<String> describeDoubt(Configuration configuration) {
     return doubtSinceMs(configuration).stream()

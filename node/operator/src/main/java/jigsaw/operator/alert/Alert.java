@@ -133,9 +133,14 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
     long toldEndMs =
         firing
             ? (endsMs != 0 ? endsMs : nowMs + INDEFINITELY_MS)
-            : Math.max(startsMs, Math.min(endsMs, nowMs - CLOCK_MARGIN_MS));
+            : pastEndMs(startsMs, endsMs, nowMs);
     alert.put("startsAt", Times.format(startsMs)).put("endsAt", Times.format(toldEndMs));
     return alert.put("generatorURL", link(console));
+  }
+
+  /** An end that Alertmanager takes at once, whatever its clock says. */
+  static long pastEndMs(long startsMs, long endsMs, long nowMs) {
+    return Math.max(startsMs, Math.min(endsMs, nowMs - CLOCK_MARGIN_MS));
   }
 
   private String joined(String list) {

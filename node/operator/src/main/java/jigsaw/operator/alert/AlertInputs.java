@@ -13,6 +13,7 @@ import jigsaw.operator.incident.IncidentAcknowledgements;
  *     watched long enough is left out
  * @param judging whether every shard is heard, and may decide
  * @param doubtSinceMs since when a restore keeps the cluster from deciding, or 0
+ * @param restoredMs when the cluster was last restored, or 0
  */
 record AlertInputs(
     List<Incident> incidents,
@@ -20,4 +21,5 @@ record AlertInputs(
     Map<String, Long> nodes,
     boolean judging,
     long doubtSinceMs,
+    long restoredMs,
     long nowMs) {}

@@ -35,6 +35,7 @@ final class AlertSender {
   private final AlertRoute route;
   private final PendingAlerts outbox;
   private final Receiver receiver;
+  private final ForgottenAlerts forgotten;
   private final String mission;
   private final String console;
 
@@ -52,6 +53,7 @@ final class AlertSender {
     this.route = route;
     this.outbox = new PendingAlerts(route, deliveries);
     this.receiver = isWebhook() ? route.receiver() : route.receiver().under("/api/v2/alerts");
+    this.forgotten = new ForgottenAlerts(route, receiver, deliveries, mission);
     this.mission = mission;
     this.console = console;
   }
@@ -72,7 +74,11 @@ final class AlertSender {
   /** Starts to send what is due, and returns the threads that it has started for that. */
   List<Thread> deliver(AlertInputs news) {
     round = new Round(news.nowMs(), System.nanoTime());
-    return lanes.replan(underWay -> plan(news, underWay));
+    List<Thread> started = new ArrayList<>(lanes.replan(underWay -> plan(news, underWay)));
+    if (!isWebhook() && !route.hasEnded()) {
+      forgotten.start(news).ifPresent(started::add);
+    }
+    return started;
   }
 
   /** Starts nothing more. */

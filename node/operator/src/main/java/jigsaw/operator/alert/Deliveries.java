@@ -56,6 +56,12 @@ public final class Deliveries {
     return delivery == null ? 0 : delivery.lastMs();
   }
 
+  /** Whether any route has been sent the alert. It reads every key. */
+  synchronized boolean hasFired(String id) {
+    String start = id + "+";
+    return byKey.keySet().stream().anyMatch(key -> key.startsWith(start));
+  }
+
   synchronized String region(String key) {
     Delivery delivery = byKey.get(key);
     return delivery == null ? "" : delivery.region();

@@ -71,7 +71,7 @@ sealed interface MonitorFault {
 
     @Override
     public String ended() {
-      return "The cluster judges again";
+      return "The cluster judges again. It has forgotten the alerts that it sent between the backup and the restore";
     }
   }
 }

@@ -5,7 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.operator.incident.Incident;
@@ -17,11 +20,14 @@ final class PendingAlerts {
   /** Alertmanager forgets its alerts when it restarts. */
   private static final long REFRESH_MS = 60_000;
 
+  private static final String AFTER_RESTORE = "-r";
+  private static final Pattern OUTAGE = Pattern.compile("(?:" + AFTER_RESTORE + "(\\d+))?-\\d+");
+
   private final AlertRoute route;
   private final Deliveries deliveries;
 
   /** The ids of what fires at the receiver, as of {@link #seenMark}. */
-  private final Set<String> firing = new TreeSet<>();
+  private final SortedSet<String> firing = new TreeSet<>();
 
   private long seenMark;
 
@@ -60,10 +66,8 @@ final class PendingAlerts {
       }
     }
     news.nodes()
-        .forEach(
-            (node, sinceMs) ->
-                addOutage(new MonitorFault.OfNode(node), sinceMs, news.nowMs(), due));
-    addOutage(new MonitorFault.AfterRestore(), news.doubtSinceMs(), news.nowMs(), due);
+        .forEach((node, sinceMs) -> addOutage(new MonitorFault.OfNode(node), sinceMs, news, due));
+    addOutage(new MonitorFault.AfterRestore(), news.doubtSinceMs(), news, due);
     Alert heartbeat = Alert.heartbeat(route, news.nowMs());
     if (news.judging() && !route.hasEnded() && !has(heartbeat.id(), true)) {
       due.add(heartbeat);
@@ -150,11 +154,17 @@ final class PendingAlerts {
                 .allMatch(was -> deliveries.atMs(keyOf(was, id, true)) == Deliveries.NEVER));
   }
 
-  /** An outage is numbered by those that the route has seen end, so every sender gives one id. */
-  private void addOutage(MonitorFault fault, long downSinceMs, long nowMs, List<Alert> due) {
+  /**
+   * An outage is numbered by those that the route has seen end, so every sender gives one id. A
+   * restore takes that count back, so the id also says which restore it follows.
+   */
+  private void addOutage(MonitorFault fault, long downSinceMs, AlertInputs news, List<Alert> due) {
+    long nowMs = news.nowMs();
+    String stem = fault.name() + "-" + route.serial();
+    String series = news.restoredMs() == 0 ? stem : stem + AFTER_RESTORE + news.restoredMs();
     String id =
         IntStream.iterate(1, outage -> outage + 1)
-            .mapToObj(outage -> "%s-%s-%s".formatted(fault.name(), route.serial(), outage))
+            .mapToObj(outage -> series + "-" + outage)
             .filter(candidate -> !has(candidate, false) || isFiring(candidate))
             .findFirst()
             .orElseThrow();
@@ -163,11 +173,25 @@ final class PendingAlerts {
       due.add(outages.get(id));
     } else if (!has(id, true) && outages.containsKey(id)) {
       due.add(outages.get(id));
-    } else if (downSinceMs == 0 && isFiring(id) && mayEnd(id, nowMs)) {
-      due.add(
-          fault.resolved(
-              id, firedMs(id) == Deliveries.UNDATED ? route.addedMs() : firedMs(id), nowMs));
     }
+    for (String fired : downSinceMs == 0 ? firing.tailSet(stem) : Set.<String>of()) {
+      if (!fired.startsWith(stem)) {
+        break;
+      }
+      if (restoreBefore(stem, fired) <= news.restoredMs() && mayEnd(fired, nowMs)) {
+        long sinceMs = firedMs(fired) == Deliveries.UNDATED ? route.addedMs() : firedMs(fired);
+        due.add(fault.resolved(fired, sinceMs, nowMs));
+      }
+    }
+  }
+
+  /** The restore that one of a fault's ids follows. For any other id, one that is yet to come. */
+  private static long restoreBefore(String stem, String id) {
+    Matcher rest = OUTAGE.matcher(id.substring(stem.length()));
+    if (!rest.matches()) {
+      return Long.MAX_VALUE;
+    }
+    return rest.group(1) == null ? 0 : Long.parseLong(rest.group(1));
   }
 
   /** With any other labels it would be another alert, and the first would never end. */

@@ -1,6 +1,7 @@
 package jigsaw.operator.alert;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.MalformedURLException;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +27,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class Receiver {
   private static final int TIMEOUT_MS = 5000;
+  private static final int MOST_ANSWER_BYTES = 32 << 20;
 
   private final URL url;
 
@@ -81,7 +84,21 @@ final class Receiver {
 
   /** Returns the answer's status. The time limit covers the look-up and a trickling answer too. */
   int post(JsonNode body, Map<String, String> headers) throws IOException, InterruptedException {
-    FutureTask<Integer> exchange = new FutureTask<>(() -> exchange(body, headers));
+    return inTime(() -> exchange(body, headers));
+  }
+
+  /** The document at the address, within the same time limit. */
+  JsonNode get() throws IOException, InterruptedException {
+    return inTime(
+        () -> {
+          try (InputStream in = open().getInputStream()) {
+            return Json.MAPPER.readTree(in.readNBytes(MOST_ANSWER_BYTES));
+          }
+        });
+  }
+
+  private static <T> T inTime(Callable<T> call) throws IOException, InterruptedException {
+    FutureTask<T> exchange = new FutureTask<>(call);
     Thread.startVirtualThread(exchange);
     try {
       return exchange.get(TIMEOUT_MS, TimeUnit.MILLISECONDS);
@@ -94,15 +111,20 @@ final class Receiver {
     }
   }
 
-  private int exchange(JsonNode body, Map<String, String> headers) throws IOException {
+  private HttpURLConnection open() throws IOException {
     HttpURLConnection call = (HttpURLConnection) url.openConnection();
     call.setInstanceFollowRedirects(false);
-    call.setDoOutput(true);
-    call.setRequestProperty("Content-Type", "application/json");
-    headers.forEach(call::setRequestProperty);
     if (url.getUserInfo() != null) {
       call.setRequestProperty("Authorization", "Basic " + credentials(url.getUserInfo()));
     }
+    return call;
+  }
+
+  private int exchange(JsonNode body, Map<String, String> headers) throws IOException {
+    HttpURLConnection call = open();
+    call.setDoOutput(true);
+    call.setRequestProperty("Content-Type", "application/json");
+    headers.forEach(call::setRequestProperty);
     try (OutputStream out = call.getOutputStream()) {
       out.write(Json.MAPPER.writeValueAsBytes(body));
     }

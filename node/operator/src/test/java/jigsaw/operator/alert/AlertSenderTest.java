@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -48,12 +49,20 @@ class AlertSenderTest {
           ScriptedShift.MISSION,
           new Placement(1, List.of(), 1, List.of(), List.of(), List.of(), List.of()));
   private long doubtSinceMs;
+  private long restoredMs;
+  private volatile String listed = "[]";
 
   AlertSenderTest() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         call -> {
+          if (call.getRequestMethod().equals("GET")) {
+            call.sendResponseHeaders(200, 0);
+            call.getResponseBody().write(listed.getBytes(StandardCharsets.UTF_8));
+            call.close();
+            return;
+          }
           JsonNode body = Json.MAPPER.readTree(call.getRequestBody());
           boolean refused = refuses.test(body.toString());
           if (!refused) {
@@ -280,6 +289,60 @@ class AlertSenderTest {
   }
 
   @Test
+  void anOutageAfterARestoreHasANewIdAndEndsWithThatOfTheBackup() {
+    nodes.note("n2", false, shift.nowMs);
+    AlertSender alertSender = route("webhook", url(""));
+    round(alertSender, NodeWatch.DOWN_AFTER_MS);
+    restoredMs = shift.nowMs;
+    round(alertSender, 1000);
+    nodes.note("n2", true, shift.nowMs);
+    round(alertSender, 1000);
+
+    String stem = "node-n2-" + AlertRoute.in(configuration).getFirst().serial();
+    String after = stem + "-r" + restoredMs + "-1";
+    assertThat(told().stream().filter(one -> one.startsWith(stem)))
+        .containsExactlyInAnyOrder(
+            stem + "-1 firing", after + " firing", stem + "-1 resolved", after + " resolved");
+  }
+
+  @Test
+  void alertsThatARestoreHasForgottenAreEndedAndNoOthers() {
+    AlertSender alertSender = route("alertmanager", url(""));
+    shift.hear(crowded(0, 1));
+    round(alertSender, 0);
+    ObjectNode known = (ObjectNode) accepted.getFirst();
+    ObjectNode forgotten = relabelled(known, "id", "0123456789ab");
+    restoredMs = shift.nowMs + 1000;
+    listed =
+        List.of(
+                known,
+                forgotten,
+                relabelled(forgotten, "mission", "another"),
+                relabelled(forgotten, "alertname", "DiskFull"),
+                relabelled(known, "id", "new").put("startsAt", Times.format(restoredMs)))
+            .toString();
+    doubtSinceMs = 1;
+    round(alertSender, 600_000);
+    round(alertSender, 600_000);
+    doubtSinceMs = 0;
+    round(alertSender, 0);
+    assertThat(accepted).noneMatch(alert -> alert.get("labels").equals(forgotten.get("labels")));
+
+    accepted.clear();
+    round(alertSender, ForgottenAlerts.PAUSE_MS);
+    round(alertSender, ForgottenAlerts.PAUSE_MS);
+    assertThat(accepted.stream().filter(alert -> endOf(alert) < shift.nowMs - 60_000))
+        .map(alert -> alert.get("labels"))
+        .containsExactly(forgotten.get("labels"));
+  }
+
+  private static ObjectNode relabelled(ObjectNode alert, String label, String value) {
+    ObjectNode copy = alert.deepCopy();
+    copy.withObject("labels").put(label, value);
+    return copy;
+  }
+
+  @Test
   void eachOutageOfANodeIsOneAlertWhoeverSendsIt() {
     for (int outage = 0; outage < 2; outage++) {
       nodes.note("n2", false, shift.nowMs);
@@ -350,8 +413,9 @@ class AlertSenderTest {
             shift.book().incidents(nowMs),
             shift.notes(),
             nodes.nodes(nowMs),
-            false,
+            restoredMs != 0 && doubtSinceMs == 0,
             doubtSinceMs,
+            restoredMs,
             nowMs);
     for (Thread sending : alertSender.deliver(news)) {
       assertThatCode(sending::join).doesNotThrowAnyException();

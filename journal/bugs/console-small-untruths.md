@@ -11,6 +11,6 @@ blocks" stood beside a lost agent that "blocks".
 **Fix.** Clear agents are counted directly. The address takes the time box's forms, or says that it cannot. Tabs follow the stored token.
 Those lists are marked stale with the feed, and lost evidence is called doubt.
 
-**Test.** `ConsoleAttentionTest` has the first three. The last two have no test.
+**Test.** `ConsoleAttentionTest` has them all.
 
 **Cost.** None.

@@ -24,6 +24,8 @@ function headline(now) {
     rules.filter(({ state }) => states.includes(state)).map(({ rule }) => rule);
   const problem = [open, status, situation].find(({ problem }) => problem)?.problem;
   if (that("violation").length) return ["violation", "Broken now", someOf(that("violation"))];
+  const restored = now.health.value?.nodes.find((node) => node.restore_doubt)?.restore_doubt;
+  if (restored) return ["unavailable", "Nothing is being judged", sentence(restored)];
   if (problem) return ["unavailable", "Unavailable", sentence(problem)];
   if (!open.fresh || !status.fresh || !situation.fresh || !now.live)
     return ["unavailable", "Loading", "Nothing is known yet."];

@@ -129,6 +129,7 @@ export interface Status {
     drained: boolean;
     disk_full?: boolean;
     days_left?: number;
+    restore_doubt?: string;
   }[];
 }
 export interface Incident {

@@ -4,6 +4,7 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -106,6 +107,35 @@ class ConsoleAttentionTest {
       shift.store(shift.agent("c3"), shift.agent("c3").positionAt(0, System.currentTimeMillis()));
       assertThat(page.locator("#rules a:has-text('limits')"))
           .containsText(Pattern.compile("1 broken, 19 clear"));
+      assertThat(open(chromium, shift, "agent=c3").locator("#detail"))
+          .containsText("Leaves in doubt");
+    }
+  }
+
+  @Test
+  void thePageSaysWhyItCannotBeBelieved() throws Exception {
+    try (Chromium chromium = new Chromium();
+        Shift shift = new Shift(temp)) {
+      shift.start();
+      shift.agents().forEach(shift::seal);
+      Page page = open(chromium, shift, "list=roll");
+      page.route(
+          "**/v1/attention*",
+          route -> {
+            JsonNode status = Json.MAPPER.readTree(route.fetch().text());
+            ((ObjectNode) status.path("nodes").get(1)).put("restore_doubt", "it was restored");
+            route.fulfill(new Route.FulfillOptions().setBody(status + "\n"));
+          });
+      assertThat(page.locator("#headline")).containsText("Nothing is being judgedIt was restored");
+      assertThat(page.locator("#list")).not().containsText("Unavailable");
+
+      // Only the feed fails, so the other answers are as fresh as ever.
+      page.route("**/v1/feed*", Route::abort);
+      for (String list : List.of("roll", "nodes")) {
+        page.navigate(shift.console(0) + "#list=" + list);
+        page.reload();
+        assertThat(page.locator("#list")).containsText("Unavailable");
+      }
     }
   }
 

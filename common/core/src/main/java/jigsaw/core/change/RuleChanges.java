@@ -3,8 +3,10 @@ package jigsaw.core.change;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.StringJoiner;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
@@ -35,8 +37,12 @@ record RuleChanges(MissionDraft draft, long fromMs) {
         }
         draft.rules.add(rule.withPlaces(rule.places().stream().map(this::added).toList()));
         draft.note(
-            "%s rule %s, with %d places"
-                    .formatted(held == null ? "+" : "~", rule.name(), rule.places().size())
+            "%s rule %s%s, with %d places"
+                    .formatted(
+                        held == null ? "+" : "~",
+                        rule.name(),
+                        held == null ? "" : changedTerms(draft.rules.get(held), rule),
+                        rule.places().size())
                 + limitsOf(rule, rule.places()));
       }
     }
@@ -45,6 +51,27 @@ record RuleChanges(MissionDraft draft, long fromMs) {
           end(rule);
           draft.note("- rule " + name);
         });
+  }
+
+  private static String changedTerms(RuleSpec before, RuleSpec after) {
+    StringJoiner changed = new StringJoiner(", ", " (", ")");
+    List<String> was = termsOf(before);
+    List<String> is = termsOf(after);
+    List<String> names = List.of("type", "scope", "within", "kinds");
+    for (int i = 0; i < names.size(); i++) {
+      if (!was.get(i).equals(is.get(i))) {
+        changed.add("%s %s -> %s".formatted(names.get(i), was.get(i), is.get(i)));
+      }
+    }
+    return changed.toString();
+  }
+
+  private static List<String> termsOf(RuleSpec rule) {
+    return List.of(
+        rule.type(),
+        rule.scope().name().toLowerCase(Locale.ROOT),
+        rule.withinMs() / 1000 + "s",
+        Unicode.composed(rule.kinds()).toString());
   }
 
   private void changeDefaultLimit(int index, long limit) {
@@ -68,7 +95,7 @@ record RuleChanges(MissionDraft draft, long fromMs) {
     LongSummaryStatistics limits = places.stream().mapToLong(PlaceSpec::limit).summaryStatistics();
     return limits.getMin() == limits.getMax()
         ? ": limit " + limits.getMin()
-        : ": limits " + limits.getMin() + " to " + limits.getMax();
+        : ": limits between " + limits.getMin() + " and " + limits.getMax();
   }
 
   private void changePlaces(int index, List<PlaceSpec> stated) {

@@ -66,7 +66,6 @@ map is 768 by 323 px. The agents joined late in the three-minute run, so the wro
 
 Found, and not fixed:
 
-- With a wrong token, `status` prints only "send one of this cluster's tokens as 'Authorization: Bearer'". It names no file.
 - A hung node's own page does not give its name, and kept "0 Node faults" for 6 to 8 s, while the other counts read "?" by
   4 s. The other nodes name it, with Java's words: "unreachable, Read timed out".
 - Where a budget's evidence comes from some 50 agents, their numbers on the map overlap.

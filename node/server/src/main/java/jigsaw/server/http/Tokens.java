@@ -71,7 +71,9 @@ final class Tokens {
     boolean isReader = MessageDigest.isEqual(given, readOnly);
     if (token.isEmpty() || !(isAdmin || isReader)) {
       throw new ApiException(
-          HttpStatus.UNAUTHORIZED, "send one of this cluster's tokens as 'Authorization: Bearer'");
+          HttpStatus.UNAUTHORIZED,
+          "the token is missing, wrong or has been renewed. Send the present secrets/read.token or"
+              + " secrets/admin.token of the cluster's folder as 'Authorization: Bearer'");
     }
     if (!isAdmin && isOrder) {
       throw new ApiException(HttpStatus.FORBIDDEN, "this token is read-only");

@@ -42,6 +42,8 @@ class HttpApiTest {
         assertThat(send(cluster, "GET", path, "").statusCode()).as(path).isEqualTo(401);
       }
       assertThat(send(cluster, "GET", "health", reader.substring(1)).statusCode()).isEqualTo(401);
+      assertThat(send(cluster, "GET", "health", "older").body())
+          .contains("renewed", "secrets/read.token");
       assertThat(send(cluster, "GET", "health", reader).statusCode()).isEqualTo(200);
       assertThat(send(cluster, "POST", "health", reader).statusCode()).isEqualTo(403);
       assertThat(send(cluster, "GET", "health", cluster.folder.adminToken()).statusCode())

@@ -4,7 +4,7 @@ Tests of one fault each left the agent with bugs that take two. `WholeAgentPrope
 
 A `Story` is 200 simulated seconds. One robot drives past a site, a zone and a cell, where any one action or its presence breaks a rule. It reports on standard
 input, on a socket, through the library or by MAVLink, and awaits no reply. Each seed takes a subset of 14 faults, and one seed in eight takes none. `StoryCheck` gives the
-log to the real `Checker`, and compares both with the `Truth`.
+log to the real `Checker`, and compares both with the `RobotTruth`.
 
 | real | stood in for |
 |---|---|

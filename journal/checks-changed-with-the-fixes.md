@@ -4,6 +4,8 @@ An independent tester (a model) that had not made the change read each of these,
 
 | check | change | second reading |
 |---|---|---|
+| the oracle's anchors | An event without a fix [ends an `off`](bugs/blind-in-off-has-no-reach.md), so reach grows from it | none yet |
+| the oracle's `FixGaps` | A silence before a broken `off`'s `until` is late doubt, as any other is. Seed 214 of `EnginePropertyTest` under a tolerance had called its mark wrong | none yet |
 | the oracle's `Closeness` | Under `tolerance: none`, in a trace with late records, a cell may be too close if a [late fix](bugs/late-fix-completes-crowd.md) could overfill it | none yet |
 | the simulation's `ACKNOWLEDGED_SURVIVES` | no waiver in a move | stricter |
 | `MoveTrackerTest` | a silent node is never given up | two assertions had gone; they are back, for a revoked node |

@@ -297,7 +297,8 @@ public final class Decider {
     // Facts touch places by the hundred, whose routine work must still wait its turn.
     int waiting = WorkQueue.ANNOUNCE | (decidesAs > 2 && workUnits == 0 ? WorkQueue.SETTLE : 0);
     for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
-      if (decidesAs > 3 && placeDeciders.staysUnbroken(i, now.before(runner.fenceWindow()))) {
+      if (decidesAs > 3
+          && placeDeciders.staysUnbroken(i, now.before(placeDeciders.fenceWindow()))) {
         continue;
       }
       int tasks = workQueue.take(i);
@@ -319,7 +320,7 @@ public final class Decider {
         runner.finish(i, now, records);
       }
     }
-    limits.decide(now.before(runner.fenceWindow()), records);
+    limits.decide(now.before(placeDeciders.fenceWindow()), records);
     return records;
   }
 
@@ -329,13 +330,13 @@ public final class Decider {
 
   /** Decides nothing from that time on. {@link Mission#NO_END} lifts the fence. */
   public void fence(long fromMs) {
-    runner.fenceAt(mission.windowOf(fromMs - 1) + 1);
+    placeDeciders.fenceAt(mission.windowOf(fromMs - 1) + 1);
     workQueue.addToAll(WorkQueue.JUDGE | WorkQueue.SETTLE);
     trimStays();
   }
 
   public boolean isFenced() {
-    return runner.fenceWindow() <= mission.windowOf(Mission.NO_END - 1);
+    return placeDeciders.fenceWindow() <= mission.windowOf(Mission.NO_END - 1);
   }
 
   /**
@@ -410,7 +411,11 @@ public final class Decider {
     placeDeciders.finishSaving();
     placeDeciders.writePlaceCounts(out.now().u8(VERSION).signed(now.nowMs()));
     Arrays.stream(coverage.takeChanged()).forEach(workQueue::coverageChanged);
-    out.now().signed(keptFrom).varint(workQueue.turn()).varint(runner.fenceWindow()).u8(decidesAs);
+    out.now()
+        .signed(keptFrom)
+        .varint(workQueue.turn())
+        .varint(placeDeciders.fenceWindow())
+        .u8(decidesAs);
     out.now().varint(mission.changeNumber()).varint(hindsight.heededAfter());
     coverage.write(out);
     limits.write(out.now());
@@ -433,7 +438,7 @@ public final class Decider {
     shownTo = now.begun();
     keptFrom = in.signed();
     workQueue.resumeAt(in.index());
-    runner.fenceAt(in.varint());
+    placeDeciders.fenceAt(in.varint());
     decidesAs = version < 3 ? version : in.u8();
     int savedChangeNumber = version > 4 ? in.index() : mission.changeNumber();
     hindsight = heedingAfter(version > 4 ? (int) in.varint() : Hindsight.ANY_VERSION);

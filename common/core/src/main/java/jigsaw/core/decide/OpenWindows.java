@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.BreachFinder.Proof;
@@ -24,6 +25,7 @@ final class OpenWindows {
   private final BreachFinder findings;
   private final LostSpans lost;
   private final Violations violations;
+  private final LongSupplier fenceWindow;
   private final Mission mission;
   private final UnknownRepeats announcements = new UnknownRepeats();
   private @Nullable Blockers prepared;
@@ -36,7 +38,9 @@ final class OpenWindows {
       FleetCoverage coverage,
       BreachFinder findings,
       LostSpans lost,
-      Violations violations) {
+      Violations violations,
+      LongSupplier fenceWindow) {
+    this.fenceWindow = fenceWindow;
     this.rule = rule;
     this.place = place;
     this.coverage = coverage;
@@ -132,7 +136,9 @@ final class OpenWindows {
   }
 
   boolean atRisk(Verdict.Subject about, List<Missing> missing) {
-    if (about.fromMs() < mission.startOf(findings.residentFrom())) {
+    // Behind a fence, other agents and limits may yet apply.
+    boolean fenced = decidesAs > 4 && mission.windowOf(about.toMs()) > fenceWindow.getAsLong();
+    if (fenced || about.fromMs() < mission.startOf(findings.residentFrom())) {
       return true;
     }
     Map<Integer, PlaceState.Suspect> suspects = new TreeMap<>();

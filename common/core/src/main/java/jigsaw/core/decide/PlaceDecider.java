@@ -47,7 +47,8 @@ final class PlaceDecider {
       int place,
       FleetCoverage coverage,
       Archive archive,
-      LongSupplier shardFixedTo) {
+      LongSupplier shardFixedTo,
+      LongSupplier fenceWindow) {
     this.rule = rule;
     this.place = place;
     this.coverage = coverage;
@@ -64,7 +65,7 @@ final class PlaceDecider {
             past,
             () -> Math.max(shardFixedTo.getAsLong(), decidedSettledTo()));
     recaller = new Recaller(rule, findings, lost, past, pager);
-    open = new OpenWindows(rule, place, coverage, findings, lost, violations);
+    open = new OpenWindows(rule, place, coverage, findings, lost, violations, fenceWindow);
     settlement = new Settlement(rule, place, coverage, findings, lost, violations, open, recaller);
     doubts =
         new Doubts(rulebook, rule, place, coverage, findings, lost, pager, settlement, questions);

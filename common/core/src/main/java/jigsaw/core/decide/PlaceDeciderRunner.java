@@ -24,9 +24,6 @@ final class PlaceDeciderRunner {
   /** The place deciders that wait for a recall, longest first. The order decides nothing. */
   private final Set<Integer> recalling = new LinkedHashSet<>();
 
-  /** Nothing is decided from this window on, while a change of the mission may be on its way. */
-  private long fenceWindow = Long.MAX_VALUE;
-
   PlaceDeciderRunner(
       PlaceDeciders placeDeciders,
       LimitsDecider limits,
@@ -51,7 +48,8 @@ final class PlaceDeciderRunner {
       List<Verdict> records) {
     PlaceDecider placeDecider = placeDeciders.toChange(i);
     int earlier = records.size();
-    placeDecider.decide(now.before(fenceWindow), (tasks & WorkQueue.SETTLE) != 0, limits, records);
+    placeDecider.decide(
+        now.before(placeDeciders.fenceWindow()), (tasks & WorkQueue.SETTLE) != 0, limits, records);
     if ((tasks & WorkQueue.ANNOUNCE) != 0) {
       if (scope.announces()) {
         placeDecider.announce(now, records);
@@ -64,7 +62,7 @@ final class PlaceDeciderRunner {
 
   void finish(int i, WindowProgress now, List<Verdict> records) {
     PlaceDecider placeDecider = placeDeciders.get(i);
-    WindowProgress fenced = now.before(fenceWindow);
+    WindowProgress fenced = now.before(placeDeciders.fenceWindow());
     placeDecider.tidy(fenced);
     for (Recall recall = placeDecider.recall();
         archive instanceof MemoryArchive memory && recall != null;
@@ -147,13 +145,5 @@ final class PlaceDeciderRunner {
       left -= placeDeciders.get(i).prepare(window) ? 1 : 0;
     }
     return left == 0;
-  }
-
-  long fenceWindow() {
-    return fenceWindow;
-  }
-
-  void fenceAt(long window) {
-    fenceWindow = window;
   }
 }

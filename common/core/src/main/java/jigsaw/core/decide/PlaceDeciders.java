@@ -45,6 +45,9 @@ final class PlaceDeciders {
   /** No change of the mission can apply before this window, as one of them has decided it. */
   private long fixedTo;
 
+  /** Nothing is decided from this window on, while a change of the mission may be on its way. */
+  private long fenceWindow = Long.MAX_VALUE;
+
   PlaceDeciders(Rulebook rulebook, Ownership ownership, FleetCoverage coverage, Archive archive) {
     this.rulebook = rulebook;
     mission = rulebook.mission();
@@ -55,7 +58,9 @@ final class PlaceDeciders {
         boolean owned = ownership.owns(rule.index(), place);
         numberOf[rule.index()][place] = owned ? all.size() : NOT_OWNED;
         if (owned) {
-          all.add(new PlaceDecider(rulebook, rule, place, coverage, archive, this::fixedTo));
+          all.add(
+              new PlaceDecider(
+                  rulebook, rule, place, coverage, archive, this::fixedTo, this::fenceWindow));
         }
       }
     }
@@ -95,6 +100,14 @@ final class PlaceDeciders {
 
   void finishSaving() {
     unsaved.keepAll();
+  }
+
+  long fenceWindow() {
+    return fenceWindow;
+  }
+
+  void fenceAt(long window) {
+    fenceWindow = window;
   }
 
   long fixedTo() {

@@ -65,7 +65,13 @@ final class PositionTracker {
   @Nullable Fix anchor() {
     return lastFix.isEmpty() || lastFix.timeMs() < countsFromMs
         ? rulebook.mission().agents().get(agent).start()
-        : fixOf(lastFix);
+        : heldUntil(unplacedSince == null ? Mission.NO_END : unplacedSince.timeMs());
+  }
+
+  /** The last fix, if an off holds the agent there no later than that. Any event ends an off. */
+  private Fix heldUntil(long endedMs) {
+    long timeMs = Math.min(fixOf(lastFix).timeMs(), Math.max(lastFix.timeMs(), endedMs));
+    return new Fix(timeMs, lastFix.latE7(), lastFix.lonE7());
   }
 
   /** Where a doubt spreads from. If an early fix and the roster disagree, it could be anywhere. */
@@ -166,6 +172,8 @@ final class PositionTracker {
       // It was within reach of the later fix, which is the reach from one as much earlier.
       long mirroredMs = 2 * fromMs - lastFix.timeMs();
       anchor = mirroredMs < 0 ? null : new Fix(mirroredMs, lastFix.latE7(), lastFix.lonE7());
+    } else if (!held.hasFix() && isCounted() && anchor != null && anchor.timeMs() > fromMs) {
+      anchor = heldUntil(fromMs);
     }
     if (throughMs >= fromMs) {
       report(

@@ -225,6 +225,16 @@ class ExplanationTest {
   }
 
   @Test
+  void aWindowBehindAFenceIsAtRisk() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0));
+    shard.decider().fence(at(10));
+    shard.run(10, 20, 0);
+
+    assertThat(shard.verdict(CELLS, 10).answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(shard.verdict(CELLS, 10).atRisk()).isTrue();
+  }
+
+  @Test
   void anAgentIsNotClearInAWindowWhoseBreachAFenceHoldsBack() {
     ScriptedShard shard = new ScriptedShard(agent("a", 0));
     shard.decider().fence(at(10));

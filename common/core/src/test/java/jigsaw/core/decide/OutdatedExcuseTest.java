@@ -80,6 +80,32 @@ class OutdatedExcuseTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {SITES, ZONES, CELLS})
+  void aBlindEndsAnOffSoItsDoubtSpreads(int rule) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 280));
+    shard.record(0, Event.off(at(1), lat(0), lon(280), at(70)));
+    shard.record(0, Event.blind(at(10), 0, 0, at(70)));
+    shard.record(0, Event.position(at(70), lat(0), lon(280)));
+    shard.run(80, 80, 0);
+
+    assertThat(shard.verdict(rule, 10).answer()).isEqualTo(Answer.CLEAR);
+    assertThat(shard.verdict(rule, 50).answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(shard.verdict(rule, 1, 50).answer()).isEqualTo(Answer.CLEAR);
+  }
+
+  @Test
+  void andSoDoesItsReachIfItThenFallsSilent() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 280));
+    shard.record(0, Event.off(at(1), lat(0), lon(280), at(3600)));
+    shard.record(0, Event.blind(at(10), 0, 0, at(11)));
+    shard.run(20, 20, 0);
+    shard.decide(63);
+
+    assertThat(shard.verdict(ZONES, 20).answer()).isEqualTo(Answer.CLEAR);
+    assertThat(shard.verdict(ZONES, 50).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {SITES, ZONES})
   void underFleetScopeTheRosterExcusesNoBlind(int rule) {
     ScriptedShard shard =

@@ -23,11 +23,15 @@ final class FixGaps {
     Fix last = start;
     int lastSeq = 0;
     boolean off = false;
+    long offUntilMs = 0;
     for (int seq = 1; seq <= log.size(); seq++) {
       Event event = log.event(seq);
       boolean counts = event.timeMs() >= mission.startsMs();
       if (counts && !off && (event.hasFix() || seq == lastSeq + 1)) {
-        add(mission, agent, lastSeq, last, event.timeMs(), event.hasFix(), losses);
+        add(mission, agent, lastSeq, last, event.timeMs(), event.hasFix(), offUntilMs, losses);
+      }
+      if (event.type() == EventType.OFF) {
+        offUntilMs = Math.max(offUntilMs, event.value());
       }
       if (event.hasFix()) {
         off = event.type() == EventType.OFF;
@@ -37,7 +41,7 @@ final class FixGaps {
       }
     }
     if (!off) {
-      add(mission, agent, lastSeq, last, Mission.NO_END, false, losses);
+      add(mission, agent, lastSeq, last, Mission.NO_END, false, offUntilMs, losses);
     }
     return losses;
   }
@@ -49,6 +53,7 @@ final class FixGaps {
       @Nullable Fix last,
       long nextMs,
       boolean fixed,
+      long offUntilMs,
       List<Loss> losses) {
     long silenceMs = mission.tolerance().silenceMs();
     long fromMs = mission.startsMs();
@@ -65,7 +70,7 @@ final class FixGaps {
       return;
     }
     if (fromMs < nextMs) {
-      losses.add(new Loss(agent, seq, fromMs, nextMs, nextMs, last));
+      losses.add(new Loss(agent, seq, fromMs, nextMs, nextMs, last, fromMs < offUntilMs));
     }
   }
 }

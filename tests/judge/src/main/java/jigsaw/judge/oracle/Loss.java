@@ -49,7 +49,7 @@ public record Loss(
     AgentSpec spec = trace.mission().agents().get(agent);
     Fix anchor = spec.start();
     int nextFixSeq = 0;
-    long fixedMs = 0;
+    long fixedMs = -1;
     NavigableMap<Long, Long> offUntilBySeq = new TreeMap<>(Map.of(0L, 0L));
     for (int seq = 1; seq <= log.size(); seq++) {
       Event event = Lookalike.asBlind(log.event(seq));
@@ -58,6 +58,8 @@ public record Loss(
         Fix fix = Markers.lastFixOf(event);
         anchor = event.timeMs() >= startsMs ? fix : earlyAnchor(fix, spec, trace.mission());
         fixedMs = event.timeMs();
+      } else if (anchor != null && fixedMs >= startsMs && log.event(seq - 1).hasFix()) {
+        anchor = Markers.endedBy(anchor, fixedMs, event.timeMs());
       }
       if (event.type() == EventType.OFF) {
         offUntilBySeq.put(
@@ -65,7 +67,7 @@ public record Loss(
       }
       Event held = LateRecord.heldBy(event);
       if (held != null && isLostOrUnplaced(held, rule, spec)) {
-        losses.add(ofLate(agent, held, anchor, fixedMs));
+        losses.add(ofLate(agent, held, anchor, fixedMs, startsMs));
       }
       Lookalike lookalike = Lookalike.of(event);
       Concerns actions = lookalike == null ? null : lookalike.actions();
@@ -120,13 +122,16 @@ public record Loss(
   }
 
   /** Going back from a later fix reaches as far as going on from one that is as much earlier. */
-  private static Loss ofLate(int agent, Event held, @Nullable Fix last, long fixedMs) {
+  private static Loss ofLate(
+      int agent, Event held, @Nullable Fix last, long fixedMs, long startsMs) {
     long t = held.timeMs();
     Fix anchor = last;
     if (held.hasFix()) {
       anchor = new Fix(t, held.latE7(), held.lonE7());
     } else if (last != null && fixedMs > t) {
       anchor = new Fix(t - (fixedMs - t), last.latE7(), last.lonE7());
+    } else if (last != null && fixedMs >= startsMs) {
+      anchor = Markers.endedBy(last, fixedMs, t);
     }
     long toMs = held.type() == EventType.BLIND ? held.value() : t + 1;
     return new Loss(agent, held.seq(), t, toMs, Math.max(t + 1, toMs), anchor, true);

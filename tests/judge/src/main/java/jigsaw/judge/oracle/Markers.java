@@ -60,9 +60,18 @@ public final class Markers {
   /** The last fix that this window's marker covers, or else the roster position. */
   public @Nullable Fix anchor(int agent, long window) {
     int seq = window < firstWindow ? 0 : lastFixSeq[agent][(int) (window - firstWindow)];
-    return seq == 0
-        ? trace.mission().agents().get(agent).start()
-        : lastFixOf(trace.log(agent).event(seq));
+    if (seq == 0) {
+      return trace.mission().agents().get(agent).start();
+    }
+    OracleLog log = trace.log(agent);
+    Fix fix = lastFixOf(log.event(seq));
+    return seq < lastSeq(agent, window) ? endedBy(fix, log.timeMs(seq), log.timeMs(seq + 1)) : fix;
+  }
+
+  /** The anchor of a fix of that time, once an event without a fix has ended any off. */
+  static Fix endedBy(Fix anchor, long fixedMs, long endedMs) {
+    return new Fix(
+        Math.min(anchor.timeMs(), Math.max(fixedMs, endedMs)), anchor.latE7(), anchor.lonE7());
   }
 
   /** An event with a fix as an anchor: an off holds its position until it ends. */

@@ -10,6 +10,11 @@ log to the real `Checker`, and compares both with the `RobotTruth`.
 |---|---|
 | `Agent` with its spool and links, `LineFeed`'s parsing and replies, `MavlinkFeed` and all behind it, `Checker` | clock, disk and radio; the cluster (`FakeSquad`); the threads of `RobotAgent`, `TimedLines` and `LocalSocket`; MAVLink's bytes |
 
+## On release 0.4.0
+
+It fails 194 of the seeds 0 to 399 there, with false Clears and false Violations by every way in, and with actions that are lost, misdated or counted twice. For that run all lines went
+to the agent as the library's do, the vehicle was asked nothing, and no kind was added.
+
 ## What it excuses
 
 | case | why no agent can do better |

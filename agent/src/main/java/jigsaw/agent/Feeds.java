@@ -361,7 +361,10 @@ final class Feeds {
 
   /** No line that is dated before this is still expected. */
   private long horizonMs() {
-    boolean holds = presentMs.getAsLong() < Math.max(gathersUntilMs, drainsUntilMs);
+    long nowMs = presentMs.getAsLong();
+    // A stall may have been timed by a clock that was far ahead, and has since been put right.
+    boolean drains = nowMs < drainsUntilMs && drainsUntilMs - nowMs <= 2 * DRAIN_MS;
+    boolean holds = drains || nowMs < gathersUntilMs;
     return holds ? Long.MIN_VALUE : Math.min(nextWaitingMs, sources.throughMs());
   }
 }

@@ -10,8 +10,12 @@ import io.dronefleet.mavlink.common.GpsFixType;
 import io.dronefleet.mavlink.common.GpsRawInt;
 import io.dronefleet.mavlink.common.MavCmd;
 import io.dronefleet.mavlink.common.MavResult;
+import io.dronefleet.mavlink.common.VideoStreamStatus;
+import io.dronefleet.mavlink.util.EnumValue;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -31,6 +35,10 @@ final class SimVehicle {
 
   boolean takesVideo = true;
   boolean recording;
+
+  /** Whether each of its streams runs. */
+  final List<Boolean> streams = new ArrayList<>();
+
   boolean hasFix = true;
 
   /** A router numbers the packets that it passes on, so a lost one leaves no gap. */
@@ -105,6 +113,14 @@ final class SimVehicle {
               ? CameraCapFlags.CAMERA_CAP_FLAGS_CAPTURE_VIDEO
               : CameraCapFlags.CAMERA_CAP_FLAGS_CAPTURE_IMAGE;
       send(camera, CameraInformation.builder().timeBootMs(bootMs()).flags(can).build());
+      for (int i = 0; i < streams.size(); i++) {
+        send(
+            camera,
+            VideoStreamStatus.builder()
+                .streamId(i + 1)
+                .flags(EnumValue.create(streams.get(i) ? 1 : 0))
+                .build());
+      }
       send(
           camera,
           CameraCaptureStatus.builder()

@@ -109,6 +109,25 @@ class UnannouncedStateTest {
   }
 
   @Test
+  void aStreamIsDoubtUntilItselfStopsThoughAnotherHas() {
+    Trip trip = new Trip(CAMERA);
+    trip.vehicle.streams.addAll(List.of(false, false));
+    trip.fly(15_000);
+    trip.vehicle.accept(MavCmd.MAV_CMD_VIDEO_START_STREAMING);
+    trip.fly(2300);
+    trip.vehicle.streams.set(1, true);
+    trip.fly(3000);
+    trip.vehicle.accept(MavCmd.MAV_CMD_VIDEO_STOP_STREAMING);
+    trip.fly(10_000);
+    trip.vehicle.streams.set(1, false);
+    trip.vehicle.accept(MavCmd.MAV_CMD_VIDEO_STOP_STREAMING);
+    trip.fly(15_000);
+
+    trip.assertImageryShows(17_300, 30_200);
+    assertThat(trip.after(32_000)).isNotEmpty().allMatch(one -> one.type() == EventType.POSITION);
+  }
+
+  @Test
   void anEstimateOfAVehicleThatStreamsNoGpsStatusIsNoFix() {
     Trip trip = new Trip(CAMERA);
     trip.vehicle.hasFix = false;

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Through any mix of faults and by any way in, no true breach ends as an unmarked Clear, an honest
@@ -32,10 +33,27 @@ class WholeAgentPropertyTest {
   @ValueSource(
       longs = {
         17, 83, 139, 229, 262, 280, 369, 391, 569, 693, 1466, 1893, 3423, 3454, 4497, 6037, 8574,
-        20384, 20869, 22150, 23325, 25003
+        20384, 20869, 22150, 23325, 25003, 101317
       })
   void aSeedThatFoundABugKeepsEveryPromise(long seed) {
     assertThat(brokenBy(seed)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a first line within 3 s of the mission's start vouches for the time before it",
+      withExceptions = AssertionError.class)
+  void anActionBeforeAnyClientHasConnectedIsInDoubt() {
+    assertThat(StoryCheck.of(played(101697))).noneMatch(one -> one.startsWith("LOST_IN_SILENCE"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a connection that showed only signs of life leaves a seat that its program cannot take",
+      withExceptions = AssertionError.class)
+  void aLoneClientThatHasConnectedAgainGetsClear() {
+    assertThat(StoryCheck.of(played(101137))).noneMatch(one -> one.startsWith("NEVER_CLEAR"));
   }
 
   @Test

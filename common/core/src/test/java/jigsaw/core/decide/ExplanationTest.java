@@ -27,6 +27,7 @@ import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an Unknown or a contradiction says of its causes is true. */
 class ExplanationTest {
@@ -222,6 +223,23 @@ class ExplanationTest {
     assertThat(shard.decider().view().open(CELLS, 1, at(620)).getFirst().missing())
         .extracting(Missing::agent)
         .containsExactly(1, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gaps after the 31st are named as one",
+      withExceptions = AssertionError.class)
+  void noEventThatHasArrivedIsCalledMissing() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0));
+    for (int pair = 0; pair < 40; pair++) {
+      shard.recordOnly(0, Event.position(at(1), lat(0), lon(0)));
+      shard.record(0, Event.position(at(1), lat(0), lon(0)));
+    }
+    shard.seal(10, 0);
+    shard.foldOf(0).reportAllCoverage();
+    shard.decide(13);
+
+    assertThat(shard.verdict(CELLS, 0).missing()).hasSize(40);
   }
 
   @Test

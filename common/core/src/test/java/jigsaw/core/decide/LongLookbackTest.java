@@ -6,6 +6,7 @@ import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.EventRequest;
@@ -19,6 +20,7 @@ import jigsaw.core.verdict.EventRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A budget of days that stays broken raises an event request about all those days in every window.
@@ -104,6 +106,31 @@ class LongLookbackTest {
     EventRequest request = new EventRequest(0, 0, 0, at(100), at(seconds + 100), List.of(0));
     assertThat(shard.foldOf(0).respondTo(request).amount()).isEqualTo(seconds + 7);
     assertThat(shard.scanned() - before).isLessThanOrEqualTo(1200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the sums of all zones are dropped",
+      withExceptions = AssertionError.class)
+  void soDoesAChangeThatAddsAZone() {
+    int seconds = 3600;
+    Mission before = budget(1_000_000, seconds);
+    ScriptedShard shard = new ScriptedShard(before);
+    for (int second = 0; second < seconds + 100; second++) {
+      shard.record(0, Event.emit(at(second), lat(0), lon(0), 1));
+    }
+    shard.seal(seconds + 100, 0);
+    shard.decide(seconds + 103);
+    for (Reducer.Reading ahead = shard.foldOf(0).readAhead(); ahead.step(); ) {}
+    PlaceSpec added = new PlaceSpec("added", Field.square(500, 500, 20), 100);
+    Mission stated =
+        Edits.withRule(
+            before, 0, rule -> rule.withPlaces(List.of(rule.places().getFirst(), added)));
+    shard.follow(Amendment.apply(before, stated, at(seconds + 200)));
+    long scanned = shard.scanned();
+
+    shard.foldOf(0).respondTo(new EventRequest(0, 0, 0, at(100), at(seconds + 100), List.of(0)));
+    assertThat(shard.scanned() - scanned).isLessThanOrEqualTo(1200);
   }
 
   private static Mission budget(long under, int seconds) {

@@ -15,17 +15,17 @@ An independent tester (a model) that had not made the change read each of these,
 | `FeedsTest` | a library call that waits out a stall keeps its true time. `LineStreamTest` measures a JSON line's interval. Late lines moved to `LateLinesTest` | none yet of the stall; the rest follows the contract |
 | `ReturnFromOffTest` | `submit` must survive the cut. `tell`, which waits for no disk, must survive it or leave doubt | none yet |
 | `LongBacklogTest`, `LineStreamTest` | a small heap cuts the memory, not the spool; a connection's first line is its opening | none yet |
-| the judge's `Limits` | a `blind` with no fix breaks no `off` | slightly wider than the contract |
-| the judge's `RecordCheck` | ignores an early return | **weaker**: also one that came long before the verdict |
-| the judge's marks, `FinalityCheck` | allow Clears that late records mark | **weaker**: only final marks are checked, and doubt inside an `off` may follow a Clear |
-| `mayAwait`, `Flight.live`, `ChangedMissionCheck` | allow for late records | **looser than needed** |
+| the judge's `Limits` | a `blind` with no fix breaks no `off` | right: a robot's is the same event as its agent's, so no log can tell them apart. Its doubt must still mark the Clears |
+| the judge's `RecordCheck`, its marks, `FinalityCheck`, `mayAwait`, `Flight.live`, `ChangedMissionCheck` | allow for early returns and late records | were **weaker**, and are [strict again](excuses-taken-out.md) |
 | `ReportTap`, `ReportOrder` | count a late emission at its own time | as strict, but by the product's own decoder |
 | `GroupingTest`, `AlertSenderTest` | a breach pages at each return | follows the new promise |
 | `UnheardCameraTest`, `RealLinksTest`, the black-box lookalike, `ScriptedNode` | new set-up | as strict or stricter |
-| `tests/blackbox/api.py` | a 401 counts as no answer during a renewal | it had no end; it is now 15 s, which nobody has read again |
-| `MissionChangeTest`, `RecordingStateTest`, `PageBuilderTest` | accept `still`; the camera says that it has no stream; reads through `RunJoiner` | none yet |
+| `tests/blackbox/api.py` | a 401 counts as no answer for 15 s after a renewal | right: the folder and the nodes cannot change at one instant. Any other 401 still fails |
+| `MissionChangeTest` | accepts `still` | as strict: each line must still be that very fix |
+| `RecordingStateTest` | the camera says that it has no stream | right: otherwise the lost packet may have started one, which has a case of its own |
+| `PageBuilderTest` | reads through `RunJoiner` | as strict: every reader does, and the runs must equal the history. It now also bounds a page's size |
 | `RecordingStateTest`, `RealLinksTest`, `UnheardCameraTest`, `VehicleTest` | an autopilot says that it takes no video; neither its stop nor one "idle" after a start ends the doubt; a total waits 2 s for its reports | none yet |
-| five sabotage patches | made to apply again | none yet. Each is caught, `mix-coverage` only at seed 831 |
+| five sabotage patches | made to apply again | each breaks the same rule as before. Each is caught, `mix-coverage` only at seed 831 |
 
 ## Testers' scripts that cannot pass on a right product
 

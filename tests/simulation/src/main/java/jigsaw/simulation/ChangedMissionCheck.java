@@ -167,7 +167,7 @@ final class ChangedMissionCheck {
       return;
     }
     if (verdict.contradicted() != explained
-        && !(verdict.contradicted() && verdict.events().stream().anyMatch(this::holdsLateRecord))) {
+        && !(verdict.contradicted() && verdict.events().stream().anyMatch(this::needsNoOffender))) {
       stage
           .invariantChecker()
           .broken(
@@ -241,6 +241,14 @@ final class ChangedMissionCheck {
                         && log.headMap(event.seq()).values().stream()
                             .anyMatch(
                                 e -> e.type() == EventType.OFF && e.value() > event.timeMs()));
+  }
+
+  /** A late record breaks no limit, nor does what an agent writes by itself after it has left. */
+  private boolean needsNoOffender(EventRange range) {
+    long leavesMs = mission.service(range.agent()).leavesMs();
+    return holdsLateRecord(range)
+        || eventsOf(range)
+            .anyMatch(event -> event.timeMs() >= leavesMs && event.type() == EventType.BLIND);
   }
 
   private boolean holdsLateRecord(EventRange range) {

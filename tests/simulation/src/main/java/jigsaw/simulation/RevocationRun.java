@@ -105,6 +105,7 @@ final class RevocationRun {
     StepFaults stepFaults = new StepFaults(stage, cluster, faults, revokesNode ? null : disks);
     stepFaults.begin();
     if (revokesNode) {
+      RevokedGates.watch(stage, cluster);
       RevokedGates.keepOverriding(stage, cluster);
     }
     boolean spareFirst = !revokesNode || random.nextBoolean();

@@ -14,6 +14,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.World;
 import jigsaw.judge.Run;
@@ -28,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * The schedule of retention seed 700200912: a zone with a long lookback is added while a round of
- * expiry is under way. Its Violation must name only events that are kept.
+ * expiry is under way. Nothing that it has counted may expire.
  */
 @Tag("slow")
 class ExpiryRaceTest {
@@ -69,7 +70,13 @@ class ExpiryRaceTest {
 
     List<Verdict> shown = reader.seen().stream().map(Run.Seen::verdict).toList();
     assertThat(expiry.expiredOf(0).isEmpty()).isFalse();
-    assertThat(shown).anyMatch(one -> one.rule() == 1 && one.answer() == Answer.VIOLATION);
+    assertThat(shown)
+        .filteredOn(one -> one.rule() == 1 && one.answer() == Answer.VIOLATION)
+        .flatExtracting(Verdict::missing)
+        .filteredOn(gap -> gap.cause() == Missing.Cause.EXPIRED)
+        .as("all that expired had gone before the zone counted it")
+        .extracting(Missing::last)
+        .containsOnly(expiry.expiredOf(0).max());
     expiry.judge(cluster.configuration().mission(), shown);
     stage.invariantChecker().throwIfBroken();
   }

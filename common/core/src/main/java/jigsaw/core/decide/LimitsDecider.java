@@ -285,13 +285,22 @@ final class LimitsDecider {
     return onlyLate.contains(record.place()) && record.equals(excusing.get(record.place()));
   }
 
+  /** What an agent writes by itself after it has left breaks no limit, and can prove a stay. */
+  private boolean isOfIdleLeaver(Contradiction contradiction) {
+    List<Integer> agents = contradiction.events().stream().map(EventRange::agent).toList();
+    return blamesByCause
+        && agents.stream()
+            .anyMatch(agent -> mission.service(agent).leavesMs() < contradiction.clear().toMs())
+        && unpublished.stream().noneMatch(breach -> agents.contains(breach.agent()));
+  }
+
   /** Names the offender among the events' agents; false if no breach has come yet. */
   private boolean blame(Contradiction contradiction, List<Verdict> out) {
     Verdict breach = offenceIn(contradiction);
-    if (breach == null) {
+    if (breach == null && !isOfIdleLeaver(contradiction)) {
       return false;
     }
-    if (standsForLateRecord(breach)) {
+    if (breach == null || standsForLateRecord(breach)) {
       // Unless it has been shown already, one record is enough, and pages once.
       out.remove(Verdict.clear(contradiction.clear(), true));
       out.add(Verdict.contradictedClear(contradiction.clear(), contradiction.events()));

@@ -71,6 +71,22 @@ class ExplanationTest {
   }
 
   @Test
+  void oneThatARetiredAgentsOwnBlindProvesNamesItsEvents() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));
+    shard.follow(Amendment.end(shard.mission(), "a", at(10), false));
+    shard.record(0, Event.position(at(1), lat(0), lon(0)));
+    shard.record(1, Event.position(at(15), lat(0), lon(0)));
+    shard.seal(10, 0);
+    shard.run(20, 20, 1);
+    shard.record(0, Event.blind(at(18), 0, 0, at(25)));
+    shard.decide(26);
+
+    assertThat(shard.verdict(CELLS, 10).contradicted()).isTrue();
+    assertThat(shard.verdict(CELLS, 10).events()).hasSize(2);
+    assertThat(shard.feed()).noneMatch(record -> record.rule() == Verdict.LIMITS);
+  }
+
+  @Test
   void evenIfThatBreachIsDatedAfterTheMission() {
     ScriptedShard shard = new ScriptedShard(Field.mission(agent("a", 0), agent("b", 0)));
     shard.follow(Amendment.end(shard.mission(), "a", at(10), false));

@@ -3,7 +3,6 @@ package jigsaw.simulation;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -22,7 +21,7 @@ final class RevokedGates {
 
   private final Stage stage;
   private final SimNodes cluster;
-  private final Map<Group, Long> informedSinceMs = new IdentityHashMap<>();
+  private final IdentityHashMap<Group, Long> informedSinceMs = new IdentityHashMap<>();
   private final Set<String> noted = new HashSet<>();
 
   private RevokedGates(Stage stage, SimNodes cluster) {

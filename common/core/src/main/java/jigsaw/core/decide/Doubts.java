@@ -13,6 +13,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Missing;
 
 /** Finds which of one place's windows a doubt blocks, or a late piece puts in question. */
@@ -84,12 +85,7 @@ final class Doubts {
       return;
     }
 
-    AgentSpec agent = limitsDuring(doubt);
-    long earliestMs =
-        rule.spec().scope() == RuleSpec.Scope.FLEET
-                || (!doubt.late() && wasInReachAlready(agent, doubt))
-            ? 0
-            : rulebook.reach().earliestMs(agent, doubt.anchor(), rule, place, doubt.throughMs());
+    long earliestMs = rule.spec().scope() == RuleSpec.Scope.FLEET ? 0 : earliestMs(doubt);
     if (earliestMs != Reach.NEVER) {
       long from =
           Math.max(mission.windowOf(Math.max(earliestMs, doubt.fromMs())), firstAwaited(doubt, to));
@@ -115,14 +111,41 @@ final class Doubts {
     }
   }
 
-  /** A row that begins after the doubt allows nothing within it. */
-  private AgentSpec limitsDuring(Doubt doubt) {
+  /** When the agent could first be here. A row allows nothing before it begins. */
+  private long earliestMs(Doubt doubt) {
+    long notBeforeMs = 0;
+    for (ServicePeriod.Row row : mission.service(doubt.agent()).earlierRows()) {
+      if (settlement.decidesAs() > 4
+          && doubt.fromMs() < row.untilMs()
+          && row.untilMs() <= doubt.throughMs()) {
+        long byMs = row.untilMs() - 1;
+        long atMs =
+            rulebook
+                .reach()
+                .earliestMs(limitsUntil(doubt, byMs), doubt.anchor(), rule, place, byMs);
+        if (atMs != Reach.NEVER) {
+          return Math.max(atMs, notBeforeMs);
+        }
+        notBeforeMs = row.untilMs();
+      }
+    }
+    AgentSpec agent =
+        limitsUntil(doubt, settlement.decidesAs() > 4 ? doubt.throughMs() : Event.MAX_TIME_MS);
+    long atMs =
+        !doubt.late() && wasInReachAlready(agent, doubt)
+            ? 0
+            : rulebook.reach().earliestMs(agent, doubt.anchor(), rule, place, doubt.throughMs());
+    return atMs == Reach.NEVER ? atMs : Math.max(atMs, notBeforeMs);
+  }
+
+  /** A late doubt's anchor may stand for a fix that is as much later, and so for the way to it. */
+  private AgentSpec limitsUntil(Doubt doubt, long untilMs) {
     Fix anchor = doubt.anchor();
+    long sinceMs = anchor == null ? doubt.fromMs() : Math.min(doubt.fromMs(), anchor.timeMs());
+    long mirroredMs = doubt.late() ? 2 * doubt.fromMs() - sinceMs : 0;
     return mission
         .rosterHistory(doubt.agent())
-        .loosestDuring(
-            anchor == null ? doubt.fromMs() : Math.min(doubt.fromMs(), anchor.timeMs()),
-            settlement.decidesAs() > 4 ? doubt.throughMs() : Event.MAX_TIME_MS);
+        .loosestDuring(sinceMs, Math.max(untilMs, mirroredMs));
   }
 
   /** Open windows need nothing: they wait for a good key to seal the log. */

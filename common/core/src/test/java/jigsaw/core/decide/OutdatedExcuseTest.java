@@ -10,9 +10,11 @@ import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.verdict.Answer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,12 +139,32 @@ class OutdatedExcuseTest {
   }
 
   @Test
-  void butOneThatEndsBeforeItDoesNot() {
+  void andSoDoesALateOneThatOnlyAFixAfterTheChangePlaces() {
+    ScriptedShard shard = new ScriptedShard(Edits.harmless("a", 0));
+    shard.record(0, Event.position(at(0), lat(0), lon(0)));
+    shard.run(10, 10, 0);
+    shard.follow(
+        Amendment.apply(
+            shard.mission(), shard.mission().withAgents(List.of(agent("a", 0))), at(20)));
+    shard.record(0, Event.position(at(19), lat(0), lon(0)));
+    shard.run(20, 50, 0);
+    Event away = Event.position(at(59), lat(0), lon(300));
+    shard.record(0, away);
+    shard.record(
+        0, Objects.requireNonNull(LateRecord.holding(Event.blind(at(1), 0, 0, at(5)), away)));
+    shard.decide(60);
+
+    assertThat(shard.verdict(ScriptedShard.CELLS, 0).isAllClear()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 45})
+  void butNoneHidesItBeforeTheChange(int untilS) {
     ScriptedShard shard = new ScriptedShard(Edits.harmless("a", 150));
     shard.follow(
         Amendment.apply(
             shard.mission(), shard.mission().withAgents(List.of(agent("a", 150))), at(40)));
-    shard.record(0, Event.blind(at(1), lat(0), lon(150), at(25)));
+    shard.record(0, Event.blind(at(1), lat(0), lon(150), at(untilS)));
     shard.record(0, Event.position(at(25), lat(0), lon(150)));
     shard.run(30, 30, 0);
 

@@ -54,3 +54,6 @@ These checks and the [new runs](../docs/internals/simulation.md#one-history-seve
 | `Shown` excuses an added place that an answer omits | right: only in an answer that says that it is unconfirmed |
 
 Simulated time still stands still within a task, so no seed can fail through one long step.
+
+**Not traced:** in about one tolerant seed in 50 of `--arrivals 1`, a window is too close to call in one order of arrival and Clear in another (seed 1000000310).
+The oracle allows both, so this comparison is stricter than the contract.

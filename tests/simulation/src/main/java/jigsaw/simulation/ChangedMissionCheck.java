@@ -28,6 +28,8 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.Run;
+import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Closeness;
 import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Loss;
@@ -203,6 +205,17 @@ final class ChangedMissionCheck {
             !lacksExpired(verdict) || !expired.apply(agent).contains(seq + earlyEvents(agent)));
   }
 
+  /** An off proves a stay unless the early return was durable 5 s before the window began. */
+  private boolean wasProvable(Cell cell) {
+    long heardMs = mission.startOf(cell.window) - Run.PROMISED_WAIT_MS;
+    Arrivals durable = stage.copies().arrivals(0, 0);
+    Held returns =
+        (agent, seq) ->
+            durable.eventMs(agent, (int) (seq + earlyEvents(agent)), 0) < heardMs
+                || seq + earlyEvents(agent) > stage.logs().get(agent).events().size();
+    return isBroken(cell, Reference::promised, Held.EVERYTHING.withReturns(returns));
+  }
+
   private static boolean lacksExpired(Verdict verdict) {
     return verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED);
   }
@@ -210,7 +223,7 @@ final class ChangedMissionCheck {
   /** Only a breach, a late record, doubt within an off, or a theft before its end marks a Clear. */
   private boolean isRightlyMarked(Cell cell, Verdict clear) {
     if (clear.contradicted()) {
-      return isBroken(cell, Reference::promised, Held.EVERYTHING);
+      return wasProvable(cell);
     }
     long endMs = clear.toMs();
     return clear.missing().stream()
@@ -275,8 +288,7 @@ final class ChangedMissionCheck {
       stage
           .invariantChecker()
           .broken(Invariant.VERDICT_IS_FINAL, "%s was not in force: %s", cell, verdict);
-    } else if (verdict.answer() == Answer.VIOLATION
-        && !isBroken(cell, Reference::promised, Held.EVERYTHING)) {
+    } else if (verdict.answer() == Answer.VIOLATION && !wasProvable(cell)) {
       stage.invariantChecker().broken(Invariant.VIOLATION_IS_PROVED, "%s in %s", cell, verdict);
     } else if (verdict.answer() == Answer.CLEAR && isFalse(cell, last)) {
       stage.invariantChecker().broken(Invariant.CLEAR_IS_COMPLETE, "%s in %s", cell, verdict);

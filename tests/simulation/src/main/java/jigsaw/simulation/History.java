@@ -91,9 +91,12 @@ final class History {
   /** The agent's events in the order in which they reach it, given the mission that it joins. */
   List<Event> script(Mission joined, int agent) {
     Random random = new Random(seed + agent);
+    // Its script must not depend on the other rows, which vary with the order of the orders.
     Mission part = ChangeRun.partFrom(joined, agent, setup.mission().rules());
+    int row = agent < setup.agentCount() ? agent : 0;
+    part = row == agent ? part : part.withAgents(List.of(joined.agents().get(agent)));
     List<Event> script =
-        new ArrayList<>(RandomLog.trace(part, random, allHonest, 2).log(agent).events());
+        new ArrayList<>(RandomLog.trace(part, random, allHonest, 2).log(row).events());
     script.removeIf(event -> event.timeMs() >= stopsMs(agent));
     for (int i = 0; i < script.size(); i++) {
       if (script.get(i).type() != EventType.OFF && random.nextInt(40) == 0) {

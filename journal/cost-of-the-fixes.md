@@ -19,5 +19,20 @@
 The host held back the first run of 0.4.0 (65 s of waiting for its CPUs, against about 1 s in the others). Memory is higher in every run, by about 190 MiB, and
 two of three p99s are worse. Neither was traced.
 
+`52d79b3b` has the next group of fixes, and was timed in the same way. The judge passed all six runs.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| live wait, median, ms | 4.57, 4.47, 4.62 | 5.86, 4.90, 5.41 |
+| live wait, p99, ms | 12.4, 15.6, 13.5 | 16.8, 12.9, 14.9 |
+| worst wait after the kill, ms | 250, 203, 170 | 213, 135, 136 |
+| worst late wait after the replay, ms | 331, 509, 539 | 713, 383, 320 |
+| CPU of the cluster, cores | 2.50, 2.33, 2.45 | 2.56, 2.50, 2.78 |
+| peak memory of a node, MiB | 1,463, 1,332, 1,289 | 1,378, 1,358, 1,482 |
+| bytes into the mission tier, % | 5.58, 6.02, 5.57 | 6.06, 6.11, 5.67 |
+| decided within 2 s, % | 98.9, 99.0, 99.0 | 99.0, 99.0, 99.0 |
+
+The median is higher in every run, by about 0.8 ms, and CPU by about 8%. The ranges of memory overlap this time.
+
 This is all fixes together; none was timed alone. The load has no `agent run` process, so it does not show a robot's new syncs. Each bug's page in `bugs/` has
 its cost in availability or format.

@@ -178,12 +178,28 @@ class MisreadInputTest {
     "OSD.gpsNum,12,0",
     "hdop,0.9,99.99",
     "outdated,false,true",
+    "gps_jammed,false,true",
+    "jammed,0,1",
+    "is_spoofed,no,yes",
+    "gnss_denied,0,1",
+    "gps_error,false,true",
+    "gps_fail,0,1",
+    "gps_glitch,0,1",
+    "dead_reckoning,0,1",
+    "no_gps,false,true",
     "invalid,0,1"
   })
   void aRowThatDeniesItsFixHasNone(String heading, String good, String bad) throws IOException {
     assertThat(tracks(twoRows(heading, good, bad), Map.of()).get("a"))
         .extracting(Event::hasFix)
         .containsExactly(true, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gps_error,1,2.5", "radio_jammed,false,true"})
+  void anErrorInMetresOrAnotherPartsFaultDeniesNoFix(String heading, String first, String second)
+      throws IOException {
+    assertThat(tracks(twoRows(heading, first, second), Map.of()).get("a")).allMatch(Event::hasFix);
   }
 
   @ParameterizedTest

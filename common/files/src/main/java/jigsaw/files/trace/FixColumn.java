@@ -13,7 +13,8 @@ record FixColumn(int index, String heading, Scale scale) {
   /** What the column's numbers mean. Its heading, without case and punctuation, tells which. */
   enum Scale {
     /** True for no fix. */
-    FAULT(".*(invalid|nofix|stale|outdated|(gps|gnss|fix|signal)lost)"),
+    FAULT(
+        ".*(invalid|no(fix|gps|gnss)|stale|outdated|deadreckoning|(gps|gnss|fix|signal)lost|(gps|gnss)(is)?(jammed|spoofed|denied|error|fail(ed|ure)?|glitch))|(is)?(jammed|spoofed)"),
     /** True for a fix. */
     FLAG(
         "((is|has)?(gps|gnss|fix|pos|position|loc|location|latlon|xy)*(is)?valid(ity|fix|flag|gps|position)?|.*(gps|gnss|fix|position)(valid|ok)|has(gps)?fix|(is)?(located|positioned))"),
@@ -120,6 +121,11 @@ record FixColumn(int index, String heading, Scale scale) {
   }
 
   private FixColumn settled(CsvTable table) {
+    // An error may also be a distance.
+    if (plain(heading).endsWith("error")
+        && numbers(table).anyMatch(value -> value != 0 && value != 1)) {
+      return new FixColumn(index, heading, Scale.UNSURE);
+    }
     return scale == Scale.FLAG_OR_TYPE && numbers(table).anyMatch(value -> value > 1)
         ? new FixColumn(index, heading, Scale.TYPE)
         : this;

@@ -75,7 +75,10 @@ final class Dating {
   /** An action that is older than this, and than the mission, more likely has a wrong time. */
   private static final long MISDATED_MS = 60_000;
 
-  /** The same in a log that has not begun, which may still get the time before the mission. */
+  /**
+   * The same for a log that has not begun, and for other events, which count from before the
+   * mission.
+   */
   private static final long MISDATED_AT_FIRST_MS = 365L * 86_400_000;
 
   private final Terms terms;
@@ -140,10 +143,11 @@ final class Dating {
 
   /** The line has the cluster's time, which was so long ago when it came. */
   static boolean isMisdated(Line line, long ageMs, long logEndMs, long countsFromMs) {
-    return line.hasEvent()
-        && StandIns.isAction(line.event())
-        && line.timeMs() < countsFromMs
-        && ageMs > (logEndMs > countsFromMs ? MISDATED_MS : MISDATED_AT_FIRST_MS);
+    if (!line.hasEvent() || line.timeMs() >= countsFromMs) {
+      return false;
+    }
+    boolean over = logEndMs > countsFromMs && StandIns.isAction(line.event());
+    return ageMs > (over ? MISDATED_MS : MISDATED_AT_FIRST_MS);
   }
 
   private void take(Waiting next, boolean earlier, OptionalLong inheritedMs, Listener listener) {

@@ -52,7 +52,10 @@ public record Line(
     LEAVE,
     /** A {@link #LOST} after which no feed will ever speak again. */
     FINAL,
-    /** A client has connected. It vouches for nothing until it speaks. */
+    /**
+     * A client has connected. It vouches for nothing until it speaks. With a feed's name, it has
+     * repeated that feed's lines.
+     */
     OPEN
   }
 

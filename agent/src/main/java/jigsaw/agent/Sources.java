@@ -143,12 +143,18 @@ final class Sources {
   }
 
   void open(Line line) {
-    quiet.add(line.client());
+    if (line.isNumbered()) {
+      feedOfClient.put(line.client(), keyOf(line));
+      quiet.remove(line.client());
+    } else {
+      quiet.add(line.client());
+    }
     noteQuiet();
   }
 
   void hangUp(Line line) {
-    if (!spoken.remove(line.client()) && line.client() != Line.SOLE_CLIENT) {
+    boolean known = spoken.remove(line.client()) || feedOfClient.containsKey(line.client());
+    if (!known && line.client() != Line.SOLE_CLIENT) {
       leaveUnheard(connectedKeys());
     }
     Client gone = leave(line, State.VACANT);

@@ -1,7 +1,9 @@
 package jigsaw.agent;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.bytes.ByteReader;
@@ -27,6 +29,7 @@ final class Timekeeper implements ClusterTime {
   private record Speaker(int client, String feed) {}
 
   private final Map<Speaker, Concerns> named = new HashMap<>();
+  private final Set<Integer> repeating = new HashSet<>();
   private final RobotClock clock;
   private final StallDetector stalls;
   private final ResentLines repeats;
@@ -95,7 +98,13 @@ final class Timekeeper implements ClusterTime {
     long nowMs = clock.steadyMs();
     ResentLines.Finding finding = repeats.find(line);
     if (finding == ResentLines.Finding.REPEAT) {
+      if (line.client() != Line.SOLE_CLIENT && repeating.add(line.client())) {
+        var _ = pass(Line.of(Line.Kind.OPEN, nowMs).from(line.client()).numbered(line.feed(), 0));
+      }
       return Receipt.REPEAT;
+    }
+    if (line.isHangUp()) {
+      repeating.remove(line.client());
     }
     if (line.timeMs() > nowMs + RobotClock.SLACK_MS) {
       String cause = "it is dated " + (line.timeMs() - nowMs) + " ms ahead of the clock";

@@ -58,6 +58,22 @@ class LateLinesTest {
   }
 
   @Test
+  void soIsAPositionOrABlind() {
+    robot.work(20);
+    long seconds = robot.rig.systemMs() / 1000;
+    for (Event event :
+        List.of(Event.position(seconds, LAT, LON), Event.blind(seconds, 0, 0, seconds + 20))) {
+      long toldMs = robot.world.wallMs();
+      Receipt receipt = robot.tell(Line.of(event));
+      robot.work(15);
+
+      assertThat(receipt.refusal()).contains("before the mission");
+      assertThat(robot.squad.blinds())
+          .anyMatch(blind -> Math.abs(blind.timeMs() - toldMs) < 1000 && blind.hidesPosition());
+    }
+  }
+
+  @Test
   void aLateActionAfterAnOffBreaksNoLimit() {
     robot.work(20);
     robot.tell(robot.off(robot.rig.systemMs() + 30_000));

@@ -197,6 +197,25 @@ class SuccessionTest {
     assertThat(isInDoubt()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConnectionThatOnlyRepeatedANumberedLineWasNoOtherSource(boolean hangsUp) {
+    numbered = true;
+    fly(3);
+    Line sent = robot.numbered(robot.picture(0));
+    robot.tell(sent.from(1));
+    robot.tell(OPEN.from(2));
+    assertThat(robot.tell(sent.from(2))).isEqualTo(Receipt.REPEAT);
+
+    if (hangsUp) {
+      robot.tell(HANG_UP.from(2));
+    } else {
+      robot.restart(1000, true);
+    }
+
+    assertThat(isInDoubt()).isFalse();
+  }
+
   @Test
   void aNumberedProgramThatIsCutOffBeforeItsFirstLineLeavesNoLastingDoubt() {
     numbered = true;

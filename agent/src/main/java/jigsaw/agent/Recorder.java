@@ -240,10 +240,11 @@ final class Recorder {
     }
   }
 
-  boolean hasRoomToWait() {
+  /** What an earlier run left in memory is about to be paged out, and takes no new line's room. */
+  boolean hasRoomToWait(long inheritedBytes) {
     WaitingLines waiting = log.staging().waiting();
     return spool.accepting()
-        && waiting.tailBytes() < settings.memoryBytes()
+        && waiting.tailBytes() - inheritedBytes < settings.memoryBytes()
         && log.heldBytes() + waiting.pagedBytes() / PAGED_BYTES_A_BYTE < settings.spoolBytes();
   }
 
@@ -345,7 +346,17 @@ final class Recorder {
       // the agent's own blind must not break an off, as one with a fix would.
       if (isPlaced(last) && last.type() != EventType.OFF && log.floorMs() <= placedMs) {
         timeMs = log.floorMs();
-        event = Event.blind(timeMs, last.latE7(), last.lonE7(), event.value(), Concerns.of(event));
+        event =
+            new Event(
+                0,
+                timeMs,
+                EventType.BLIND,
+                last.latE7(),
+                last.lonE7(),
+                event.value(),
+                event.label(),
+                "",
+                event.extra());
       }
     }
     if (event.type() == EventType.BLIND && !event.extra().isEmpty()) {

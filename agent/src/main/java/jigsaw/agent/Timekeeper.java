@@ -184,11 +184,13 @@ final class Timekeeper implements ClusterTime {
       return renames ? feeds.admit(line) : feeds.take(line);
     }
     noteStart();
-    if (overflowed && sure && recorder.hasRoomToWait()) {
+    if (overflowed && recorder.hasRoomToWait(room.inheritedTailBytes())) {
       overflowed = false;
-      stage(Line.of(Line.Kind.LOST, clock.nowMs()), true);
+      stage(Line.of(Line.Kind.LOST, clock.nowMs()), sure);
     }
-    if (!line.mustFit() && !renames && (overflowed || !recorder.hasRoomToWait())) {
+    if (!line.mustFit()
+        && !renames
+        && (overflowed || !recorder.hasRoomToWait(room.inheritedTailBytes()))) {
       if (!overflowed) {
         overflowed = true;
         // It ends any off, so that the loss shows even if this run never learns the time.

@@ -75,6 +75,10 @@ final class WaitingRoom {
     return lines.isEmpty();
   }
 
+  long inheritedTailBytes() {
+    return Math.max(0, earlierUntil - lines.tailPosition());
+  }
+
   /** How many numbers the lines that wait will probably take, less this run's own start. */
   long events() {
     return events - (startPosition >= lines.tailPosition() - lines.pagedBytes() ? 1 : 0);

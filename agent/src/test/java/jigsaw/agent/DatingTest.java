@@ -99,6 +99,16 @@ class DatingTest {
   }
 
   @Test
+  void theBlindOfAnActionThatCannotBeDatedQuotesIt() {
+    robot.work(5, robot::numbered);
+    long nowMs = robot.rig.systemMs();
+    robot.tell(robot.numbered(Line.of(Event.emit(nowMs / 1000, LineRig.LAT, LineRig.LON, 150))));
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.squad.blinds()).anyMatch(blind -> blind.extra().contains("\"amount\":150"));
+  }
+
+  @Test
   void betweenTwoSleepsThatTheClusterConfirmsAPictureKeepsItsTime() {
     robot.work(5, robot::numbered);
     robot.rig.robot.radio().jam();

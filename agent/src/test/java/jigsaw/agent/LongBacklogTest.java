@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was answered as recorded is delivered, however it had to wait. */
 class LongBacklogTest {
@@ -86,6 +87,44 @@ class LongBacklogTest {
 
     assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
     assertThat(robot.squad.blinds()).isNotEmpty();
+  }
+
+  @Test
+  void aBriefLackOfRoomOutOfRangeEndsWhenThereIsRoomAgain() {
+    LineRig robot = new LineRig(1, 10_000, -1000, new AgentSettings(4 << 20, 3000, 16 << 10));
+    robot.squad.refusing.addAll(List.of(0, 1, 2));
+    robot.rig.robot.disk().holdSyncs(5000);
+    while (!robot.tell(robot.position(0)).equals(Receipt.FULL)) {
+      robot.world.runFor(1);
+    }
+    robot.world.runFor(10_000);
+
+    assertThat(robot.tell(robot.picture(0)).refusal()).isNull();
+    robot.squad.refusing.clear();
+    robot.work(20);
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    assertThat(robot.squad.blinds()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a start must write a snapshot before it sends anything",
+      withExceptions = AssertionError.class)
+  void anAgentWhoseDiskIsFullStillDeliversWhatItRecorded() {
+    LineRig robot = new LineRig(1, 10_000, -1000);
+    robot.work(5);
+    robot.squad.refusing.addAll(List.of(0, 1, 2));
+    robot.rig.robot.radio().reset();
+    robot.tell(robot.picture(0));
+    robot.work(5);
+    robot.rig.robot.disk().leaveFree(0);
+    robot.squad.refusing.clear();
+
+    robot.restart(100, false);
+    robot.world.runFor(20_000);
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
   }
 
   @Test

@@ -160,7 +160,7 @@ final class Imagery {
         case StreamsTold _ -> recordings.streamsTold(dated);
         case Abilities can -> recordings.abilities(dated, can);
         case Streaming stream when stream.on() -> {
-          long sinceMs = recordings.unseenSinceMs(dated);
+          long sinceMs = recordings.streamUnseenSinceMs(dated);
           if (streams.add(stream.source()) && sinceMs < nowMs) {
             out.add(doubt(sinceMs, nowMs));
           }

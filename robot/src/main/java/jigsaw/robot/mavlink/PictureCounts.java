@@ -19,6 +19,9 @@ final class PictureCounts {
   /** A picture is dated by its own clock, and a total by its arrival. */
   private static final long CLOCK_SLACK_MS = 100;
 
+  /** A camera may answer both forms of one question. */
+  private static final long SAME_TOTAL_MS = 100;
+
   /** A span in which a picture may have been taken. */
   record Gap(long fromMs, long untilMs) {}
 
@@ -88,6 +91,9 @@ final class PictureCounts {
   /** Takes a component's total. */
   void total(int component, int stated, long timeMs) {
     Tally tally = tallies.get(component);
+    if (tally != null && stated == tally.stated && timeMs - tally.timeMs < SAME_TOTAL_MS) {
+      return;
+    }
     // Formatting the camera's storage resets its total.
     if (tally == null || stated < tally.stated) {
       tally = new Tally();

@@ -48,6 +48,12 @@ final class Recordings {
 
     long statusMs;
     boolean answersRegularly;
+
+    /** When its latest answer of each sort began to come, and the one about streams before that. */
+    long statusRoundMs;
+
+    long streamRoundMs;
+    long earlierStreamRoundMs;
     boolean hasSaidRecording;
     Abilities can = new Abilities(true, true);
     boolean hasToldAbilities;
@@ -108,6 +114,20 @@ final class Recordings {
     return camera != null && camera.answersRegularly ? camera.statusMs : from.timeMs();
   }
 
+  /** The same for a stream, of which a status of captures says nothing. */
+  long streamUnseenSinceMs(DatedFrame from) {
+    Camera camera = cameras.get(from.frame().component());
+    if (camera == null) {
+      return from.timeMs();
+    }
+    long toldMs =
+        from.timeMs() - camera.streamRoundMs > SAME_ANSWER_MS
+            ? camera.streamRoundMs
+            : camera.earlierStreamRoundMs;
+    return Math.min(
+        unseenSinceMs(from), from.timeMs() - toldMs <= ANSWER_MS ? toldMs : from.timeMs());
+  }
+
   private boolean isNotKnown(int id) {
     Camera camera = camera(id);
     return camera.state == State.NOT_KNOWN
@@ -142,6 +162,10 @@ final class Recordings {
   void streamsTold(DatedFrame from) {
     Camera camera = cameras.get(from.frame().component());
     if (camera != null) {
+      if (from.timeMs() - camera.streamRoundMs > SAME_ANSWER_MS) {
+        camera.earlierStreamRoundMs = camera.streamRoundMs;
+        camera.streamRoundMs = from.timeMs();
+      }
       camera.hasToldOfStreams = true;
       camera.streamUnheard = false;
     }
@@ -197,7 +221,8 @@ final class Recordings {
 
   void status(DatedFrame from, boolean recording) {
     Camera camera = heard(from);
-    if (from.timeMs() - camera.statusMs > SAME_ANSWER_MS) {
+    if (from.timeMs() - camera.statusRoundMs > SAME_ANSWER_MS) {
+      camera.statusRoundMs = from.timeMs();
       camera.answersRegularly = from.timeMs() - camera.statusMs <= ANSWER_MS;
     }
     camera.statusMs = from.timeMs();

@@ -17,6 +17,7 @@ import io.dronefleet.mavlink.common.CommandLong;
 import io.dronefleet.mavlink.common.MavCmd;
 import io.dronefleet.mavlink.common.MavResult;
 import io.dronefleet.mavlink.common.VideoStreamStatus;
+import io.dronefleet.mavlink.common.VideoStreamStatusFlags;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -160,6 +161,25 @@ class RecordingStateTest {
     idleFlight().send(6450, CAMERA, ack(MavCmd.MAV_CMD_VIDEO_START_STREAMING));
     flight.send(12_050, CAMERA, IDLE).send(25_050, CAMERA, VideoStreamStatus.builder().build());
     assertThat(seenAt(6450, 20_000, 30_000)).containsExactly(Seen.IN_DOUBT, Seen.NOTHING);
+  }
+
+  @Test
+  void aStreamIsInDoubtSinceItsLastAnswerHoweverOftenTheCameraGivesItsStatus() throws IOException {
+    idleFlight();
+    for (long ms = 210; ms < END_MS; ms += 200) {
+      flight.send(ms, CAMERA, IDLE);
+    }
+    for (long ms = 50; ms < 20_000; ms += 1000) {
+      flight.send(ms, CAMERA, VideoStreamStatus.builder().build());
+    }
+    flight.send(
+        20_050,
+        CAMERA,
+        VideoStreamStatus.builder()
+            .flags(VideoStreamStatusFlags.VIDEO_STREAM_STATUS_FLAGS_RUNNING)
+            .build());
+
+    assertThat(seenAt(-1, 18_000, 19_200)).containsExactly(Seen.NOTHING, Seen.IN_DOUBT);
   }
 
   @Test

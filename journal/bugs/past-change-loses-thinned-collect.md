@@ -1,4 +1,4 @@
-# A change that was dated in the past lost a collect that had been thinned out
+# A change that was dated in the past lost a collect that had been thinned out (open)
 
 **Found by** a reading of the code.
 
@@ -8,11 +8,13 @@ counted: a false Clear.
 **Cause.** Three steps let the first and the last sighting of a lookback stand for the rest: the archive's thinning, the check for facts that it
 already has, and a stripe's outbox. The third was found by the test, once the other two were fixed.
 
-**Fix.** The shard thins only sightings before the latest window that any of its places has decided, since no change can apply earlier. An outbox
-joins sightings only within a window.
+It needs a change that is dated in the past, into time of which the shard has decided no window at any place.
 
-**Test.** `WithdrawnFactTest.norIsAnArchivedOne`, seen to fail in both orders.
+**Tried, and undone.** The shard thinned only sightings before the latest window that any of its places had decided, and an outbox joined sightings only
+within a window. The test passed. But a shard that could decide nothing then kept two sightings of a kind for each site and window, and in `DenseReplayTest` all
+three nodes ran out of memory. That was the worse bug.
 
-**Cost.** While a shard can decide nothing at all, it keeps two sightings of a kind for each site and window. A replay reports as many.
+**Left to try.** When a change takes back a sighting, have the squads report that site's sightings again from the start of its lookback.
+Thinning only a place's own settled windows would hold a whole lookback in memory whenever one agent is jammed.
 
-**Options and wrong guesses.** Thinning only a place's own settled windows would hold a whole lookback in memory whenever one agent is jammed.
+**Test.** `WithdrawnFactTest.norIsAnArchivedOne` and the test after it, expected to fail.

@@ -286,9 +286,6 @@ public final class Decider {
             && now.nowMs() / 1000 > before.nowMs() / 1000
             && keepableFrom() > keptFrom + BACKLOG_WINDOWS)) {
       keptFrom = keepableFrom();
-      if (decidesAs > 4) {
-        placeDeciders.fixBefore(Math.min(now.ended(), mission.windowOf(view().undecidedFromMs())));
-      }
       workQueue.addToAll(WorkQueue.ANNOUNCE);
     }
     Arrays.stream(coverage.takeChanged()).forEach(workQueue::coverageChanged);
@@ -420,7 +417,6 @@ public final class Decider {
     coverage.write(out);
     limits.write(out.now());
     lateSeals.write(out.now());
-    out.now().varint(placeDeciders.fixedTo());
     if (savesArchive && archive instanceof MemoryArchive memory) {
       memory.write(out.now());
     }
@@ -454,7 +450,6 @@ public final class Decider {
     limits.restore(in, version);
     if (version > 4) {
       lateSeals.restore(in);
-      placeDeciders.fixBefore(in.varint());
     }
     if (savesArchive && version > 2 && archive instanceof MemoryArchive memory) {
       memory.restore(in);

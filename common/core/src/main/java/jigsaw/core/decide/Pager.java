@@ -2,7 +2,6 @@ package jigsaw.core.decide;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
@@ -43,20 +42,10 @@ final class Pager {
   private long latestWindow;
   private boolean savesVersions = true;
 
-  /** Gives the first window from which a change of the mission can still apply. */
-  private final LongSupplier fixedTo;
-
   /** The windows at whose start retention may cut. A stay across one remains in memory. */
   private RangeSet cuts = new RangeSet();
 
-  Pager(
-      Rule rule,
-      int place,
-      BreachFinder breaches,
-      LostSpans lost,
-      ArchivedPages past,
-      LongSupplier fixedTo) {
-    this.fixedTo = fixedTo;
+  Pager(Rule rule, int place, BreachFinder breaches, LostSpans lost, ArchivedPages past) {
     this.rule = rule;
     this.mission = rule.mission();
     this.place = place;
@@ -83,7 +72,7 @@ final class Pager {
   boolean merge(Fact fact) {
     long savedToMs = mission.startOf(savedTo);
     boolean old = fact.firstThroughMs() < savedToMs;
-    if (old && guarded(breaches.state()).knows(fact)) {
+    if (old && breaches.state().knows(fact)) {
       return false;
     }
     noteInputAt(fact.fromMs());
@@ -103,7 +92,8 @@ final class Pager {
 
   /** For when pieces in memory have changed other than by a fact. */
   void saveAgain() {
-    guarded(breaches.state())
+    breaches
+        .state()
         .facts(rule.index(), place, 0, mission.startOf(savedTo))
         .forEach(this::keepLate);
   }
@@ -115,12 +105,6 @@ final class Pager {
     if (late != null) {
       late.withdraw(hindsight, changeNumber);
     }
-  }
-
-  /** The state, once it has been told which facts a change can still take back. */
-  private PlaceState guarded(PlaceState state) {
-    state.mayChangeFrom(savesVersions ? mission.startOf(fixedTo.getAsLong()) : Mission.NO_END);
-    return state;
   }
 
   private void keepLate(Fact fact) {
@@ -143,16 +127,15 @@ final class Pager {
 
   /** {@code recalled} says that old state has come back, and can be dropped again. */
   void pageOut(long horizon, boolean recalled) {
-    PlaceState state = guarded(breaches.state());
     boolean changed = recalled || horizon > breaches.residentFrom() || late != null;
     if (late != null) {
-      save(guarded(late).facts(rule.index(), place, 0, Mission.NO_END));
+      save(late.facts(rule.index(), place, 0, Mission.NO_END));
       late = null;
     }
     if (horizon >= savedTo + pageWindows) {
       long fromMs = mission.startOf(savedTo);
       savedTo = horizon;
-      save(state.facts(rule.index(), place, fromMs, mission.startOf(savedTo)));
+      save(breaches.state().facts(rule.index(), place, fromMs, mission.startOf(savedTo)));
     }
     if (lost.anyEndsBy(savedTo) || breaches.isAnyBrokenBefore(savedTo)) {
       past.saveResults(breaches.takeBrokenBefore(savedTo), lost.takeEndingBy(savedTo));

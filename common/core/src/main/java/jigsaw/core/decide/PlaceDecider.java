@@ -47,7 +47,6 @@ final class PlaceDecider {
       int place,
       FleetCoverage coverage,
       Archive archive,
-      LongSupplier shardFixedTo,
       LongSupplier fenceWindow) {
     this.rule = rule;
     this.place = place;
@@ -56,14 +55,7 @@ final class PlaceDecider {
     squadCount = rulebook.roster().squadCount();
     findings = new BreachFinder(rule, place);
     ArchivedPages past = new ArchivedPages(rulebook, rule, place, archive);
-    pager =
-        new Pager(
-            rule,
-            place,
-            findings,
-            lost,
-            past,
-            () -> Math.max(shardFixedTo.getAsLong(), decidedSettledTo()));
+    pager = new Pager(rule, place, findings, lost, past);
     recaller = new Recaller(rule, findings, lost, past, pager);
     open = new OpenWindows(rule, place, coverage, findings, lost, violations, fenceWindow);
     settlement = new Settlement(rule, place, coverage, findings, lost, violations, open, recaller);

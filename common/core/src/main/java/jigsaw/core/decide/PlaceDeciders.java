@@ -42,9 +42,6 @@ final class PlaceDeciders {
   /** Those that a snapshot has yet to encode. */
   private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
 
-  /** No change of the mission can apply before this window, as one of them has decided it. */
-  private long fixedTo;
-
   /** Nothing is decided from this window on, while a change of the mission may be on its way. */
   private long fenceWindow = Long.MAX_VALUE;
 
@@ -58,9 +55,7 @@ final class PlaceDeciders {
         boolean owned = ownership.owns(rule.index(), place);
         numberOf[rule.index()][place] = owned ? all.size() : NOT_OWNED;
         if (owned) {
-          all.add(
-              new PlaceDecider(
-                  rulebook, rule, place, coverage, archive, this::fixedTo, this::fenceWindow));
+          all.add(new PlaceDecider(rulebook, rule, place, coverage, archive, this::fenceWindow));
         }
       }
     }
@@ -108,14 +103,6 @@ final class PlaceDeciders {
 
   void fenceAt(long window) {
     fenceWindow = window;
-  }
-
-  long fixedTo() {
-    return fixedTo;
-  }
-
-  void fixBefore(long window) {
-    fixedTo = Math.max(fixedTo, window);
   }
 
   /** The live set. */

@@ -30,13 +30,6 @@ public interface PlaceState {
     return knows(fact);
   }
 
-  /**
-   * A change of the mission may yet take back the facts from that time on. So until the next call,
-   * {@link #knows}, {@link #facts} and {@link #forget} let none of them stand in for an earlier
-   * one.
-   */
-  default void mayChangeFrom(long timeMs) {}
-
   /** Whether merging the fact would take back some of what it holds. */
   default boolean isShortenedBy(Fact fact) {
     return false;

@@ -97,12 +97,6 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
   }
 
   @Override
-  public void mayChangeFrom(long timeMs) {
-    logged.mayChangeFrom(timeMs);
-    near.mayChangeFrom(timeMs);
-  }
-
-  @Override
   public boolean isShortenedBy(Fact fact) {
     return fact instanceof Near(Fact possible)
         ? near.isShortenedBy(possible)

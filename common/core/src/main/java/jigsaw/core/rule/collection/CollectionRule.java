@@ -118,6 +118,11 @@ public final class CollectionRule extends Rule {
     return (long) site * spec().kinds().size() + kind;
   }
 
+  /** Time is cut into lookbacks, in each of which two sightings of a kind stand for all. */
+  long periodOf(long timeMs) {
+    return timeMs / spec().withinMs();
+  }
+
   @Override
   public Reducer newReducer(int squad, FoldSink sink) {
     return new SightingReducer(this, sink);

@@ -8,27 +8,20 @@ import jigsaw.core.report.Hindsight;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first and the last collect of one kind for a site in one window. The lookback is at least as
- * long, and a change takes back whole windows, so those between them prove nothing more. Earlier
- * releases joined a whole lookback's.
+ * The first and the last collect of one kind for a site in one period. The lookback is a period
+ * long, so those between them prove nothing more.
  *
  * @param changeNumber the version of the mission that tied them to the site
  */
 record Sightings(
-    int rule, int place, int kind, long window, Sighting first, Sighting last, int changeNumber)
+    int rule, int place, int kind, long period, Sighting first, Sighting last, int changeNumber)
     implements Fact {
   private static final int TWO = 1;
   private static final int VERSIONED = 2;
 
   static Sightings of(CollectionRule rule, int place, int kind, Sighting seen, int changeNumber) {
     return new Sightings(
-        rule.index(),
-        place,
-        kind,
-        rule.mission().windowOf(seen.timeMs()),
-        seen,
-        seen,
-        changeNumber);
+        rule.index(), place, kind, rule.periodOf(seen.timeMs()), seen, seen, changeNumber);
   }
 
   static Sightings read(CollectionRule rule, int place, Columns columns, ByteReader in) {
@@ -38,18 +31,12 @@ record Sightings(
     Sighting last = (parts & TWO) != 0 ? Sighting.read(columns, in) : first;
     int changeNumber = (parts & VERSIONED) != 0 ? in.index() : Hindsight.ANY_VERSION;
     return new Sightings(
-        rule.index(),
-        place,
-        kind,
-        rule.mission().windowOf(first.timeMs()),
-        first,
-        last,
-        changeNumber);
+        rule.index(), place, kind, rule.periodOf(first.timeMs()), first, last, changeNumber);
   }
 
   @Override
   public Fact under(int version) {
-    return new Sightings(rule, place, kind, window, first, last, version);
+    return new Sightings(rule, place, kind, period, first, last, version);
   }
 
   @Override
@@ -60,7 +47,7 @@ record Sightings(
     }
     return last.timeMs() < outdatedMs
         ? this
-        : new Sightings(rule, place, kind, window, first, first, changeNumber);
+        : new Sightings(rule, place, kind, period, first, first, changeNumber);
   }
 
   @Override
@@ -81,7 +68,7 @@ record Sightings(
   @Override
   public long key() {
     // Those of different versions stay apart. Only a few can be on their way at once.
-    return (window << 20 | kind) << 4 | (changeNumber & 15);
+    return (period << 20 | kind) << 4 | (changeNumber & 15);
   }
 
   @Override
@@ -91,7 +78,7 @@ record Sightings(
         rule,
         place,
         kind,
-        window,
+        period,
         other.first.timeMs() < first.timeMs() ? other.first : first,
         other.last.timeMs() > last.timeMs() ? other.last : last,
         Math.max(changeNumber, other.changeNumber));

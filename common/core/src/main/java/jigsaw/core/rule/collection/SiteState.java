@@ -23,7 +23,6 @@ final class SiteState implements PlaceState {
   private final CollectionRule rule;
   private final Mission mission;
   private final List<SortedLongMap<Sighting>> kinds = new ArrayList<>();
-  private long mayChangeFromMs = Mission.NO_END;
 
   SiteState(CollectionRule rule) {
     this.rule = rule;
@@ -59,11 +58,6 @@ final class SiteState implements PlaceState {
     return sameWindow(held, held.ceiling(timeMs), timeMs);
   }
 
-  @Override
-  public void mayChangeFrom(long timeMs) {
-    mayChangeFromMs = timeMs;
-  }
-
   /** A replica that had folded any of them folds anew, and reports those that still count. */
   @Override
   public boolean withdraw(Hindsight hindsight, int changeNumber) {
@@ -82,8 +76,7 @@ final class SiteState implements PlaceState {
     int earlier = held.floor(timeMs);
     return earlier >= 0
         && later < held.size()
-        && held.keyAt(later) <= rule.lastAffectedMs(held.keyAt(earlier))
-        && (held.keyAt(later) < mayChangeFromMs || sameWindow(held, later, timeMs));
+        && held.keyAt(later) <= rule.lastAffectedMs(held.keyAt(earlier));
   }
 
   @Override
@@ -199,9 +192,8 @@ final class SiteState implements PlaceState {
   /** Keeps the first and last sighting in each lookback's length, which cover what all did. */
   private void thin(SortedLongMap<Sighting> held, long fromMs, long toMs) {
     long withinMs = rule.spec().withinMs();
-    long fixedToMs = Math.min(toMs, mayChangeFromMs);
-    for (int first = held.ceiling(fromMs); first < held.size() && held.keyAt(first) < fixedToMs; ) {
-      long endMs = Math.min(fixedToMs, (held.keyAt(first) / withinMs + 1) * withinMs);
+    for (int first = held.ceiling(fromMs); first < held.size() && held.keyAt(first) < toMs; ) {
+      long endMs = Math.min(toMs, (held.keyAt(first) / withinMs + 1) * withinMs);
       held.remove(first + 1, held.ceiling(endMs) - 1);
       first = held.ceiling(endMs);
     }

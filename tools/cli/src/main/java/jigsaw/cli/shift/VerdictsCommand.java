@@ -95,9 +95,11 @@ public final class VerdictsCommand implements Callable<Integer> {
   }
 
   /** Such a roll-up covers only limits, so it must not read as all-clear. */
-  private static String ofAgents(JsonNode record, String description) {
+  static String ofAgents(JsonNode record, String description) {
     String limits =
         record.path("answer").asString().equals("clear")
+                && record.path("evidence").asString().equals("complete")
+                && !record.path("contradicted").asBoolean(false)
             ? "kept its own limits, %s to %s"
                 .formatted(record.path("from").asString(), record.path("to").asString())
             : description;

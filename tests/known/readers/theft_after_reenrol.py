@@ -15,9 +15,9 @@ def trial(rig):
     time.sleep(6)
     a.stop()
     if CONTROL:
-        said = rig.order("agent", "lose", "a", "--from", now())
+        rig.order("agent", "lose", "a", "--from", now())
     else:
-        said = rig.order("agent", "reenrol", "a", "--key", Key("second").public)
+        rig.order("agent", "reenrol", "a", "--key", Key("second").public)
     print("   ", rig.brief(rig.settled("crowding", "cell", silent)))
     time.sleep(8)
     stolen = now()

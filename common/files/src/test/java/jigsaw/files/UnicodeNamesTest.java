@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.List;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.mission.Names;
@@ -52,6 +54,28 @@ class UnicodeNamesTest {
         .isOne();
     assertThatThrownBy(() -> mission(folder, "\u00e9,s,r,,,1,v,1\ne\u0301,s,r,,,1,v,1"))
         .hasMessageContaining("is already on line 2");
+  }
+
+  @Test
+  void anAddedOrMovedAgentJoinsTheSquadAndRegionInTheirOtherForm(@TempDir Path folder)
+      throws IOException {
+    Mission current =
+        mission(folder, "a,\u00e9,\u00fc,,,1,v,1\nb,s,r,,,1,v,1").endingAt(Mission.NO_END);
+    Mission files =
+        mission(
+            folder,
+            "a,e\u0301,u\u0308,,,1,v,1\nb,e\u0301,u\u0308,,,1,v,1\nc,e\u0301,u\u0308,,,1,v,1");
+    Mission stated =
+        files
+            .withAgents(files.agents().stream().map(row -> row.withKey(row.name())).toList())
+            .endingAt(Mission.NO_END);
+
+    Mission changed = Amendment.apply(current, stated, 10_000).mission();
+
+    assertThat(changed.agents()).hasSize(3).extracting(AgentSpec::region).containsOnly("\u00fc");
+    assertThat(changed.agents()).extracting(AgentSpec::squad).containsOnly("\u00e9");
+    assertThatThrownBy(() -> Amendment.apply(changed, stated, 20_000))
+        .hasMessageContaining("already says all that");
   }
 
   private static Mission mission(Path folder, String rows) throws IOException {

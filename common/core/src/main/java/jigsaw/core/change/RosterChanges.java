@@ -2,7 +2,11 @@ package jigsaw.core.change;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -16,7 +20,11 @@ record RosterChanges(MissionDraft draft, long fromMs) {
     int[] areas = stated.areas().stream().mapToInt(this::areaIndex).toArray();
     Roster roster = new Roster(draft.current);
     BitSet listed = new BitSet();
-    for (AgentSpec row : stated.agents()) {
+    UnaryOperator<String> squads = spellingOf(AgentSpec::squad);
+    UnaryOperator<String> regions = spellingOf(AgentSpec::region);
+    for (AgentSpec written : stated.agents()) {
+      AgentSpec row =
+          written.withGroups(squads.apply(written.squad()), regions.apply(written.region()));
       AgentSpec spec = row.area() == AgentSpec.NO_AREA ? row : row.withArea(areas[row.area()]);
       int agent = roster.agentNamed(spec.name());
       if (agent < 0) {
@@ -38,6 +46,16 @@ record RosterChanges(MissionDraft draft, long fromMs) {
         draft.note("- agent " + draft.agents.get(agent).name() + ": retired");
       }
     }
+  }
+
+  /** Gives a squad's or a region's name in the Unicode form that the mission already has. */
+  private UnaryOperator<String> spellingOf(Function<AgentSpec, String> group) {
+    Map<String, String> known = new HashMap<>();
+    draft.current.agents().stream()
+        .map(group)
+        .distinct()
+        .forEach(name -> known.putIfAbsent(Unicode.composed(name), name));
+    return name -> known.getOrDefault(Unicode.composed(name), name);
   }
 
   /** Its first position and its key are history, which a later roster does not rewrite. */

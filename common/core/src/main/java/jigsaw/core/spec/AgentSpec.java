@@ -35,6 +35,11 @@ public record AgentSpec(
         name, squad, region, start, maxSpeedMps, kinds, sensorRangeM, maxEmit, newArea, key);
   }
 
+  public AgentSpec withGroups(String newSquad, String newRegion) {
+    return new AgentSpec(
+        name, newSquad, newRegion, start, maxSpeedMps, kinds, sensorRangeM, maxEmit, area, key);
+  }
+
   /** This row with the other's spelling of each name that differs only in its Unicode form. */
   public AgentSpec speltAs(AgentSpec other) {
     return new AgentSpec(

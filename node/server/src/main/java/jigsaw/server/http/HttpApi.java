@@ -129,13 +129,15 @@ public final class HttpApi implements AutoCloseable {
           config.routes.get(
               path, request -> Reply.serve(request, confirmed.withConfirmedRefusals(endpoint)));
         };
-    get.accept("/v1/health", () -> self.get()::health);
+    BiConsumer<String, Supplier<Reply.Endpoint>> getPlain =
+        (path, endpoint) -> get.accept(path, () -> Parameters.none(endpoint.get()));
+    getPlain.accept("/v1/health", () -> self.get()::health);
     MonitoringEndpoints monitoring =
         new MonitoringEndpoints(
             node.index(), services, disk, operator.tracker(), overviews, delays);
-    get.accept("/v1/ready", () -> monitoring::ready);
-    get.accept("/v1/metrics", () -> monitoring::node);
-    get.accept("/v1/metrics/mission", () -> monitoring::mission);
+    getPlain.accept("/v1/ready", () -> monitoring::ready);
+    getPlain.accept("/v1/metrics", () -> monitoring::node);
+    getPlain.accept("/v1/metrics/mission", () -> monitoring::mission);
     get.accept("/v1/node", () -> self.get()::node);
     get.accept("/v1/cursor", () -> feed::cursor);
     get.accept("/v1/feed", () -> feedReaders.around(feed::feed));
@@ -166,19 +168,19 @@ public final class HttpApi implements AutoCloseable {
         new AgentEndpoints(services, selections, operator.client(), json, overviews);
     get.accept("/v1/agents", () -> agents::agents);
     get.accept("/v1/agent", () -> agents::agent);
-    get.accept("/v1/contacts", () -> agents::contacts);
+    getPlain.accept("/v1/contacts", () -> agents::contacts);
     get.accept("/v1/configuration", () -> admin::configuration);
     GateEndpoints gate =
         new GateEndpoints(services.groups(), () -> current.get().placement(), tokens);
-    get.accept("/v1/gate", () -> gate::waiting);
+    getPlain.accept("/v1/gate", () -> gate::waiting);
     config.routes.post("/v1/gate/override", request -> Reply.serve(request, gate::override));
-    get.accept("/v1/audit", () -> confirmed.of(admin::audit));
+    getPlain.accept("/v1/audit", () -> confirmed.of(admin::audit));
     get.accept("/v1/map", () -> operator::map);
-    get.accept("/v1/situation", () -> operator::situation);
-    get.accept("/v1/cluster", () -> operator::cluster);
+    getPlain.accept("/v1/situation", () -> operator::situation);
+    getPlain.accept("/v1/cluster", () -> operator::cluster);
     AttentionEndpoint attention = new AttentionEndpoint(queries, operator.client(), roster, status);
-    get.accept("/v1/attention", () -> attention::attention);
-    get.accept("/v1/time", () -> operator::time);
+    getPlain.accept("/v1/attention", () -> attention::attention);
+    getPlain.accept("/v1/time", () -> operator::time);
     IncidentEndpoints incidents =
         new IncidentEndpoints(operator.tracker(), queries, selections, services.clusterTimeMs());
     get.accept("/v1/incidents", () -> confirmed.of(incidents::incidents));
@@ -189,7 +191,7 @@ public final class HttpApi implements AutoCloseable {
     Map<String, AdminEndpoints.Action> actions = AdminActions.all(services);
     actions.put("acknowledge", incidents.acknowledge());
     actions.forEach(description::addOrder);
-    get.accept("/v1/openapi", () -> description::serve);
+    getPlain.accept("/v1/openapi", () -> description::serve);
     actions.forEach(
         (name, action) ->
             config.routes.post(

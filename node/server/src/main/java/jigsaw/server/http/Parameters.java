@@ -32,6 +32,14 @@ final class Parameters {
             });
   }
 
+  /** The endpoint, for a route that takes no parameters. */
+  static Reply.Endpoint none(Reply.Endpoint endpoint) {
+    return (request, reply) -> {
+      Parameters _ = new Parameters(request);
+      endpoint.answer(request, reply);
+    };
+  }
+
   /** Empty if it is absent. */
   String text(String name) {
     return Objects.requireNonNullElse(request.queryParam(name), "");

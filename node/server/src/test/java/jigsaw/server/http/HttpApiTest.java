@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +30,10 @@ import jigsaw.squad.query.SquadStatus;
 import jigsaw.squad.query.TierStatus;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The API as any HTTP client sees it. */
 class HttpApiTest {
@@ -68,6 +71,26 @@ class HttpApiTest {
       assertFails(cluster, "nothing", 404, "nothing");
       cluster.nodes.getFirst().awaited = List.of("shard 0 has no leader");
       assertFails(cluster, "health", 503, "shard 0 has no leader");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void everyRouteRefusesAnUnknownParameter(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      String token = cluster.folder.adminToken();
+      JsonNode paths = cluster.client.document("openapi").path("paths");
+      List<String> lenient = new ArrayList<>();
+      for (String path : paths.propertyNames()) {
+        String method = paths.path(path).has("get") ? "GET" : "POST";
+        String target = path.substring("/v1/".length()) + "?regoin=west";
+        HttpResponse<String> answer = send(cluster, method, target, token, "");
+        if (answer.statusCode() != 400 || !answer.body().contains("'regoin'")) {
+          lenient.add(path);
+        }
+      }
+      assertThat(paths.size()).isGreaterThan(30);
+      assertThat(lenient).isEmpty();
     }
   }
 

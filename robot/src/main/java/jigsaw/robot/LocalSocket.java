@@ -13,6 +13,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import jigsaw.files.text.InputException;
 
@@ -30,9 +31,8 @@ public final class LocalSocket {
     removeIfStale(path);
     try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         InputWatch watch = new InputWatch(feed::steadyMs, feed.steadyMs())) {
-      server.bind(UnixDomainSocketAddress.of(path));
+      bindPrivately(server, path);
       path.toFile().deleteOnExit();
-      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-------"));
       notes.accept("Listening for JSON lines on " + path);
       Semaphore seats = new Semaphore(MAX_CLIENTS);
       for (int number = 1; ; number = number % Integer.MAX_VALUE + 1) {
@@ -57,6 +57,30 @@ public final class LocalSocket {
                   }
                 });
       }
+    }
+  }
+
+  /** A new socket has the umask's mode, so it is made in a closed folder and then moved. */
+  private static void bindPrivately(ServerSocketChannel server, Path path) throws IOException {
+    // A socket's path is limited in length. This one is as long as the final one, but for tiny
+    // names.
+    int nameBytes = String.valueOf(path.getFileName()).getBytes(StandardCharsets.UTF_8).length;
+    StringBuilder name = new StringBuilder(".");
+    ThreadLocalRandom.current()
+        .ints(Math.max(4, nameBytes - 3), 'a', 'z' + 1)
+        .forEach(name::appendCodePoint);
+    Path closed =
+        Files.createDirectory(
+            path.resolveSibling(name.toString()),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Path staged = closed.resolve("s");
+    try {
+      server.bind(UnixDomainSocketAddress.of(staged));
+      Files.setPosixFilePermissions(staged, PosixFilePermissions.fromString("rw-------"));
+      Files.move(staged, path);
+    } finally {
+      Files.deleteIfExists(staged);
+      Files.delete(closed);
     }
   }
 

@@ -106,8 +106,8 @@ public final class NodeFolder extends SettingsFolder {
       name=%s
       # The address to listen on.
       bind=%s
-      # Raft's heartbeat, alike on all nodes. Keep it above the longest round trip.
-      # heartbeat_ms=50
+      # Raft's heartbeat, alike on all nodes. Keep it above half the longest round trip.
+      # heartbeat_ms=30
       # How long a node stays silent before a spare takes its place.
       # replace_after_s=60
       # To reach a peer at another address than the placement's: dial.n2=HOST:PORT

@@ -16,8 +16,10 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Evidence is judged by the limits and the service of its own time, whenever it arrives. */
@@ -39,6 +41,24 @@ class TermsInForceTest {
     shard.decide(123);
 
     assertThat(shard.verdict(rule, 40).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  /** The site moves from 0 m to 400 m east at 20 s. */
+  @ParameterizedTest
+  @CsvSource({"15, 0, false", "15, 400, true", "25, 0, true", "25, 400, false"})
+  void aNamedSiteMustBeInRangeWhereItThenLay(int second, int eastM, boolean breach) {
+    ScriptedShard shard = new ScriptedShard(agent("a", eastM));
+    Mission moved =
+        Edits.withRule(
+            shard.mission(), SITES, rule -> rule.withPlaces(List.of(Edits.site("near", 400))));
+    shard.follow(Amendment.apply(shard.mission(), moved, at(20)));
+
+    shard.record(0, Event.collect(at(second), lat(0), lon(eastM), "a", "near"));
+    shard.run(10, 30, 0);
+
+    assertThat(shard.feed()).isNotEmpty();
+    assertThat(shard.feed().stream().anyMatch(record -> record.rule() == Verdict.LIMITS))
+        .isEqualTo(breach);
   }
 
   @ParameterizedTest

@@ -41,6 +41,7 @@ final class Dial implements Link.Handler {
   private final Link.Handler handler;
   private @Nullable Connection connection;
   private Loop.Timer deadline = () -> {};
+  private Runnable unanswered = () -> {};
   private boolean abandoned;
 
   private Dial(
@@ -72,14 +73,16 @@ final class Dial implements Link.Handler {
     return dial::abandon;
   }
 
-  private void connect(@Nullable SocketAddress address) {
+  private void connect(NameLookups.@Nullable Found found) {
     if (abandoned) {
       return;
     }
-    if (address == null) {
+    if (found == null) {
       handler.onClose();
       return;
     }
+    SocketAddress address = found.address();
+    unanswered = found.failed();
     ChannelFuture connecting =
         new Bootstrap()
             .group(loop.events())
@@ -90,7 +93,7 @@ final class Dial implements Link.Handler {
             .connect(address);
     Channel channel = connecting.channel();
     if (connecting.isDone() && !connecting.isSuccess()) {
-      handler.onClose();
+      onClose();
       return;
     }
     Connection attempt = new Connection(channel, loop, this);
@@ -118,6 +121,7 @@ final class Dial implements Link.Handler {
     }
     greeted.establish(Greeting.decode(frame), terms.maxFrameBytes);
     deadline.cancel();
+    unanswered = () -> {};
     greeted.handOver(handler);
     opened.accept(greeted);
   }
@@ -125,11 +129,13 @@ final class Dial implements Link.Handler {
   @Override
   public void onClose() {
     deadline.cancel();
+    unanswered.run();
     handler.onClose();
   }
 
   private void abandon() {
     abandoned = true;
+    unanswered.run();
     deadline.cancel();
     if (connection != null) {
       connection.close();

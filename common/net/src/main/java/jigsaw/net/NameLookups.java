@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,40 +14,56 @@ import java.util.concurrent.ConcurrentHashMap;
 final class NameLookups {
   /** Blocks until it has the answer. */
   interface Resolver {
-    InetAddress resolve(String name) throws UnknownHostException;
+    InetAddress[] resolve(String name) throws UnknownHostException;
   }
+
+  /** An address to try. Run {@code failed} if no node answers there. */
+  record Found(SocketAddress address, Runnable failed) {}
 
   private final Resolver resolver;
 
+  /** For each name and port, the address whose turn it is. */
+  private final Map<InetSocketAddress, InetAddress> turns = new ConcurrentHashMap<>();
+
   /** Callers share a look-up, so that redialling a dead name takes one thread. */
-  private final Map<String, CompletableFuture<InetAddress>> underWay = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<List<InetAddress>>> underWay =
+      new ConcurrentHashMap<>();
 
   NameLookups(Resolver resolver) {
     this.resolver = resolver;
   }
 
   /** Never blocks. The result may complete on another thread. */
-  CompletableFuture<SocketAddress> resolve(SocketAddress address) {
+  CompletableFuture<Found> resolve(SocketAddress address) {
     if (!(address instanceof InetSocketAddress named) || !named.isUnresolved()) {
-      return CompletableFuture.completedFuture(address);
+      return CompletableFuture.completedFuture(new Found(address, () -> {}));
     }
     String name = named.getHostString();
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(name);
     if (literal != null) {
-      return CompletableFuture.completedFuture(new InetSocketAddress(literal, named.getPort()));
+      return resolve(new InetSocketAddress(literal, named.getPort()));
     }
-    CompletableFuture<InetAddress> fresh = new CompletableFuture<>();
-    CompletableFuture<InetAddress> shared = underWay.putIfAbsent(name, fresh);
+    CompletableFuture<List<InetAddress>> fresh = new CompletableFuture<>();
+    CompletableFuture<List<InetAddress>> shared = underWay.putIfAbsent(name, fresh);
     if (shared == null) {
       Thread.ofPlatform().daemon().name("look-up").start(() -> lookUp(name, fresh));
     }
-    return (shared == null ? fresh : shared)
-        .thenApply(found -> new InetSocketAddress(found, named.getPort()));
+    return (shared == null ? fresh : shared).thenApply(all -> choose(named, all));
   }
 
-  private void lookUp(String name, CompletableFuture<InetAddress> result) {
+  /** Keeps to one of the name's addresses until it fails, and then takes the next. */
+  private Found choose(InetSocketAddress named, List<InetAddress> all) {
+    InetAddress chosen =
+        turns.compute(
+            named, (_, turn) -> turn != null && all.contains(turn) ? turn : all.getFirst());
+    InetAddress next = all.get((all.indexOf(chosen) + 1) % all.size());
+    return new Found(
+        new InetSocketAddress(chosen, named.getPort()), () -> turns.replace(named, chosen, next));
+  }
+
+  private void lookUp(String name, CompletableFuture<List<InetAddress>> result) {
     try {
-      result.complete(resolver.resolve(name));
+      result.complete(List.of(resolver.resolve(name)));
     } catch (UnknownHostException | RuntimeException e) {
       result.completeExceptionally(e);
     } finally {

@@ -37,12 +37,12 @@ public final class NettyHost implements Host, AutoCloseable {
 
   /** The same, with another reading of the machine's clock. */
   public static NettyHost withClock(Path dataFolder, LongSupplier machineMs) {
-    return new NettyHost(dataFolder, NettyHost::halt, InetAddress::getByName, machineMs);
+    return new NettyHost(dataFolder, NettyHost::halt, InetAddress::getAllByName, machineMs);
   }
 
   /** For a program that must outlive such a failure. It must stop using the host. */
   public NettyHost(Path dataFolder, Consumer<Throwable> onFailure) {
-    this(dataFolder, onFailure, InetAddress::getByName);
+    this(dataFolder, onFailure, InetAddress::getAllByName);
   }
 
   NettyHost(Path dataFolder, Consumer<Throwable> onFailure, NameLookups.Resolver resolver) {

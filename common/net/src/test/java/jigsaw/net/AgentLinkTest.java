@@ -79,6 +79,27 @@ class AgentLinkTest {
   }
 
   @Test
+  void aNodeIsReachedAtTheSecondAddressOfItsNameAndThatOneIsKept() throws Exception {
+    InetAddress[] addresses = {
+      InetAddress.getByName("127.0.0.2"), InetAddress.getLoopbackAddress()
+    };
+    Loop loop = sockets.newHost(_ -> addresses).newLoop("robot");
+    TlsDialer dialer =
+        new TlsDialer(
+            sockets.authority.trust(), List.of(new Placement.Node("n1", "", "both", port, 0, 0)));
+    List<String> outcomes = new ArrayList<>();
+    for (int attempt = 0; attempt < 3; attempt++) {
+      BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+      loop.execute(
+          () ->
+              dialer.dial(
+                  0, loop, _ -> heard.add("open"), handler(_ -> {}, () -> heard.add("closed"))));
+      outcomes.add(Sockets.next(heard));
+    }
+    assertThat(outcomes).containsExactly("closed", "open", "open");
+  }
+
+  @Test
   void framesSentRightBehindTheHelloSurviveTheMoveToTheStripe() throws Exception {
     List<byte[]> frames = new ArrayList<>(List.of(new byte[] {1}));
     Random random = new Random(7);

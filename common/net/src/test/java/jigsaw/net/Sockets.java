@@ -24,7 +24,7 @@ final class Sockets implements AutoCloseable {
   private final List<NettyHost> hosts = new ArrayList<>();
 
   NettyHost newHost() {
-    return newHost(InetAddress::getByName);
+    return newHost(InetAddress::getAllByName);
   }
 
   NettyHost newHost(NameLookups.Resolver resolver) {

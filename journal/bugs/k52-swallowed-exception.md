@@ -7,8 +7,9 @@
 **Cause.** A Raft message commits and applies within its delivery, which drops a `MalformedException` as a bad message. The member's queue
 then stayed marked as running.
 
-**Fix.** `RaftTasks` turns that exception into one that halts the node, as it already did on a timer.
+**Fix.** `RaftTasks` turns that exception into one that halts the node, as it already did on a timer. `Replicas.onDurable` does the same for a live block that
+cannot be folded, which was dropped when a peer's message settled it.
 
-**Test.** `RaftTasksTest`, seen to fail.
+**Test.** `RaftTasksTest` and `ReportingTest.aDurableBlockThatCannotBeFoldedIsNotDroppedAsABadMessage`, both seen to fail.
 
-**Cost.** None. The same catch still covers the fold of a live block, and a report that a leader cannot read.
+**Cost.** None. The same catch still covers a report that a leader cannot read: it is logged, and its stream waits.

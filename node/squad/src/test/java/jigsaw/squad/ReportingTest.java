@@ -1,10 +1,13 @@
 package jigsaw.squad;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.report.HotPlaces;
@@ -12,6 +15,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.host.sim.World;
 import jigsaw.squad.report.Reports;
+import jigsaw.store.EncodedBatch;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import org.junit.jupiter.api.Test;
@@ -233,6 +237,62 @@ class ReportingTest {
     world.network().heal();
     cluster.await(() -> shard.hasViolation(0), 20_000);
     assertThat(cluster.counter(0, Counters.Name.REFOLDS)).isEqualTo(1);
+  }
+
+  @Test
+  void aBacklogOfReportsReachesADistantNewLeaderInAFewRounds() {
+    int seconds = 150_000;
+    world.runFor(1000);
+    for (int node = 0; node <= TestCluster.SPARE + 3; node++) {
+      cluster.node(node).stepClock(seconds * 1000L);
+    }
+    for (int node = 0; node <= TestCluster.SPARE; node++) {
+      world.network().delay(node, 5, 50);
+      world.network().delay(5, node, 50);
+    }
+    shard.runAheadBy(seconds * 1000L);
+    world.network().isolate(4);
+    List<Event> events = new ArrayList<>();
+    for (int seq = 1; seq <= seconds; seq++) {
+      events.add(
+          Event.emit(0, TestCluster.LAT_E7, TestCluster.LON_E7, 1)
+              .stamped(seq, World.START_MS + (seq - 1) * 1000L));
+    }
+    cluster.store(0, new EventBatch(0, events));
+    world.runFor(500);
+
+    shard.elect(5);
+    world.network().heal();
+    Event live = Event.emit(0, TestCluster.LAT_E7, TestCluster.LON_E7, 100);
+    long nowMs = world.wallMs() + seconds * 1000L;
+    cluster.connect(1, 0).sendUrgent(new EventBatch(1, List.of(live.stamped(1, nowMs))));
+    cluster.await(() -> shard.hasViolation(0), 1000);
+  }
+
+  @Test
+  void aDurableBlockThatCannotBeFoldedIsNotDroppedAsABadMessage() {
+    EventBatch batch = cluster.emission(0, 1, 77);
+    EncodedBatch encoded = EncodedBatch.of(batch);
+    String rows = new String(encoded.bytes(), 0, encoded.length(), ISO_8859_1);
+    TestLink link = cluster.connect(0, 1);
+    // The block is then settled by the message that tells of its sender's sync.
+    cluster.node(1).disk().syncTime(20_000, 20_000);
+    world
+        .network()
+        .dropIf(
+            (_, to, _, message) -> {
+              int at = new String(message, ISO_8859_1).indexOf(rows);
+              if (to == 0 && at >= 0) {
+                message[at + rows.length() - 1] |= (byte) 0x80;
+              }
+              return false;
+            });
+
+    link.sendUrgent(batch);
+
+    assertThatThrownBy(() -> world.runFor(100))
+        .hasRootCauseInstanceOf(MalformedException.class)
+        .hasStackTraceContaining("cannot be folded");
   }
 
   @Test

@@ -24,8 +24,11 @@ public final class ReportStream {
   private static final int WINDOW_REPORTS = 128;
   private static final long WINDOW_BYTES = 2 << 20;
 
-  /** The most that is resent at a time. Every stripe resends to a slow leader at once. */
-  private static final long RESEND_BYTES = 16 << 10;
+  /**
+   * What is resent at first, since every stripe resends to a slow leader at once. Each round that
+   * is committed doubles it.
+   */
+  private static final long FIRST_RESEND_BYTES = 16 << 10;
 
   private static final long FIRST_PATIENCE_MS = 200;
   private static final long LAST_PATIENCE_MS = 800;
@@ -93,6 +96,7 @@ public final class ReportStream {
   private long missedThrough;
 
   private long resentThrough;
+  private long resendBytes = FIRST_RESEND_BYTES;
   private boolean batchDue;
   private boolean hurried;
   private long lastBatchNumber;
@@ -288,6 +292,7 @@ public final class ReportStream {
       resendAtMs = stripe.nowMs() + patienceMs;
     }
     if (ack.through() >= resentThrough) {
+      resendBytes = Math.min(2 * resendBytes, WINDOW_BYTES);
       resendSome();
     }
     send();
@@ -437,13 +442,14 @@ public final class ReportStream {
   private void resend() {
     resendAtMs = stripe.nowMs() + patienceMs;
     missedThrough = nextNumber - 1;
+    resendBytes = FIRST_RESEND_BYTES;
     resendSome();
   }
 
   private void resendSome() {
     long bytes = 0;
     for (Sent sent : unacknowledged) {
-      if (sent.number() > missedThrough || bytes >= RESEND_BYTES) {
+      if (sent.number() > missedThrough || bytes >= resendBytes) {
         return;
       }
       transmit(leader, again(sent));

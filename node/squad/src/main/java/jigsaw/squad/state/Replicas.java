@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogKind;
 import jigsaw.squad.checkpoint.Checkpoint;
@@ -121,7 +122,12 @@ public final class Replicas {
 
   /** Takes a batch that is now among the agent's durable ranges. It may overlap earlier ones. */
   public void onDurable(AgentReplica agent, EncodedBatch batch, boolean urgent) {
-    folds.onDurable(agent.squad, batch, urgent);
+    try {
+      folds.onDurable(agent.squad, batch, urgent);
+    } catch (MalformedException e) {
+      // Whoever delivers the present message would drop this, and go on with a batch half folded.
+      throw new IllegalStateException("durable evidence cannot be folded", e);
+    }
     batchesDurable++;
   }
 

@@ -347,6 +347,20 @@ public final class SquadTier {
     return all;
   }
 
+  /** Completes once each running stripe has synced what it has stored so far. */
+  public CompletableFuture<Void> sync() {
+    CompletableFuture<Void> all = CompletableFuture.completedFuture(null);
+    for (Slot slot : slots) {
+      Stripe stripe = slot.stripe;
+      if (stripe != null) {
+        CompletableFuture<Void> synced = new CompletableFuture<>();
+        slot.loop.execute(() -> stripe.sync(() -> synced.complete(null)));
+        all = CompletableFuture.allOf(all, synced);
+      }
+    }
+    return all;
+  }
+
   /**
    * Follows a later placement with the same stripes and shards. The caller has synced it, so that
    * no restart takes a squad back to an earlier epoch.

@@ -214,12 +214,15 @@ final class Stripe implements PeerChannels.Listener {
     squad.enter(next, placement.stripes(), channels::peer);
     // A node leaves a squad unawares, but joins one only by taking part in the move.
     int self = context.peers().self();
-    if (next.epoch() == before.epoch() + 1
-        || (before.members().contains(self) && next.members().contains(self))) {
-      reconciler.enterEpoch(squad);
-    } else if (next.epoch() == before.epoch() && squad.index >= squadsAtStart) {
+    if (squad.index >= squadsAtStart
+        && before.members().isEmpty()
+        && next.members().contains(self)) {
       // The placement was confirmed at the start. Of a younger squad, no disk can be an old one.
       squad.reconciled = true;
+      reconciler.enterEpoch(squad);
+    } else if (next.epoch() == before.epoch() + 1
+        || (before.members().contains(self) && next.members().contains(self))) {
+      reconciler.enterEpoch(squad);
     } else {
       // In the epochs that it missed, this node may have been out of the squad.
       reconciler.reconcile(squad);
@@ -321,6 +324,10 @@ final class Stripe implements PeerChannels.Listener {
         .filter(squad -> squad.membership.isMoving())
         .map(squad -> squad.progress(context.nowMs(), logs.isFit()))
         .toList();
+  }
+
+  void sync(Runnable synced) {
+    logs.store().sync(synced);
   }
 
   void checkCopies(Consumer<CopyCheck> answer) {

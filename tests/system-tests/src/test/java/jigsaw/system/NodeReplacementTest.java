@@ -18,7 +18,10 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.squad.query.EvidencePage;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeReplacementTest {
   @Test
@@ -136,6 +139,62 @@ class NodeReplacementTest {
     cluster.boot(3);
     cluster.order(1, NodeChanges.drain("n0"));
     cluster.await(() -> !cluster.node(1).control().current().placement().holdsAnything(0));
+  }
+
+  @Test
+  void aNodeThatFirstSeesANewSquadWhileItMovesDoesNotWaitForTheDeadLeaver() {
+    Mission whole = Posts.mission(1, World.START_MS, Mission.NO_END);
+    SimulatedOperations cluster =
+        new SimulatedOperations(0, whole.withAgents(whole.agents().subList(0, 1)));
+    cluster.order(1, NodeChanges.add(SimulatedOperations.at(3)));
+    cluster.boot(3);
+    cluster.world.runFor(3000);
+    cluster.world.network().dropIf((_, to, topic, _) -> to == 2 && topic.contains("control"));
+    cluster.order(1, MissionChanges.apply(whole, MissionChanges.SOON));
+    Supplier<Configuration> known = cluster.node(1).control()::current;
+    assertThat(known.get().placement().squadReplicas().get(1)).contains(0, 2);
+    cluster.order(1, NodeChanges.drain("n0"));
+    cluster.await(() -> known.get().placement().membership(1).isMoving());
+    cluster.world.machine(0).crash();
+    // Gossip brings only the latest configuration, where the group's log would bring each.
+    cluster
+        .world
+        .network()
+        .dropIf(
+            (_, to, topic, _) -> to == 2 && topic.contains("control") && !topic.contains("gossip"));
+    cluster.await(() -> cluster.node(2).control().current().placement().hasMoves());
+    cluster.world.network().dropIf((_, _, _, _) -> false);
+
+    cluster.await(() -> !known.get().placement().holdsAnything(0));
+  }
+
+  @Tag("slow")
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSpareWhoseDiskHangsGivesWayToAnother(boolean beforeTheMove) {
+    SimulatedOperations cluster = new SimulatedOperations(0);
+    cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));
+    cluster.boot(3);
+    cluster.world.runFor(3000);
+    Supplier<Configuration> known = cluster.node(1).control()::current;
+    Runnable hang = () -> cluster.world.machine(3).disk().syncTime(2_000_000_000, 2_000_000_000);
+    if (beforeTheMove) {
+      hang.run();
+    }
+    cluster.order(1, NodeChanges.drain("n0"));
+    cluster.await(() -> known.get().placement().hasMoves());
+    if (!beforeTheMove) {
+      cluster.world.runFor(20);
+      hang.run();
+    }
+    cluster.order(1, NodeChanges.add(SimulatedOperations.at(4)));
+    cluster.boot(4);
+
+    cluster.world.runUntil(() -> !known.get().placement().holdsAnything(0), 120_000);
+
+    assertThat(known.get().placement().squadReplicas())
+        .allSatisfy(members -> assertThat(members).containsExactlyInAnyOrder(1, 2, 4));
+    assertThat(cluster.statusAfterWindow(1).blockers()).isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
 import jigsaw.core.bytes.ByteReader;
@@ -74,6 +75,9 @@ public final class Control implements Administration, Start {
   private BooleanSupplier shardsRun = () -> true;
   private BooleanSupplier shardsRenumbered = () -> true;
   private volatile long restoreMark;
+  private final LearnerDisk learnerDisk = new LearnerDisk();
+  private Supplier<CompletableFuture<?>> evidenceSync =
+      () -> CompletableFuture.completedFuture(null);
   private int lastTold;
 
   /**
@@ -98,6 +102,11 @@ public final class Control implements Administration, Start {
     gossip = new Gossip(peers, loop, first, current, this::learn);
     Group.whenSummoned(peers, NAME, loop, this::openMember);
     updateMember();
+  }
+
+  /** Before the start: how to learn that the evidence's disk answers. */
+  public void probeDiskWith(Supplier<CompletableFuture<?>> sync) {
+    evidenceSync = sync;
   }
 
   /** Starts to follow the control group, on a node that has no shard. */
@@ -263,7 +272,8 @@ public final class Control implements Administration, Start {
     Placement placement = current.placement();
     // One more node in turn, in case every member that this node knows of has been replaced.
     lastTold = (lastTold + 1) % placement.nodes().size();
-    byte[] alive = word().write(message(Kind.ALIVE)).toBytes();
+    learnerDisk.tick(placement, peers.self(), liveness.tickMs(), this::probeDisk);
+    byte[] alive = word().write(message(Kind.ALIVE).bool(learnerDisk.hangs())).toBytes();
     IntStream.concat(placement.controlMembers().stream().mapToInt(n -> n), IntStream.of(lastTold))
         .distinct()
         .forEach(
@@ -281,6 +291,12 @@ public final class Control implements Administration, Start {
       beginHistory();
     }
     loop.schedule(liveness.tickMs() * 1000, this::tick);
+  }
+
+  /** The copy of the configuration that began the move is written on that worker. */
+  private CompletableFuture<?> probeDisk() {
+    return CompletableFuture.allOf(
+        CompletableFuture.runAsync(() -> {}, diskWorker), evidenceSync.get());
   }
 
   private RestoreWatch.Word word() {
@@ -342,7 +358,10 @@ public final class Control implements Administration, Start {
     in.version(FORMAT, "a control message");
     liveness.heard(node);
     switch (in.choice(Kind.values())) {
-      case ALIVE -> restoreWatch.hear(node, RestoreWatch.Word.read(in));
+      case ALIVE -> {
+        liveness.heardOfDisk(node, in.bool());
+        restoreWatch.hear(node, RestoreWatch.Word.read(in));
+      }
       case PROPOSAL -> {
         if (leadsWholeLog()) {
           propose(in.blob());

@@ -19,6 +19,7 @@ final class Liveness {
   private final long tickMs;
   private final long ticksToDeath;
   private final Map<Integer, Long> heardAtTick = new TreeMap<>();
+  private final Set<Integer> hung = new TreeSet<>();
   private long tick;
   private long leadingSinceTick;
 
@@ -32,7 +33,18 @@ final class Liveness {
   }
 
   void heard(int node) {
-    heardAtTick.put(node, tick);
+    if (!hung.contains(node)) {
+      heardAtTick.put(node, tick);
+    }
+  }
+
+  /** A node counts as silent for as long as it says that its disk hangs. */
+  void heardOfDisk(int node, boolean hangs) {
+    if (hangs) {
+      hung.add(node);
+    } else {
+      hung.remove(node);
+    }
   }
 
   void tick(boolean leading) {

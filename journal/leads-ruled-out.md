@@ -1,0 +1,20 @@
+# Leads that needed no change
+
+Independent testers (models) left these as suspicions about 0.4.0. Each was checked again on the later code.
+
+| lead | checked by | result |
+|---|---|---|
+| Two random missions had `sensor_range` breaches that nobody traced | `TermsInForceTest.aNamedSiteMustBeInRangeWhereItThenLay` | A `collect` is held to where its site lay at that time. One made at the new place before the move is a true breach, and the tester's generator could make those. The two runs were not played again |
+| Decomposed accents in arguments | a cluster, with `verdicts`, `report`, `status`, `incidents`, `agent list` and `explain` | [Fixed already](bugs/accents-refused.md). In a changed roster they were [a bug](bugs/region-in-two-forms.md) |
+| A relative `--spool` means two folders under two locales | reading | [Fixed already](bugs/missing-locale-writes-elsewhere.md): no command runs in a folder whose name it cannot decode |
+| A rotated key also needs `latest-mission.bin` | reading | [Fixed already](bugs/rotation-stops-the-robot.md) |
+| An island in a hole is dropped | reading | [Fixed already](bugs/second-outline-dropped.md) |
+| A geozone's radius is taken in feet with no note | reading | `ShapeReader.circle` gives a note |
+| `import --max-gap none` gives Clears over gaps | reading | It is the operator's statement that silent agents stayed put, and never a default |
+| A kill after an `off` is doubt | reading | So the manual says, for lines with no numbers and no `until`: the line that ended the `off` may have died with the agent |
+
+**The agent's memory.** The manual said 120 MiB. An agent of a three-robot mission had 146 and 151 MiB resident, and a tester saw 160 MiB with a nation's zones.
+The manual now says 200 MiB. None of these ran under a hard limit.
+
+**Not checked.** The unit has still not run under systemd, and the commands for real machines were not run again. A lost robot's last contact was once
+shown as too early after a drain.

@@ -19,5 +19,5 @@ Clear. An index of the places would not have been enough: under `scope: fleet` e
 
 **Disk.** 8 MB a second on each of three disks ends with every agent refused. A plain limit on the rate would slow the
 replay of a long jam, so `Quota` charges only for frames that hold more than 128 kB for each second that their events
-span. What is taken now is nearly all the burst of 16 MiB on each of three replicas, which the test's agent calls in turn.
+span, or [beyond that rate since the mission began](bugs/quota-evaded-by-spread-dates.md). What is taken now is nearly all the burst of 16 MiB on each of three replicas, which the test's agent calls in turn.
 It refuses the link rather than withholding credit, because a new link starts with fresh credit.

@@ -12,7 +12,25 @@ class QuotaTest {
   private final Quota quota = new Quota();
 
   private long framesTaken(int offered, long spanMs, long nowMs) {
-    return IntStream.range(0, offered).filter(_ -> quota.take(FRAME_BYTES, spanMs, nowMs)).count();
+    return framesTaken(offered, spanMs, 100_000 * 50_000L, nowMs);
+  }
+
+  private long framesTaken(int offered, long spanMs, long missionAgeMs, long nowMs) {
+    return IntStream.range(0, offered)
+        .filter(_ -> quota.take(FRAME_BYTES, spanMs, missionAgeMs, nowMs))
+        .count();
+  }
+
+  @Test
+  void spreadDatesBuyNoMoreThanTheRateSinceTheMissionBegan() {
+    // Eight frames for each second of the mission and of the hour before it, and the burst.
+    assertThat(framesTaken(100_000, 50_000, 60_000, 0)).isEqualTo(8 * 3660 + 1048);
+    assertThat(framesTaken(100_000, 50_000, 61_000, 1000)).isEqualTo(8 + 8);
+  }
+
+  @Test
+  void aBacklogFromBeforeTheMissionIsNotHeldUp() {
+    assertThat(framesTaken(5000, 50_000, -86_400_000, 0)).isEqualTo(5000);
   }
 
   @Test

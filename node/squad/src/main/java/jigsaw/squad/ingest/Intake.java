@@ -226,7 +226,8 @@ final class Intake implements StreamEntry.Outcome {
 
   /** Counts the batch, or refuses the link if the agent is past one of its bounds. */
   private boolean admits(Session session, EncodedBatch batch, long spanMs, boolean urgent) {
-    if (!session.agent.quota.take(batch.length() + 1, spanMs, stripe.nowMs())) {
+    long missionAgeMs = stripe.loop().wallMs() - stripe.mission().startsMs();
+    if (!session.agent.quota.take(batch.length() + 1, spanMs, missionAgeMs, stripe.nowMs())) {
       String detail = "it records more than " + Quota.BYTES_PER_MS + " kB a second";
       noteProblem(session, AgentProblem.Cause.FLOODING, detail);
       session.refuse(ToAgent.Refused.Cause.BUSY, detail);

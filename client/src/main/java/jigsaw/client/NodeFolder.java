@@ -2,6 +2,7 @@ package jigsaw.client;
 
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -175,6 +176,7 @@ public final class NodeFolder extends SettingsFolder {
 
   /** The tokens in force. Renewed ones are kept outside data/, so that they outlive it. */
   public synchronized OperatorTokens tokens(Map<String, String> clusterSettings) {
+    digestAdminToken();
     OperatorTokens held =
         Files.exists(path().resolve(RENEWED_TOKENS))
             ? readText(RENEWED_TOKENS, OperatorTokens::parse)
@@ -188,7 +190,19 @@ public final class NodeFolder extends SettingsFolder {
     return stated;
   }
 
-  /** A folder from before 0.4.0 has the token itself. */
+  /** A folder from before 0.4.0 has the token itself, until this replaces it. */
+  private void digestAdminToken() {
+    Path token = path().resolve(ADMIN_TOKEN);
+    if (Files.exists(token) && !Files.exists(path().resolve(ADMIN_DIGEST))) {
+      try {
+        write(ADMIN_DIGEST, adminDigest() + "\n");
+        Files.delete(token);
+      } catch (IOException | UncheckedIOException _) {
+        // A node whose secrets are read-only must still start. Renewal makes its token worthless.
+      }
+    }
+  }
+
   private String adminDigest() {
     return Files.exists(path().resolve(ADMIN_DIGEST))
         ? readText(ADMIN_DIGEST, String::strip)

@@ -1,6 +1,7 @@
 package jigsaw.client;
 
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -59,7 +60,11 @@ public final class NodeReports {
           .createObjectNode()
           .put("node", placed.get(node).name())
           .put("state", "unreachable")
-          .put("reason", String.valueOf(e.getMessage()));
+          .put(
+              "reason",
+              e instanceof SocketTimeoutException
+                  ? "it gave no answer in time, so it is hung, overloaded or cut off"
+                  : String.valueOf(e.getMessage()));
     }
   }
 

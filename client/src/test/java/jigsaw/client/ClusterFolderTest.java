@@ -73,6 +73,19 @@ class ClusterFolderTest {
   }
 
   @Test
+  void anOlderNodesAdminTokenGivesWayToItsDigest() throws IOException {
+    ClusterFolder folder = create(MISSION);
+    Path secrets = folder.node(0).path().resolve("secrets");
+    OperatorTokens tokens = folder.node(0).tokens(Map.of());
+    Files.delete(secrets.resolve("admin.sha256"));
+    Files.writeString(secrets.resolve("admin.token"), folder.adminToken() + "\n");
+
+    assertThat(folder.node(0).tokens(Map.of())).isEqualTo(tokens);
+    assertThat(secrets.resolve("admin.token")).doesNotExist();
+    assertThat(folder.node(0).tokens(Map.of())).isEqualTo(tokens);
+  }
+
+  @Test
   void aRostersOwnKeyIsKeptAndItsSecretIsAskedFor() {
     String key = SigningKey.generate(new SecureRandom()).publicBase64();
     ClusterFolder folder = create(MISSION.withAgents(List.of(AGENT.withKey(key))));

@@ -67,7 +67,7 @@ map is 768 by 323 px. The agents joined late in the three-minute run, so the wro
 Found, and not fixed:
 
 - A hung node's own page does not give its name, and kept "0 Node faults" for 6 to 8 s, while the other counts read "?" by
-  4 s. The other nodes name it, with Java's words: "unreachable, Read timed out".
+  4 s. [Both were looked at since](reports-that-break-no-promise.md).
 - Where a budget's evidence comes from some 50 agents, their numbers on the map overlap.
 
 ## Not measured

@@ -183,7 +183,7 @@ and the unit's command. Every procedure worked, and the restored cluster gave th
 |---|---|
 | After `agent reenrol`, `prove` of an earlier Violation ended in an internal error: it was given the agent's latest log | `/v1/log` takes `log` |
 | A robot that ran on while it was enrolled again got a `limits` Violation | The page says to stop it first |
-| `prove` rightly refuses an expired Clear of agents since declared lost, but says "not yet" in place of "expired" | none |
+| `prove` rightly refuses an expired Clear of agents since declared lost, but says "not yet" in place of "expired" | [not reproduced since](reports-that-break-no-promise.md) |
 
 ## Many processes
 

@@ -89,7 +89,15 @@ class ConsoleAttentionTest {
       shift.agents().stream().filter(one -> !one.name.equals("c3")).forEach(shift::seal);
       ScriptedAgent.await(() -> !incidents(shift, "breach").isEmpty());
       String id = incidents(shift, "breach").path(0).path("id").asString();
-      Page page = open(chromium, shift, "incident=" + id);
+      Page page = chromium.newPage(1280, 720);
+      page.navigate(shift.console(0) + "#token=" + shift.folder().readToken() + "&incident=" + id);
+      acknowledge(page, "Only reading");
+      assertThat(page.locator("#acknowledge")).containsText("This token is read-only");
+      page.click("header button:has-text('Sign out')");
+      page.fill("#login input", shift.folder().adminToken());
+      page.press("#login input", "Enter");
+      assertThat(page.getByLabel("Note")).hasValue("Only reading");
+      assertThat(page.locator("#acknowledge")).not().containsText("read-only");
       acknowledge(page, "x".repeat(501));
       assertThat(page.locator("#acknowledge")).containsText("at most 500 characters");
       acknowledge(page, "Team sent");

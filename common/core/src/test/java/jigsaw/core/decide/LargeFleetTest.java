@@ -24,6 +24,7 @@ import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What keeps a shard's work from growing with the fleet: outlines, and a bound on hints. */
 class LargeFleetTest {
@@ -171,6 +172,20 @@ class LargeFleetTest {
     assertThat(feed).hasSize(expectedRecords).allMatch(record -> record.missing().size() == agents);
     for (int i = 1; i < feed.size(); i++) {
       assertThat(feed.get(i).fromMs()).isEqualTo(feed.get(i - 1).toMs());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a long list of silent blockers is not repeated in every window",
+      withExceptions = AssertionError.class)
+  void everyOpenWindowIsInTheFeedTwoSecondsAfterItsEnd() {
+    rulebook = fleetOf(40);
+    decider = new Decider(rulebook, (_, _) -> true);
+    for (long endMs = Field.START_MS + WINDOW_MS;
+        endMs <= Field.START_MS + HOUR_MS;
+        endMs += WINDOW_MS) {
+      assertThat(decider.decide(endMs + 2000)).map(Verdict::toMs).contains(endMs);
     }
   }
 

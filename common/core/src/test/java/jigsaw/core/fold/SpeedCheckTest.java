@@ -20,6 +20,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check by one pivot, against comparing every pair of fixes. */
 class SpeedCheckTest {
@@ -42,6 +43,55 @@ class SpeedCheckTest {
   @Test
   void aJumpIsFoundAmongFixesThatStandStill() {
     compareWithEveryPair(this::hops, hops -> firstBreachInFrames(hops, true));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "over 128 fixes that still constrain are thinned out",
+      withExceptions = AssertionError.class)
+  void theSlightestBreachIsFoundInANoisyLog() {
+    List<Event> ring = new ArrayList<>();
+    SpeedCheck check =
+        new SpeedCheck(mission.rosterHistory(0), mission.positionErrorM(), Bearings.COARSE);
+    for (int seq = 1; seq < FIXES; seq++) {
+      ring.add(fixAt(seq, seq, 2 * Math.PI * seq / FIXES, 0.45 * mission.positionErrorM()));
+      check.check(ring.getLast(), true);
+    }
+    check.write(new ByteWriter());
+    for (int degrees = 0; degrees < 360; degrees += 7) {
+      Event jump = leastJump(ring, Math.toRadians(degrees));
+      assertThat(check.check(jump, false))
+          .as("%d degrees", degrees)
+          .isNotEqualTo(SpeedCheck.NONE_TOO_FAR);
+    }
+  }
+
+  /** A fix on that bearing that is too far from an earlier one by about a centimetre. */
+  private Event leastJump(List<Event> earlier, double bearing) {
+    double legalM = 0;
+    double tooFarM = 2 * (topMps + mission.positionErrorM());
+    while (tooFarM - legalM > 0.01) {
+      double triedM = (legalM + tooFarM) / 2;
+      Event jump = fixAt(FIXES, 1000, bearing, triedM);
+      if (earlier.stream()
+          .anyMatch(
+              fix ->
+                  Geo.distanceM(fix.latE7(), fix.lonE7(), jump.latE7(), jump.lonE7())
+                      > topMps * (double) (jump.timeMs() - fix.timeMs()) / 1000
+                          + mission.positionErrorM()
+                          + 0.001)) {
+        tooFarM = triedM;
+      } else {
+        legalM = triedM;
+      }
+    }
+    return fixAt(FIXES, 1000, bearing, tooFarM);
+  }
+
+  private static Event fixAt(int seq, long afterMs, double bearing, double distanceM) {
+    return Event.position(
+            0, Field.lat(distanceM * Math.cos(bearing)), Field.lon(distanceM * Math.sin(bearing)))
+        .stamped(seq, Field.START_MS + afterMs);
   }
 
   private void compareWithEveryPair(

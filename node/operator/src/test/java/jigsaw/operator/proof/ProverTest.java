@@ -31,6 +31,8 @@ import jigsaw.net.Authority;
 import jigsaw.net.NodeIdentity;
 import jigsaw.wire.keys.KeyRing;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** True verdicts can be proved from what a cluster stores. Agent 0 enters the cell once. */
@@ -74,6 +76,33 @@ class ProverTest {
         proof::add);
 
     assertThat(Verifier.verify(proof.iterator()).verdicts()).allMatch(Verdict::isAllClear);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 3", "0, 6", "1, 1", "1, 3", "2, 3", "2, 6"})
+  void anExpiredClearOfAnAgentThatIsLostSinceIsCalledExpired(int windowsKept, int lostAfter) {
+    SignedFlight calm = new SignedFlight((_, _) -> false);
+    Mission changed =
+        Amendment.end(MISSION, "a1", MISSION.startOf(FIRST + lostAfter), true).mission();
+    Prover.Logs logs =
+        (agent, _) -> {
+          if (agent == 0) {
+            return calm.lines(agent, FIRST);
+          }
+          int kept = FIRST + 3 - windowsKept;
+          List<String> lines = new ArrayList<>(calm.lines(agent, kept).subList(0, 2 * windowsKept));
+          lines.addFirst(
+              Witnesses.signedLine(
+                  calm.leg(agent, kept - 1).trueBase(),
+                  TestWitness.NODE.certificate(),
+                  TestWitness.NODE.key()));
+          return lines;
+        };
+    List<String> proof = new ArrayList<>();
+    Prover.write(TestWitness.terms(changed), logs, WITNESS, List.of(calm.truth(FIRST)), proof::add);
+
+    assertThatThrownBy(() -> Verifier.verify(proof.iterator()))
+        .isInstanceOf(Verifier.ExpiredException.class);
   }
 
   @Test

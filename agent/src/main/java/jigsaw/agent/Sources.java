@@ -61,6 +61,7 @@ final class Sources {
   private final Map<Integer, String> feedOfClient = new HashMap<>();
   private final Set<Integer> spoken = new HashSet<>();
   private final Set<Integer> quiet = new HashSet<>();
+  private final Set<Integer> connectedLate = new HashSet<>();
   private final Set<String> fromEarlierRun = new HashSet<>();
   private final Set<String> stuck = new HashSet<>();
   private final List<Event> raised = new ArrayList<>();
@@ -97,6 +98,7 @@ final class Sources {
     spoken.clear();
     stuck.clear();
     quiet.clear();
+    connectedLate.clear();
     LineSource connected = staging.source(LineSource.CONNECTED);
     if (connected != null) {
       staging.remove(connected.key());
@@ -148,11 +150,15 @@ final class Sources {
       quiet.remove(line.client());
     } else {
       quiet.add(line.client());
+      if (line.timeMs() > countsFromMs) {
+        connectedLate.add(line.client());
+      }
     }
     noteQuiet();
   }
 
   void hangUp(Line line) {
+    connectedLate.remove(line.client());
     boolean known = spoken.remove(line.client()) || feedOfClient.containsKey(line.client());
     if (!known && line.client() != Line.SOLE_CLIENT) {
       leaveUnheard(connectedKeys());
@@ -394,7 +400,9 @@ final class Sources {
     note(line, client);
     match(line);
     boolean prompt =
-        log.floorMs() == 0 && Math.max(startMs, line.timeMs() - silenceMs) <= countsFromMs;
+        log.floorMs() == 0
+            && !connectedLate.contains(line.client())
+            && Math.max(startMs, line.timeMs() - silenceMs) <= countsFromMs;
     if (!tookOver && heldBy(client) == null && !prompt && unvouched != null) {
       doubtGap(0, vouchesFromMs(line), unvouched);
     }

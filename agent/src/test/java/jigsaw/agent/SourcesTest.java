@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class SourcesTest {
   private static final Concerns CAMERA = Concerns.collect("imagery");
   private static final Line HANG_UP = Line.of(Line.Kind.END, 0).onArrival();
+  private static final Line OPEN = Line.of(Line.Kind.OPEN, 0).onArrival();
 
   private final LineRig robot = new LineRig();
 
@@ -31,6 +32,26 @@ class SourcesTest {
     }
     assertThat(robot.doubtsPictureAt(diedMs + 18_000)).isFalse();
     assertThat(robot.squad.blinds()).noneMatch(Event::hidesPosition);
+  }
+
+  @Test
+  void aClientThatConnectsJustAfterTheMissionsStartDoesNotVouchForIt() {
+    robot.world.runFor(robot.mission.startsMs() + 2000 - robot.world.wallMs());
+    robot.tell(OPEN.from(1));
+    robot.work(15, line -> line.from(1));
+
+    assertThat(robot.doubtsPictureAt(robot.mission.startsMs() + 1000)).isTrue();
+    assertThat(robot.doubtsPictureAt(robot.mission.startsMs() + 3000)).isFalse();
+  }
+
+  @Test
+  void oneThatWasConnectedAtTheStartMaySpeakJustAfterIt() {
+    robot.tell(OPEN.from(1));
+    robot.world.runFor(robot.mission.startsMs() + 500 - robot.world.wallMs());
+    robot.work(15, line -> line.from(1));
+
+    assertThat(robot.squad.blinds()).isEmpty();
+    robot.assertAllClear();
   }
 
   @Test

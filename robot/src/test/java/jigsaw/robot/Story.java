@@ -73,6 +73,11 @@ final class Story {
   private long radioFromMs = Long.MAX_VALUE;
 
   Story(long seed) {
+    this(seed, false);
+  }
+
+  /** A vehicle may be given an emitter too, of which MAVLink tells nothing. */
+  Story(long seed, boolean vehicleEmits) {
     RandomGenerator choices = new World(seed).random();
     way = Way.values()[Math.floorMod(seed, Way.values().length)];
     int rarity = choices.nextInt(8);
@@ -81,7 +86,7 @@ final class Story {
         faults.add(fault);
       }
     }
-    if (way != Way.MAVLINK) {
+    if (way != Way.MAVLINK || vehicleEmits) {
       carried.add(RobotTruth.EMIT);
     }
     mission = RobotTruth.mission(carried);

@@ -33,18 +33,23 @@ class WholeAgentPropertyTest {
   @ValueSource(
       longs = {
         17, 83, 139, 229, 262, 280, 369, 391, 569, 693, 1466, 1893, 3423, 3454, 4497, 6037, 8574,
-        20384, 20869, 22150, 23325, 25003, 101317
+        20384, 20869, 22150, 23325, 25003, 101317, 101697, 105769
       })
   void aSeedThatFoundABugKeepsEveryPromise(long seed) {
     assertThat(brokenBy(seed)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a first line within 3 s of the mission's start vouches for the time before it",
-      withExceptions = AssertionError.class)
-  void anActionBeforeAnyClientHasConnectedIsInDoubt() {
-    assertThat(StoryCheck.of(played(101697))).noneMatch(one -> one.startsWith("LOST_IN_SILENCE"));
+  void aVehiclesEmissionIsInDoubtAndItsOtherRulesGetClear() {
+    Story story = new Story(3, true);
+    story.play();
+    int budget = RobotTruth.DEEDS.indexOf(RobotTruth.EMIT);
+
+    assertThat(story.truth.actions).anyMatch(action -> action.deed.equals(RobotTruth.EMIT));
+    assertThat(StoryCheck.of(story))
+        .allMatch(
+            one ->
+                one.startsWith("NEVER_CLEAR: rule " + budget) || one.startsWith("HEALTHY_IS_LOST"));
   }
 
   @Test

@@ -57,11 +57,13 @@ public final class LiveVehicle {
     }
 
     /**
-     * What the vehicle vouches for. The agent doubts any other kind, however late it hears of it.
+     * What the vehicle vouches for. The agent doubts emission and any other kind that the roster
+     * allows, however late it hears of it.
      */
     public Concerns reported() {
-      Concerns always = Concerns.POSITION.and(Concerns.EMIT);
-      return components.isEmpty() ? always : always.and(Concerns.collect(kind));
+      return components.isEmpty()
+          ? Concerns.POSITION
+          : Concerns.POSITION.and(Concerns.collect(kind));
     }
 
     /** The kinds of which no message need tell. An unnamed camera may have a dead link. */

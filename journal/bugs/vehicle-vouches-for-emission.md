@@ -1,0 +1,13 @@
+# A MAVLink vehicle vouched for emission that it never reports
+
+**Found by** a reading of the code.
+
+**How it showed.** In a simulated story, a vehicle that may emit did so in a zone with a budget, and the zone was Clear. It was not run on real processes.
+
+**Cause.** `LiveVehicle.Cameras.reported` named emission, though no MAVLink message becomes an `emit`. `WholeAgentPropertyTest` gave no vehicle an emitter.
+
+**Fix.** A vehicle vouches only for its position and its camera's kind. The agent doubts whatever else the roster allows.
+
+**Test.** `WholeAgentPropertyTest.aVehiclesEmissionIsInDoubtAndItsOtherRulesGetClear`.
+
+**Cost.** `max_emit` has no limit by default. Until its row says 0, a vehicle logs a `blind` about every 2 s, and blocks the budgets in its reach.

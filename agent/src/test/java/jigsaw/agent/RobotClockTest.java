@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a robot's system clock shows, its events get the cluster's time. */
 class RobotClockTest {
@@ -178,6 +179,23 @@ class RobotClockTest {
             robot.squad.blinds().stream()
                 .anyMatch(blind -> blind.timeMs() <= actedMs && actedMs < blind.value()))
         .isEqualTo(inDoubt);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a loose stamp gets doubt beside it, but is still stored as a piece",
+      withExceptions = AssertionError.class)
+  void aLinkTooSlowToHoldTheStampsStoresNoPictureAtAWrongTime() {
+    robot.squad.pongDelayMs = 3000;
+    robot.squad.welcomeDelayMs = 3000;
+    robot.reboot(0, 1000);
+    robot.work(60);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.picture(0));
+    robot.work(15);
+
+    assertThat(robot.stored(EventType.COLLECT))
+        .allMatch(picture -> Math.abs(picture.timeMs() - actedMs) <= 250);
   }
 
   @Test

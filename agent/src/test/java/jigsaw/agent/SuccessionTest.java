@@ -242,6 +242,22 @@ class SuccessionTest {
     assertThat(isInDoubt()).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a connection that never spoke may have been another program",
+      withExceptions = AssertionError.class)
+  void aKillJustAfterAClientConnectsLeavesNoLastingDoubt() {
+    robot.tell(camera(true).from(2));
+    fly(5);
+    robot.tell(HANG_UP.from(2));
+    robot.tell(OPEN.from(3));
+    fly(2);
+    robot.restart(1000, false);
+    robot.tell(camera(true).from(2));
+
+    assertThat(isInDoubt()).isFalse();
+  }
+
   private Line camera(boolean named) {
     return named ? robot.alive().concerning(CAMERA) : robot.picture(0);
   }

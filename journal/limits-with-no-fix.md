@@ -1,6 +1,6 @@
 # Losses and waits that have no fix
 
-Each was tried. What remains is loud, and never a Clear.
+Each was tried. What remains is loud, and not a Clear, but for the lost orders below.
 
 ## Two lost disks (K2) and a restore (K4)
 
@@ -8,7 +8,8 @@ An acknowledgement means two synced copies. If both disks go before the third ha
 [send their kept events again](bugs/site-restore-no-redelivery.md). An agent that no longer has them leaves a gap in its numbers, so its
 places stay Unknown until the operator enrols it again. Three copies before each acknowledgement would only move the limit, and would stop evidence whenever one node is down.
 
-Raft entries that only those two disks held are gone too. The verdicts are decided again from the evidence.
+Raft entries that only those two disks held are gone too. The verdicts are decided again from the evidence. If they were orders, and no node that runs knows of them, nothing
+raises a restore's doubt. That is from a reading by an independent tester (a model), is not yet shown, and may have a fix.
 
 ## The gate waits for a node that is down (K43)
 

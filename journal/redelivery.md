@@ -12,3 +12,5 @@ A log with a gap never seals, since each digest covers all before it.
 The agent asks, because a node cannot see that the end of a log is missing. It asks only where the placement's version shows a
 [restore](restore.md). So the protocol keeps its version, and a cluster that was never restored sees no change. The price is that two lost disks without
 a restore are not made good in this way.
+
+Agents now [ask at every change of link](bugs/site-restore-no-redelivery.md), which makes good two lost disks too.

@@ -19,6 +19,9 @@ final class Redelivery {
   /** A run that has nothing to send gives the cluster this long to say what it has lost. */
   private static final long FIRST_LINK_MS = 10_000;
 
+  /** A node that refuses to be asked may be upgraded after this long. */
+  private static final long REFUSED_MS = 60_000;
+
   private static final long POLL_MS = 100;
   private static final int SPOOL_PARTS = 8;
   private static final long MOST_PORTION_BYTES = 1 << 20;
@@ -37,7 +40,7 @@ final class Redelivery {
   private final RangeSet reportedGone = new RangeSet();
   private RangeSet portion = new RangeSet();
   private boolean reading;
-  private boolean refused;
+  private long refusedUntilMs = Long.MIN_VALUE;
   private long awaitsLinkUntilMs = Long.MIN_VALUE;
 
   /** Tells {@code gone} the events that neither the cluster nor the agent has. */
@@ -66,12 +69,14 @@ final class Redelivery {
 
   /** A node of 0.4.0 knows no Inquiry, and ends the link. */
   void stopAsking() {
-    refused |= doubted != null;
+    if (doubted != null) {
+      refusedUntilMs = Alarm.nowMs(group.loop()) + REFUSED_MS;
+    }
     doubted = null;
   }
 
   void begin() {
-    if (refused) {
+    if (Alarm.nowMs(group.loop()) < refusedUntilMs) {
       return;
     }
     EntryRanges acknowledged = log.acknowledged();

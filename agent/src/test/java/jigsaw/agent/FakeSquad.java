@@ -53,6 +53,7 @@ final class FakeSquad {
   long endsMs = Mission.NO_END;
 
   int hellos;
+  boolean refusesInquiries;
   int futureRejections;
   boolean conflicting;
 
@@ -178,6 +179,10 @@ final class FakeSquad {
                 link.send(new ToAgent.Welcome(FromAgent.VERSION, world.wallMs(), grant()).encode());
                 announce(link);
               });
+        }
+        case FromAgent.Inquiry _ when refusesInquiries -> {
+          link.send(new ToAgent.Refused(ToAgent.Refused.Cause.PROTOCOL, "out of turn").encode());
+          link.close();
         }
         case FromAgent.Inquiry _ -> {
           RangeSet held = new RangeSet();

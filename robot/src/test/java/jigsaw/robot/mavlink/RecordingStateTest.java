@@ -197,7 +197,8 @@ class RecordingStateTest {
     idleFlight().send(50, AUTOPILOT, IDLE).send(60, AUTOPILOT, NO_STREAM);
     flight.send(6450, AUTOPILOT, STARTED).send(12_050, AUTOPILOT, IDLE);
     flight.send(25_050, AUTOPILOT, STOPPED);
-    assertThat(seenAt(6450, 20_000, 30_000)).containsExactly(Seen.IN_DOUBT, Seen.IN_DOUBT);
+    assertThat(seenAt(6450, 20_000, 30_000))
+        .containsExactly(Seen.IN_DOUBT, live ? Seen.IN_DOUBT : Seen.NOTHING);
   }
 
   @ParameterizedTest

@@ -13,8 +13,8 @@ import jigsaw.wire.Placement;
 /**
  * Tells the control group's leader whether its log may have come from backups. One loop owns it.
  *
- * <p>The log is whole if a majority of the members ran on. Otherwise one restored member is enough
- * to begin a new history.
+ * <p>The log is whole if a majority of the members ran on. Otherwise one restored node is enough to
+ * begin a new history.
  */
 final class RestoreWatch {
   /** For the word of a node that may be down. One that runs speaks at least once a second. */
@@ -81,11 +81,12 @@ final class RestoreWatch {
       gatheringSinceNanos = NEVER;
       return Finding.WHOLE;
     }
-    if (count(members, word -> isNewlyRestored(word, current)) > 0) {
+    List<Integer> nodes = IntStream.range(0, current.placement().nodes().size()).boxed().toList();
+    if (count(nodes, word -> isNewlyRestored(word, current)) > 0) {
       return hasHeardEnough(current) ? Finding.RESTORED : Finding.GATHERING;
     }
     waitingSinceNanos = waitingSinceNanos == NEVER ? nanos.getAsLong() : waitingSinceNanos;
-    return haveSpoken(members, current.placement()) || isOld(waitingSinceNanos)
+    return haveSpoken(nodes, current.placement()) || isOld(waitingSinceNanos)
         ? Finding.WHOLE
         : Finding.NOT_YET_KNOWN;
   }

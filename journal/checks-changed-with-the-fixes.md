@@ -4,19 +4,19 @@ An independent tester (a model) that had not made the change read each of these,
 
 | check | change | second reading |
 |---|---|---|
-| the oracle's anchors | An event without a fix [ends an `off`](bugs/blind-in-off-has-no-reach.md), so reach grows from it | none yet |
-| the oracle's `FixGaps` | A silence before a broken `off`'s `until` is late doubt, as any other is. Seed 214 of `EnginePropertyTest` under a tolerance had called its mark wrong | none yet |
-| the oracle's `Closeness` | Under `tolerance: none`, in a trace with late records, a cell may be too close if a [late fix](bugs/late-fix-completes-crowd.md) could overfill it | none yet |
+| the oracle's anchors | An event without a fix [ends an `off`](bugs/blind-in-off-has-no-reach.md), so reach grows from it | strict enough; the contract still says that reach grows from `until` |
+| the oracle's `FixGaps` | A silence before a broken `off`'s `until` is late doubt, as any other is. Seed 214 of `EnginePropertyTest` under a tolerance had called its mark wrong | **slightly loose**: gaps count as late until `until`, even after an early return |
+| the oracle's `Closeness` | Under `tolerance: none`, in a trace with late records, a cell may be too close if a [late fix](bugs/late-fix-completes-crowd.md) could overfill it | stricter about breaches, but **loose under `none`**: it never demands that doubt |
 | the simulation's `ACKNOWLEDGED_SURVIVES` | no waiver in a move | stricter |
 | `MoveTrackerTest` | a silent node is never given up | two assertions had gone; they are back, for a revoked node |
 | `DisasterTest` | a restore ends with `resume` | as strict, but it reads the doubt from text |
-| `RobotClockTest`, `DatingTest` | the two slow clocks are back. A set clock is doubt only where [the kernel cannot tell](sleep-or-set-clock.md) | none yet |
-| `SimRobot` | awaits no answer. It excuses a lost action inside an `off` only if the next start came before `until` | stricter in the first; none yet of the second |
-| `FeedsTest` | a library call that waits out a stall keeps its true time. `LineStreamTest` measures a JSON line's interval. Late lines moved to `LateLinesTest` | none yet of the stall; the rest follows the contract |
-| `ReturnFromOffTest` | `submit` must survive the cut. `tell`, which waits for no disk, must survive it or leave doubt | none yet |
-| `LongBacklogTest`, `LineStreamTest` | a small heap cuts the memory, not the spool; a connection's first line is its opening | none yet |
+| `RobotClockTest`, `DatingTest` | the two slow clocks are back. A set clock is doubt only where [the kernel cannot tell](sleep-or-set-clock.md) | as strict or stricter |
+| `SimRobot` | awaits no answer. It excuses a lost action inside an `off` only if the next start came before `until` | stricter |
+| `FeedsTest` | a library call that waits out a stall keeps its true time. `LineStreamTest` measures a JSON line's interval. Late lines moved to `LateLinesTest` | as strict |
+| `ReturnFromOffTest` | `submit` must survive the cut. `tell`, which waits for no disk, must survive it or leave doubt | as strict |
+| `LongBacklogTest`, `LineStreamTest` | a small heap cuts the memory, not the spool; a connection's first line is its opening | as strict |
 | the judge's `Limits` | a `blind` with no fix breaks no `off` | right: a robot's is the same event as its agent's, so no log can tell them apart. Its doubt must still mark the Clears |
-| the judge's `RecordCheck`, its marks, `FinalityCheck`, `mayAwait`, `Flight.live`, `ChangedMissionCheck` | allow for early returns and late records | were **weaker**, and are [strict again](excuses-taken-out.md) |
+| the judge's `RecordCheck`, its marks, `FinalityCheck`, `mayAwait`, `Flight.live`, `ChangedMissionCheck` | allow for early returns and late records | were **weaker**, and are [strict again](excuses-taken-out.md). Still looser than the contract: `mustAwait` ignores an unsealed jump, any late record excuses a `too_close` mark, and `ChangedMissionCheck` bounds no departed agent's doubt |
 | `ReportTap`, `ReportOrder` | count a late emission at its own time | as strict, but by the product's own decoder |
 | `GroupingTest`, `AlertSenderTest` | a breach pages at each return | follows the new promise |
 | `UnheardCameraTest`, `RealLinksTest`, the black-box lookalike, `ScriptedNode` | new set-up | as strict or stricter |
@@ -24,17 +24,19 @@ An independent tester (a model) that had not made the change read each of these,
 | `MissionChangeTest` | accepts `still` | as strict: each line must still be that very fix |
 | `RecordingStateTest` | the camera says that it has no stream | right: otherwise the lost packet may have started one, which has a case of its own |
 | `PageBuilderTest` | reads through `RunJoiner` | as strict: every reader does, and the runs must equal the history. It now also bounds a page's size |
-| `RecordingStateTest`, `RealLinksTest`, `UnheardCameraTest`, `VehicleTest` | an autopilot says that it takes no video; neither its stop nor one "idle" after a start ends the doubt; a total waits 2 s for its reports | none yet |
+| `RecordingStateTest`, `RealLinksTest`, `UnheardCameraTest`, `VehicleTest` | an autopilot says that it takes no video; neither its stop nor one "idle" after a start ends the doubt; a total waits 2 s for its reports | the same assertions on easier input. One of `RecordingStateTest` had gone, and is back |
 | five sabotage patches | made to apply again | each breaks the same rule as before. Each is caught, `mix-coverage` only at seed 831 |
 
 ## Testers' scripts that cannot pass on a right product
 
-A tester who had not written the fix ran each replacement on real processes.
+The scripts are in `tests/known/replaced/`. A tester who had not written them read each.
 
 | script | why | replacement, and result |
 |---|---|---|
-| `k01_replacement_gives_up_only_copy` | it waits for a `move-finish` that the fix forbids | the same without that wait: 0 of 1,322 events lost |
-| `sleep_out_of_range` | it waits for collects that are now quoted by a `blind`, and its sleep is a set clock to the kernel | `tests/known/replaced/sleep_out_of_range.py` steps the boot-time clock too, waits for the log to pass the waking, and also forbids a misplaced Violation. Only its author has run it |
+| `k01_replacement_gives_up_only_copy` | it waits for a `move-finish` that the fix forbids | the same without demanding that end, so a stuck move would pass: 0 of 1,657 events lost |
+| `second_revoke_kills_cluster` | a revocation now replaces the read token | it reads the token again, and is as strict |
+| `forged_clear_verifies` | it edits a proof's `verdict`, and proofs now have `verdicts` | none yet; `ProofForgeryTest` holds the case |
+| `sleep_out_of_range` | it waits for collects that are now quoted by a `blind`, and its sleep is a set clock to the kernel | `tests/known/replaced/sleep_out_of_range.py` steps the boot-time clock too, waits for the log to pass the waking, and also forbids a misplaced Violation. It fails on 0.4.0, with 14 false Clears |
 | `k14_late_capture`, `k15_late_action` | the rig looks for the action's type at the top of the event | `event.get("record", event)["type"]`: both pass, and the second fails on 0.4.0 |
 | `upgrade_voids_proofs` | it wants 0.3.0's own proof of a Clear to verify, and such a proof cannot be told from a forgery | only its second half: the Clear is proved again. `ProverTest` holds both the refusal and the new proof |
 | `ProofForgeryTest`, `ProverTest` | their bundles had no node's statement, and one case had a Clear on a cluster with no witnesses | the same cases with a node that signs any Clear, so the logs alone must still tell. `ofAnEarlierReleasesProofsOnlyViolationsStillCount` has the case with no witnesses |

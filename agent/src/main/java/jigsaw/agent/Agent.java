@@ -231,6 +231,14 @@ public final class Agent {
     markerSigner.sign();
   }
 
+  /** Writes the markers that only wait for their timer. */
+  void markVouchedWindows() {
+    if (time.isSure()) {
+      recorder.markEndedWindows();
+      markerSigner.sign();
+    }
+  }
+
   /** Sends what has gathered without waiting for more. */
   public void flush() {
     batcher.flush(false);

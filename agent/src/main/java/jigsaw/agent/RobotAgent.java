@@ -344,7 +344,9 @@ public final class RobotAgent implements AutoCloseable {
     return receipt.seq();
   }
 
+  /** A marker that is due counts too, or a robot that stops now would leave its window open. */
   private boolean flushAndCheck() {
+    agent.markVouchedWindows();
     agent.flush();
     return !agent.hasStagedLines()
         && agent.unacknowledgedEvents() == 0

@@ -17,6 +17,7 @@ import jigsaw.agent.NotRecordedException;
 import jigsaw.agent.RobotAgent;
 import jigsaw.agent.Trouble;
 import jigsaw.client.ClusterFolder;
+import jigsaw.core.log.Event;
 import jigsaw.files.text.Json;
 import jigsaw.files.trace.AckLine;
 import jigsaw.wire.keys.SigningKey;
@@ -100,6 +101,37 @@ class SwarmAndRobotTest {
         assertThat(stored.get((int) last - 1)).contains("\"position\"");
       }
       assertThat(troubles).isEmpty();
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void aRobotThatStopsOnceAllIsAcknowledgedHasSealedAllThatItVouchedFor() throws Exception {
+    Path mission = mission();
+    Files.writeString(mission, Files.readString(mission) + "ends: " + (startsMs + 10_000));
+    try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission)) {
+      cluster.up();
+      ClusterFolder folder = ClusterFolder.open(cluster.dir());
+      for (int index = 0; index < AGENTS.size(); index++) {
+        String name = folder.mission().agents().get(index).name();
+        SigningKey key = SigningKey.fromBase64(folder.agentSecrets().get(index));
+        try (RobotAgent robot =
+            new RobotAgent(
+                new RobotAgent.Enrolment(
+                    folder.mission(), folder.placement(), folder.trust(), name, key),
+                temp.resolve(name),
+                AgentSettings.DEFAULT,
+                _ -> {})) {
+          robot.record(Event.position(startsMs + 9000, 500_000_000, 100_000_000));
+          assertThat(robot.awaitAcknowledged(Duration.ofSeconds(60))).isTrue();
+          robot.alive();
+          assertThat(robot.awaitAcknowledged(Duration.ofSeconds(60))).isTrue();
+        }
+      }
+
+      assertThat(cluster.verdictsOnce(lines -> !lines.contains("\"incomplete\"")))
+          .contains("\"crowding\"")
+          .doesNotContain("\"incomplete\"");
     }
   }
 

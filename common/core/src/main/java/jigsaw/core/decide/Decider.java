@@ -94,6 +94,7 @@ public final class Decider {
       decidesAs = version;
       // The stays of earlier releases do not say which key proved them.
       hindsight = heedingAfter(version > 4 ? mission.changeNumber() : Hindsight.ANY_VERSION);
+      coverage.decideAs(version);
       coverage.markAnew(now.nowMs());
       endStolenOffs();
       limits.decideAs(version);
@@ -439,6 +440,7 @@ public final class Decider {
     int savedChangeNumber = version > 4 ? in.index() : mission.changeNumber();
     hindsight = heedingAfter(version > 4 ? (int) in.varint() : Hindsight.ANY_VERSION);
     boolean changed = decidesAs > 4 && savedChangeNumber < mission.changeNumber();
+    coverage.decideAs(decidesAs);
     coverage.restore(in, version);
     for (int agent : mission.history().revocations().keySet()) {
       if (mission.history().revokesAfter(savedChangeNumber, agent)) {

@@ -50,6 +50,12 @@ final class FleetCoverage {
     Arrays.fill(revisions, revision);
   }
 
+  /** See {@link Decider#decideAs}. */
+  void decideAs(int version) {
+    Arrays.stream(squads).forEach(squad -> squad.decideAs(version));
+    Arrays.fill(reaches, null);
+  }
+
   /** No window that ends after this time will be asked about. */
   void lookAheadTo(long timeMs) {
     if (timeMs != horizonMs) {
@@ -186,13 +192,18 @@ final class FleetCoverage {
     return taken;
   }
 
-  /** Names the first squad, by one of its agents, that still folds an added place's lookback. */
-  List<Missing> folding(Rule rule, int place) {
+  /** Names the first squad, by one of its agents, that owes the place its past after a change. */
+  List<Missing> folding(Rule rule, int place, long window) {
     Span span = rule.span(place);
-    for (int squad = 0; span.changeNumber() > 0 && squad < squads.length; squad++) {
-      Coverage late = squads[squad].folding(rule, place);
+    long changedMs =
+        span.changeNumber() > 0
+            ? span.fromMs()
+            : rule.thinsPieces() ? rule.mission().history().latestFromMs() : 0;
+    for (int squad = 0; changedMs > 0 && squad < squads.length; squad++) {
+      Coverage late = squads[squad].folding(rule, place, window);
       if (late != null) {
-        long sinceMs = Math.max(0, span.fromMs() - rule.lookbackMs());
+        long sinceMs =
+            Math.max(0, Math.min(changedMs, rule.mission().startOf(window)) - rule.lookbackMs());
         return List.of(new Missing(late.agent(), 1, Missing.OPEN, sinceMs, Missing.Cause.FOLDING));
       }
     }

@@ -113,7 +113,7 @@ final class OpenWindows {
                 ? prepared
                 : new Blockers(rule, place, last, coverage);
         List<Missing> missing = blockers.missing();
-        missing.addAll(coverage.folding(rule, place));
+        missing.addAll(coverage.folding(rule, place, last));
         missing.addAll(
             decidesAs > 4
                 ? coverage.knownLosses(rule, place, last)

@@ -44,6 +44,7 @@ final class SquadCoverage {
   private final NavigableMap<Integer, Long> strayedSeqs = new TreeMap<>();
 
   private SealMarks marks;
+  private boolean awaitsChanges = true;
 
   SquadCoverage(Rulebook rulebook, int squad) {
     this.rulebook = rulebook;
@@ -62,6 +63,11 @@ final class SquadCoverage {
             .orElse(-1);
     this.views = new SquadView[] {newView()};
     this.marks = new SealMarks(roster.size());
+  }
+
+  /** See {@link Decider#decideAs}. */
+  void decideAs(int version) {
+    awaitsChanges = version > 4;
   }
 
   SealMarks marks() {
@@ -114,8 +120,8 @@ final class SquadCoverage {
     Losses fewest = null;
     long to = Long.MAX_VALUE;
     for (SquadView view : views) {
-      long completeTo =
-          view.firstBlocked(rule, place, window, mission.windowOf(horizonMs), horizonMs);
+      long cap = capOf(view, rule, mission.windowOf(horizonMs));
+      long completeTo = view.firstBlocked(rule, place, window, cap, horizonMs);
       if (completeTo > window) {
         Losses losses = view.losses(rule, place, window, completeTo).until(completeTo);
         to = Math.min(to, losses.to());
@@ -136,13 +142,17 @@ final class SquadCoverage {
   }
 
   /** An agent whose past no replica has yet folded for the place, if there is one. */
-  @Nullable Coverage folding(Rule rule, int place) {
+  @Nullable Coverage folding(Rule rule, int place, long window) {
     for (SquadView view : views) {
-      if (!view.owesThePast(rule, place)) {
+      if (!isFolding(view, rule, place, window)) {
         return null;
       }
     }
     return Collections.min(views[0].agents(), Comparator.comparingInt(Coverage::pastChangeNumber));
+  }
+
+  private boolean isFolding(SquadView view, Rule rule, int place, long window) {
+    return view.owesThePast(rule, place) || capOf(view, rule, window + 1) <= window;
   }
 
   void accept(long stream, Coverage coverage, long nowMs) {
@@ -196,9 +206,25 @@ final class SquadCoverage {
   long firstBlocked(Rule rule, int place, long from, long cap, long horizonMs) {
     long best = from;
     for (int i = 0; i < views.length && best < cap; i++) {
-      best = Math.max(best, views[i].firstBlocked(rule, place, best, cap, horizonMs));
+      best =
+          Math.max(
+              best,
+              views[i].firstBlocked(rule, place, best, capOf(views[i], rule, cap), horizonMs));
     }
     return best;
+  }
+
+  /**
+   * The first window, up to {@code cap}, for which the view may owe a piece that was thinned out.
+   */
+  private long capOf(SquadView view, Rule rule, long cap) {
+    return rule.thinsPieces() && isOutdated(view)
+        ? Math.min(cap, rulebook.mission().windowOf(view.outdatedFromMs()))
+        : cap;
+  }
+
+  private boolean isOutdated(SquadView view) {
+    return awaitsChanges && view.outdatedFromMs() != Mission.NO_END;
   }
 
   /**
@@ -209,6 +235,12 @@ final class SquadCoverage {
   List<Coverage> blockers(Rule rule, int place, long window, long horizonMs) {
     long endMs = rulebook.mission().endOf(window);
     List<SquadView> current = currentViews();
+    if (awaitsChanges && current.size() > 1) {
+      // Such a view may name nobody, and yet it completes nothing.
+      List<SquadView> able = new ArrayList<>(current);
+      able.removeIf(view -> isFolding(view, rule, place, window));
+      current = able.isEmpty() ? current : able;
+    }
     List<Coverage> fewest = current.getFirst().blockers(rule, place, window, horizonMs);
     for (int i = 1; i < current.size() && !fewest.isEmpty(); i++) {
       List<Coverage> blockers = current.get(i).blockers(rule, place, window, horizonMs);
@@ -258,7 +290,7 @@ final class SquadCoverage {
     boolean outlined = Arrays.stream(views).anyMatch(view -> view.outline() != null);
     return Arrays.stream(views)
         .filter(view -> !outlined || view.outline() != null)
-        .map(view -> view.reach(horizonMs))
+        .map(view -> isOutdated(view) ? Box.EVERYWHERE : view.reach(horizonMs))
         .min(Comparator.comparingDouble(box -> box.north() - box.south()))
         .orElseThrow();
   }

@@ -49,6 +49,7 @@ final class SquadView {
   private long leastSealedMs;
   private long leastMarkedMs;
   private long latestMarkedMs;
+  private int leastChangeNumber;
   private int leastPastChangeNumber;
   private boolean summed;
 
@@ -179,6 +180,16 @@ final class SquadView {
     return leastPastChangeNumber < added;
   }
 
+  /** From when a change applies that its replica had not heard of, or {@link Mission#NO_END}. */
+  long outdatedFromMs() {
+    int heard = outline == null ? 0 : outline.changeNumber();
+    if (heard >= mission.changeNumber()) {
+      return Mission.NO_END;
+    }
+    sumUp();
+    return mission.history().agreesWithUntilMs(Math.max(heard, leastChangeNumber));
+  }
+
   /** The time before which it has markers of every agent that is still awaited. */
   long markedThroughMs() {
     sumUp();
@@ -255,9 +266,11 @@ final class SquadView {
     leastSealedMs = Long.MAX_VALUE;
     leastMarkedMs = Long.MAX_VALUE;
     latestMarkedMs = 0;
+    leastChangeNumber = Integer.MAX_VALUE;
     leastPastChangeNumber = Integer.MAX_VALUE;
     for (int slot = 0; slot < agents.length; slot++) {
       Coverage agent = agents[slot];
+      leastChangeNumber = Math.min(leastChangeNumber, agent.changeNumber());
       leastPastChangeNumber = Math.min(leastPastChangeNumber, agent.pastChangeNumber());
       latestMarkedMs = Math.max(latestMarkedMs, agent.markedEndMs());
       if (agent.isAwaited(mission)) {

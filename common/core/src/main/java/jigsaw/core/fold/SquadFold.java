@@ -284,6 +284,8 @@ public final class SquadFold {
     }
     if (changeNumber < rulebook.mission().changeNumber()) {
       savedAgents.forEach(agent -> agent.followFrom(changeNumber));
+      long fromMs = rulebook.mission().history().agreesWithUntilMs(changeNumber);
+      savedReducers.forEach(reducer -> reducer.changedFrom(fromMs));
     }
     IntStream.range(0, agents.length).forEach(this::noteChange);
   }

@@ -36,6 +36,12 @@ public interface Reducer {
     return Reading.DONE;
   }
 
+  /**
+   * Its state has been carried over a change that applies from that time. See {@link
+   * Rule#thinsPieces}.
+   */
+  default void changedFrom(long fromMs) {}
+
   /** Events up to this time have been passed over. Those that are still stored can be read. */
   default void skippedThrough(long timeMs) {}
 

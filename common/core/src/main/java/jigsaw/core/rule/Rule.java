@@ -107,6 +107,14 @@ public abstract class Rule {
     return false;
   }
 
+  /**
+   * Whether a later piece can stand in for an earlier one. A change may take the later one back, so
+   * the windows after it wait until each squad has reported again what it has.
+   */
+  public boolean thinsPieces() {
+    return false;
+  }
+
   /** Whether merely being somewhere is a piece. */
   public boolean countsPresence() {
     return false;

@@ -36,7 +36,7 @@ public record Missing(int agent, long first, long last, long sinceMs, Cause caus
     BLIND,
     NO_FIX,
     DECLARED_LOST,
-    /** Its squad is still reading the past for a place that a change has added. */
+    /** Its squad is still reading the past for the place, after a change. */
     FOLDING,
     /** It was received and has since been deleted, and this place never saw it. */
     EXPIRED,

@@ -101,7 +101,7 @@ public final class ScriptedShard implements EventSource {
     followByFoldingAnew(change, IntStream.range(0, folds.size()).toArray());
   }
 
-  /** The other squads carry their folds over. */
+  /** The other squads do not hear of it until {@link #carryOver}. */
   void followByFoldingAnew(Amendment change, int... squads) {
     rulebook = new Rulebook(change.mission());
     ByteWriter saved = new ByteWriter();
@@ -110,16 +110,22 @@ public final class ScriptedShard implements EventSource {
     decider.restore(new ByteReader(saved.toBytes()));
     decider.fence(Mission.NO_END);
     List<SquadFold> before = folds;
-    folds = newFolds();
+    folds = new ArrayList<>(newFolds());
     for (int squad = 0; squad < before.size(); squad++) {
       if (Arrays.binarySearch(squads, squad) >= 0) {
         rulebook.roster().members(squad).forEach(this::foldStored);
       } else {
-        ByteWriter carried = new ByteWriter();
-        before.get(squad).write(carried);
-        folds.get(squad).restore(new ByteReader(carried.toBytes()));
+        folds.set(squad, before.get(squad));
       }
     }
+  }
+
+  void carryOver(int squad) {
+    ByteWriter carried = new ByteWriter();
+    folds.get(squad).write(carried);
+    folds.set(squad, new SquadFold(rulebook, squad, this, outbox));
+    folds.get(squad).restore(new ByteReader(carried.toBytes()));
+    folds.get(squad).reportAllCoverage();
   }
 
   /** Another replica begins to fold anew, and gets as far as the agent's first marker. */

@@ -8,6 +8,7 @@ import static jigsaw.core.sample.Field.agent;
 import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +20,12 @@ import jigsaw.core.report.Report;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fact stops proving Violations once what it rested on is known not to hold. */
 class WithdrawnFactTest {
@@ -162,64 +164,101 @@ class WithdrawnFactTest {
     assertThat(logged).filteredOn(fact -> fact.rule() == SITES).hasSize(1);
   }
 
+  /** How the collect at 45 s comes to be stood for by those at 5 and 65 s. */
+  enum Thinning {
+    IN_THE_OUTBOX,
+    IN_THE_ARCHIVE,
+    AS_KNOWN
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSightingThatWasThinnedOutCountsAgainWhenALaterOneIsTakenBack(Thinning thinning) {
+    ScriptedShard shard = withLastSightingTakenBack(thinning, Tolerance.NONE, 20);
+    shard.carryOver(1);
+    shard.record(2, Event.collect(at(630), lat(0), lon(-20), "b", "near"));
+    shard.run(1430, 1430, 0, 1, 2);
+
+    assertThat(shard.verdict(SITES, 630).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(shard.verdict(SITES, 650).isAllClear()).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatIsOnlyNearlyInRange() {
+    ScriptedShard shard =
+        withLastSightingTakenBack(Thinning.IN_THE_ARCHIVE, new Tolerance(0, 5, 3_600_000), 62);
+    shard.carryOver(1);
+    shard.record(2, Event.collect(at(630), lat(0), lon(-20), "b", "near"));
+    shard.run(1430, 1430, 0, 1, 2);
+
+    assertThat(shard.verdict(SITES, 630).missing())
+        .extracting(Missing::cause)
+        .containsOnly(Missing.Cause.TOO_CLOSE);
+    assertThat(shard.verdict(SITES, 650).isAllClear()).isTrue();
+  }
+
+  @Test
+  void andTheSiteWaitsForItsSquadThoughThatIsOff() {
+    ScriptedShard shard = withLastSightingTakenBack(Thinning.IN_THE_ARCHIVE, Tolerance.NONE, 20);
+    shard.record(2, Event.collect(at(630), lat(0), lon(-20), "b", "near"));
+    shard.run(1430, 1430, 0, 2);
+    assertThat(shard.verdict(SITES, 50).isAllClear()).isTrue();
+    assertThat(shard.decider().view().open(SITES, 0, at(640)).getLast().missing())
+        .extracting(Missing::agent, Missing::cause)
+        .containsExactly(tuple(1, Missing.Cause.FOLDING));
+
+    shard.carryOver(1);
+    shard.decide(1434);
+    assertThat(shard.verdict(SITES, 630).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(shard.verdict(SITES, 650).isAllClear()).isTrue();
+  }
+
   /**
-   * A silent agent keeps all windows open until the sightings have left memory. Only the one at 45
-   * s meets the other kind, and its squad has no reason to fold anew.
+   * A silent agent keeps all windows open until the sightings have left memory. A change then takes
+   * back the one at 65 s. The squad that made the one at 45 s has no reason to fold anew, and has
+   * not yet heard of the change.
    */
-  @Test
-  @ExpectedToFail(
-      value = "the sighting has been thinned out",
-      withExceptions = AssertionError.class)
-  void norIsAnArchivedOne() {
-    judgeAfterArchiving(false);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the sighting seems to add nothing",
-      withExceptions = AssertionError.class)
-  void norOneThatComesAfterThoseAroundItAreArchived() {
-    judgeAfterArchiving(true);
-  }
-
-  private void judgeAfterArchiving(boolean comesLast) {
+  private static ScriptedShard withLastSightingTakenBack(
+      Thinning thinning, Tolerance tolerance, double eastM) {
     Mission before =
         Edits.withRule(
-            Edits.endless(agent("a", 0), Edits.inSquad("t", agent("b", 0)), agent("c", 0)),
+            Edits.endless(agent("a", eastM), Edits.inSquad("t", agent("b", eastM)), agent("c", 0)),
             SITES,
             rule -> Edits.ofFleet(Edits.within(rule, 600_000)));
     before = Edits.withRule(Edits.withRule(before, ZONES, Edits::ofFleet), CELLS, Edits::ofFleet);
-    ScriptedShard shard = new ScriptedShard(before);
-    Event between = Event.collect(at(45), lat(0), lon(20), "a", "near");
-    shard.record(0, Event.collect(at(5), lat(0), lon(20), "a", "near"));
-    shard.record(0, Event.collect(at(65), lat(0), lon(20), "a", "later"));
-    if (!comesLast) {
-      shard.record(1, between);
+    ScriptedShard shard = new ScriptedShard(before.withTolerance(tolerance));
+    Runnable between =
+        () -> {
+          shard.record(1, Event.collect(at(45), lat(0), lon(eastM), "a", ""));
+          shard.record(1, Event.off(at(46), lat(0), lon(eastM), at(3600)));
+          shard.seal(50, 1);
+        };
+    shard.record(0, Event.collect(at(5), lat(0), lon(eastM), "a", ""));
+    if (thinning == Thinning.IN_THE_ARCHIVE) {
+      shard.decide(6);
+      between.run();
+      shard.decide(53);
+    } else if (thinning == Thinning.IN_THE_OUTBOX) {
+      between.run();
     }
+    shard.record(0, Event.collect(at(65), lat(0), lon(eastM), "a", "later"));
     shard.run(70, 1400, 0);
-    shard.record(0, Event.collect(at(1401), lat(0), lon(20), "a", "near"));
+    shard.record(0, Event.collect(at(1401), lat(0), lon(eastM), "a", ""));
     shard.run(1410, 1420, 0);
-    if (comesLast) {
-      shard.record(1, between);
+    if (thinning == Thinning.AS_KNOWN) {
+      between.run();
       shard.decide(1424);
     }
     assertThat(shard.decider().view().undecidedFromMs()).isEqualTo(at(0));
-    shard.followByFoldingAnew(
-        Amendment.apply(
-            before,
-            Edits.withRule(
-                before,
-                SITES,
-                rule ->
-                    rule.withPlaces(
-                        List.of(
-                            rule.places().get(0), rule.places().get(1), Edits.site("later", 40)))),
-            at(60)),
-        0);
-    shard.record(2, Event.collect(at(630), lat(0), lon(-20), "b", "near"));
-    shard.run(1430, 1430, 0, 1, 2);
-    assertThat(shard.verdict(SITES, 630).answer()).isEqualTo(Answer.VIOLATION);
-    assertThat(shard.verdict(SITES, 650).answer()).isEqualTo(Answer.CLEAR);
+    Mission after =
+        Edits.withRule(
+            shard.mission(),
+            SITES,
+            rule ->
+                rule.withPlaces(
+                    List.of(rule.places().get(0), rule.places().get(1), Edits.site("later", 40))));
+    shard.followByFoldingAnew(Amendment.apply(shard.mission(), after, at(60)), 0);
+    return shard;
   }
 
   /** After 200 windows the sighting is in the archive. */

@@ -87,6 +87,11 @@ public final class CollectionRule extends Rule {
         .toArray();
   }
 
+  @Override
+  public boolean thinsPieces() {
+    return true;
+  }
+
   /** Two sightings of a kind stand for a whole lookback, which would take long to read back. */
   @Override
   public long rememberedMs() {

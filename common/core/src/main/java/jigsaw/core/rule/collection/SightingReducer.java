@@ -3,6 +3,8 @@ package jigsaw.core.rule.collection;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
@@ -21,9 +23,14 @@ final class SightingReducer implements Reducer {
   /** By site and kind, the last sighting that did not wait. Forgetting it only costs a report. */
   private final Long2LongHashMap reportedMs = new Long2LongHashMap(CollectionRule.NEVER_SEEN);
 
+  private final LatestSightings latest;
+  private final LatestSightings latestNear;
+
   SightingReducer(CollectionRule rule, FoldSink sink) {
     this.rule = rule;
     this.sink = sink;
+    this.latest = new LatestSightings(rule);
+    this.latestNear = new LatestSightings(rule);
   }
 
   @Override
@@ -40,6 +47,26 @@ final class SightingReducer implements Reducer {
   @Override
   public void foldPast(int agent, List<Event> events, IntPredicate added) {
     events.forEach(event -> fold(agent, event, added));
+  }
+
+  @Override
+  public void changedFrom(long fromMs) {
+    latest.reportFor(fromMs, sink::fact);
+    latestNear.reportFor(fromMs, fact -> sink.fact(new Near(fact)));
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    latest.write(out);
+    latestNear.write(out);
+  }
+
+  @Override
+  public void restore(ByteReader in, int version) {
+    if (version > 4) {
+      latest.restore(in);
+      latestNear.restore(in);
+    }
   }
 
   private void fold(int agent, EventView event, IntPredicate added) {
@@ -70,6 +97,7 @@ final class SightingReducer implements Reducer {
     Arrays.sort(shown);
     for (int site : near) {
       if (added.test(site) && Arrays.binarySearch(shown, site) < 0) {
+        latestNear.add(site, kind, seen);
         sink.fact(new Near(Sightings.of(rule, site, kind, seen, rule.mission().changeNumber())));
       }
     }
@@ -84,6 +112,7 @@ final class SightingReducer implements Reducer {
 
   private void report(int site, int kind, Sighting seen) {
     long timeMs = seen.timeMs();
+    latest.add(site, kind, seen);
     Fact fact = Sightings.of(rule, site, kind, seen, rule.mission().changeNumber());
     if (isRepeat(site, kind, timeMs)) {
       sink.continuation(fact);

@@ -27,7 +27,7 @@ at 1,000 events a second. Now one distance from a pivot passes most fixes.
 - **Dropping the weakest fixes at the cap could miss a breach**, as the old code did too. The newest fixes are always the
   weakest, so after a turn the corner was gone. `SpeedCheckTest`, which compares all pairs, found a breach 178 fixes late
   (seed 225). The check now keeps the outermost fix in each of 32 bearings, which bounds the loss to 0.5% of a distance.
-  It then agreed with all pairs, within that bound, on 5,000 walks.
+  It then agreed with all pairs, within that bound, on 5,000 walks. It has [256](bugs/speed-check-falls-short.md) since.
 
 ## `check`
 

@@ -1,9 +1,13 @@
-# A later breach takes the blame for a late record's contradiction (open)
+# A later breach took the blame for a late record's contradiction
 
 **Found by** an independent tester (a model).
 
-**Cause.** `LimitsDecider.offenceIn` takes the newest breach, and does not ask whether it precedes the proof's events. The judge accepts either explanation.
+**How it showed.** A late collect contradicted a Clear. A breach of speed that came with it, and had no part in the proof, was said to contradict that Clear.
 
-**Left to try.** Pass over a breach that follows all of that agent's events in a proof which holds a late record.
+**Cause.** `LimitsDecider.offenceIn` took the newest breach of any agent in the proof.
 
-**Test.** `tests/known/rules/later_breach_takes_blame.py`, expected to fail.
+**Fix.** Where the proof holds a late record, a breach that follows all of its agent's events in the proof is passed over.
+
+**Test.** `LateRecordTest.aBreachThatFollowsItsAgentsPiecesIsNotBlamedForThat`, for the late record's agent and for the other.
+
+**Cost.** Only an agent's newest breach is kept. So if an earlier one did play a part beside the late record, the marked Clear names all events, and no offender.

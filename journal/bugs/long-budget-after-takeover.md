@@ -6,9 +6,10 @@
 
 **Cause.** The sums of finished spans were only in the active replica's memory.
 
-**Fix.** Snapshots hold the sums of the long spans. They are dropped if the rule has gained a zone.
+**Fix.** Snapshots hold the sums of the long spans. Each says how many zones the rule had, so after a change it still serves those.
 
 **Test.** `LongLookbackTest.aTakeoverKeepsTheSumsAndStillCountsWhatComesLate`, seen to fail: it read 21,601 events, and now at most 1,200.
+`soDoesAChangeThatAddsAZone` read 3,600.
 
-**Cost.** Under a budget of 20 minutes or more, a snapshot grows by up to 192 sums for each agent and zone that it emitted in. After a zone is added,
-the lookback is read again.
+**Cost.** Under a budget of 20 minutes or more, a snapshot grows by up to 192 sums for each agent and zone that it emitted in. For an added zone,
+the lookback is read again in the background.

@@ -1,20 +1,23 @@
-# A change that was dated in the past lost a collect that had been thinned out (open)
+# A change that was dated in the past lost a collect that had been thinned out
 
 **Found by** a reading of the code.
 
 **How it showed.** In a scripted shard, three collects of one kind lay in one lookback. A change took back the last, and the middle one no longer
 counted: a false Clear.
 
-**Cause.** Three steps let the first and the last sighting of a lookback stand for the rest: the archive's thinning, the check for facts that it
-already has, and a stripe's outbox. The third was found by the test, once the other two were fixed.
+**Cause.** Three steps let the first and the last sighting of a lookback stand for the rest: a stripe's outbox, the archive's thinning, and the
+check for facts that it already has.
 
-It needs a change that is dated in the past, into time of which the shard has decided no window at any place.
+**Fix.** The first still covers all time before the change. After it, only the latest sighting before the change can matter. So a fold keeps its squad's
+latest of each kind at each site (`LatestSightings`), and reports them again when it is carried over a change. A site's windows from the change on wait
+for a view of each squad that has heard of it. That holds for a squad that is far away or `off` too, whose old view would excuse it.
 
-**Tried, and undone.** The shard thinned only sightings before the latest window that any of its places had decided, and an outbox joined sightings only
-within a window. The test passed. But a shard that could decide nothing then kept two sightings of a kind for each site and window, and in `DenseReplayTest` all
-three nodes ran out of memory. That was the worse bug.
+**Test.** `WithdrawnFactTest.aSightingThatWasThinnedOutCountsAgainWhenALaterOneIsTakenBack`, for each of the three steps, and the two tests after it.
 
-**Left to try.** When a change takes back a sighting, have the squads report that site's sightings again from the start of its lookback.
-Thinning only a place's own settled windows would hold a whole lookback in memory whenever one agent is jammed.
+**Cost.** A snapshot holds about 8 bytes for each site and kind that its squad has seen within the lookback. Each change sends those once more.
+While no replica of a squad is heard after a change, it blocks every site, as `folding`.
 
-**Test.** `WithdrawnFactTest.norIsAnArchivedOne` and the test after it, expected to fail.
+**Tried, and undone.** Thinning only what was decided. A shard that could decide nothing then kept two sightings of a kind for each site and window, and in
+`DenseReplayTest` all three nodes ran out of memory. Reading the lookback back from the store would hold up every site's Clears for as long as that takes.
+
+**Not covered.** A snapshot of 0.4.0 has no such list. A collect from before the upgrade is lost as before, if such a change follows within one lookback.

@@ -147,13 +147,18 @@ final class ChangedMissionCheck {
     boolean closeByOffence =
         other.missing().stream()
             .filter(gap -> gap.cause() == Missing.Cause.TOO_CLOSE)
-            .anyMatch(offends);
+            .anyMatch(offends.or(gap -> returnsAfterService(gap, cell)));
     return other.missing().stream()
         .allMatch(
             gap ->
                 gap.cause() == Missing.Cause.TOO_CLOSE
                     ? closeByOffence
                     : offends.test(gap) || outlivesService(gap, cell));
+  }
+
+  /** No Clear waits for its next fix, which shows where it can have been since it left. */
+  private boolean returnsAfterService(Missing gap, Cell cell) {
+    return outlivesService(gap, cell) && keptServiceUntilMs(gap.agent()) != Mission.NO_END;
   }
 
   /** Doubt that a shard held before it heard of the order is cut by time alone, not by reach. */

@@ -252,6 +252,7 @@ final class LimitsDecider {
     List<Verdict> suspects =
         excusing.sequencedValues().reversed().stream()
             .filter(record -> agents.contains(record.place()))
+            .filter(record -> standsForLateRecord(record) || !isBeside(record, contradiction))
             .toList();
     for (Verdict record : suspects) {
       if (!standsForLateRecord(record)
@@ -263,12 +264,26 @@ final class LimitsDecider {
     Verdict breach = null;
     for (EventRange range : contradiction.events()) {
       Verdict candidate = latest.get(range.agent());
-      if (candidate != null && (breach == null || candidate.fromMs() > breach.fromMs())) {
+      if (candidate != null
+          && !isBeside(candidate, contradiction)
+          && (breach == null || candidate.fromMs() > breach.fromMs())) {
         breach = candidate;
       }
     }
     breach = breach != null ? breach : earlyFixIn(contradiction);
     return breach != null || suspects.isEmpty() ? breach : suspects.getFirst();
+  }
+
+  /** Whether a late record explains the events, and the breach came after all of its agent's. */
+  private boolean isBeside(Verdict breach, Contradiction contradiction) {
+    long seq = breach.events().stream().mapToLong(EventRange::last).max().orElse(0);
+    return restsOnLateRecord(contradiction)
+        && contradiction.events().stream()
+            .noneMatch(range -> range.agent() == breach.place() && range.last() >= seq);
+  }
+
+  private boolean restsOnLateRecord(Contradiction contradiction) {
+    return blamesByCause && contradiction.events().stream().anyMatch(this::holdsLateRecord);
   }
 
   private @Nullable Verdict earlyFixIn(Contradiction contradiction) {
@@ -297,7 +312,7 @@ final class LimitsDecider {
   /** Names the offender among the events' agents; false if no breach has come yet. */
   private boolean blame(Contradiction contradiction, List<Verdict> out) {
     Verdict breach = offenceIn(contradiction);
-    if (breach == null && !isOfIdleLeaver(contradiction)) {
+    if (breach == null && !restsOnLateRecord(contradiction) && !isOfIdleLeaver(contradiction)) {
       return false;
     }
     if (breach == null || standsForLateRecord(breach)) {

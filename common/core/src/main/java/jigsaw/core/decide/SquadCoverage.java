@@ -44,7 +44,7 @@ final class SquadCoverage {
   private final NavigableMap<Integer, Long> strayedSeqs = new TreeMap<>();
 
   private SealMarks marks;
-  private boolean awaitsChanges = true;
+  private int decidesAs = Decider.VERSION;
 
   SquadCoverage(Rulebook rulebook, int squad) {
     this.rulebook = rulebook;
@@ -67,7 +67,7 @@ final class SquadCoverage {
 
   /** See {@link Decider#decideAs}. */
   void decideAs(int version) {
-    awaitsChanges = version > 4;
+    decidesAs = version;
   }
 
   SealMarks marks() {
@@ -105,7 +105,10 @@ final class SquadCoverage {
       return hasLosses();
     }
     long affectedMs =
-        rulebook.rules().stream().mapToLong(rule -> rule.lastDoubtedMs(lastLossMs)).max().orElse(0);
+        rulebook.rules().stream()
+            .mapToLong(rule -> Blocking.lastLostMs(rule, lastLossMs, decidesAs))
+            .max()
+            .orElse(0);
     return view != null
         && view.of(coverage.agent()).sealedThroughMs() <= affectedMs
         && view.hasRecovered();
@@ -114,7 +117,7 @@ final class SquadCoverage {
   /** The fewest losses by any one view in which nobody else blocks the window. */
   Losses losses(Rule rule, int place, long window, long horizonMs) {
     Mission mission = rulebook.mission();
-    if (mission.startOf(window) > rule.lastDoubtedMs(lastLossMs)) {
+    if (mission.startOf(window) > Blocking.lastLostMs(rule, lastLossMs, decidesAs)) {
       return Losses.NONE;
     }
     Losses fewest = null;
@@ -123,13 +126,15 @@ final class SquadCoverage {
       long cap = capOf(view, rule, mission.windowOf(horizonMs));
       long completeTo = view.firstBlocked(rule, place, window, cap, horizonMs);
       if (completeTo > window) {
-        Losses losses = view.losses(rule, place, window, completeTo).until(completeTo);
+        Losses losses = view.losses(rule, place, window, completeTo, decidesAs).until(completeTo);
         to = Math.min(to, losses.to());
         fewest =
             fewest == null || losses.missing().size() < fewest.missing().size() ? losses : fewest;
       }
     }
-    return fewest != null ? fewest.until(to) : newView().losses(rule, place, window, window);
+    return fewest != null
+        ? fewest.until(to)
+        : newView().losses(rule, place, window, window, decidesAs);
   }
 
   /** The same by the most that is known of each lost agent, for a window that others may block. */
@@ -137,7 +142,7 @@ final class SquadCoverage {
     Blocking blocking = new Blocking(rulebook);
     return roster.stream()
         .filter(entry -> rulebook.mission().service(entry.agent()).lost())
-        .map(entry -> blocking.ofLost(best(entry.agent()), rule, place, window))
+        .map(entry -> blocking.ofLost(best(entry.agent()), rule, place, window, decidesAs))
         .reduce(Losses.NONE, Losses::plus);
   }
 
@@ -224,7 +229,7 @@ final class SquadCoverage {
   }
 
   private boolean isOutdated(SquadView view) {
-    return awaitsChanges && view.outdatedFromMs() != Mission.NO_END;
+    return decidesAs > 4 && view.outdatedFromMs() != Mission.NO_END;
   }
 
   /**
@@ -235,7 +240,7 @@ final class SquadCoverage {
   List<Coverage> blockers(Rule rule, int place, long window, long horizonMs) {
     long endMs = rulebook.mission().endOf(window);
     List<SquadView> current = currentViews();
-    if (awaitsChanges && current.size() > 1) {
+    if (decidesAs > 4 && current.size() > 1) {
       // Such a view may name nobody, and yet it completes nothing.
       List<SquadView> able = new ArrayList<>(current);
       able.removeIf(view -> isFolding(view, rule, place, window));

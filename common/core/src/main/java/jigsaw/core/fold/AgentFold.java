@@ -77,7 +77,7 @@ final class AgentFold {
     Track[] byRule = reducers.stream().map(rule -> rule.newTrack(agent)).toArray(Track[]::new);
     this.tracks = new AgentTracks(rulebook, agent, byRule);
     this.late = new LatePieces(rulebook, agent, byRule, stored, sink);
-    this.checks = new OrderedChecks(rulebook, agent, late, sink);
+    this.checks = new OrderedChecks(rulebook, agent, late, source, sink);
     this.sealer = checks.sealer;
     this.strayCheck = checks.strayCheck;
   }

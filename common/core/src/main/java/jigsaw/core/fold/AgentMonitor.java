@@ -44,7 +44,10 @@ public final class AgentMonitor {
 
   private LimitsCheck newLimits(Rulebook rulebook) {
     return new LimitsCheck(
-        rulebook, agent, (breach, _) -> breachedWindows.add(breach.window(), breach.window()));
+        rulebook,
+        agent,
+        RangeSet::new,
+        (breach, _) -> breachedWindows.add(breach.window(), breach.window()));
   }
 
   /** Takes the agent's next event, already numbered. */

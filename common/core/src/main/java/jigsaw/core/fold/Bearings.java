@@ -12,11 +12,11 @@ import jigsaw.core.log.EventView;
  * it would first be too far from if it went the opposite way. Of equals that is the newest.
  */
 final class Bearings {
-  /** The outermost fixes are as good as all of them, to within 0.5% of a distance. */
-  static final Bearings COARSE = new Bearings(32);
-
-  /** The same to within 0.01%, which is as well as distances are known. */
-  static final Bearings FINE = new Bearings(256);
+  /**
+   * The outermost fixes are as good as all of them to within 0.01% of a distance, which is as well
+   * as distances are known.
+   */
+  static final Bearings ALL = new Bearings(256);
 
   private final double[] northward;
   private final double[] eastward;

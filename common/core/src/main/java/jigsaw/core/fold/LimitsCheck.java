@@ -2,13 +2,17 @@ package jigsaw.core.fold;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Reach;
@@ -31,6 +35,7 @@ final class LimitsCheck {
   private final int agent;
   private final RosterHistory rosterHistory;
   private final Listener listener;
+  private final Supplier<RangeSet> expired;
   private final SpeedCheck speed;
 
   // Copied out of the roster history, which most events then need not read.
@@ -58,7 +63,8 @@ final class LimitsCheck {
     void breached(Breach breach, EventView event);
   }
 
-  LimitsCheck(Rulebook rulebook, int agent, Listener listener) {
+  LimitsCheck(Rulebook rulebook, int agent, Supplier<RangeSet> expired, Listener listener) {
+    this.expired = expired;
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.agent = agent;
@@ -67,7 +73,7 @@ final class LimitsCheck {
     this.amendedMs = rosterHistory.amendedMs();
     this.leavesMs = rosterHistory.service().leavesMs();
     this.listener = listener;
-    this.speed = new SpeedCheck(rosterHistory, mission.positionErrorM(), Bearings.COARSE);
+    this.speed = new SpeedCheck(rosterHistory, mission.positionErrorM(), expired);
   }
 
   long prefetch() {
@@ -206,12 +212,19 @@ final class LimitsCheck {
               rosterHistory.loosestDuring(Math.min(fix.timeMs(), event.timeMs()), event.timeMs());
           return reach.earliestMs(spec, anchor, rule, site, event.timeMs()) == Reach.NEVER;
         };
-    // Any but an outermost fix may expire before the breach is known.
     speed.fixes().stream()
         .filter(tooFar)
         .findFirst()
-        .map(any -> speed.outermost().stream().filter(tooFar).findFirst().orElse(any))
+        .map(any -> lasting(tooFar).orElse(any))
         .ifPresent(fix -> report(Limit.SENSOR_RANGE, event, fix.seq()));
+  }
+
+  /** Any but an outermost fix may expire before the breach is known. */
+  private Optional<Event> lasting(Predicate<Event> proves) {
+    RangeSet gone = expired.get();
+    return Stream.concat(speed.outermost().stream(), speed.fixes().reversed().stream())
+        .filter(fix -> !gone.contains(fix.seq()) && proves.test(fix))
+        .findFirst();
   }
 
   private void countEmission(EventView event, Limits spec) {

@@ -5,6 +5,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventSource;
 import jigsaw.core.log.EventView;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
@@ -40,7 +41,7 @@ final class OrderedChecks {
   /** Carried events were checked when they arrived, so they raise no breach now. */
   private boolean skipping;
 
-  OrderedChecks(Rulebook rulebook, int agent, LatePieces late, FoldSink sink) {
+  OrderedChecks(Rulebook rulebook, int agent, LatePieces late, EventSource source, FoldSink sink) {
     this.mission = rulebook.mission();
     this.agent = agent;
     this.sink = sink;
@@ -48,7 +49,8 @@ final class OrderedChecks {
     this.countsFromMs = mission.countsFromMs(agent);
     this.leavesMs = mission.service(agent).leavesMs();
     this.lost = mission.service(agent).lost();
-    this.limits = new LimitsCheck(rulebook, agent, this::breached);
+    this.limits =
+        new LimitsCheck(rulebook, agent, () -> source.expiredEvents(agent), this::breached);
     this.positionTracker = new PositionTracker(rulebook, agent, sink);
     this.sealer = new Sealer(mission, agent, positionTracker);
     this.strayCheck = new StrayCheck(rulebook, agent, sealer);

@@ -3,6 +3,7 @@ package jigsaw.core.fold;
 import java.util.List;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 
 /**
@@ -15,7 +16,7 @@ public final class OutermostFixes {
 
   public OutermostFixes(Mission mission, int agent) {
     countsFromMs = mission.countsFromMs(agent);
-    speed = new SpeedCheck(mission.rosterHistory(agent), mission.positionErrorM(), Bearings.FINE);
+    speed = new SpeedCheck(mission.rosterHistory(agent), mission.positionErrorM(), RangeSet::new);
   }
 
   public void accept(Event event) {

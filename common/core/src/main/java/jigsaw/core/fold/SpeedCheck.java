@@ -1,7 +1,11 @@
 package jigsaw.core.fold;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -9,6 +13,7 @@ import jigsaw.core.geo.Geo;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.RosterHistory;
 
@@ -46,12 +51,15 @@ final class SpeedCheck {
 
   private final double errorM;
 
-  private final Bearings thinning;
+  private final Supplier<RangeSet> expired;
   private final Fixes fixes = new Fixes();
   private int pivotLatE7;
   private int pivotLonE7;
   private long pivotMs;
   private int countAtPivot;
+
+  /** How many the last thinning left, so that the next waits for as many more. */
+  private int countThinned;
 
   /** At least the metres in a unit of latitude, and of longitude, near the pivot. */
   private double northM;
@@ -61,8 +69,8 @@ final class SpeedCheck {
   /** The most by which a kept fix is further from the pivot than top speed carries the agent. */
   private double pivotExcessM = Double.POSITIVE_INFINITY;
 
-  SpeedCheck(RosterHistory rosterHistory, double errorM, Bearings thinning) {
-    this.thinning = thinning;
+  SpeedCheck(RosterHistory rosterHistory, double errorM, Supplier<RangeSet> expired) {
+    this.expired = expired;
     this.rosterHistory = rosterHistory;
     this.speedMpms = rosterHistory.latest().maxSpeedMps() / 1000;
     this.amendedMs = rosterHistory.amendedMs();
@@ -100,23 +108,33 @@ final class SpeedCheck {
       return List.of();
     }
     Event last = fixes.get(fixes.count() - 1);
-    int[] outermost = Bearings.FINE.outermost(fixes, last, i -> legalM(i, last));
-    return Arrays.stream(outermost).distinct().sorted().mapToObj(fixes::get).toList();
+    return outermostIndexes(last).stream().mapToObj(fixes::get).toList();
   }
 
-  /** An outermost fix that is too far, since any other may expire before the breach is known. */
+  private BitSet outermostIndexes(EventView fix) {
+    BitSet indexes = new BitSet();
+    Arrays.stream(Bearings.ALL.outermost(fixes, fix, i -> legalM(i, fix))).forEach(indexes::set);
+    return indexes;
+  }
+
+  /**
+   * An outermost fix that is too far, since any other may expire before the breach is known. Under
+   * a top speed that has been raised, those that did expire are passed over.
+   */
   private long lastingProof(EventView fix, long tooFar) {
-    Event furthest = fixes.get(mostExcessive(fix));
-    int outermost =
-        Bearings.FINE.nearest(fix, furthest).outermost(fixes, furthest, i -> legalM(i, fix))[0];
+    RangeSet gone = expired.get();
+    IntPredicate isStored = i -> !gone.contains(fixes.seq(i));
+    Event furthest = fixes.get(mostExcessive(fix, isStored));
+    IntToDoubleFunction legalM = i -> isStored.test(i) ? legalM(i, fix) : Double.POSITIVE_INFINITY;
+    int outermost = Bearings.ALL.nearest(fix, furthest).outermost(fixes, furthest, legalM)[0];
     return excessM(outermost, fix) > errorM ? fixes.seq(outermost) : tooFar;
   }
 
-  private int mostExcessive(EventView fix) {
+  private int mostExcessive(EventView fix, IntPredicate among) {
     int most = 0;
     double mostM = Double.NEGATIVE_INFINITY;
     for (int i = fixes.count() - 1; i >= 0; i--) {
-      double excessM = excessM(i, fix);
+      double excessM = among.test(i) ? excessM(i, fix) : Double.NEGATIVE_INFINITY;
       if (excessM > mostM) {
         mostM = excessM;
         most = i;
@@ -233,7 +251,7 @@ final class SpeedCheck {
     }
     fixes.keep(0, kept);
     long affordable = MOST_KEPT_FOR_EACH_NEW * (long) (count - countAtPivot);
-    if (kept > Math.clamp(affordable, MANY_FIXES, MOST_FIXES)) {
+    if (kept > Math.clamp(affordable, Math.max(MANY_FIXES, 2 * countThinned), MOST_FIXES)) {
       keepOutermost(fix);
     }
     fixes.makeRoomForAsMany();
@@ -259,20 +277,16 @@ final class SpeedCheck {
 
   /**
    * Keeps the fix that constrains most now, and for each bearing the one that would if the agent
-   * went that way. What is missed is then over its limit by under 0.5% of the distance, and reach
-   * is rounded outwards by more.
+   * went that way. What is missed is then over its limit by under 0.01% of the distance.
    */
   private void keepOutermost(EventView fix) {
-    int[] onBearings = thinning.outermost(fixes, fix, i -> legalM(i, fix));
-    int[] outermost = Arrays.copyOf(onBearings, onBearings.length + 1);
-    outermost[onBearings.length] = mostExcessive(fix);
-    Arrays.sort(outermost);
+    BitSet outermost = outermostIndexes(fix);
+    outermost.set(mostExcessive(fix, _ -> true));
     int kept = 0;
-    for (int i = 0; i < outermost.length; i++) {
-      if (i == 0 || outermost[i] != outermost[i - 1]) {
-        fixes.copy(outermost[i], kept++);
-      }
+    for (int i = outermost.nextSetBit(0); i >= 0; i = outermost.nextSetBit(i + 1)) {
+      fixes.copy(i, kept++);
     }
+    countThinned = kept;
     fixes.keep(0, kept);
   }
 

@@ -24,4 +24,9 @@ public interface EventSource {
   default @Nullable LogBase base(int agent) {
     return null;
   }
+
+  default RangeSet expiredEvents(int agent) {
+    LogBase base = base(agent);
+    return base == null ? new RangeSet() : base.expiredEvents();
+  }
 }

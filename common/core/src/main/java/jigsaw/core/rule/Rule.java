@@ -86,6 +86,14 @@ public abstract class Rule {
     return lastAffectedMs(pieceMs + (countsPresence() ? 0 : mission.tolerance().clockMs()));
   }
 
+  /**
+   * The same for a piece that may yet be found. It can then make a later window too close to call,
+   * since a breach shows where its last piece is stamped.
+   */
+  public final long lastCloseMs(long pieceMs) {
+    return lastAffectedMs(pieceMs + lookbackMs() - spec.withinMs());
+  }
+
   /** Whether an agent with these limits can make a piece at all. */
   public abstract boolean concerns(AgentSpec agent);
 

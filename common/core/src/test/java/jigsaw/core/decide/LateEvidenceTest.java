@@ -84,6 +84,40 @@ class LateEvidenceTest {
     assertContradicted(shard, ZONES, 10);
   }
 
+  /** By the cluster's time both may lie in the 10 s from 20 s on. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostAgentsLastEmissionIsTooCloseToALaterOneWheneverItIsFound(boolean late) {
+    Mission mission =
+        Edits.withRule(
+            Edits.endless(agent("a", 0), inOwnSquad(agent("b", 0))),
+            ZONES,
+            rule -> Edits.within(rule, 10_000));
+    ScriptedShard shard = new ScriptedShard(mission.withTolerance(new Tolerance(250, 1, 600_000)));
+    shard.follow(Amendment.end(shard.mission(), "a", at(20), true));
+    Runnable found =
+        () -> {
+          shard.record(LATE, Event.emit(at(20) - 100, lat(0), lon(0), 60));
+          shard.seal(20, LATE);
+        };
+    if (!late) {
+      found.run();
+    }
+    shard.run(10, 30, OTHER);
+    shard.record(OTHER, Event.emit(at(30) + 100, lat(0), lon(0), 60));
+    shard.run(40, 60, OTHER);
+    if (late) {
+      found.run();
+      shard.decide(64);
+    }
+
+    assertThat(shard.verdict(ZONES, 20).isAllClear()).isTrue();
+    assertThat(shard.verdict(ZONES, 30).missing())
+        .extracting(Missing::cause)
+        .containsOnly(Missing.Cause.TOO_CLOSE);
+    assertThat(shard.verdict(ZONES, 40).isAllClear()).isTrue();
+  }
+
   @Test
   void theLastOfThousandsOfBackdatedEventsCountsToo() {
     ScriptedShard shard = new ScriptedShard(agent("a", 0), inOwnSquad(agent("b", 0)));

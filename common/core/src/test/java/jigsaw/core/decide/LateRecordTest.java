@@ -52,6 +52,24 @@ class LateRecordTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {LATE, OTHER})
+  void aBreachThatFollowsItsAgentsPiecesIsNotBlamedForThat(int jumper) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 20), agent("b", 20));
+    shard.record(OTHER, Event.collect(at(12), lat(0), lon(20), "a", "near"));
+    shard.run(10, 40, LATE, OTHER);
+
+    shard.record(LATE, late(Event.collect(at(15), lat(0), lon(20), "b", "near"), 41, 20));
+    shard.record(jumper, Event.position(at(42), lat(0), lon(2000)));
+    shard.decide(43);
+
+    assertContradicted(shard, SITES, new EventRange(LATE, 1, 1), new EventRange(OTHER, 1, 1));
+    assertThat(shard.feed())
+        .filteredOn(record -> record.rule() == Verdict.LIMITS)
+        .singleElement()
+        .satisfies(breach -> assertThat(breach.contradicts()).isEmpty());
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {40, 900})
   void lateEmissionsAddUpWithEachOtherAndWithTheTimelyOnes(long seconds) {
     ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));

@@ -20,7 +20,6 @@ import jigsaw.core.verdict.EventRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A budget of days that stays broken raises an event request about all those days in every window.
@@ -109,9 +108,6 @@ class LongLookbackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the sums of all zones are dropped",
-      withExceptions = AssertionError.class)
   void soDoesAChangeThatAddsAZone() {
     int seconds = 3600;
     Mission before = budget(1_000_000, seconds);

@@ -14,8 +14,10 @@ import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -176,6 +178,39 @@ class StoredPastTest {
 
     assertThat(shard.verdict(NEW_VERSION, 390).answer()).isEqualTo(Answer.VIOLATION);
     assertThat(shard.verdict(NEW_VERSION, 420).answer()).isEqualTo(Answer.CLEAR);
+  }
+
+  /** At the new speed the 11th fix would be the outermost, had it not expired at the old one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBreachOfARaisedTopSpeedNamesAFixThatIsKept(boolean refilled) {
+    ScriptedShard parked = new ScriptedShard(withTopSpeed(0));
+    for (long second = 10; second <= 400; second += 10) {
+      double eastM = second == 10 ? 98 : second == 110 ? 98.1 : 102;
+      parked.record(0, Event.position(at(second - 5), lat(0), lon(eastM)));
+      parked.run(second, second, 0);
+    }
+    parked.expire();
+    parked.follow(
+        Amendment.apply(
+            parked.mission(), parked.mission().withAgents(List.of(withTopSpeed(0.005))), at(400)));
+    if (refilled) {
+      parked.refill();
+    }
+    parked.record(0, Event.position(at(411), lat(0), lon(105.5)));
+    parked.decide(412);
+
+    assertThat(parked.feed())
+        .filteredOn(record -> record.broke() == Limit.SPEED)
+        .flatExtracting(Verdict::events)
+        .containsExactly(new EventRange(0, 1, 1), new EventRange(0, 41, 41));
+    assertThat(parked.expired(0).within(1, 11)).isEqualTo(RangeSet.of(2, 11));
+  }
+
+  private static AgentSpec withTopSpeed(double mps) {
+    AgentSpec row = agent("a", 100);
+    return new AgentSpec(
+        "a", "s", "r", row.start(), mps, row.kinds(), 50, 1000, AgentSpec.NO_AREA, "");
   }
 
   @Test

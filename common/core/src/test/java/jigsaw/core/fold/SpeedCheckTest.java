@@ -14,13 +14,13 @@ import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check by one pivot, against comparing every pair of fixes. */
 class SpeedCheckTest {
@@ -46,13 +46,10 @@ class SpeedCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "over 128 fixes that still constrain are thinned out",
-      withExceptions = AssertionError.class)
   void theSlightestBreachIsFoundInANoisyLog() {
     List<Event> ring = new ArrayList<>();
     SpeedCheck check =
-        new SpeedCheck(mission.rosterHistory(0), mission.positionErrorM(), Bearings.COARSE);
+        new SpeedCheck(mission.rosterHistory(0), mission.positionErrorM(), RangeSet::new);
     for (int seq = 1; seq < FIXES; seq++) {
       ring.add(fixAt(seq, seq, 2 * Math.PI * seq / FIXES, 0.45 * mission.positionErrorM()));
       check.check(ring.getLast(), true);
@@ -100,8 +97,8 @@ class SpeedCheckTest {
     for (int seed = 0; seed < 300; seed++) {
       List<Event> walk = logs.apply(new Random(seed));
       int expected = firstTooFar(walk, 1);
-      // Only a log with over 128 fixes that still constrain may be judged 0.5% short.
-      int latest = expected <= 128 ? expected : firstTooFar(walk, 0.995);
+      // Only a log with over 128 fixes that still constrain may be judged 0.01% short.
+      int latest = expected <= 128 ? expected : firstTooFar(walk, 0.9999);
       assertThat(firstBreach.applyAsInt(walk)).as("seed %d", seed).isBetween(expected, latest);
       breached += expected < FIXES ? 1 : 0;
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -31,18 +32,21 @@ final class Subtotals {
   /** What a read costs besides its events. */
   private static final int READ_EVENTS = 64;
 
-  private static final long[] NO_ZONES = {};
   private static final long NOTHING_EXPIRED = -1;
 
   /** The seconds {@code [from, to)}. */
   private record Span(long from, long to) {}
 
-  /** By agent: zone, total, first number and last number, for each zone that it emitted in. */
+  /**
+   * By agent: how many zones the rule had, and then zone, total, first number and last number, for
+   * each zone that it emitted in. They say nothing of a zone that a change has added since.
+   */
   private record Sums(Map<Integer, long[]> byAgent, long expiredThroughMs) {}
 
   private final BudgetRule rule;
   private final long longSpan;
   private final long mostSpans;
+  private final long[] inNoZone;
 
   /** The least recently used first. */
   private final SequencedMap<Span, Sums> spans = new LinkedHashMap<>();
@@ -51,6 +55,7 @@ final class Subtotals {
 
   Subtotals(BudgetRule rule) {
     this.rule = rule;
+    inNoZone = new long[] {rule.places().count()};
     long lookback = rule.lookbackSeconds();
     longSpan =
         Math.min(
@@ -82,13 +87,12 @@ final class Subtotals {
 
   /** Saves the long spans, which a replica that takes over could not read in time. */
   void write(ByteWriter out) {
-    out.varint(rule.places().count())
-        .list(
-            spans.entrySet().stream()
-                .filter(held -> held.getKey().to() - held.getKey().from() == longSpan)
-                .filter(held -> held.getKey().from() * 1000 > held.getValue().expiredThroughMs())
-                .toList(),
-            (held, to) -> write(held.getValue(), to.varint(held.getKey().from())));
+    out.list(
+        spans.entrySet().stream()
+            .filter(held -> held.getKey().to() - held.getKey().from() == longSpan)
+            .filter(held -> held.getKey().from() * 1000 > held.getValue().expiredThroughMs())
+            .toList(),
+        (held, to) -> write(held.getValue(), to.varint(held.getKey().from())));
   }
 
   private static void write(Sums sums, ByteWriter out) {
@@ -99,24 +103,20 @@ final class Subtotals {
                 .forEach(to.varint(own.getKey()).varint(own.getValue().length)::varint));
   }
 
-  /** Sums from before a zone was added lack it, and are dropped. */
   void restore(ByteReader in) {
-    boolean sameZones = in.index() == rule.places().count();
     for (int left = in.count(); left > 0; left--) {
       long from = in.varint();
       Sums sums = new Sums(new HashMap<>(), NOTHING_EXPIRED);
       for (int agents = in.count(); agents > 0; agents--) {
         int agent = in.index();
         long[] own = new long[in.count()];
-        if (own.length % 4 != 0) {
+        if (own.length % 4 != 1) {
           throw new MalformedException("a zone's sum is cut short");
         }
         Arrays.setAll(own, _ -> in.varint());
         sums.byAgent().put(agent, own);
       }
-      if (sameZones) {
-        spans.putLast(new Span(from, from + longSpan), sums);
-      }
+      spans.putLast(new Span(from, from + longSpan), sums);
     }
   }
 
@@ -132,13 +132,13 @@ final class Subtotals {
       Map<Integer, long[]> known = knownOf(span, expiredThroughMs);
       for (int agent : folded.members()) {
         long[] sums = known.get(agent);
-        if (sums == null) {
+        if (sums == null || !tellsOf(sums, eventRequest.place())) {
           sums = read(agent, span, folded);
           if (whole) {
             known.put(agent, sums);
           }
         }
-        for (int at = 0; at < sums.length; at += 4) {
+        for (int at = 1; at < sums.length; at += 4) {
           if (sums[at] == eventRequest.place()) {
             total.add(agent, sums[at + 1], sums[at + 2], sums[at + 3]);
           }
@@ -148,9 +148,14 @@ final class Subtotals {
     return total.eventResponse(eventRequest, squad, folded);
   }
 
+  private static boolean tellsOf(long[] sums, int zone) {
+    return zone < sums[0];
+  }
+
   /** Reads the whole spans that the answer needs. */
   Reducer.Reading prepare(EventRequest eventRequest, Reducer.FoldedEvents folded) {
-    return new Pass(spansOf(eventRequest).stream().filter(this::isKept).toList(), folded);
+    return new Pass(
+        spansOf(eventRequest).stream().filter(this::isKept).toList(), eventRequest.place(), folded);
   }
 
   /** Reads the long spans of the lookback that ends then, so that an answer needs only its ends. */
@@ -161,6 +166,7 @@ final class Subtotals {
     long from = Math.max(toSecond - rule.lookbackSeconds(), rule.mission().startsMs() / 1000);
     return new Pass(
         spansOf(from, toSecond).stream().filter(span -> span.to - span.from == longSpan).toList(),
+        rule.places().count() - 1,
         folded);
   }
 
@@ -224,19 +230,23 @@ final class Subtotals {
           }
         });
     return byZone.isEmpty()
-        ? NO_ZONES
-        : byZone.values().stream().flatMapToLong(Arrays::stream).toArray();
+        ? inNoZone
+        : LongStream.concat(
+                LongStream.of(inNoZone), byZone.values().stream().flatMapToLong(Arrays::stream))
+            .toArray();
   }
 
   /** Goes over the spans once, so it ends however often new emissions undo its work. */
   private final class Pass implements Reducer.Reading {
     private final List<Span> wanted;
+    private final int zone;
     private final Reducer.FoldedEvents folded;
     private int next;
     private int member;
 
-    Pass(List<Span> wanted, Reducer.FoldedEvents folded) {
+    Pass(List<Span> wanted, int zone, Reducer.FoldedEvents folded) {
       this.wanted = wanted;
+      this.zone = zone;
       this.folded = folded;
     }
 
@@ -253,8 +263,12 @@ final class Subtotals {
           if (eventsRead >= limit) {
             return true;
           }
-          known.computeIfAbsent(
-              folded.members().get(member), agent -> read(agent, wanted.get(next), folded));
+          known.compute(
+              folded.members().get(member),
+              (agent, sums) ->
+                  sums != null && tellsOf(sums, zone)
+                      ? sums
+                      : read(agent, wanted.get(next), folded));
         }
       }
       return false;

@@ -25,7 +25,7 @@ An independent tester (a model) that had not made the change read each of these,
 | `RecordingStateTest` | the camera says that it has no stream | right: otherwise the lost packet may have started one, which has a case of its own |
 | `PageBuilderTest` | reads through `RunJoiner` | as strict: every reader does, and the runs must equal the history. It now also bounds a page's size |
 | `RecordingStateTest`, `RealLinksTest`, `UnheardCameraTest`, `VehicleTest` | an autopilot says that it takes no video; neither its stop nor one "idle" after a start ends the doubt; a total waits 2 s for its reports | the same assertions on easier input. One of `RecordingStateTest` had gone, and is back |
-| the simulation's `ARRIVAL_DECIDES_NOTHING` | a window may be `too_close` in one order by an agent that had left, and [later came back](bugs/found-spool-too-close-to-clear.md) | none yet |
+| the simulation's `ARRIVAL_DECIDES_NOTHING` | a cell may be `too_close` in one order by an agent that [had left](bugs/found-spool-too-close-to-clear.md) | none yet |
 | `WithdrawnFactTest`, `SpeedCheckTest` | the thinned collect's two cases are now three, and name no site; every pair is matched to 0.01% | none yet |
 | five sabotage patches | made to apply again | each breaks the same rule as before. Each is caught, `mix-coverage` only at seed 831 |
 

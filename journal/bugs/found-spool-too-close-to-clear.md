@@ -15,6 +15,6 @@ since its windows never become Clear.
 
 **Cost.** A lost agent leaves a zone Unknown for one more window, as it already did a site.
 
-**The other seed.** In 1000000331 an agent was retired from 14 s, and gave a fix at 16.1 s. If that came first, the way to it made a cell `too_close` from 14 s.
-Otherwise the window was Clear by the operator's word, which no verdict waits to see broken. The `retired` Violation comes in both orders, and
-the contract marks a Clear only for a piece. The check now allows this.
+**Cells may differ.** In seed 1000000331 an agent was retired from 14 s, and gave a fix at 16.1 s. In 1000000310 a lost agent's last fix lay within a clock error of its
+end. If the fix came first, it made a cell `too_close` just after that end. Otherwise the window was Clear by the operator's word, which no verdict waits to see broken.
+Both answers are sound. The windows before the end allow for all that the others' speed allows, so no crowd from before it is left to show later. The check now allows this.

@@ -147,7 +147,7 @@ final class ChangedMissionCheck {
     boolean closeByOffence =
         other.missing().stream()
             .filter(gap -> gap.cause() == Missing.Cause.TOO_CLOSE)
-            .anyMatch(offends.or(gap -> returnsAfterService(gap, cell)));
+            .anyMatch(offends.or(gap -> isNearAfterService(gap, cell)));
     return other.missing().stream()
         .allMatch(
             gap ->
@@ -156,9 +156,12 @@ final class ChangedMissionCheck {
                     : offends.test(gap) || outlivesService(gap, cell));
   }
 
-  /** No Clear waits for its next fix, which shows where it can have been since it left. */
-  private boolean returnsAfterService(Missing gap, Cell cell) {
-    return outlivesService(gap, cell) && keptServiceUntilMs(gap.agent()) != Mission.NO_END;
+  /**
+   * An agent that has left is in no cell. If its fixes come before that window settles, the way to
+   * and from them may still be rounded into it.
+   */
+  private boolean isNearAfterService(Missing gap, Cell cell) {
+    return mission.rules().get(cell.rule).type().equals("occupancy") && outlivesService(gap, cell);
   }
 
   /** Doubt that a shard held before it heard of the order is cut by time alone, not by reach. */

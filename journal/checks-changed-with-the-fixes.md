@@ -8,6 +8,7 @@ An independent tester (a model) that had not made the change read each of these,
 | the oracle's `FixGaps` | A silence before a broken `off`'s `until` is late doubt, as any other is. Seed 214 of `EnginePropertyTest` under a tolerance had called its mark wrong | **slightly loose**: gaps count as late until `until`, even after an early return |
 | the oracle's `Closeness` | Under `tolerance: none`, in a trace with late records, a cell may be too close if a [late fix](bugs/late-fix-completes-crowd.md) could overfill it | stricter about breaches, but **loose under `none`**: it never demands that doubt |
 | the simulation's `ACKNOWLEDGED_SURVIVES` | no waiver in a move | stricter |
+| `NodeReplacementTest.emptiedFounders...` | Its set-up waits 3 s before it kills a founder. It did so within milliseconds of the start, and one more sync left a survivor unreconciled, so that the drain rightly waited | not yet read |
 | `MoveTrackerTest` | a silent node is never given up | two assertions had gone; they are back, for a revoked node |
 | `DisasterTest` | a restore ends with `resume` | as strict, but it reads the doubt from text |
 | `RobotClockTest`, `DatingTest` | the two slow clocks are back. A set clock is doubt only where [the kernel cannot tell](sleep-or-set-clock.md) | as strict or stricter |

@@ -8,8 +8,9 @@ An acknowledgement means two synced copies. If both disks go before the third ha
 [send their kept events again](bugs/site-restore-no-redelivery.md). An agent that no longer has them leaves a gap in its numbers, so its
 places stay Unknown until the operator enrols it again. Three copies before each acknowledgement would only move the limit, and would stop evidence whenever one node is down.
 
-Raft entries that only those two disks held are gone too. The verdicts are decided again from the evidence. If they were orders, and no node that runs knows of them, nothing
-raises a restore's doubt. That is from a reading by an independent tester (a model), is not yet shown, and may have a fix.
+Raft entries that only those two disks held are gone too. The verdicts are decided again from the evidence. If they may have been orders, the cluster
+[raises a restore's doubt](bugs/orders-lost-with-two-disks.md). It cannot if two whole machines go back to snapshots, or if all three folders are made anew, without
+`cluster restore`. Every file is then as it was in a history that lost nothing. So also if two folders are made anew and the third member has never held an entry.
 
 ## The gate waits for a node that is down (K43)
 

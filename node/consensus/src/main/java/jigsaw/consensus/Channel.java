@@ -25,7 +25,7 @@ final class Channel {
   /** The size at which logs and snapshots are cut. */
   static final int CHUNK_BYTES = 1 << 20;
 
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
   private static final long NO_RUN = 0;
 
   enum Kind {

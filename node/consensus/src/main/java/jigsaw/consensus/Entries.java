@@ -34,6 +34,10 @@ final class Entries {
         };
   }
 
+  static boolean isProposal(LogEntry entry) {
+    return entry.getOperation() instanceof byte[] || entry.getOperation() instanceof Piece;
+  }
+
   static void write(LogEntry entry, ByteWriter out) {
     out.varint(entry.getIndex()).varint(entry.getTerm());
     switch (entry.getOperation()) {

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,12 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class Gate {
   private static final long FIRST_PLACEMENT = 1;
 
+  interface Opening {
+    /** {@code mayLackCommits} if a quorum may have synced a proposal that no log holds any more. */
+    void accept(RaftHistory history, boolean mayLackCommits);
+  }
+
   private final Channel channel;
   private final RandomGenerator random;
   private final RaftHistory own;
   private final GateResponder responder;
   private final Set<Integer> shutOutOnDisk;
-  private final Consumer<RaftHistory> open;
+  private final Opening open;
   private final Map<Integer, GateAnswer> answers = new TreeMap<>();
   private final Map<Integer, Standing> standings = new TreeMap<>();
   private final Set<Integer> candidates = new TreeSet<>();
@@ -59,7 +63,7 @@ final class Gate {
       RaftHistory own,
       GateResponder responder,
       Set<Integer> shutOutOnDisk,
-      Consumer<RaftHistory> open) {
+      Opening open) {
     this.channel = channel;
     this.random = random;
     this.own = own;
@@ -266,7 +270,29 @@ final class Gate {
 
   private void pass(RaftHistory best) {
     ended = true;
-    open.accept(own.continuedBy(best, highestTerm));
+    // Later entries must come after the forgotten ones, or they would seem lost again.
+    int term =
+        standings.values().stream()
+            .map(Standing::witnessed)
+            .filter(position -> !position.equals(LogPosition.UNKNOWN))
+            .mapToInt(LogPosition::term)
+            .reduce(highestTerm, Math::max);
+    open.accept(own.continuedBy(best, term), mayLackCommits(best.summary()));
+  }
+
+  /** It takes two: members that have forgotten more than the best log, or that were not heard. */
+  private boolean mayLackCommits(GateAnswer best) {
+    LogPosition end = new LogPosition(best.lastTerm(), Math.max(0, best.lastIndex()));
+    long forgetful =
+        standings.entrySet().stream()
+            .filter(
+                one ->
+                    one.getValue().witnessed().equals(LogPosition.UNKNOWN)
+                        // Otherwise it is a founder or a newcomer.
+                        ? end.term() > 0 && best.members().voters().contains(one.getKey())
+                        : one.getValue().witnessed().isAfter(end))
+            .count();
+    return forgetful > 0 && forgetful + silentMembers().size() > 1;
   }
 
   private void askSelf() {

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -35,7 +36,13 @@ final class GatedGroup implements Group {
   private volatile boolean leading;
   private volatile GroupStatus status;
 
-  GatedGroup(Host host, Peers peers, String name, List<Integer> members, GroupSettings settings) {
+  GatedGroup(
+      Host host,
+      Peers peers,
+      String name,
+      List<Integer> members,
+      GroupSettings settings,
+      @Nullable Disk witnesses) {
     this.name = name;
     remembered = peers.rememberedMembers(name);
     founders = members.stream().sorted().toList();
@@ -54,7 +61,11 @@ final class GatedGroup implements Group {
             new Channel(peers, label, loop, random),
             new KeepAlive(peers, label + "-alive", watcher, settings.heartbeatMs()),
             new Echoes(peers, label + "-echo", watcher),
-            new HistoryStore(host.disk(label), loop, host.newWorker(label + "-syncs")));
+            new HistoryStore(
+                host.disk(label),
+                new Witness(witnesses, label),
+                loop,
+                host.newWorker(label + "-syncs")));
     status = idle(name, founders, List.of(), "is reading its disk");
   }
 
@@ -189,7 +200,12 @@ final class GatedGroup implements Group {
             loop,
             parts.store(),
             () -> GateAnswer.ofNothing(founders, wanted.members()),
-            () -> new Standing(member != null, wanted.placementVersion(), nodeCount));
+            () ->
+                new Standing(
+                    member != null,
+                    wanted.placementVersion(),
+                    nodeCount,
+                    parts.store().witnessed()));
     RaftHistory own =
         Objects.requireNonNullElse(
             parts.store().history(),
@@ -203,8 +219,12 @@ final class GatedGroup implements Group {
   }
 
   /** The vote for itself stands in for any that it cast in this term and has forgotten. */
-  private void pass(RaftHistory history) {
-    parts.store().adopt(history, parts.channel().self());
+  private void pass(RaftHistory history, boolean mayLackCommits) {
+    if (mayLackCommits) {
+      LOG.warn("Two members of group {} may have lost entries that no other has", name);
+      Objects.requireNonNull(machine).onCommitsInDoubt();
+    }
+    parts.store().adopt(history, parts.channel().self(), mayLackCommits);
     gate = null;
     member = new RaftMember(parts, history, Objects.requireNonNull(machine), this::noticeRole);
     revoked.forEach(parts.store()::shutOut);

@@ -3,6 +3,7 @@ package jigsaw.consensus;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -26,7 +27,21 @@ public interface Group {
    */
   static Group open(
       Host host, Peers peers, String name, List<Integer> founders, GroupSettings settings) {
-    return new GatedGroup(host, peers, name, founders, settings);
+    return new GatedGroup(host, peers, name, founders, settings, null);
+  }
+
+  /**
+   * The same for a group whose entries cannot be worked out again. Each of its syncs is also noted
+   * in {@code witnesses}, so that {@link StateMachine#onCommitsInDoubt} can tell of their loss.
+   */
+  static Group openWitnessed(
+      Host host,
+      Peers peers,
+      String name,
+      List<Integer> founders,
+      GroupSettings settings,
+      Disk witnesses) {
+    return new GatedGroup(host, peers, name, founders, settings, witnesses);
   }
 
   /**

@@ -46,6 +46,7 @@ final class HistoryStore {
   }
 
   private final Disk disk;
+  private final Witness witness;
   private final Loop syncer;
   private final GroupCommit commits;
   private final List<LogEntry> entries = new ArrayList<>();
@@ -57,6 +58,7 @@ final class HistoryStore {
   private long logBytes;
   private long allocatedBytes;
   private int term;
+  private LogPosition lastAppendedProposal = LogPosition.NONE;
   private int votedFor = Group.NO_LEADER;
 
   /** How many writes there have been, and how many of them are durable. */
@@ -75,7 +77,8 @@ final class HistoryStore {
   private long generation;
 
   /** It belongs to the loop. {@code syncer} does nothing but sync the log. */
-  HistoryStore(Disk disk, Loop loop, Loop syncer) {
+  HistoryStore(Disk disk, Witness witness, Loop loop, Loop syncer) {
+    this.witness = witness;
     this.syncer = syncer;
     this.disk = disk;
     commits = GroupCommit.onWorker(loop, syncer, new LogCommits());
@@ -100,6 +103,7 @@ final class HistoryStore {
     } else if (file != null) {
       LOG.warn("The stored state of group {} is damaged, and counts as an empty disk", group);
     }
+    witness.recover(snapshot != null);
   }
 
   /** What it holds, unsynced entries included, or null. Valid until the next change. */
@@ -107,12 +111,20 @@ final class HistoryStore {
     return snapshot == null ? null : new RaftHistory(term, snapshot, entries, committed);
   }
 
+  LogPosition witnessed() {
+    return witness.position();
+  }
+
   long snapshotIndex() {
     return snapshot == null ? 0 : snapshot.index();
   }
 
-  /** Replaces everything, atomically and durably. */
-  void adopt(RaftHistory history, int vote) {
+  /**
+   * Replaces everything, atomically and durably. If it {@code mayLackCommits}, the witness goes on
+   * saying so to the other members' gates, until the next proposal.
+   */
+  void adopt(RaftHistory history, int vote, boolean mayLackCommits) {
+    witness.reset(mayLackCommits ? witness.position() : history.lastProposal());
     List<LogEntry> adopted = List.copyOf(history.entries());
     if (!history.snapshot().equals(snapshot)) {
       writeSnapshot(history.snapshot());
@@ -131,6 +143,7 @@ final class HistoryStore {
     writeSnapshot(installed);
     entries.clear();
     rewriteLog(installed);
+    witness.advanceTo(Objects.requireNonNull(history()).lastProposal());
   }
 
   /** Stores the file that {@link #compactTo} needs. Any thread may call this. */
@@ -165,6 +178,9 @@ final class HistoryStore {
   void append(LogEntry entry) {
     entries.add(entry);
     recordEntry(entry);
+    if (Entries.isProposal(entry)) {
+      lastAppendedProposal = new LogPosition(entry.getTerm(), entry.getIndex());
+    }
   }
 
   void truncateFrom(long index) {
@@ -207,6 +223,7 @@ final class HistoryStore {
       Objects.requireNonNull(log).sync();
       syncedWrites = writes;
     }
+    witness.advanceTo(lastAppendedProposal);
   }
 
   /**
@@ -248,13 +265,24 @@ final class HistoryStore {
       if (log == null) {
         return null;
       }
+      GroupCommit.Commit ofLog = takeLogCommit(log);
+      LogPosition last = lastAppendedProposal;
+      return witness.lacks(last)
+          ? () -> {
+            ofLog.run();
+            witness.advanceTo(last);
+          }
+          : ofLog;
+    }
+
+    private GroupCommit.Commit takeLogCommit(DiskFile file) {
       if (compacting) {
         compaction = new Compaction(generation, snapshotIndex(), encodeLog());
         return compaction;
       }
       write();
       through = writes;
-      return syncedWrites == through ? GroupCommit.ALREADY_DURABLE : log::sync;
+      return syncedWrites == through ? GroupCommit.ALREADY_DURABLE : file::sync;
     }
 
     @Override

@@ -26,6 +26,18 @@ record RaftHistory(int term, RaftSnapshot snapshot, List<LogEntry> entries, Comm
         term, lastTerm, snapshot.index() + entries.size(), members, leavers, committed.goal());
   }
 
+  /** The last entry that a state machine was given, or else the snapshot's. */
+  LogPosition lastProposal() {
+    return entries.reversed().stream()
+        .filter(Entries::isProposal)
+        .findFirst()
+        .map(entry -> new LogPosition(entry.getTerm(), entry.getIndex()))
+        .orElse(
+            snapshot.index() == 0
+                ? LogPosition.NONE
+                : new LogPosition(snapshot.term(), snapshot.index()));
+  }
+
   /** For a log of format 1, which does not say what is committed. */
   Committed allAsCommitted() {
     TargetMembers goal =

@@ -8,13 +8,14 @@ import jigsaw.core.bytes.ByteWriter;
  *
  * @param running whether its member has passed its own gate
  * @param placementVersion the latest placement that it knows, which has that many nodes
+ * @param witnessed what its {@link Witness} says that it has held
  */
-record Standing(boolean running, long placementVersion, int nodeCount) {
+record Standing(boolean running, long placementVersion, int nodeCount, LogPosition witnessed) {
   void write(ByteWriter out) {
-    out.bool(running).varint(placementVersion).varint(nodeCount);
+    witnessed.write(out.bool(running).varint(placementVersion).varint(nodeCount));
   }
 
   static Standing read(ByteReader in) {
-    return new Standing(in.bool(), in.varint(), in.index());
+    return new Standing(in.bool(), in.varint(), in.index(), LogPosition.read(in));
   }
 }

@@ -48,6 +48,12 @@ public interface StateMachine {
   default void onRoleChange() {}
 
   /**
+   * The log from which this member is about to start may lack committed entries, since two members
+   * have lost their data. What must follow from that has to be durable on return.
+   */
+  default void onCommitsInDoubt() {}
+
+  /**
    * A peer has started, or is heard for the first time. That run has yet to vote for this member or
    * to take an entry from it.
    */

@@ -13,9 +13,12 @@ import java.util.function.UnaryOperator;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.NodeLock;
 import jigsaw.files.text.InputException;
+import jigsaw.host.Disk;
+import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Control;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.net.AgentListener;
 import jigsaw.net.NettyHost;
@@ -71,7 +74,7 @@ public final class NodeProcess {
     peers.remember(PlacedGroups.of(folder.latestPlacement()));
     node =
         new Node(
-            data,
+            withWitnessOutside(data, forRoles),
             peers,
             identity.get().trust().clusterId(),
             new Configuration(folder.mission(), folder.placement()),
@@ -99,6 +102,16 @@ public final class NodeProcess {
     } catch (BindException e) {
       throw InputException.of(folder.path().toString(), e);
     }
+  }
+
+  private Host withWitnessOutside(Host inData, Host plain) {
+    String witnesses = folder.path().resolve(Control.WITNESS_FOLDER).toAbsolutePath().toString();
+    return new Forwarding.ToHost(inData) {
+      @Override
+      public Disk disk(String name) {
+        return name.equals(Control.WITNESS_FOLDER) ? plain.disk(witnesses) : super.disk(name);
+      }
+    };
   }
 
   private void serve(Consumer<LongSupplier> onServing) throws BindException, InterruptedException {

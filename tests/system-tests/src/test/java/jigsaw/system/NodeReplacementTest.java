@@ -202,6 +202,8 @@ class NodeReplacementTest {
     SimulatedOperations cluster = new SimulatedOperations(0);
     cluster.order(1, NodeChanges.add(SimulatedOperations.at(3)));
     cluster.boot(3);
+    // Nodes that have not yet compared disks with the leaver would rightly wait for it.
+    cluster.world.runFor(3000);
     cluster.world.machine(0).crash();
     cluster.order(1, NodeChanges.drain("n0"));
     cluster.await(() -> !cluster.node(3).control().current().placement().holdsAnything(0));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
@@ -16,6 +17,7 @@ import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Control;
 import jigsaw.mission.control.KeyChanges;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.NodeChanges;
@@ -31,6 +33,8 @@ import jigsaw.wire.Cursor;
 import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -102,6 +106,54 @@ class RestoreTest {
     cluster.world.runFor(3000);
     assertThat(answerAt(fromMs - 1)).isEqualTo(Answer.CLEAR);
     assertThat(answerAt(fromMs)).isEqualTo(Answer.UNKNOWN);
+  }
+
+  enum Loss {
+    WHOLE_DISK,
+    EMPTIED_DATA,
+    OLDER_DATA
+  }
+
+  @ParameterizedTest
+  @EnumSource(Loss.class)
+  void ordersThatAreLostWithTwoDisksRaiseTheDoubt(Loss loss) {
+    backUp(1, 2);
+    cluster.world.network().dropIf((from, to, _, _) -> (from == 0) != (to == 0));
+    long fromMs = addTheFarCrew();
+    lose(loss, 1, 2);
+    cluster.world.network().dropIf((_, _, _, _) -> false);
+    awaitServing(0, 1, 2);
+    assertThat(answerAt(fromMs)).isEqualTo(Answer.UNKNOWN);
+
+    cluster.order(0, MissionChanges.apply(BOTH_CREWS, fromMs));
+    cluster.order(1, Restores.resume());
+    IntStream.range(0, 3).forEach(node -> cluster.world.machine(node).restart());
+    awaitServing(0, 1, 2);
+    assertThat(answerAt(fromMs - 1)).isEqualTo(Answer.CLEAR);
+    assertThat(answerAt(fromMs)).isEqualTo(Answer.UNKNOWN);
+    assertThat(actions()).containsOnlyOnce("restore");
+  }
+
+  @Test
+  void anOrderThatIsLostWithEveryNodesDataRaisesTheDoubtHoweverSoon() {
+    cluster.order(0, NOTE);
+    lose(Loss.EMPTIED_DATA, 0, 1, 2);
+    awaitServing(0, 1, 2);
+    assertThat(Restores.doubtSinceMs(known(0))).isPresent();
+  }
+
+  @Test
+  void lostDisksThatCostNoOrderRaiseNoDoubt() {
+    backUp(1, 2);
+    for (Loss loss : Loss.values()) {
+      cluster.order(0, NOTE);
+      cluster.world.runFor(100);
+      lose(loss, loss == Loss.WHOLE_DISK ? new int[] {1} : new int[] {1, 2});
+      cluster.world.machine(0).restart();
+      awaitServing(0, 1, 2);
+    }
+    assertThat(actions()).containsExactly("change", "change", "change");
+    assertThat(answerAt(cluster.world.wallMs() - 15_000)).isEqualTo(Answer.CLEAR);
   }
 
   @Test
@@ -318,6 +370,19 @@ class RestoreTest {
       cluster.boot(node);
       machine.restart();
     }
+  }
+
+  private void lose(Loss loss, int... nodes) {
+    for (int node : nodes) {
+      Drive disk = cluster.world.machine(node).disk();
+      switch (loss) {
+        case WHOLE_DISK -> disk.wipe();
+        case EMPTIED_DATA -> disk.wipeBeside(Control.WITNESS_FOLDER);
+        case OLDER_DATA ->
+            disk.restoreBeside(Control.WITNESS_FOLDER, Objects.requireNonNull(backups.get(node)));
+      }
+    }
+    IntStream.of(nodes).forEach(node -> cluster.world.machine(node).restart());
   }
 
   private void awaitServing(int... nodes) {

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -33,7 +34,11 @@ import org.slf4j.LoggerFactory;
 public final class Control implements Administration, Start {
   private static final Logger LOG = LoggerFactory.getLogger(Control.class);
   public static final String NAME = "control";
-  private static final int FORMAT = 4;
+
+  /** The one folder that a node keeps outside its data, where it outlives an emptying. */
+  public static final String WITNESS_FOLDER = "witness";
+
+  private static final int FORMAT = 5;
   private static final int MAX_OPEN_QUESTIONS = 4096;
 
   private enum Kind {
@@ -300,8 +305,12 @@ public final class Control implements Administration, Start {
   }
 
   private RestoreWatch.Word word() {
+    // Read before the mark, which the gate may yet set.
+    boolean atGate =
+        current.placement().controlMembers().contains(peers.self())
+            && !member().map(Group::serving).orElse(false);
     return new RestoreWatch.Word(
-        restoreMark, confirmed(), shardsRun.getAsBoolean(), current.revision());
+        restoreMark, atGate, confirmed(), shardsRun.getAsBoolean(), current.revision());
   }
 
   private boolean leads() {
@@ -316,7 +325,7 @@ public final class Control implements Administration, Start {
 
   private void beginHistory() {
     if (Objects.requireNonNull(machine).committed().revision() <= current.revision()) {
-      LOG.warn("The control group's log is from a backup, so a new history begins");
+      LOG.warn("The control group's log may lack orders, so a new history begins");
       commitAfterTheLog(Restores.begin(current, restoreWatch.marks(), loop.wallMs()));
     }
   }
@@ -435,19 +444,34 @@ public final class Control implements Administration, Start {
   private synchronized void openMember() {
     if (member == null) {
       Group group =
-          Group.open(
-              host, peers, NAME, first.placement().controlMembers(), settings.group().unhurried());
+          Group.openWitnessed(
+              host,
+              peers,
+              NAME,
+              first.placement().controlMembers(),
+              settings.group().unhurried(),
+              host.disk(WITNESS_FOLDER));
       Placement placement = current.placement();
       NodeChanges.place(group, placement, placement.controlMembers());
       ControlMachine started =
           new ControlMachine(
               first,
               (next, delta) -> loop.execute(() -> onCommitted(next, delta)),
-              node -> loop.execute(() -> restoreWatch.forget(node)));
+              node -> loop.execute(() -> restoreWatch.forget(node)),
+              this::markAsRestored);
       machine = started;
       group.start(started);
       member = group;
       answering = group;
+    }
+  }
+
+  /** A log that has lost orders is no better than a backup. This runs on the member's loop. */
+  private void markAsRestored() {
+    if (restoreMark == RestoreMark.NONE) {
+      Disk folder = host.disk(RestoreMark.FOLDER);
+      RestoreMark.put(folder, host.newRandom().nextLong());
+      restoreMark = RestoreMark.read(folder);
     }
   }
 

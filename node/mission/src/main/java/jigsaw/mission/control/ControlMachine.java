@@ -12,12 +12,17 @@ import jigsaw.core.bytes.ByteReader;
 final class ControlMachine implements StateMachine {
   private final BiConsumer<Configuration, byte[]> onCommitted;
   private final IntConsumer onNewRun;
+  private final Runnable onCommitsInDoubt;
   private final Configuration first;
   private volatile Configuration committed;
 
   /** {@code onCommitted} gets each state, and the delta that led to it. */
   ControlMachine(
-      Configuration first, BiConsumer<Configuration, byte[]> onCommitted, IntConsumer onNewRun) {
+      Configuration first,
+      BiConsumer<Configuration, byte[]> onCommitted,
+      IntConsumer onNewRun,
+      Runnable onCommitsInDoubt) {
+    this.onCommitsInDoubt = onCommitsInDoubt;
     this.onNewRun = onNewRun;
     this.onCommitted = onCommitted;
     this.first = first;
@@ -49,6 +54,11 @@ final class ControlMachine implements StateMachine {
   @Override
   public void onNewRun(int node) {
     onNewRun.accept(node);
+  }
+
+  @Override
+  public void onCommitsInDoubt() {
+    onCommitsInDoubt.run();
   }
 
   private void take(Configuration base, byte[] delta) {

@@ -4,7 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import jigsaw.host.Disk;
 
-/** Says that a node's data came from a backup. It stays until the cluster has taken that up. */
+/**
+ * Says that a node's data came from a backup, or that its control log may have lost orders. It
+ * stays until the cluster has taken that up.
+ */
 public final class RestoreMark {
   /** Within a node's data. */
   public static final String FOLDER = Control.NAME;

@@ -26,15 +26,16 @@ final class RestoreWatch {
    * What a node says of itself.
    *
    * @param mark its {@link RestoreMark}
+   * @param atGate whether its member of the control group has yet to learn if the log is whole
    * @param shardsRun whether its members of shards have passed their gates
    */
-  record Word(long mark, boolean confirmed, boolean shardsRun, long revision) {
+  record Word(long mark, boolean atGate, boolean confirmed, boolean shardsRun, long revision) {
     ByteWriter write(ByteWriter out) {
-      return out.int64(mark).bool(confirmed).bool(shardsRun).varint(revision);
+      return out.int64(mark).bool(atGate).bool(confirmed).bool(shardsRun).varint(revision);
     }
 
     static Word read(ByteReader in) {
-      return new Word(in.int64(), in.bool(), in.bool(), in.varint());
+      return new Word(in.int64(), in.bool(), in.bool(), in.bool(), in.varint());
     }
   }
 
@@ -65,6 +66,7 @@ final class RestoreWatch {
   /** What a node said before it started again may not hold for the disk that it has now. */
   void forget(int node) {
     heard.computeIfPresent(node, (_, last) -> last.word.mark == RestoreMark.NONE ? null : last);
+    waitingSinceNanos = NEVER;
   }
 
   List<Long> marks() {
@@ -112,7 +114,10 @@ final class RestoreWatch {
 
   private boolean haveSpoken(List<Integer> nodes, Placement placement) {
     return nodes.stream()
-        .allMatch(node -> heard.containsKey(node) || placement.nodes().get(node).isRevoked());
+        .allMatch(
+            node ->
+                count(List.of(node), word -> !word.atGate) > 0
+                    || placement.nodes().get(node).isRevoked());
   }
 
   private long count(List<Integer> nodes, Predicate<Word> test) {

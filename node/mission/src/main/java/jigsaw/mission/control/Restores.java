@@ -42,7 +42,7 @@ public final class Restores {
     return doubtSinceMs(configuration).stream()
         .mapToObj(
             sinceMs ->
-                ("the cluster was restored, and decides nothing since %s. Give the orders since"
+                ("the cluster was restored or lost two disks, and decides nothing since %s. Give the orders since"
                         + " then again, each with its --from, and run 'jigsaw cluster resume'")
                     .formatted(Instant.ofEpochMilli(sinceMs)))
         .findFirst();
@@ -84,7 +84,11 @@ public final class Restores {
         new AuditEntry(
             revision,
             nowMs,
-            new Order("restore " + revision, "the cluster", "restore", "it started from backups"),
+            new Order(
+                "restore " + revision,
+                "the cluster",
+                "restore",
+                "it started from backups, or lost two disks"),
             List.of("orders since " + Instant.ofEpochMilli(sinceMs) + " may be lost"));
     return new Configuration(
         revision,

@@ -124,6 +124,18 @@ public final class Drive {
     restore(new Image());
   }
 
+  /** The same, but for one folder, which stays as the crash has left it. */
+  public void restoreBeside(String kept, Image image) {
+    machine.crash();
+    SimFolder folder = folder(kept);
+    restore(image);
+    folders.put(kept, folder);
+  }
+
+  public void wipeBeside(String kept) {
+    restoreBeside(kept, new Image());
+  }
+
   public List<String> folderNames() {
     return List.copyOf(folders.keySet());
   }

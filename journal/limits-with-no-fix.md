@@ -1,6 +1,6 @@
 # Losses and waits that have no fix
 
-Each was tried. What remains is loud, and not a Clear, but for the lost orders below.
+Each was tried. What remains is loud, and not a Clear, but for the orders below whose loss no file shows.
 
 ## Two lost disks (K2) and a restore (K4)
 
@@ -10,7 +10,7 @@ places stay Unknown until the operator enrols it again. Three copies before each
 
 Raft entries that only those two disks held are gone too. The verdicts are decided again from the evidence. If they may have been orders, the cluster
 [raises a restore's doubt](bugs/orders-lost-with-two-disks.md). It cannot if two whole machines go back to snapshots, or if all three folders are made anew, without
-`cluster restore`. Every file is then as it was in a history that lost nothing. So also if two folders are made anew and the third member has never held an entry.
+`cluster restore`. Every file is then as it was in a history that lost nothing.
 
 ## The gate waits for a node that is down (K43)
 

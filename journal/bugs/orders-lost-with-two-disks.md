@@ -15,6 +15,7 @@ each member's word from after its gate.
 |---|---|
 | Doubt whenever two members start empty | It misses older data, and stops verdicts when the third member is up to date and nothing is lost |
 | Note the revision after it has committed | An order could be acknowledged, and both nodes die, before either had noted it |
+| Found the group at once, as before | A founder that was slow then looked like a lost disk, and one more raised a needless doubt (seed 17). Founders now write their notes first |
 
 **Test.** `RestoreTest.ordersThatAreLostWithTwoDisksRaiseTheDoubt` and `anOrderThatIsLostWithEveryNodesDataRaisesTheDoubtHoweverSoon` failed without it.
 `lostDisksThatCostNoOrderRaiseNoDoubt` holds the other side.

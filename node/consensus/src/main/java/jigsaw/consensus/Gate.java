@@ -34,6 +34,7 @@ final class Gate {
   private final RaftHistory own;
   private final GateResponder responder;
   private final Set<Integer> shutOutOnDisk;
+  private final Runnable beginWitness;
   private final Opening open;
   private final Map<Integer, GateAnswer> answers = new TreeMap<>();
   private final Map<Integer, Standing> standings = new TreeMap<>();
@@ -55,6 +56,7 @@ final class Gate {
   /**
    * @param own what the disk holds, or else the state that would found the group
    * @param shutOutOnDisk the revoked nodes that the disk itself names
+   * @param beginWitness notes durably that this member has held nothing yet
    * @param open gets the history to start from, once
    */
   Gate(
@@ -63,7 +65,9 @@ final class Gate {
       RaftHistory own,
       GateResponder responder,
       Set<Integer> shutOutOnDisk,
+      Runnable beginWitness,
       Opening open) {
+    this.beginWitness = beginWitness;
     this.channel = channel;
     this.random = random;
     this.own = own;
@@ -185,6 +189,9 @@ final class Gate {
     if (!isMember()) {
       return "waits for the leader to add it to the members " + names(voters());
     }
+    if (awaited().isEmpty()) {
+      return "waits for the other founders";
+    }
     List<Integer> revoked = awaited().stream().filter(channel::isShutOut).toList();
     if (!revoked.isEmpty()) {
       return ("cannot ask the revoked %s whether its own disk is out of date. If that is the disk"
@@ -246,7 +253,10 @@ final class Gate {
   }
 
   private void advance() {
-    if (ended || fetch != null || !satisfied()) {
+    if (ended
+        || fetch != null
+        || !satisfied()
+        || (best().holdsNothing() && !haveFoundersWitnesses())) {
       return;
     }
     int source = bestNode();
@@ -284,15 +294,30 @@ final class Gate {
   private boolean mayLackCommits(GateAnswer best) {
     LogPosition end = new LogPosition(best.lastTerm(), Math.max(0, best.lastIndex()));
     long forgetful =
-        standings.entrySet().stream()
+        standings.keySet().stream()
             .filter(
-                one ->
-                    one.getValue().witnessed().equals(LogPosition.UNKNOWN)
-                        // Otherwise it is a founder or a newcomer.
-                        ? end.term() > 0 && best.members().voters().contains(one.getKey())
-                        : one.getValue().witnessed().isAfter(end))
+                node ->
+                    witnessOf(node).equals(LogPosition.UNKNOWN)
+                        // Otherwise it is a newcomer.
+                        ? !best.holdsNothing() && best.members().voters().contains(node)
+                        : witnessOf(node).isAfter(end))
             .count();
-    return forgetful > 0 && forgetful + silentMembers().size() > 1;
+    return forgetful > 0 && (best.holdsNothing() || forgetful + silentMembers().size() > 1);
+  }
+
+  /** No group is founded before this holds, or a slow founder would seem to have lost its disk. */
+  private boolean haveFoundersWitnesses() {
+    if (witnessOf(self).equals(LogPosition.UNKNOWN)) {
+      beginWitness.run();
+      askSelf();
+    }
+    return overridden
+        || voters().stream().map(this::witnessOf).noneMatch(LogPosition.UNKNOWN::equals);
+  }
+
+  private LogPosition witnessOf(int node) {
+    Standing standing = standings.get(node);
+    return standing == null ? LogPosition.NONE : standing.witnessed();
   }
 
   private void askSelf() {

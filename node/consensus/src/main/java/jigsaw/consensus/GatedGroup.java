@@ -210,7 +210,15 @@ final class GatedGroup implements Group {
         Objects.requireNonNullElse(
             parts.store().history(),
             new RaftHistory(0, RaftSnapshot.founding(founders), List.of(), Committed.NOTHING));
-    gate = new Gate(parts.channel(), parts.random(), own, responder, shutOutOnDisk, this::pass);
+    gate =
+        new Gate(
+            parts.channel(),
+            parts.random(),
+            own,
+            responder,
+            shutOutOnDisk,
+            parts.store()::beginWitness,
+            this::pass);
     gate.alsoAsk(founders);
     gate.remember(remembered);
     gate.start();

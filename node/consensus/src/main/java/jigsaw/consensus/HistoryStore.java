@@ -115,6 +115,10 @@ final class HistoryStore {
     return witness.position();
   }
 
+  void beginWitness() {
+    witness.reset(LogPosition.NONE);
+  }
+
   long snapshotIndex() {
     return snapshot == null ? 0 : snapshot.index();
   }

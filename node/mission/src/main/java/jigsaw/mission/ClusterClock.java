@@ -142,11 +142,19 @@ final class ClusterClock {
     return byMachine.values().stream().sorted(BY_AGE.reversed()).limit(Math.max(2, heard)).toList();
   }
 
-  /** Fewer than three hosts have no median, so there each node counts by itself. */
+  /**
+   * Fewer than three hosts have no median, so there each node counts by itself. A spare that has
+   * not been heard may never run, and so makes no third.
+   */
   private IntFunction<Object> machines() {
-    List<Placement.Node> nodes = placement.get().nodes();
+    Placement now = placement.get();
+    List<Placement.Node> nodes = now.nodes();
     long hosts =
-        nodes.stream()
+        IntStream.range(0, nodes.size())
+            .filter(
+                node ->
+                    node == peers.self() || readings.containsKey(node) || now.holdsAnything(node))
+            .mapToObj(nodes::get)
             .filter(node -> !node.isRevoked())
             .map(Placement.Node::host)
             .distinct()

@@ -40,6 +40,23 @@ class ClockVotesTest {
     assertRightOn(0, 2);
   }
 
+  @Test
+  void hostsThatAreAddedAndDoNotRunLeaveTheTimeToTheFirstOne() {
+    SimulatedOperations local =
+        new SimulatedOperations(
+            1,
+            cluster.mission,
+            node ->
+                new Placement.Node(
+                    "n" + node, "", "one", 10 * node + 1, 10 * node + 2, 10 * node + 3));
+    local.order(0, NodeChanges.add(SimulatedOperations.at(3)));
+    local.order(0, NodeChanges.add(SimulatedOperations.at(4)));
+    local.world.machine(1).restart();
+    local.world.runFor(3000);
+
+    assertThat(local.nodes.values()).allSatisfy(node -> assertThat(node.awaited()).isEmpty());
+  }
+
   private void add(Placement.Node node) {
     cluster.order(0, NodeChanges.add(node));
     cluster.boot(SPARE);

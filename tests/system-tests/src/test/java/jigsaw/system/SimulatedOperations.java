@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import jigsaw.agent.Agent;
 import jigsaw.agent.AgentGroup;
@@ -20,6 +21,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.host.sim.Machine;
@@ -57,11 +59,14 @@ final class SimulatedOperations {
   }
 
   SimulatedOperations(long seed, Mission mission) {
+    this(seed, mission, SimulatedOperations::at);
+  }
+
+  SimulatedOperations(long seed, Mission mission, IntFunction<Placement.Node> founder) {
     this.mission = mission;
     world = new World(seed);
     IntStream.range(0, MACHINES).forEach(_ -> world.addMachine());
-    List<Placement.Node> founders =
-        IntStream.range(0, 3).mapToObj(SimulatedOperations::at).toList();
+    List<Placement.Node> founders = IntStream.range(0, 3).mapToObj(founder).toList();
     first = new Configuration(mission, PlacementPlanner.plan(mission, founders, 1));
     IntStream.range(0, 3).forEach(this::boot);
     robots = world.addMachine();
@@ -77,13 +82,17 @@ final class SimulatedOperations {
   }
 
   void boot(int index) {
+    boot(index, UnaryOperator.identity());
+  }
+
+  void boot(int index, UnaryOperator<Host> wrap) {
     world
         .machine(index)
         .boot(
             host -> {
               Node node =
                   new Node(
-                      host,
+                      wrap.apply(host),
                       remembering(host.peers()),
                       1,
                       first,

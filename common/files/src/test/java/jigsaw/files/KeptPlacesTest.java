@@ -9,15 +9,19 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
+import jigsaw.core.spec.MissionDelta;
 import jigsaw.files.mission.KeptPlaces;
 import jigsaw.files.mission.MissionBundle;
 import jigsaw.files.text.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeptPlacesTest {
@@ -37,6 +41,24 @@ class KeptPlacesTest {
     assertThat(MissionBundle.write(places.rest()).toString() + places.kept()).hasSizeLessThan(2000);
     assertThat(Amendment.apply(current, sent(current, stated), 10_000).changes())
         .endsWith("+ place c2000 of r: limit 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"r, 2", "renamed, 3"})
+  void shapesAreNotSentAgainForANewLimitOrName(String rule, int limit) throws IOException {
+    IntFunction<String> cells = cell -> CELL.formatted(cell, limit, 2);
+    Mission current = mission("at_most: 3", 2000, cell -> CELL.formatted(cell, 3, 2));
+    Mission stated = mission(rule, "at_most: 3", 2000, cells);
+
+    KeptPlaces places = KeptPlaces.of(current, stated);
+    Mission next = Amendment.apply(current, sent(current, stated), 10_000).mission();
+    ByteWriter delta = new ByteWriter();
+    MissionDelta.write(current, next, delta);
+
+    assertThat(MissionBundle.write(places.rest()).toString() + places.kept()).hasSizeLessThan(2000);
+    assertThat(delta.size()).isLessThan(2000 * 80);
+    assertThat(MissionDelta.read(current, new ByteReader(delta.toBytes())))
+        .isEqualTo(Amendment.apply(current, stated, 10_000).mission());
   }
 
   @Test
@@ -74,6 +96,8 @@ class KeptPlacesTest {
         "{\"r\":[[0,1,1.5]]}",
         "{\"r\":[[1,1,1]]}",
         "{\"r\":[[0,1,2]]}",
+        "{\"r\":[[0,1,1,-1]]}",
+        "{\"r\":[[0,1,1,2.5]]}",
         "{\"r\":[[0,0,1]]}"
       })
   void runsThatDoNotFitAreRefused(String kept) throws IOException {
@@ -93,10 +117,15 @@ class KeptPlacesTest {
   }
 
   private Mission mission(String terms, int cells, IntFunction<String> cell) throws IOException {
+    return mission("r", terms, cells, cell);
+  }
+
+  private Mission mission(String rule, String terms, int cells, IntFunction<String> cell)
+      throws IOException {
     String features = IntStream.range(0, cells).mapToObj(cell).collect(Collectors.joining(","));
     return new Checked(folder)
         .mission(
-            "name: r, type: occupancy, " + terms,
+            "name: " + rule + ", type: occupancy, " + terms,
             Checked.HEADER + "a,s,r,,,1,,\n",
             "{\"features\":[" + features + "]}",
             _ -> {})

@@ -170,9 +170,13 @@ public final class MissionCodec {
   }
 
   static PlaceSpec readPlace(ByteReader in) {
-    String name = in.text();
+    return readPlace(in.text(), in.blob(), in);
+  }
+
+  /** Reads what follows the name and the shape. */
+  static PlaceSpec readPlace(String name, byte[] shape, ByteReader in) {
     try {
-      return new PlaceSpec(name, new WKBReader().read(in.blob()), in.varint(), Span.read(in));
+      return new PlaceSpec(name, new WKBReader().read(shape), in.varint(), Span.read(in));
     } catch (ParseException e) {
       throw new MalformedException("the shape of " + name + ": " + e.getMessage());
     }

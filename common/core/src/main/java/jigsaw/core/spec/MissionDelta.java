@@ -16,9 +16,9 @@ public final class MissionDelta {
     List<RuleSpec> terms = after.rules().stream().map(rule -> rule.withPlaces(List.of())).toList();
     out.blob(
         MissionCodec.encode(after.withContent(List.of(), List.of(), terms, MissionHistory.NONE)));
+    KnownShapes shapes = new KnownShapes(before);
     for (int rule = 0; rule < terms.size(); rule++) {
-      Deltas.writeList(
-          placesOf(before, rule), placesOf(after, rule), out, MissionCodec::writePlace);
+      Deltas.writeList(placesOf(before, rule), placesOf(after, rule), out, shapes::writePlace);
     }
     Deltas.writeList(before.agents(), after.agents(), out, MissionCodec::writeAgent);
     Deltas.writeList(before.areas(), after.areas(), out, MissionCodec::writePlace);
@@ -44,7 +44,7 @@ public final class MissionDelta {
     List<RuleSpec> rules = new ArrayList<>();
     for (RuleSpec rule : terms.rules()) {
       List<PlaceSpec> known = placesOf(before, rules.size());
-      rules.add(rule.withPlaces(Deltas.readList(known, in, MissionCodec::readPlace)));
+      rules.add(rule.withPlaces(Deltas.readList(known, in, new KnownShapes(before)::readPlace)));
     }
     MissionHistory was = before.history();
     return terms.withContent(

@@ -35,6 +35,11 @@ final class ApiException extends RuntimeException {
           unavailable(message);
       case RefusedException _ -> notFound(message);
       case RefusedChangeException _ -> new ApiException(HttpStatus.CONFLICT, message);
+      case HttpResponseException http
+          when http.getStatus() == HttpStatus.CONTENT_TOO_LARGE.getCode() ->
+          new ApiException(
+              HttpStatus.CONTENT_TOO_LARGE,
+              "a request may have 16 MiB; give new or redrawn places as several orders");
       case HttpResponseException http ->
           new ApiException(HttpStatus.forStatus(http.getStatus()), message);
       default -> {

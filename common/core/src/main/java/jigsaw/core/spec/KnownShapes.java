@@ -1,0 +1,65 @@
+package jigsaw.core.spec;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * Writes places for a reader that has a mission. A shape that it has under the same name goes as an
+ * empty one, followed by where to find it, so that a new limit or end costs a few bytes.
+ */
+final class KnownShapes {
+  private record Where(int rule, int place) {}
+
+  private final Mission known;
+
+  /** Filled when the first place is written, since most orders change none. */
+  private final Map<String, List<Where>> byName = new HashMap<>();
+
+  KnownShapes(Mission known) {
+    this.known = known;
+  }
+
+  void writePlace(PlaceSpec place, ByteWriter out) {
+    for (Where where : named(place.name()).reversed()) {
+      if (placesOf(where.rule).get(where.place).shape().equalsExact(place.shape())) {
+        out.text(place.name()).blob(new byte[0]).varint(where.rule).varint(where.place);
+        place.span().write(out.varint(place.limit()));
+        return;
+      }
+    }
+    MissionCodec.writePlace(place, out);
+  }
+
+  PlaceSpec readPlace(ByteReader in) {
+    String name = in.text();
+    byte[] shape = in.blob();
+    if (shape.length > 0) {
+      return MissionCodec.readPlace(name, shape, in);
+    }
+    List<PlaceSpec> places = placesOf(in.index(known.rules().size()));
+    return new PlaceSpec(
+        name, places.get(in.index(places.size())).shape(), in.varint(), Span.read(in));
+  }
+
+  private List<Where> named(String name) {
+    if (byName.isEmpty()) {
+      for (int rule = 0; rule < known.rules().size(); rule++) {
+        List<PlaceSpec> places = placesOf(rule);
+        for (int place = 0; place < places.size(); place++) {
+          byName
+              .computeIfAbsent(places.get(place).name(), _ -> new ArrayList<>())
+              .add(new Where(rule, place));
+        }
+      }
+    }
+    return byName.getOrDefault(name, List.of());
+  }
+
+  private List<PlaceSpec> placesOf(int rule) {
+    return known.rules().get(rule).places();
+  }
+}

@@ -26,11 +26,18 @@ public record EventResponse(
    */
   public static final long AS_ASKED = 0;
 
+  /** The most that its events may take, so that a shard takes the whole. */
+  public static final int MOST_EVENT_BYTES = (1 << 20) - 128;
+
   private static final int VERSION = 3;
 
   public EventResponse(
       int rule, int place, long window, int squad, long amount, List<EventRange> events) {
     this(rule, place, window, squad, amount, events, false, AS_ASKED);
+  }
+
+  public int eventBytes() {
+    return new ByteWriter().list(events, EventRange::write).size();
   }
 
   public EventResponse ofWhatRemains() {

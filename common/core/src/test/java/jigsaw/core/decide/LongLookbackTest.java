@@ -6,12 +6,16 @@ import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
 import jigsaw.core.rule.Reducer;
 import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
@@ -127,6 +131,34 @@ class LongLookbackTest {
 
     shard.foldOf(0).respondTo(new EventRequest(0, 0, 0, at(100), at(seconds + 100), List.of(0)));
     assertThat(shard.scanned() - scanned).isLessThanOrEqualTo(1200);
+  }
+
+  @Test
+  void logsThatAreFullOfHolesDoNotSwellAnAnswerBeyondWhatAShardTakes() {
+    List<AgentSpec> agents = IntStream.range(0, 20).mapToObj(n -> Field.agent("a" + n, 0)).toList();
+    ScriptedShard shard = new ScriptedShard(budget(100, 60).withAgents(agents));
+    int last = 32_001;
+    for (int agent = 1; agent < agents.size(); agent++) {
+      for (int seq = 1; seq <= last; seq++) {
+        Event emit = Event.emit(at(1), lat(0), lon(0), 1);
+        shard.recordOnly(
+            agent, seq % (last - 1) == 1 ? emit : Event.position(at(1), lat(0), lon(0)));
+        if (seq % 2 == 1) {
+          shard.deliver(agent, seq);
+        }
+      }
+    }
+    shard.record(0, Event.emit(at(2), lat(0), lon(0), 100));
+
+    EventResponse answer =
+        shard.foldOf(0).respondTo(new EventRequest(0, 0, 0, at(0), at(10), List.of(0)));
+
+    ByteWriter out = new ByteWriter();
+    answer.write(out);
+    assertThat(out.size()).isLessThan(1 << 20);
+    assertThat(answer.events()).contains(new EventRange(0, 1, 1));
+    long named = answer.events().stream().map(EventRange::agent).distinct().count();
+    assertThat(answer.amount()).isEqualTo(100 + 2 * (named - 1));
   }
 
   private static Mission budget(long under, int seconds) {

@@ -169,10 +169,13 @@ final class EmissionReducer implements Reducer {
 
   @Override
   public EventResponse respondTo(EventRequest eventRequest, FoldedEvents folded) {
-    if (tallies.knowsEventsFrom(eventRequest.fromMs() / 1000)) {
-      return tallies.respondTo(eventRequest, squad, folded);
-    }
-    return subtotals.respondTo(eventRequest, squad, folded);
+    EventResponse whole =
+        tallies.knowsEventsFrom(eventRequest.fromMs() / 1000)
+            ? tallies.respondTo(eventRequest, squad, folded)
+            : subtotals.respondTo(eventRequest, squad, folded.members(), folded);
+    return whole.eventBytes() <= EventResponse.MOST_EVENT_BYTES
+        ? whole
+        : subtotals.respondInPart(eventRequest, squad, folded);
   }
 
   @Override

@@ -2,6 +2,7 @@ package jigsaw.core.rule.budget;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -124,13 +125,37 @@ final class Subtotals {
     return spans.size();
   }
 
-  EventResponse respondTo(EventRequest eventRequest, int squad, Reducer.FoldedEvents folded) {
+  /**
+   * An answer of as many agents as fit, those first that prove most for their size. Any part of a
+   * total is sound, so logs that are full of holes hide no other's emissions.
+   */
+  EventResponse respondInPart(EventRequest eventRequest, int squad, Reducer.FoldedEvents folded) {
+    record Part(int agent, long amount, int bytes) {}
+    List<Part> parts = new ArrayList<>();
+    for (int agent : folded.members()) {
+      EventResponse own = respondTo(eventRequest, squad, List.of(agent), folded);
+      parts.add(new Part(agent, own.amount(), own.eventBytes()));
+    }
+    parts.sort(Comparator.comparingDouble(part -> -(double) part.amount / part.bytes));
+    List<Integer> named = new ArrayList<>();
+    int room = EventResponse.MOST_EVENT_BYTES;
+    for (Part part : parts) {
+      if (part.bytes <= room) {
+        room -= part.bytes;
+        named.add(part.agent);
+      }
+    }
+    return respondTo(eventRequest, squad, named, folded);
+  }
+
+  EventResponse respondTo(
+      EventRequest eventRequest, int squad, List<Integer> agents, Reducer.FoldedEvents folded) {
     Tallies.Tally total = new Tallies.Tally(0);
     boolean whole = folded.isWhole();
     long expiredThroughMs = folded.expiredThroughMs();
     for (Span span : spansOf(eventRequest)) {
       Map<Integer, long[]> known = knownOf(span, expiredThroughMs);
-      for (int agent : folded.members()) {
+      for (int agent : agents) {
         long[] sums = known.get(agent);
         if (sums == null || !tellsOf(sums, eventRequest.place())) {
           sums = read(agent, span, folded);

@@ -20,6 +20,7 @@ import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReportingTest {
@@ -239,16 +240,17 @@ class ReportingTest {
     assertThat(cluster.counter(0, Counters.Name.REFOLDS)).isEqualTo(1);
   }
 
-  @Test
-  void aBacklogOfReportsReachesADistantNewLeaderInAFewRounds() {
+  @ParameterizedTest
+  @CsvSource({"50, 1000", "125, 1500", "175, 2000"})
+  void aBacklogOfReportsReachesADistantNewLeaderInAFewRounds(int oneWayMs, int limitMs) {
     int seconds = 150_000;
     world.runFor(1000);
     for (int node = 0; node <= TestCluster.SPARE + 3; node++) {
       cluster.node(node).stepClock(seconds * 1000L);
     }
     for (int node = 0; node <= TestCluster.SPARE; node++) {
-      world.network().delay(node, 5, 50);
-      world.network().delay(5, node, 50);
+      world.network().delay(node, 5, oneWayMs);
+      world.network().delay(5, node, oneWayMs);
     }
     shard.runAheadBy(seconds * 1000L);
     world.network().isolate(4);
@@ -266,7 +268,7 @@ class ReportingTest {
     Event live = Event.emit(0, TestCluster.LAT_E7, TestCluster.LON_E7, 100);
     long nowMs = world.wallMs() + seconds * 1000L;
     cluster.connect(1, 0).sendUrgent(new EventBatch(1, List.of(live.stamped(1, nowMs))));
-    cluster.await(() -> shard.hasViolation(0), 1000);
+    cluster.await(() -> shard.hasViolation(0), limitMs);
   }
 
   @Test

@@ -26,7 +26,7 @@ public final class ReportStream {
 
   /**
    * What is resent at first, since every stripe resends to a slow leader at once. Each round that
-   * is committed doubles it.
+   * is committed quadruples it.
    */
   private static final long FIRST_RESEND_BYTES = 16 << 10;
 
@@ -288,11 +288,12 @@ public final class ReportStream {
       committedSentMs = unacknowledged.getFirst().sentMs();
       progressMs = stripe.nowMs();
       unacknowledgedBytes -= unacknowledged.removeFirst().message().length;
-      patienceMs = FIRST_PATIENCE_MS;
+      // While it resends, a shorter patience would end each round to a distant leader too soon.
+      patienceMs = ack.through() < missedThrough ? patienceMs : FIRST_PATIENCE_MS;
       resendAtMs = stripe.nowMs() + patienceMs;
     }
     if (ack.through() >= resentThrough) {
-      resendBytes = Math.min(2 * resendBytes, WINDOW_BYTES);
+      resendBytes = Math.min(4 * resendBytes, WINDOW_BYTES);
       resendSome();
     }
     send();

@@ -11,4 +11,4 @@ answers. So the move is cancelled after `replace_after_s`, and the node is not c
 
 **Test.** `NodeReplacementTest.aSpareWhoseDiskHangsGivesWayToAnother`, seen to fail with a hang before the move and one during it. Not run on real processes.
 
-**Cost.** One sync a second for each stripe of a learner, and one byte in each sign of life. A learner whose disk is full, or hangs while the node starts, is not covered.
+**Cost.** One sync a second for each stripe of a learner, and one byte in each sign of life. [A full disk, and a hang at the start](full-learner-holds-move.md), were fixed later.

@@ -92,7 +92,7 @@ public final class Node {
     administration = new FencedAdministration(control, missionTier, follower);
     control.subscribe(follower, this::follow);
     control.whenConfirmed(follower, squads::confirm);
-    control.probeDiskWith(squads::sync);
+    control.probeDiskWith(squads::probeDisk);
     control.start(
         () -> missionTier.groups().stream().allMatch(Group::serving), missionTier::isRenumbered);
   }

@@ -60,6 +60,7 @@ public final class SquadTier {
   private static final class Slot {
     final Loop loop;
     final Counters counters = new Counters();
+    final CompletableFuture<EvidenceStore> store = new CompletableFuture<>();
     volatile @Nullable Stripe stripe;
 
     /** Set once the disk is read, until the stripe has started. */
@@ -139,6 +140,7 @@ public final class SquadTier {
                       slot.stripe = stripe;
                     };
                 startIfDue(slot);
+                slot.store.complete(store);
               });
         });
   }
@@ -347,18 +349,22 @@ public final class SquadTier {
     return all;
   }
 
-  /** Completes once each running stripe has synced what it has stored so far. */
-  public CompletableFuture<Void> sync() {
-    CompletableFuture<Void> all = CompletableFuture.completedFuture(null);
+  /**
+   * Completes once each stripe has read its disk and synced what it has stored so far, with the
+   * room for more evidence in bytes. That is negative on a full disk.
+   */
+  public CompletableFuture<Long> probeDisk() {
+    CompletableFuture<Long> least = CompletableFuture.completedFuture(Long.MAX_VALUE);
     for (Slot slot : slots) {
-      Stripe stripe = slot.stripe;
-      if (stripe != null) {
-        CompletableFuture<Void> synced = new CompletableFuture<>();
-        slot.loop.execute(() -> stripe.sync(() -> synced.complete(null)));
-        all = CompletableFuture.allOf(all, synced);
-      }
+      CompletableFuture<Long> room = new CompletableFuture<>();
+      var _ =
+          slot.store.thenAcceptAsync(
+              store ->
+                  store.sync(() -> room.complete(store.freeBytes() - TierStatus.RESERVE_BYTES)),
+              slot.loop);
+      least = least.thenCombine(room, Math::min);
     }
-    return all;
+    return least;
   }
 
   /**

@@ -326,10 +326,6 @@ final class Stripe implements PeerChannels.Listener {
         .toList();
   }
 
-  void sync(Runnable synced) {
-    logs.store().sync(synced);
-  }
-
   void checkCopies(Consumer<CopyCheck> answer) {
     copyChecker.check(answer);
   }

@@ -12,15 +12,21 @@ import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.host.Disk;
+import jigsaw.host.Forwarding;
+import jigsaw.host.Host;
+import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.World;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.squad.query.EvidencePage;
+import jigsaw.squad.query.TierStatus;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeReplacementTest {
@@ -195,6 +201,82 @@ class NodeReplacementTest {
     assertThat(known.get().placement().squadReplicas())
         .allSatisfy(members -> assertThat(members).containsExactlyInAnyOrder(1, 2, 4));
     assertThat(cluster.statusAfterWindow(1).blockers()).isEmpty();
+  }
+
+  enum Trouble {
+    FULL_FROM_THE_START,
+    FILLS_WITH_THE_COPY,
+    HANGS_AS_IT_STARTS
+  }
+
+  @ParameterizedTest
+  @EnumSource(Trouble.class)
+  @Tag("slow")
+  void aSpareThatCannotTakeTheCopyGivesWayToAnother(Trouble trouble) {
+    SimulatedOperations cluster = new SimulatedOperations(0);
+    cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));
+    Drive disk = cluster.world.machine(3).disk();
+    if (trouble == Trouble.HANGS_AS_IT_STARTS) {
+      cluster.boot(3, host -> withHangingStores(host, cluster.world, disk));
+    } else {
+      cluster.boot(3);
+    }
+    cluster.world.runFor(3000);
+    long roomBytes = trouble == Trouble.FULL_FROM_THE_START ? -1 : 10 << 20;
+    disk.leaveFree(TierStatus.RESERVE_BYTES + roomBytes);
+    cluster.world.runFor(3000);
+    cluster.world.network().dropIf((_, to, topic, _) -> to == 3 && topic.startsWith("squad"));
+    Supplier<Configuration> known = cluster.node(1).control()::current;
+    cluster.order(1, NodeChanges.drain("n0"));
+    cluster.await(() -> known.get().placement().hasMoves());
+    if (trouble == Trouble.FILLS_WITH_THE_COPY) {
+      cluster.world.runFor(3000);
+      disk.leaveFree(TierStatus.RESERVE_BYTES - 1);
+      cluster.world.runFor(3000);
+    }
+    cluster.world.network().dropIf((_, _, _, _) -> false);
+    if (trouble == Trouble.FILLS_WITH_THE_COPY) {
+      cluster.await(() -> !known.get().placement().hasMoves());
+      // As when the partial copy is erased.
+      disk.leaveFree(TierStatus.RESERVE_BYTES + roomBytes);
+      cluster.world.runFor(20_000);
+    }
+    cluster.order(1, NodeChanges.add(SimulatedOperations.at(4)));
+    cluster.boot(4);
+    cluster.world.runUntil(() -> !known.get().placement().holdsAnything(0), 120_000);
+
+    assertThat(known.get().placement().squadReplicas())
+        .allSatisfy(members -> assertThat(members).containsExactlyInAnyOrder(1, 2, 4));
+    assertThat(cluster.statusAfterWindow(1).blockers()).isEmpty();
+  }
+
+  private static Host withHangingStores(Host host, World world, Drive disk) {
+    return new Forwarding.ToHost(host) {
+      @Override
+      public Disk disk(String folder) {
+        if (folder.contains("stripe")) {
+          disk.holdSyncs(1_000_000);
+          // Only this call hangs.
+          world.after(0, disk::mend);
+          super.disk(folder).syncFolder();
+        }
+        return super.disk(folder);
+      }
+    };
+  }
+
+  @Test
+  void aFullSpareIsUsedOnceItHasRoom() {
+    SimulatedOperations cluster = new SimulatedOperations(0);
+    cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));
+    cluster.world.machine(3).disk().leaveFree(TierStatus.RESERVE_BYTES / 2);
+    cluster.boot(3);
+    cluster.world.runFor(3000);
+    cluster.order(1, NodeChanges.drain("n0"));
+    cluster.world.runFor(20_000);
+    cluster.world.machine(3).disk().mend();
+
+    cluster.await(() -> !cluster.node(1).control().current().placement().holdsAnything(0));
   }
 
   @Test

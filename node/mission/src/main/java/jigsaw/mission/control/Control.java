@@ -81,8 +81,8 @@ public final class Control implements Administration, Start {
   private BooleanSupplier shardsRenumbered = () -> true;
   private volatile long restoreMark;
   private final LearnerDisk learnerDisk = new LearnerDisk();
-  private Supplier<CompletableFuture<?>> evidenceSync =
-      () -> CompletableFuture.completedFuture(null);
+  private Supplier<CompletableFuture<Long>> evidenceProbe =
+      () -> CompletableFuture.completedFuture(0L);
   private int lastTold;
 
   /**
@@ -109,9 +109,9 @@ public final class Control implements Administration, Start {
     updateMember();
   }
 
-  /** Before the start: how to learn that the evidence's disk answers. */
-  public void probeDiskWith(Supplier<CompletableFuture<?>> sync) {
-    evidenceSync = sync;
+  /** Before the start: how to learn that the evidence's disk answers, and its room in bytes. */
+  public void probeDiskWith(Supplier<CompletableFuture<Long>> probe) {
+    evidenceProbe = probe;
   }
 
   /** Starts to follow the control group, on a node that has no shard. */
@@ -278,7 +278,7 @@ public final class Control implements Administration, Start {
     // One more node in turn, in case every member that this node knows of has been replaced.
     lastTold = (lastTold + 1) % placement.nodes().size();
     learnerDisk.tick(placement, peers.self(), liveness.tickMs(), this::probeDisk);
-    byte[] alive = word().write(message(Kind.ALIVE).bool(learnerDisk.hangs())).toBytes();
+    byte[] alive = word().write(message(Kind.ALIVE).choice(learnerDisk.state())).toBytes();
     IntStream.concat(placement.controlMembers().stream().mapToInt(n -> n), IntStream.of(lastTold))
         .distinct()
         .forEach(
@@ -299,9 +299,8 @@ public final class Control implements Administration, Start {
   }
 
   /** The copy of the configuration that began the move is written on that worker. */
-  private CompletableFuture<?> probeDisk() {
-    return CompletableFuture.allOf(
-        CompletableFuture.runAsync(() -> {}, diskWorker), evidenceSync.get());
+  private CompletableFuture<Long> probeDisk() {
+    return evidenceProbe.get().thenApplyAsync(roomBytes -> roomBytes, diskWorker);
   }
 
   private RestoreWatch.Word word() {
@@ -368,7 +367,7 @@ public final class Control implements Administration, Start {
     liveness.heard(node);
     switch (in.choice(Kind.values())) {
       case ALIVE -> {
-        liveness.heardOfDisk(node, in.bool());
+        liveness.heardOfDisk(node, in.choice(LearnerDisk.State.values()));
         restoreWatch.hear(node, RestoreWatch.Word.read(in));
       }
       case PROPOSAL -> {

@@ -5,27 +5,58 @@ import java.util.function.Supplier;
 import jigsaw.wire.Placement;
 
 /**
- * Finds out whether this node's disk hangs while squads move to it. A probe stays open after the
- * move is cancelled, so that the node is not chosen again before its disk answers.
+ * Finds out whether this node's disk hangs or is full while squads move to it. Probes go on after
+ * the move is cancelled, so that the node is not chosen again before its disk is fit.
  */
 final class LearnerDisk {
   private static final long PATIENCE_MS = 10_000;
 
-  private CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
-  private long waitedMs;
+  /** To erase a copy that did not fit gives back the old room, which is tried again after this. */
+  private static final long RETRY_MS = 600_000;
 
-  void tick(Placement placement, int self, long tickMs, Supplier<CompletableFuture<?>> newProbe) {
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  enum State {
+    FIT,
+    FULL,
+    HUNG
+  }
+
+  private CompletableFuture<Long> probe = CompletableFuture.completedFuture(UNKNOWN);
+  private long waitedMs;
+  private long fullForMs;
+  private long mostRoomBytes;
+
+  /** A probe gives the room that is left for evidence, once the disk has answered. */
+  void tick(
+      Placement placement, int self, long tickMs, Supplier<CompletableFuture<Long>> newProbe) {
     if (!probe.isDone()) {
       waitedMs += tickMs;
       return;
     }
     waitedMs = 0;
-    if (placement.memberships().values().stream().anyMatch(move -> move.learner() == self)) {
+    boolean learning =
+        placement.memberships().values().stream().anyMatch(move -> move.learner() == self);
+    long roomBytes = probe.isCompletedExceptionally() ? UNKNOWN : probe.resultNow();
+    if (learning) {
+      mostRoomBytes = Math.max(mostRoomBytes, roomBytes == UNKNOWN ? 0 : roomBytes);
+    }
+    boolean tooSmall =
+        !learning && isFull() && fullForMs < RETRY_MS && roomBytes / 2 <= mostRoomBytes;
+    fullForMs = roomBytes < 0 || tooSmall ? fullForMs + tickMs : 0;
+    if (learning || isFull()) {
       probe = newProbe.get();
+    } else {
+      probe = CompletableFuture.completedFuture(UNKNOWN);
+      mostRoomBytes = 0;
     }
   }
 
-  boolean hangs() {
-    return waitedMs >= PATIENCE_MS;
+  State state() {
+    return waitedMs >= PATIENCE_MS ? State.HUNG : isFull() ? State.FULL : State.FIT;
+  }
+
+  private boolean isFull() {
+    return fullForMs >= PATIENCE_MS;
   }
 }

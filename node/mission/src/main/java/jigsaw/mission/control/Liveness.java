@@ -1,5 +1,6 @@
 package jigsaw.mission.control;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,7 @@ final class Liveness {
   private final long ticksToDeath;
   private final Map<Integer, Long> heardAtTick = new TreeMap<>();
   private final Set<Integer> hung = new TreeSet<>();
+  private final Set<Integer> full = new TreeSet<>();
   private long tick;
   private long leadingSinceTick;
 
@@ -39,12 +41,19 @@ final class Liveness {
   }
 
   /** A node counts as silent for as long as it says that its disk hangs. */
-  void heardOfDisk(int node, boolean hangs) {
-    if (hangs) {
-      hung.add(node);
-    } else {
-      hung.remove(node);
+  void heardOfDisk(int node, LearnerDisk.State disk) {
+    hung.remove(node);
+    full.remove(node);
+    switch (disk) {
+      case HUNG -> hung.add(node);
+      case FULL -> full.add(node);
+      case FIT -> {}
     }
+  }
+
+  /** The nodes that have no room for the squads that they were given. */
+  Set<Integer> full() {
+    return Collections.unmodifiableSet(full);
   }
 
   void tick(boolean leading) {

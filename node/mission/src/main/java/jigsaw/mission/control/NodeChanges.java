@@ -160,7 +160,7 @@ public final class NodeChanges {
   }
 
   private static Configuration balanced(Configuration current, Set<Integer> live) {
-    return PlacementPlanner.rebalance(current, live, Integer.MAX_VALUE)
+    return PlacementPlanner.rebalance(current, live, Set.of(), Integer.MAX_VALUE)
         .map(next -> balanced(current.withPlacement(next), live))
         .orElse(current);
   }

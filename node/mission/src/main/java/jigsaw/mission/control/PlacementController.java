@@ -24,7 +24,7 @@ final class PlacementController {
   static Optional<Step> next(Configuration current, Liveness liveness) {
     return cancellation(current, liveness)
         .or(() -> replacement(current, liveness))
-        .or(() -> rebalancing(current, liveness.live()));
+        .or(() -> rebalancing(current, liveness));
   }
 
   /** Ends the moves that cannot finish, so that another may begin. */
@@ -40,7 +40,9 @@ final class PlacementController {
         .forEach(
             (squad, move) -> {
               boolean lostLearner =
-                  gone.contains(move.learner()) || drained.contains(move.learner());
+                  gone.contains(move.learner())
+                      || drained.contains(move.learner())
+                      || liveness.full().contains(move.learner());
               boolean lostSurvivor =
                   live.contains(move.leaver()) && !Collections.disjoint(gone, move.survivors());
               if (lostLearner || lostSurvivor) {
@@ -52,7 +54,7 @@ final class PlacementController {
         : step(
             current.withPlacement(placement.withMemberships(cancelled)),
             "move-cancel",
-            "a node that the move needs is gone",
+            "a node that the move needs is gone, or has no room",
             List.of());
   }
 
@@ -62,7 +64,8 @@ final class PlacementController {
     List<Integer> leaving = new ArrayList<>(liveness.dead(nodes.size()));
     leaving.addAll(drained);
     for (int dead : leaving) {
-      Optional<Placement> next = PlacementPlanner.replace(current, dead, liveness.live());
+      Optional<Placement> next =
+          PlacementPlanner.replace(current, dead, liveness.live(), liveness.full());
       if (next.isPresent()) {
         String why =
             nodes.get(dead).name() + (drained.contains(dead) ? " is drained" : " stays silent");
@@ -73,7 +76,8 @@ final class PlacementController {
   }
 
   /** It waits while any squad moves, or is short of a live copy. */
-  private static Optional<Step> rebalancing(Configuration current, Set<Integer> live) {
+  private static Optional<Step> rebalancing(Configuration current, Liveness liveness) {
+    Set<Integer> live = liveness.live();
     Placement placement = current.placement();
     if (!NodeChanges.isRebalancing(current)
         || placement.hasMoves()
@@ -81,7 +85,7 @@ final class PlacementController {
       return Optional.empty();
     }
     int moves = Math.ceilDiv(placement.squadReplicas().size(), SQUADS_FOR_EACH_MOVE_IN_A_STEP);
-    Optional<Placement> next = PlacementPlanner.rebalance(current, live, moves);
+    Optional<Placement> next = PlacementPlanner.rebalance(current, live, liveness.full(), moves);
     return next.isPresent()
         ? step(movingTo(next.get(), current), "squads-move", "to even the load", List.of())
         : step(

@@ -95,7 +95,8 @@ public final class PlacementPlanner {
    * A goal for {@link Placement#movingTo}, in which up to that many squads have one replica on a
    * less loaded node among the live ones. Empty if no move would even the load.
    */
-  static Optional<Placement> rebalance(Configuration current, Set<Integer> live, int moves) {
+  static Optional<Placement> rebalance(
+      Configuration current, Set<Integer> live, Set<Integer> full, int moves) {
     Placement placement = current.placement();
     Roster roster = new Roster(current.mission());
     List<List<Integer>> squads =
@@ -103,7 +104,7 @@ public final class PlacementPlanner {
             .even(
                 placement.squadReplicas(),
                 squad -> roster.members(squad).size(),
-                takers(current, live),
+                takers(current, live, full),
                 moves);
     return squads.equals(placement.squadReplicas())
         ? Optional.empty()
@@ -118,9 +119,10 @@ public final class PlacementPlanner {
                 placement.shardOfPlace()));
   }
 
-  private static Set<Integer> takers(Configuration current, Set<Integer> live) {
+  private static Set<Integer> takers(Configuration current, Set<Integer> live, Set<Integer> full) {
     Set<Integer> takers = new TreeSet<>(live);
     NodeChanges.drained(current).forEach(takers::remove);
+    takers.removeAll(full);
     return takers;
   }
 
@@ -129,10 +131,11 @@ public final class PlacementPlanner {
    * Every other replica keeps its position. A squad that is moving already waits. Empty if nothing
    * can move.
    */
-  public static Optional<Placement> replace(Configuration current, int dead, Set<Integer> live) {
+  public static Optional<Placement> replace(
+      Configuration current, int dead, Set<Integer> live, Set<Integer> full) {
     Placement placement = current.placement();
     Roster roster = new Roster(current.mission());
-    Set<Integer> spares = takers(current, live);
+    Set<Integer> spares = takers(current, live, full);
     List<Placement.Node> nodes = NodeChanges.atTheirLastHosts(current);
     NodeLoads agentLoads = new NodeLoads(nodes);
     List<List<Integer>> squads =

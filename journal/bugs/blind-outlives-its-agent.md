@@ -10,4 +10,7 @@
 
 **Test.** `ExplanationTest.aBlindEndsWithItsAgentsService`.
 
-**Cost.** None.
+**Two blinds.** The simulation then found (`--changes 1`, seed 1000000336) that two which a shard had joined stayed whole, unless the agent had sent nothing
+beyond its end. The shard could not tell whether the second began after that. A span now keeps when its doubts began (`Beginnings`). `JoinedDoubtTest` holds it.
+
+**Cost.** About 12 bytes for each span of doubt in a shard's snapshot.

@@ -103,7 +103,12 @@ final class Doubts {
                   ? Missing.UNTOLD
                   : Math.min(mission.startOf(to), Event.MAX_TIME_MS));
       for (int i = 0; i < open.rangeCount(); i++) {
-        lost.add(open.first(i), open.last(i) + 1, missing);
+        long end = open.last(i) + 1;
+        lost.add(
+            open.first(i),
+            end,
+            missing,
+            settlement.decidesAs() > 4 ? Beginnings.of(doubt.fromMs(), end) : Beginnings.UNTOLD);
       }
       if (doubt.late()) {
         questions.raise(closed(from, to), missing);
@@ -193,14 +198,9 @@ final class Doubts {
    */
   void endServices() {
     lost.shorten(
-        (from, to, missing) -> {
+        (from, to, missing, beginnings) -> {
           long leavesMs = mission.service(missing.agent()).leavesMs();
-          Coverage known = coverage.of(missing.agent());
-          // Several doubts that are joined may include one that began after the service.
-          boolean beganBefore =
-              missing.first() == missing.last()
-                  || (known.markedEndMs() <= leavesMs && known.received().isEmpty());
-          if (!beganBefore || !endsWithService(missing.cause(), missing.sinceMs(), leavesMs)) {
+          if (!endsWithService(missing.cause(), missing.sinceMs(), leavesMs)) {
             return to;
           }
           // A span is cut to the open windows, so only a later start says when the agent was in
@@ -209,9 +209,20 @@ final class Doubts {
               from > settlement.settledTo() && mission.startOf(from) >= leavesMs
                   ? from
                   : mission.windowOf(rule.lastDoubtedMs(leavesMs - 1)) + 1;
-          return Math.max(end, settlement.settledTo());
+          long laterTo =
+              beginnings.isTold()
+                  ? beginnings.endOfThoseFrom(leavesMs)
+                  : beganBefore(missing, leavesMs) ? 0 : to;
+          return Math.max(Math.max(end, laterTo), settlement.settledTo());
         },
         mission);
+  }
+
+  /** Whether all doubts that an earlier release has joined into this one surely did. */
+  private boolean beganBefore(Missing joined, long timeMs) {
+    Coverage known = coverage.of(joined.agent());
+    return joined.first() == joined.last()
+        || (known.markedEndMs() <= timeMs && known.received().isEmpty());
   }
 
   /** The first window before {@code to} that would have awaited the agent, however it lagged. */

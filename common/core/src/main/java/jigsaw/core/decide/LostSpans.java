@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The windows of one place that lost evidence blocks. */
 final class LostSpans {
   /** Blocks the windows {@code [from, to)}. */
-  private record Span(long from, long to, Missing missing) {}
+  private record Span(long from, long to, Missing missing, Beginnings beginnings) {}
 
   private final List<Span> spans = new ArrayList<>(0);
 
@@ -21,6 +21,10 @@ final class LostSpans {
   private List<Span> recalled = List.of();
 
   void add(long from, long to, Missing missing) {
+    add(from, to, missing, Beginnings.UNTOLD);
+  }
+
+  void add(long from, long to, Missing missing, Beginnings beginnings) {
     for (int i = spans.size() - 1; i >= 0; i--) {
       Span held = spans.get(i);
       Missing earlier = held.missing();
@@ -29,22 +33,28 @@ final class LostSpans {
           && from <= held.to()
           && held.from() <= to) {
         Missing both = earlier.joined(missing);
-        spans.set(i, new Span(Math.min(from, held.from()), Math.max(to, held.to()), both));
+        spans.set(
+            i,
+            new Span(
+                Math.min(from, held.from()),
+                Math.max(to, held.to()),
+                both,
+                held.beginnings().joined(beginnings)));
         return;
       }
     }
-    spans.add(new Span(from, to, missing));
+    spans.add(new Span(from, to, missing, beginnings));
   }
 
   /** Gives the window at which a span of {@code [from, to)} should end. */
   interface End {
-    long of(long from, long to, Missing missing);
+    long of(long from, long to, Missing missing, Beginnings beginnings);
   }
 
   void shorten(End end, Mission mission) {
     spans.replaceAll(
         span -> {
-          long to = end.of(span.from(), span.to(), span.missing());
+          long to = end.of(span.from(), span.to(), span.missing(), span.beginnings());
           Missing missing = span.missing();
           return to >= span.to()
               ? span
@@ -53,7 +63,8 @@ final class LostSpans {
                   to,
                   missing.untilMs() == Missing.UNTOLD
                       ? missing
-                      : missing.until(mission.startOf(to)));
+                      : missing.until(mission.startOf(to)),
+                  span.beginnings());
         });
     spans.removeIf(span -> span.to() <= span.from());
   }
@@ -142,6 +153,17 @@ final class LostSpans {
   }
 
   void restore(ByteReader in) {
-    spans.addAll(in.list(from -> new Span(from.varint(), from.varint(), Missing.read(from))));
+    spans.addAll(
+        in.list(
+            from -> new Span(from.varint(), from.varint(), Missing.read(from), Beginnings.UNTOLD)));
+  }
+
+  /** Only spans in memory are ever shortened, so the archive does without these. */
+  void writeBeginnings(ByteWriter out) {
+    spans.forEach(span -> span.beginnings().write(out));
+  }
+
+  void restoreBeginnings(ByteReader in) {
+    spans.replaceAll(span -> new Span(span.from(), span.to(), span.missing(), Beginnings.read(in)));
   }
 }

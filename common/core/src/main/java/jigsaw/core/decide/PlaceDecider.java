@@ -358,6 +358,7 @@ final class PlaceDecider {
     questions.write(out);
     pager.write(out);
     doubts.closeCalls().write(out);
+    lost.writeBeginnings(out);
   }
 
   void restore(ByteReader in, int version) {
@@ -382,6 +383,7 @@ final class PlaceDecider {
     }
     if (version > 4) {
       doubts.closeCalls().restore(in);
+      lost.restoreBeginnings(in);
     }
   }
 }

@@ -51,7 +51,7 @@ final class Feeds {
   /** The latest fix, if it could not be dated. It holds once the robot says that it has stayed. */
   private @Nullable Event undatedFix;
 
-  Feeds(GroupParts group, SpooledLog log, Recorder recorder) {
+  Feeds(GroupParts group, SpooledLog log, Recorder recorder, Advice advice) {
     this.recorder = recorder;
     this.log = log;
     staging = log.staging();
@@ -60,7 +60,7 @@ final class Feeds {
     countsFromMs = group.mission().countsFromMs(log.agent());
     tolerance = group.mission().tolerance();
     off = new OffPromise(log, recorder);
-    sources = new Sources(group, log, recorder, off, this::doubt);
+    sources = new Sources(group, log, recorder, off, advice, this::doubt);
   }
 
   void follow(Mission latest) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param event of a line that tells of no event, only the time counts
  * @param feed the name of a feed that numbers its events, or {@link #UNNUMBERED}
- * @param number an event's number in that feed, from 1; for other lines, that of its last event
+ * @param number an event's number in that feed, from 1; for other lines, that of its last event. Of
+ *     an {@link #opening}, its program
  * @param concerns what that feed reports, or null to leave it as it was; at first it is every
  *     action
  * @param client the socket's connection that it came on, from 1, or {@link #SOLE_CLIENT}
@@ -30,6 +31,9 @@ public record Line(
 
   /** Standard input, the library or MAVLink, beside which there is no other connection. */
   public static final int SOLE_CLIENT = 0;
+
+  /** A client's program, if the system will not say which it is. */
+  public static final long UNKNOWN_PROGRAM = 1;
 
   private static final int MAX_NAME_CHARS = 64;
 
@@ -93,6 +97,15 @@ public record Line(
   public static Line of(Kind kind, Event event) {
     return new Line(
         kind, event, new Timing(true, event.timeMs(), 0), UNNUMBERED, 0, null, SOLE_CLIENT);
+  }
+
+  /**
+   * A client has just connected.
+   *
+   * @param program a positive number that is the same at each start of that program
+   */
+  public static Line opening(int client, long program) {
+    return of(Kind.OPEN, 0).numbered(UNNUMBERED, program).from(client).onArrival();
   }
 
   /** The same, happening when the agent takes it. */

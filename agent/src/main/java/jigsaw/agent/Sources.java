@@ -38,7 +38,7 @@ final class Sources {
   private static final long OVERLAP_MS = 1000;
 
   private static final int MAX_FEEDS = 64;
-  private static final Concerns ACTIONS = Concerns.COLLECT.and(Concerns.EMIT);
+  static final Concerns ACTIONS = Concerns.COLLECT.and(Concerns.EMIT);
 
   /**
    * A connection that has a seat of its own.
@@ -59,6 +59,7 @@ final class Sources {
   private final long countsFromMs;
   private final Map<Integer, Client> clients = new LinkedHashMap<>();
   private final Map<Integer, String> feedOfClient = new HashMap<>();
+  private final Map<Integer, Long> programs = new HashMap<>();
   private final Set<Integer> spoken = new HashSet<>();
   private final Set<Integer> quiet = new HashSet<>();
   private final Set<Integer> connectedLate = new HashSet<>();
@@ -67,6 +68,7 @@ final class Sources {
   private final List<Event> raised = new ArrayList<>();
   private final Map<String, Long> gapsSeenMs = new HashMap<>();
   private final AllowedActions allowed;
+  private final Advice advice;
   private long startMs;
   private long placedMs;
   private long lostMs;
@@ -74,7 +76,13 @@ final class Sources {
   private long unreportedThroughMs;
 
   Sources(
-      GroupParts group, SpooledLog log, Recorder recorder, OffPromise off, Consumer<Event> doubts) {
+      GroupParts group,
+      SpooledLog log,
+      Recorder recorder,
+      OffPromise off,
+      Advice advice,
+      Consumer<Event> doubts) {
+    this.advice = advice;
     this.log = log;
     this.recorder = recorder;
     this.off = off;
@@ -99,12 +107,13 @@ final class Sources {
     stuck.clear();
     quiet.clear();
     connectedLate.clear();
-    LineSource connected = staging.source(LineSource.CONNECTED);
-    if (connected != null) {
+    programs.clear();
+    for (LineSource connected : inState(State.QUIET)) {
       staging.remove(connected.key());
-      leaveUnheard(connected.shown());
+      leaveUnheard(connected.program(), connected.shown());
     }
     all().stream().filter(LineSource::isHeld).forEach(this::mergeIntoHolder);
+    inState(State.PRESENT).forEach(this::mergeIfItFollows);
     for (LineSource source : all()) {
       if (!source.isFeed() && source.state() != State.ENDED) {
         staging.put(source.in(State.VACANT));
@@ -133,6 +142,9 @@ final class Sources {
     for (LineSource source : all()) {
       if (source.state() == State.VACANT && !source.isHeld()) {
         doubtThrough(source, line.timeMs(), AHEAD_MS);
+        if (!off.lasts()) {
+          advice.vacant(source, line.timeMs());
+        }
       }
     }
     if (line.kind() == Line.Kind.LEAVE) {
@@ -140,8 +152,9 @@ final class Sources {
       match(line);
     }
     logDoubts();
-    quiet.remove(line.client());
-    noteQuiet();
+    if (quiet.remove(line.client()) || !quiet.isEmpty()) {
+      noteQuiet();
+    }
   }
 
   void open(Line line) {
@@ -150,6 +163,7 @@ final class Sources {
       quiet.remove(line.client());
     } else {
       quiet.add(line.client());
+      programs.put(line.client(), line.number());
       if (line.timeMs() > countsFromMs) {
         connectedLate.add(line.client());
       }
@@ -161,8 +175,9 @@ final class Sources {
     connectedLate.remove(line.client());
     boolean known = spoken.remove(line.client()) || feedOfClient.containsKey(line.client());
     if (!known && line.client() != Line.SOLE_CLIENT) {
-      leaveUnheard(connectedKeys());
+      leaveUnheard(programOf(line.client()), connectedKeys());
     }
+    programs.remove(line.client());
     Client gone = leave(line, State.VACANT);
     for (Client other : clients.values()) {
       if (gone != null
@@ -177,21 +192,33 @@ final class Sources {
     noteQuiet();
   }
 
-  /** A client has gone without a word. It is none of the sources that were connected beside it. */
-  private void leaveUnheard(List<String> beside) {
-    LineSource seat = staging.source(LineSource.UNHEARD);
-    seat = seat == null ? LineSource.of(LineSource.UNHEARD, 0).in(State.VACANT) : seat;
+  /**
+   * A client has gone without a word. It is none of the sources that were connected beside it, and
+   * needs no seat if one awaits its program.
+   */
+  private void leaveUnheard(long program, List<String> beside) {
+    if (vacantSeats().stream()
+        .filter(seat -> !seat.isUnheard() && !seat.isHeld())
+        .anyMatch(seat -> Succession.isSameProgram(program, seat.program()))) {
+      return;
+    }
+    LineSource fresh = LineSource.unheard(program);
+    LineSource seat = Objects.requireNonNullElse(staging.source(fresh.key()), fresh);
     staging.put(seat.showing(beside).heldBy(""));
-    clients.values().forEach(client -> client.before.remove(LineSource.UNHEARD));
+    clients.values().forEach(client -> client.before.remove(seat.key()));
   }
 
   /** The next run must know of those that have not spoken, as they may not come back. */
   private void noteQuiet() {
-    if (!quiet.isEmpty()) {
-      staging.put(LineSource.of(LineSource.CONNECTED, 0).in(State.QUIET).showing(connectedKeys()));
-    } else if (staging.source(LineSource.CONNECTED) != null) {
-      staging.remove(LineSource.CONNECTED);
-    }
+    List<Long> unheard = quiet.stream().map(this::programOf).sorted().toList();
+    unheard.forEach(program -> staging.put(LineSource.quiet(program).showing(connectedKeys())));
+    inState(State.QUIET).stream()
+        .filter(connected -> !unheard.contains(connected.program()))
+        .forEach(connected -> staging.remove(connected.key()));
+  }
+
+  private long programOf(int client) {
+    return programs.getOrDefault(client, 0L);
   }
 
   private List<String> connectedKeys() {
@@ -201,13 +228,8 @@ final class Sources {
         .toList();
   }
 
-  private boolean wasBesideUnheard(String key) {
-    LineSource unheard = staging.source(LineSource.UNHEARD);
-    return unheard != null && unheard.shown().contains(key);
-  }
-
-  private void putBesideUnheard(String key) {
-    staging.put(source(LineSource.UNHEARD).showing(List.of(key)));
+  private List<LineSource> unheardBeside(String key) {
+    return all().stream().filter(seat -> seat.isUnheard() && seat.shown().contains(key)).toList();
   }
 
   /** The earliest goes first, since the log's end follows each and no doubt can begin before it. */
@@ -299,6 +321,9 @@ final class Sources {
     }
     Event blind = concerns == null ? null : owed(unreportedThroughMs, timeMs, aheadMs, concerns);
     unreportedThroughMs = blind == null ? unreportedThroughMs : blind.value();
+    if (blind != null && !blind.hidesPosition()) {
+      advice.unreported(Concerns.of(blind), timeMs);
+    }
     return blind;
   }
 
@@ -383,7 +408,8 @@ final class Sources {
             .filter(seat -> !seat.isFeed() && seat.state() == State.ENDED)
             .map(LineSource::key)
             .toList();
-    boolean returns = ended.stream().anyMatch(this::wasBesideUnheard);
+    List<String> notIts =
+        ended.stream().flatMap(key -> unheardBeside(key).stream()).map(LineSource::key).toList();
     ended.forEach(this::forget);
     int index = 0;
     while (staging.source(LineSource.seatKey(index)) != null) {
@@ -392,11 +418,16 @@ final class Sources {
     Client client =
         new Client(LineSource.seatKey(index), line.timeMs(), line.timeMs(), new HashSet<>());
     vacantSeats().forEach(seat -> client.before.add(seat.key()));
-    if (returns) {
-      client.before.remove(LineSource.UNHEARD);
-      putBesideUnheard(client.seat);
+    for (String unheard : notIts) {
+      client.before.remove(unheard);
+      staging.put(source(unheard).showing(List.of(client.seat)));
     }
-    staging.put(LineSource.of(client.seat, 0));
+    long program = programOf(line.client());
+    boolean follows =
+        sourcesBesides(client.seat) == 1
+            && vacantSeats().stream()
+                .anyMatch(seat -> Succession.isSameProgram(program, seat.program()));
+    staging.put(LineSource.of(client.seat, 0).run(program, follows));
     note(line, client);
     match(line);
     boolean prompt =
@@ -410,7 +441,8 @@ final class Sources {
 
   /** A client with numbers needs no seat, but its program may have left one. */
   private void takeForFeed(Line line) {
-    LineSource feed = described(LineSource.of(keyOf(line), 0), line);
+    LineSource feed =
+        described(LineSource.of(keyOf(line), 0), line).run(programOf(line.client()), false);
     List<LineSource> vacant = vacantSeats();
     vacant.stream()
         .filter(seat -> seat.companion().equals(feed.key()))
@@ -425,12 +457,11 @@ final class Sources {
   }
 
   private boolean mayHaveGotNumbers(LineSource feed, LineSource seat) {
-    if (seat.isUnheard()) {
-      return !wasBesideUnheard(feed.key());
-    }
-    return fromEarlierRun.contains(seat.key())
-        && staging.source(feed.key()) == null
-        && Succession.mayHaveGotNumbers(feed, seat);
+    boolean mayBeNew =
+        seat.isUnheard()
+            ? !seat.shown().contains(feed.key())
+            : fromEarlierRun.contains(seat.key()) && staging.source(feed.key()) == null;
+    return mayBeNew && Succession.mayHaveGotNumbers(feed, seat, sourcesBesides(feed.key()) == 1);
   }
 
   private void takeForGood(LineSource seat, Line line) {
@@ -487,23 +518,39 @@ final class Sources {
       mergeIntoHolder(held);
     } else if (held != null) {
       staging.put(held.heldBy("").through(client.lastMs));
+    } else if (state == State.VACANT) {
+      mergeIfItFollows(source(client.seat));
     }
     return client;
+  }
+
+  /** The only program leaves one seat, however little it has shown on its last connection. */
+  private void mergeIfItFollows(LineSource gone) {
+    if (gone.peer().follows() && isSole()) {
+      vacantSeats().stream()
+          .filter(seat -> !seat.key().equals(gone.key()) && seat.program() == gone.program())
+          .filter(seat -> gone.concerns().isAll() || gone.concerns().equals(seat.concerns()))
+          .forEach(seat -> mergeIntoHolder(seat.heldBy(gone.key())));
+    }
   }
 
   /** From now on the two count as one program, whose next client must do the job of both. */
   private void mergeIntoHolder(LineSource held) {
     LineSource holder = source(held.holder()).showing(held.isUnheard() ? List.of() : held.shown());
-    if (wasBesideUnheard(held.key())) {
-      putBesideUnheard(holder.key());
-    }
+    unheardBeside(held.key()).forEach(seat -> staging.put(seat.showing(List.of(holder.key()))));
     staging.put(holder.concerns().isAll() ? holder.concerning(held.concerns()) : holder);
     forget(held.key());
   }
 
   /** Whether there is only one client and one seat that it may hold. */
   private boolean isSole() {
-    return staging.sources().stream().filter(source -> source.state() != State.QUIET).count() == 2;
+    return sourcesBesides("") == 2;
+  }
+
+  private long sourcesBesides(String key) {
+    return staging.sources().stream()
+        .filter(source -> source.state() != State.QUIET && !source.key().equals(key))
+        .count();
   }
 
   private @Nullable LineSource heldBy(Client client) {
@@ -511,7 +558,11 @@ final class Sources {
   }
 
   private List<LineSource> vacantSeats() {
-    return all().stream().filter(seat -> seat.state() == State.VACANT).toList();
+    return inState(State.VACANT);
+  }
+
+  private List<LineSource> inState(State state) {
+    return staging.sources().stream().filter(source -> source.state() == state).toList();
   }
 
   private long vouchesFromMs(Line line) {
@@ -621,9 +672,7 @@ final class Sources {
 
   private void forget(String key) {
     staging.remove(key);
-    if (wasBesideUnheard(key)) {
-      staging.put(source(LineSource.UNHEARD).notShowing(key));
-    }
+    unheardBeside(key).forEach(seat -> staging.put(seat.notShowing(key)));
     fromEarlierRun.remove(key);
     clients.values().forEach(client -> client.before.remove(key));
     dropLocator(key);

@@ -7,11 +7,14 @@ import jigsaw.core.log.Event;
 
 /**
  * Whether a new client may be the program that left a seat. A client has no name, so this goes by
- * what each of the two has named, or else by what it has reported.
+ * what each of the two has named, or else by its command line and what it has reported.
  */
 final class Succession {
   /** Shown by a line that reports no position and no action. */
   private static final String IDLE = "idle";
+
+  /** It outweighs any number of shared words. */
+  private static final long SAME_PROGRAM = 1L << 32;
 
   private Succession() {}
 
@@ -38,10 +41,14 @@ final class Succession {
    */
   static boolean mayHold(LineSource client, LineSource seat, boolean earlier, boolean sole) {
     List<String> job = jobOf(seat);
-    if (seat.isUnheard()) {
-      return true;
-    } else if (names(client) && names(seat)) {
+    if (names(client) && names(seat)) {
       return replaces(client, seat);
+    } else if (namesEveryAction(client)) {
+      return true;
+    } else if (!mayBeOneProgram(client, seat, sole)) {
+      return false;
+    } else if (seat.isUnheard()) {
+      return true;
     } else if (names(client)) {
       return earlier
           ? job.isEmpty() || shared(client, seat) > 0
@@ -61,12 +68,39 @@ final class Succession {
    * action may have been there for another than the client's.
    */
   static boolean ends(LineSource client, LineSource seat, boolean sole) {
-    return replaces(client, seat) && (sole || names(seat) || acts(seat) || !acts(client));
+    return (namesEveryAction(client) && !names(seat))
+        || (replaces(client, seat) && (sole || names(seat) || acts(seat) || !acts(client)));
   }
 
-  /** The same for a numbered feed that is new in this run, and a seat of an earlier one. */
-  static boolean mayHaveGotNumbers(LineSource feed, LineSource seat) {
-    return !names(seat) || jobOf(feed).isEmpty() || shared(feed, seat) > 0;
+  /** Whether a numbered feed may be the program that left the seat. */
+  static boolean mayHaveGotNumbers(LineSource feed, LineSource seat, boolean sole) {
+    if (names(feed) && names(seat)) {
+      return shared(feed, seat) > 0;
+    }
+    return (namesEveryAction(feed) || mayBeOneProgram(feed, seat, sole))
+        && (!names(seat) || jobOf(feed).isEmpty() || shared(feed, seat) > 0);
+  }
+
+  static boolean isSameProgram(long one, long other) {
+    return one == other && one != Line.UNKNOWN_PROGRAM;
+  }
+
+  /**
+   * A robot's only program may come back unseen, or with other arguments. Then it must give the
+   * position, and all else that it gave before.
+   */
+  private static boolean mayBeOneProgram(LineSource client, LineSource seat, boolean sole) {
+    if (seat.program() == 0 || isSameProgram(client.program(), seat.program())) {
+      return true;
+    }
+    return sole
+        && (client.program() == Line.UNKNOWN_PROGRAM
+            || seat.program() == Line.UNKNOWN_PROGRAM
+            || (includes(jobOf(seat), Concerns.POSITION.words()) && replaces(client, seat)));
+  }
+
+  private static boolean namesEveryAction(LineSource client) {
+    return names(client) && includes(jobOf(client), Sources.ACTIONS.words());
   }
 
   /** Whether the client has shown all of the seat's job. */
@@ -76,12 +110,14 @@ final class Succession {
 
   /** Of the pairs that may be, those with the highest value are made first. */
   static long likeness(LineSource client, LineSource seat) {
+    long kinship = isSameProgram(client.program(), seat.program()) ? SAME_PROGRAM : 0;
     if (seat.isUnheard()) {
-      return -1;
+      return kinship - 1;
     } else if (names(seat) && seat.concerns().equals(client.concerns())) {
       return Long.MAX_VALUE;
     }
-    return 4 * shared(client, seat)
+    return kinship
+        + 4 * shared(client, seat)
         + (names(client) == names(seat) ? 2 : 0)
         + (replaces(client, seat) ? 1 : 0);
   }

@@ -23,6 +23,8 @@ public record Trouble(Kind kind, int agent, String message) {
      */
     FAILED,
     /** Lines that waited on disk cannot be read. Doubt stands for them. */
-    DAMAGED
+    DAMAGED,
+    /** It records doubt until the robot or the mission is changed, as the message says. */
+    LASTING_DOUBT
   }
 }

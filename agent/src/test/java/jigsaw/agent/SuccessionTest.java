@@ -8,8 +8,8 @@ import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vacant seat goes to the client that reports what it reported, and to no other. */
 class SuccessionTest {
@@ -18,6 +18,9 @@ class SuccessionTest {
   private static final Line HANG_UP = Line.of(Line.Kind.END, 0).onArrival();
   private static final Line OPEN = Line.of(Line.Kind.OPEN, 0).onArrival();
   private static final Line END = Line.of(Line.Kind.LEAVE, 0).onArrival();
+  private static final long PILOT_PROGRAM = 11;
+  private static final long CAMERA_PROGRAM = 12;
+  private static final long RADIO_PROGRAM = 13;
 
   private final LineRig robot = new LineRig();
   private boolean numbered;
@@ -229,33 +232,134 @@ class SuccessionTest {
     assertThat(isInDoubt()).isFalse();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a radio that idles sends what the camera sent",
-      withExceptions = AssertionError.class)
-  void anotherProgramThatSendsTheSameLinesIsNotTheCamera() {
-    robot.tell(robot.alive().from(2));
+  @ParameterizedTest
+  @CsvSource({
+    "idles, idles, false",
+    "idles, idles, true",
+    "idles, is named, true",
+    "idles, numbers, true",
+    "emits, emits, false",
+    "is quiet, idles, false",
+    "is quiet, is named, true",
+    "is quiet, numbers, false",
+    "names both, emits, false"
+  })
+  void anotherProgramIsNotTheCameraWhateverItSends(String camera, String radio, boolean restarts) {
+    connect(1, PILOT_PROGRAM, "idles");
+    connect(2, CAMERA_PROGRAM, camera);
     fly(5);
-    robot.tell(HANG_UP.from(2));
-    robot.tell(robot.alive().from(3));
+    if (restarts) {
+      robot.restart(1000, true);
+      connect(1, PILOT_PROGRAM, "idles");
+    } else {
+      robot.tell(HANG_UP.from(2));
+    }
+    connect(3, RADIO_PROGRAM, radio);
+    if (radio.equals("numbers")) {
+      robot.tell(Line.of(Line.Kind.END, 0).onArrival().numbered("radio", 0).from(3));
+    }
 
     assertThat(isInDoubt()).isTrue();
+    connect(4, CAMERA_PROGRAM, camera.equals("is quiet") ? "idles" : camera);
+    assertThat(isInDoubt()).as("once it is back").isFalse();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a connection that never spoke may have been another program",
-      withExceptions = AssertionError.class)
-  void aKillJustAfterAClientConnectsLeavesNoLastingDoubt() {
+  void eachProgramThatHungUpUnheardMustComeBack() {
+    connect(2, CAMERA_PROGRAM, "is quiet");
+    connect(3, RADIO_PROGRAM, "is quiet");
+    fly(5);
+    robot.tell(HANG_UP.from(2));
+    robot.tell(HANG_UP.from(3));
+    connect(4, RADIO_PROGRAM, "idles");
+
+    assertThat(isInDoubt()).isTrue();
+    connect(5, CAMERA_PROGRAM, "idles");
+    assertThat(isInDoubt()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aProgramThatCannotBeSeenComesBackOnlyIfItIsTheOnlyOne(boolean alone) {
+    connect(alone ? 3 : 2, Line.UNKNOWN_PROGRAM, "idles");
+    robot.work(5, line -> line.from(3));
+    robot.tell(HANG_UP.from(alone ? 3 : 2));
+    connect(1, Line.UNKNOWN_PROGRAM, "idles");
+
+    assertThat(isInDoubt()).isEqualTo(!alone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"is quiet", "idles", "emits"})
+  void theAgentSaysHowToRetireADeadClientAndThatEndsItsDoubt(String camera) {
+    connect(2, CAMERA_PROGRAM, camera);
+    fly(5);
+    robot.tell(HANG_UP.from(2));
+    connect(3, RADIO_PROGRAM, "idles");
+    leave(3);
+    fly(30);
+    assertThat(isInDoubt()).isTrue();
+    assertThat(robot.rig.troubles)
+        .singleElement()
+        .matches(advice -> advice.message().contains("\"concerns\":[\"collect\",\"emit\"]"));
+
+    robot.tell(Line.opening(4, RADIO_PROGRAM));
+    robot.tell(robot.alive().concerning(Concerns.COLLECT.and(Concerns.EMIT)).from(4));
+    leave(4);
+
+    assertThat(isInDoubt()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKillJustAfterAClientConnectsLeavesLastingDoubtOnlyOfAnotherProgram(boolean another) {
+    robot.tell(Line.opening(2, CAMERA_PROGRAM));
     robot.tell(camera(true).from(2));
     fly(5);
     robot.tell(HANG_UP.from(2));
-    robot.tell(OPEN.from(3));
+    robot.tell(Line.opening(3, another ? RADIO_PROGRAM : CAMERA_PROGRAM));
     fly(2);
     robot.restart(1000, false);
+    robot.tell(Line.opening(2, CAMERA_PROGRAM));
     robot.tell(camera(true).from(2));
 
+    assertThat(isInDoubt()).isEqualTo(another);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theOnlyProgramMayConnectAgainAndAgain(boolean restarts) {
+    connect(2, PILOT_PROGRAM, "emits");
+    robot.work(3, line -> line.from(2));
+    robot.tell(HANG_UP.from(2));
+    for (int client = 3; client < 6; client++) {
+      connect(client, PILOT_PROGRAM, "idles");
+      robot.world.runFor(1000);
+      if (restarts) {
+        robot.restart(1000, false);
+      } else {
+        robot.tell(HANG_UP.from(client));
+      }
+    }
+    connect(1, PILOT_PROGRAM, "idles");
+
     assertThat(isInDoubt()).isFalse();
+  }
+
+  private void connect(int client, long program, String deed) {
+    robot.tell(Line.opening(client, program));
+    if (!deed.equals("is quiet")) {
+      Line first =
+          switch (deed) {
+            case "idles" -> robot.alive();
+            case "emits" -> emission();
+            case "is named" -> robot.alive().concerning(Concerns.EMIT);
+            case "names both" -> robot.alive().concerning(CAMERA.and(Concerns.EMIT));
+            case "numbers" -> robot.alive().numbered("radio", 0);
+            default -> throw new IllegalArgumentException(deed);
+          };
+      robot.tell(first.from(client));
+    }
   }
 
   private Line camera(boolean named) {

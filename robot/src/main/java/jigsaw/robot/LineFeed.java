@@ -68,13 +68,15 @@ public final class LineFeed {
     serve(requests, replies, Line.SOLE_CLIENT, steadyMs() - waitedMs);
   }
 
+  /** One of several clients has connected. */
+  void open(int client, long program) {
+    var _ = agent.apply(Line.opening(client, program));
+  }
+
   /** Serves one of several streams, in which nothing was written before that time. */
   void serve(InputStream requests, OutputStream out, int client, long sinceMs)
       throws IOException, InterruptedException {
     Replies replies = new Replies(out);
-    if (client != Line.SOLE_CLIENT) {
-      var _ = agent.apply(Line.of(Line.Kind.OPEN, 0).from(client).onArrival());
-    }
     try (TimedLines lines = new TimedLines(requests, steadyMs, sinceMs)) {
       for (List<Timed> read = lines.next(); !read.isEmpty(); read = lines.next()) {
         for (Timed line : read) {

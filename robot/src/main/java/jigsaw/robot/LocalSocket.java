@@ -15,7 +15,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import jigsaw.agent.Line;
 import jigsaw.files.text.InputException;
+import jigsaw.net.LocalPeers;
 
 /** Offers a line feed on a Unix socket that only its owner may use. */
 public final class LocalSocket {
@@ -32,6 +34,7 @@ public final class LocalSocket {
     try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         InputWatch watch = new InputWatch(feed::steadyMs, feed.steadyMs())) {
       bindPrivately(server, path);
+      LocalPeers peers = new LocalPeers(server.getLocalAddress().toString());
       path.toFile().deleteOnExit();
       notes.accept("Listening for JSON lines on " + path);
       Semaphore seats = new Semaphore(MAX_CLIENTS);
@@ -40,6 +43,7 @@ public final class LocalSocket {
         SocketChannel client = accept(server, watch, feed);
         long sinceMs = watch.emptyMs();
         int id = number;
+        feed.open(id, peers.programOfNewest().orElse(Line.UNKNOWN_PROGRAM));
         Thread.ofPlatform()
             .daemon()
             .start(

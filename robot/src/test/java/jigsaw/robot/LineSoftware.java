@@ -26,6 +26,8 @@ final class LineSoftware implements Software {
   /** The library's answer comes before the sync, which follows within this. */
   private static final long SYNCED_MS = 1500;
 
+  private static final long FIRST_PROGRAM = Line.UNKNOWN_PROGRAM + 1;
+
   private static final String PADDING = "{\"note\":\"" + "x".repeat(3000) + "\"}";
 
   /** A line, with its times by the robot's clock. */
@@ -371,7 +373,7 @@ final class LineSoftware implements Software {
       client = way == Way.SOCKET ? ++clients : Line.SOLE_CLIENT;
       story.note("%s connects", name);
       if (way == Way.SOCKET) {
-        var _ = agent.submit(Line.of(Line.Kind.OPEN, 0).from(client).onArrival());
+        var _ = agent.submit(Line.opening(client, FIRST_PROGRAM + programs.indexOf(this)));
       }
       if (numbered && timed && resends) {
         recent.stream().filter(said -> said.line.kind() == Line.Kind.EVENT).forEach(pipe::add);

@@ -42,6 +42,7 @@ class LineStreamTest {
   void aClientThatLeftWithoutItsRepliesIsHeardToItsLastByte() throws Exception {
     OutputStream broken = OutputStream.nullOutputStream();
     broken.close();
+    feed.open(7, Line.UNKNOWN_PROGRAM);
     feed.serve(stream(POSITION + POSITION + POSITION.strip()), broken, 7, steadyMs.get());
 
     assertThat(told)

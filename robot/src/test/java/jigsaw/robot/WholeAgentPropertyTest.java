@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Through any mix of faults and by any way in, no true breach ends as an unmarked Clear, an honest
@@ -53,10 +52,6 @@ class WholeAgentPropertyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a connection that showed only signs of life leaves a seat that its program cannot take",
-      withExceptions = AssertionError.class)
   void aLoneClientThatHasConnectedAgainGetsClear() {
     assertThat(StoryCheck.of(played(101137))).noneMatch(one -> one.startsWith("NEVER_CLEAR"));
   }

@@ -25,16 +25,24 @@ public record LineSource(
     Concerns concerns,
     String companion,
     List<String> shown,
-    String holder) {
+    String holder,
+    Peer peer) {
+  /**
+   * What is known of a seat's client apart from its lines.
+   *
+   * @param program as its connection told, or 0 if it came on none
+   * @param follows when it came, the only other source was a vacant seat of the same program
+   */
+  public record Peer(long program, boolean follows) {
+    static final Peer NONE = new Peer(0, false);
+  }
+
   private static final String FEED = "=";
   private static final String SEAT = "#";
   private static final int MOST_SHOWN = 64;
 
-  /** The one seat of all clients that hung up before their first line. */
-  public static final String UNHEARD = SEAT + "?";
-
-  /** Stands for the clients that are connected and have not spoken. */
-  public static final String CONNECTED = SEAT + "!";
+  private static final String UNHEARD = SEAT + "?";
+  private static final String CONNECTED = SEAT + "!";
 
   /** The order is part of the spool's format. */
   public enum State {
@@ -43,7 +51,7 @@ public record LineSource(
     ENDED,
     /** Its client has hung up, or was there before a restart. */
     VACANT,
-    /** Of {@link #CONNECTED} alone. */
+    /** See {@link #quiet}. */
     QUIET
   }
 
@@ -56,7 +64,35 @@ public record LineSource(
   }
 
   public static LineSource of(String key, long throughMs) {
-    return new LineSource(key, State.PRESENT, 0, throughMs, Concerns.ALL, "", List.of(), "");
+    return new LineSource(
+        key, State.PRESENT, 0, throughMs, Concerns.ALL, "", List.of(), "", Peer.NONE);
+  }
+
+  /** The one seat of a program's clients that hung up before their first line. */
+  public static LineSource unheard(long program) {
+    return of(UNHEARD + program, 0).in(State.VACANT).run(program, false);
+  }
+
+  /** Stands for a program's clients that are connected and have not spoken. */
+  public static LineSource quiet(long program) {
+    return of(CONNECTED + program, 0).in(State.QUIET).run(program, false);
+  }
+
+  public LineSource run(long program, boolean follows) {
+    return new LineSource(
+        key,
+        state,
+        number,
+        throughMs,
+        concerns,
+        companion,
+        shown,
+        holder,
+        new Peer(program, follows));
+  }
+
+  public long program() {
+    return peer.program;
   }
 
   public boolean isFeed() {
@@ -68,25 +104,25 @@ public record LineSource(
   }
 
   public LineSource in(State other) {
-    return new LineSource(key, other, number, throughMs, concerns, companion, shown, holder);
+    return new LineSource(key, other, number, throughMs, concerns, companion, shown, holder, peer);
   }
 
   public LineSource numbered(long other) {
-    return new LineSource(key, state, other, throughMs, concerns, companion, shown, holder);
+    return new LineSource(key, state, other, throughMs, concerns, companion, shown, holder, peer);
   }
 
   /** It never goes back. */
   public LineSource through(long timeMs) {
     return new LineSource(
-        key, state, number, Math.max(throughMs, timeMs), concerns, companion, shown, holder);
+        key, state, number, Math.max(throughMs, timeMs), concerns, companion, shown, holder, peer);
   }
 
   public LineSource concerning(Concerns other) {
-    return new LineSource(key, state, number, throughMs, other, companion, shown, holder);
+    return new LineSource(key, state, number, throughMs, other, companion, shown, holder, peer);
   }
 
   public LineSource beside(String other) {
-    return new LineSource(key, state, number, throughMs, concerns, other, shown, holder);
+    return new LineSource(key, state, number, throughMs, concerns, other, shown, holder, peer);
   }
 
   public LineSource showing(List<String> words) {
@@ -95,16 +131,16 @@ public record LineSource(
     }
     List<String> both =
         Stream.concat(shown.stream(), words.stream()).distinct().limit(MOST_SHOWN).toList();
-    return new LineSource(key, state, number, throughMs, concerns, companion, both, holder);
+    return new LineSource(key, state, number, throughMs, concerns, companion, both, holder, peer);
   }
 
   public LineSource notShowing(String word) {
     List<String> rest = shown.stream().filter(other -> !other.equals(word)).toList();
-    return new LineSource(key, state, number, throughMs, concerns, companion, rest, holder);
+    return new LineSource(key, state, number, throughMs, concerns, companion, rest, holder, peer);
   }
 
   public LineSource heldBy(String other) {
-    return new LineSource(key, state, number, throughMs, concerns, companion, shown, other);
+    return new LineSource(key, state, number, throughMs, concerns, companion, shown, other, peer);
   }
 
   public boolean isHeld() {
@@ -112,13 +148,14 @@ public record LineSource(
   }
 
   public boolean isUnheard() {
-    return key.equals(UNHEARD);
+    return key.startsWith(UNHEARD);
   }
 
   void write(ByteWriter out) {
     out.text(key).choice(state).varint(number).varint(throughMs);
     out.text(concerns.label()).text(companion);
     out.list(shown, (word, to) -> to.text(word)).text(holder);
+    out.varint(peer.program).bool(peer.follows);
   }
 
   static LineSource read(ByteReader in) {
@@ -130,7 +167,8 @@ public record LineSource(
         new Concerns(in.text()),
         in.text(),
         in.list(ByteReader::text),
-        in.text());
+        in.text(),
+        new Peer(in.varint(), in.bool()));
   }
 
   /** A feed of version 3. */
@@ -143,6 +181,7 @@ public record LineSource(
         new Concerns(in.text()),
         "",
         List.of(),
-        "");
+        "",
+        Peer.NONE);
   }
 }

@@ -1,0 +1,61 @@
+package jigsaw.agent;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import jigsaw.agent.spool.LineSource;
+import jigsaw.core.log.Concerns;
+
+/** Says once what to do about each doubt that goes on, and that only a person can end. */
+final class Advice {
+  /** Programs that start together, or start again, are all there within this. */
+  private static final long LASTS_MS = 10_000;
+
+  private record Span(long firstMs, long lastMs) {}
+
+  private final Map<String, Span> spans = new HashMap<>();
+  private final Set<String> given = new HashSet<>();
+  private final Consumer<String> listener;
+
+  Advice(Consumer<String> listener) {
+    this.listener = listener;
+  }
+
+  void vacant(LineSource seat, long timeMs) {
+    if (lasts(seat.key(), timeMs)) {
+      List<String> words = (seat.concerns().isAll() ? Sources.ACTIONS : seat.concerns()).words();
+      listener.accept(
+          ("a client has gone, and what it reported is in doubt until it is back, with the same"
+                  + " 'concerns' or else the same command line. If it is gone for good, connect and"
+                  + " send {\"type\":\"alive\",\"concerns\":[\"%s\"]} and {\"type\":\"end\"}")
+              .formatted(String.join("\",\"", words)));
+    }
+  }
+
+  void unreported(Concerns actions, long timeMs) {
+    if (actions.emissions() && lasts(Concerns.EMIT.label(), timeMs)) {
+      listener.accept(
+          "its roster row lets it emit, and nothing reports that, so no budget in its reach can be"
+              + " Clear. If it has no emitter, give the row a 'max_emit' of 0");
+    }
+    for (String kind : actions.kinds()) {
+      if (lasts(Concerns.collect(kind).label(), timeMs)) {
+        listener.accept(
+            ("its roster row lets it collect %s, and nothing reports that, so no site in its reach"
+                    + " can be Clear. If it cannot, take that kind from the row")
+                .formatted(kind));
+      }
+    }
+  }
+
+  /** True the first time that the doubt has gone on for long enough. */
+  private boolean lasts(String doubt, long timeMs) {
+    Span was = spans.get(doubt);
+    long firstMs = was == null || timeMs - was.lastMs > LASTS_MS ? timeMs : was.firstMs;
+    spans.put(doubt, new Span(firstMs, timeMs));
+    return timeMs - firstMs >= LASTS_MS && given.add(doubt);
+  }
+}

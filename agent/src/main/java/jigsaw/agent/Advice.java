@@ -51,6 +51,15 @@ final class Advice {
     }
   }
 
+  void slowLink(long timeMs) {
+    if (lasts("link", timeMs)) {
+      listener.accept(
+          "its round trips take over twice the mission's 'clock' tolerance, so nothing in its reach"
+              + " can be Clear. Its lines wait in the spool unless its own clock agrees with the"
+              + " cluster's: set that clock, and give such a mission a larger tolerance");
+    }
+  }
+
   /** True the first time that the doubt has gone on for long enough. */
   private boolean lasts(String doubt, long timeMs) {
     Span was = spans.get(doubt);

@@ -113,7 +113,7 @@ public final class Agent {
     time =
         clock == null
             ? ClusterTime.OF_A_TRACE
-            : new Timekeeper(group, clock, log, feeds, recorder, this::reportDamage);
+            : new Timekeeper(group, clock, log, feeds, recorder, advice, this::reportDamage);
     if (clock == null) {
       feeds.restart(log.staging().takeUncleanStop(), group.clockMs().getAsLong());
     }

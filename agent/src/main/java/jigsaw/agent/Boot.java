@@ -7,16 +7,33 @@ import java.util.function.LongSupplier;
  *
  * @param id {@link #UNNAMED} if it cannot be told from any other
  * @param sleptMs how long it has been suspended in all, or {@link #UNTOLD}
+ * @param virtual it can be paused, for a time that its kernel does not count
+ * @param hostLeadMs of a virtual machine, how far its host's clock is ahead of the kernel's count,
+ *     to the second, or {@link #UNTOLD}
+ * @param unsetSinceMs the system clock has not been set since it showed that time, or {@link
+ *     #UNTOLD}
  */
-record Boot(long id, LongSupplier sleptMs) {
+record Boot(
+    long id, LongSupplier sleptMs, boolean virtual, LongSupplier hostLeadMs, long unsetSinceMs) {
   static final long UNNAMED = 0;
   static final long UNTOLD = Long.MIN_VALUE;
-  static final Boot UNKNOWN = new Boot(UNNAMED, () -> UNTOLD);
+  static final Boot UNKNOWN = new Boot(UNNAMED, () -> UNTOLD, false, () -> UNTOLD, UNTOLD);
+
+  /** Two readings of a clock of whole seconds differ by up to this. */
+  private static final long HOST_ERROR_MS = 1500;
 
   /** Whether two answers of {@link #sleptMs} show that the machine was awake between them. */
   static boolean stayedAwake(long firstMs, long secondMs) {
     return firstMs != UNTOLD
         && secondMs != UNTOLD
         && Math.abs(secondMs - firstMs) <= RobotClock.SLACK_MS;
+  }
+
+  /**
+   * The longest that a pause has lasted, if two answers of {@link #hostLeadMs} show one; else 0.
+   */
+  static long pausedMs(long firstMs, long secondMs) {
+    boolean shows = firstMs != UNTOLD && secondMs != UNTOLD && secondMs - firstMs > HOST_ERROR_MS;
+    return shows ? secondMs - firstMs + HOST_ERROR_MS : 0;
   }
 }

@@ -216,7 +216,7 @@ final class Dating {
   /**
    * Inherited lines have only their time by the system clock. That is believed as a late line's is,
    * if they all fall between the log's end and the next run's start, in a boot that had never
-   * slept.
+   * slept, and whose clock has not been set since the first of them.
    */
   private OptionalLong shiftOfInherited(byte[] waiting) {
     long firstMs = Long.MAX_VALUE;
@@ -231,7 +231,8 @@ final class Dating {
         boolean fits =
             shiftMs.isPresent()
                 && Boot.stayedAwake(0, run.origin().sleptMs())
-                && firstMs >= run.origin().timeMs()
+                && run.origin().unsetSinceMs() != Boot.UNTOLD
+                && firstMs >= run.origin().unsetSinceMs()
                 && firstMs >= terms.floorMs - shiftMs.getAsLong() - terms.offsetMs
                 && lastMs <= run.timeMs();
         return fits ? shiftMs : OptionalLong.empty();

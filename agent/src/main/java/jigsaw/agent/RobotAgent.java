@@ -388,8 +388,13 @@ public final class RobotAgent implements AutoCloseable {
   }
 
   static Boot boot() {
+    boolean virtual = Kernel.isVirtual();
     return new Boot(
-        Kernel.bootId().orElse(Boot.UNNAMED), () -> Kernel.sleptMs().orElse(Boot.UNTOLD));
+        Kernel.bootId().orElse(Boot.UNNAMED),
+        () -> Kernel.sleptMs().orElse(Boot.UNTOLD),
+        virtual,
+        () -> virtual ? Kernel.hardwareLeadMs().orElse(Boot.UNTOLD) : Boot.UNTOLD,
+        Kernel.clockUnsetSinceMs().orElse(Boot.UNTOLD));
   }
 
   private static int e7(double degrees) {

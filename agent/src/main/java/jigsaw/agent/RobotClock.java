@@ -51,6 +51,10 @@ public final class RobotClock {
       return mostMs - leastMs;
     }
 
+    long middleMs() {
+      return leastMs + widthMs() / 2;
+    }
+
     long missMs(long offsetMs) {
       return Math.abs(Math.clamp(offsetMs, leastMs, mostMs) - offsetMs);
     }
@@ -67,13 +71,13 @@ public final class RobotClock {
     /** The offset in this range that is nearest to the guess, and cannot be wrong by more. */
     long nearestMs(long guessMs, long errorMs) {
       return widthMs() > 2 * errorMs
-          ? leastMs + widthMs() / 2
+          ? middleMs()
           : Math.clamp(
               guessMs, Math.max(leastMs, mostMs - errorMs), Math.min(mostMs, leastMs + errorMs));
     }
 
     long bestMs(long guessMs) {
-      return missMs(guessMs) == 0 ? guessMs : leastMs + widthMs() / 2;
+      return missMs(guessMs) == 0 ? guessMs : middleMs();
     }
   }
 
@@ -81,22 +85,31 @@ public final class RobotClock {
    * What ties a run's steady clock to its machine.
    *
    * @param timeMs the steady clock's time at an uptime of zero
-   * @param sleptMs as the kernel had counted when the run began
+   * @param sleptMs as the kernel had counted when the run began. The rest is the {@link Boot}'s of
+   *     then too
    */
-  record Origin(long boot, long timeMs, long sleptMs) {
+  record Origin(
+      long boot, long timeMs, long sleptMs, boolean virtual, long hostLeadMs, long unsetSinceMs) {
     ByteWriter write(ByteWriter out) {
-      return out.int64(boot).signed(timeMs).int64(sleptMs);
+      return out.int64(boot)
+          .signed(timeMs)
+          .int64(sleptMs)
+          .bool(virtual)
+          .int64(hostLeadMs)
+          .int64(unsetSinceMs);
     }
 
     static Origin read(ByteReader in) {
-      return new Origin(in.int64(), in.signed(), in.int64());
+      return new Origin(in.int64(), in.signed(), in.int64(), in.bool(), in.int64(), in.int64());
     }
 
-    /** Whether the two steady clocks differ only by their origins: one boot, and no sleep. */
+    /** Whether the two steady clocks differ only by their origins: one boot, no sleep or pause. */
     boolean continues(Origin earlier) {
       boolean untold = sleptMs == Boot.UNTOLD || earlier.sleptMs == Boot.UNTOLD;
       return boot != Boot.UNNAMED
           && boot == earlier.boot
+          && !(virtual && timeMs - earlier.timeMs > SLACK_MS)
+          && Boot.pausedMs(earlier.hostLeadMs, hostLeadMs) == 0
           && (untold
               ? Math.abs(timeMs - earlier.timeMs) <= READING_MS
               : Boot.stayedAwake(earlier.sleptMs, sleptMs));
@@ -117,7 +130,7 @@ public final class RobotClock {
   private final LongSupplier uptimeMs;
   private final long originMs;
   private final Boot boot;
-  private final long sleptAtStartMs;
+  private final Origin origin;
   private final long toleranceMs;
   private final boolean bounded;
   private long offsetMs;
@@ -138,6 +151,7 @@ public final class RobotClock {
   private long leapSeenMs = NEVER;
   private long leaptMs;
   private long sleptSeenMs;
+  private long hostLeadSeenMs;
   private long disputedSinceMs = NEVER;
 
   RobotClock(Loop loop, Tolerance tolerance, Boot boot) {
@@ -152,13 +166,16 @@ public final class RobotClock {
   /** The second clock runs on from one process to the next for as long as the boot is the same. */
   RobotClock(LongSupplier systemMs, LongSupplier uptimeMs, Tolerance tolerance, Boot boot) {
     this.boot = boot;
-    sleptAtStartMs = boot.sleptMs().getAsLong();
-    sleptSeenMs = sleptAtStartMs;
+    sleptSeenMs = boot.sleptMs().getAsLong();
+    hostLeadSeenMs = boot.hostLeadMs().getAsLong();
     toleranceMs = Math.max(SLACK_MS, tolerance.clockMs());
     bounded = !tolerance.isNone();
     this.systemMs = systemMs;
     this.uptimeMs = uptimeMs;
     originMs = systemMs.getAsLong() - uptimeMs.getAsLong();
+    origin =
+        new Origin(
+            boot.id(), originMs, sleptSeenMs, boot.virtual(), hostLeadSeenMs, boot.unsetSinceMs());
   }
 
   long steadyMs() {
@@ -166,7 +183,7 @@ public final class RobotClock {
   }
 
   Origin origin() {
-    return new Origin(boot.id(), originMs, sleptAtStartMs);
+    return origin;
   }
 
   /** The most that the machine can have slept since it was last sure, or since the start. */
@@ -203,20 +220,43 @@ public final class RobotClock {
   public boolean isSure() {
     long gapMs = steadyMinusSystemMs();
     if (Math.abs(gapMs - systemGapMs) > SLACK_MS) {
-      leaptMs += longestSleepMs(systemGapMs - gapMs);
-      leapSeenMs = steadyMs();
-      tries = 0;
-      quickest = null;
+      leap(Math.max(longestSleepMs(systemGapMs - gapMs), newPauseMs()));
       systemGapMs = gapMs;
-      systemLeapt = true;
-      sure = false;
     }
     return sure && steadyMs() < staleFromMs;
   }
 
+  /** Comes before a sample, which would take a leap or a pause along unseen. */
+  void noticeLeaps() {
+    long pausedMs = isSure() ? 0 : newPauseMs();
+    if (pausedMs > 0) {
+      leap(pausedMs);
+    }
+  }
+
+  private void leap(long mostUncountedMs) {
+    leaptMs += mostUncountedMs;
+    leapSeenMs = steadyMs();
+    tries = 0;
+    quickest = null;
+    systemLeapt = true;
+    sure = false;
+  }
+
+  /** After the first pong, the cluster's time shows a pause better than the host's does. */
+  private long newPauseMs() {
+    if (everSure) {
+      return 0;
+    }
+    long leadMs = boot.hostLeadMs().getAsLong();
+    long pausedMs = Boot.pausedMs(hostLeadSeenMs, leadMs);
+    hostLeadSeenMs = pausedMs > 0 ? leadMs : hostLeadSeenMs;
+    return pausedMs;
+  }
+
   /**
-   * How much of a leap may have been a sleep. Before the first pong only the kernel can tell. After
-   * it the cluster's time can, even of a pause that the kernel has not seen.
+   * How much of a leap may have been a sleep. Before the first pong only the kernel can tell, and
+   * not that of a virtual machine. After it the cluster's time can.
    */
   private long longestSleepMs(long leapMs) {
     long beforeMs = sleptSeenMs;
@@ -231,7 +271,8 @@ public final class RobotClock {
       // A clock that is set back just before a sleep leaps by less than that.
       return awake || sleptMs <= byLeapMs + SLACK_MS ? byLeapMs : sleptMs;
     }
-    return awake ? 0 : sleptMs + SLEEP_ERROR_MS + sleptMs / 1000;
+    long countedMs = awake ? 0 : sleptMs + SLEEP_ERROR_MS + sleptMs / 1000;
+    return boot.virtual() ? Math.max(byLeapMs, countedMs) : countedMs;
   }
 
   boolean wasEverSure() {
@@ -246,6 +287,11 @@ public final class RobotClock {
   /** How wrong a stamp can be, if the link is too slow to hold it within the tolerance; else 0. */
   long looseByMs() {
     return bounded && errorMs() > toleranceMs ? errorMs() : 0;
+  }
+
+  /** Whether such a round trip cannot hold the stamps within the tolerance. */
+  boolean isTooSlow(long roundTripMs) {
+    return bounded && roundTripMs > 2 * toleranceMs;
   }
 
   private long errorMs() {
@@ -284,9 +330,9 @@ public final class RobotClock {
       boolean saysNothingNew = sample.missMs(offsetMs) == 0 && errorMs() < sample.widthMs() / 2;
       long aimMs = saysNothingNew ? offsetMs : aim(sample, offsetMs);
       long stepMs = Math.clamp(aimMs - offsetMs, -SLACK_MS / 2, SLACK_MS / 2);
-      settle(sample, offsetMs + stepMs, Reading.SURE);
+      Reading reading = settle(sample, offsetMs + stepMs, Reading.SURE);
       freshUntilMs = offsetMs == aimMs ? freshUntilMs : NEVER;
-      return Reading.SURE;
+      return reading;
     }
     long systemOffsetMs = -steadyMinusSystemMs();
     if (systemLeapt && sample.missMs(systemOffsetMs) == 0) {
@@ -321,17 +367,32 @@ public final class RobotClock {
     return sample.nearestMs(guessMs, toleranceMs * 2 / 3);
   }
 
+  /**
+   * A slow round trip does not show an offset by itself. If its middle and the system clock agree,
+   * the stamps are within the tolerance unless both are wrong, and alike.
+   */
+  private boolean isGuess(Sample sample, long newOffsetMs) {
+    long systemOffsetMs = -steadyMinusSystemMs();
+    return Math.abs(newOffsetMs - systemOffsetMs) > toleranceMs
+        || (!sure && Math.abs(sample.middleMs() - systemOffsetMs) > toleranceMs / 2);
+  }
+
   private Reading settle(Sample sample, long newOffsetMs, Reading reading) {
     boolean earlierHolds = everSure && !systemLeapt && sample.missMs(offsetMs) == 0;
     long earlierMs = earlierHolds ? errorMs() + Math.abs(newOffsetMs - offsetMs) : Long.MAX_VALUE;
-    checkedErrorMs = Math.min(earlierMs, sample.errorMs(newOffsetMs));
+    long errorMs = Math.min(earlierMs, sample.errorMs(newOffsetMs));
+    quickest = null;
+    tries = 0;
+    if (bounded && errorMs > toleranceMs && isGuess(sample, newOffsetMs)) {
+      sure = false;
+      return Reading.UNSURE;
+    }
+    checkedErrorMs = errorMs;
     checkedMs = steadyMs();
     // A link that is too slow anyway is no reason to wait: its stamps carry doubt.
     long spareMs = toleranceMs - checkedErrorMs;
     staleFromMs = bounded && spareMs > 0 ? checkedMs + spareMs * MS_PER_DRIFT_MS : Long.MAX_VALUE;
     everSure = true;
-    quickest = null;
-    tries = 0;
     offsetMs = newOffsetMs;
     sure = true;
     freshUntilMs = steadyMs() + FRESH_MS;

@@ -38,6 +38,7 @@ final class Timekeeper implements ClusterTime {
   private final Feeds feeds;
   private final Recorder recorder;
   private final WaitingRoom room;
+  private final Advice advice;
   private final Runnable damage;
   private final long startSteadyMs;
 
@@ -57,7 +58,9 @@ final class Timekeeper implements ClusterTime {
       SpooledLog log,
       Feeds feeds,
       Recorder recorder,
+      Advice advice,
       Runnable damage) {
+    this.advice = advice;
     this.damage = damage;
     this.clock = clock;
     this.log = log;
@@ -149,13 +152,15 @@ final class Timekeeper implements ClusterTime {
 
   @Override
   public boolean heard(long clusterMs, long roundTripMs) {
-    // This notices a leap, so that the sample does not take it along unseen.
-    var _ = clock.isSure();
+    clock.noticeLeaps();
     boolean everSure = clock.wasEverSure();
     long offsetMs = clock.offsetMs();
     long leaptMs = clock.leaptMs();
     long staleFromMs = clock.staleFromMs();
     RobotClock.Reading reading = clock.sample(clusterMs, roundTripMs);
+    if (clock.isTooSlow(roundTripMs) && (!clock.isSure() || clock.looseByMs() > 0)) {
+      advice.slowLink(clock.steadyMs());
+    }
     if (reading == RobotClock.Reading.UNSURE) {
       return false;
     }

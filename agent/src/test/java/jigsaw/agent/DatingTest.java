@@ -11,7 +11,6 @@ import jigsaw.core.log.EventType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A time is an interval. A wide one is doubt, and proves nothing. */
 class DatingTest {
@@ -79,11 +78,18 @@ class DatingTest {
     assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "it looks just like a slow clock that is set",
-      withExceptions = AssertionError.class)
-  void beforeTheFirstPongAPauseThatTheKernelMissesMovesNothing() {
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, false",
+    "true, false, true",
+    "false, true, false",
+    "false, true, true",
+    "true, true, false"
+  })
+  void beforeTheFirstPongAPauseThatTheKernelMissesMovesNothing(
+      boolean clockIsSet, boolean showsHostsClock, boolean restarts) {
+    robot.rig.virtual = true;
+    robot.rig.showsHostsClock = showsHostsClock;
     robot.rig.robot.radio().jam();
     robot.reboot(0, 0);
     robot.work(5, robot::numbered);
@@ -91,11 +97,34 @@ class DatingTest {
     robot.tell(robot.numbered(robot.picture(0)));
     robot.rig.unseenMs = 300_000;
     robot.sleep(300_000);
+    robot.rig.robot.stepClock(clockIsSet ? 0 : -300_000);
+    if (restarts) {
+      robot.restart(1000, true);
+    }
     robot.rig.robot.radio().up();
     robot.work(20, robot::numbered);
 
-    assertThat(robot.stored(EventType.COLLECT))
-        .allMatch(picture -> Math.abs(picture.timeMs() - actedMs) <= 250);
+    assertThat(robot.stored(EventType.COLLECT)).isEmpty();
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
+    assertThat(robot.doubtsPictureAt(robot.world.wallMs() - 10_000)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "-30000, false", "-30000, true"})
+  void aVirtualMachineThatWasNotPausedGetsClear(long errorMs, boolean showsHostsClock) {
+    robot.rig.virtual = true;
+    robot.rig.showsHostsClock = showsHostsClock;
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, errorMs);
+    robot.work(5, robot::numbered);
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.restart(700, true);
+    robot.work(5, robot::numbered);
+    robot.rig.robot.radio().up();
+    robot.work(20, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    robot.assertAllClear();
   }
 
   @Test

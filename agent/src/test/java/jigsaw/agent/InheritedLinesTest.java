@@ -11,7 +11,7 @@ import jigsaw.core.spec.Tolerance;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lines that an agent of 0.4.0 left waiting for the cluster's time. */
 class InheritedLinesTest implements Dating.Listener {
@@ -21,6 +21,7 @@ class InheritedLinesTest implements Dating.Listener {
 
   private final List<Line> lines = new ArrayList<>();
   private long doubtedUntilMs;
+  private long unsetSinceMs = BOOT_MS + 500;
 
   @Test
   void thoseOfThisBootAreDatedAndMakeNothingClear() {
@@ -39,12 +40,11 @@ class InheritedLinesTest implements Dating.Listener {
     assertThat(lines).singleElement().matches(line -> !line.isDated());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the spool does not show that the clock was set",
-      withExceptions = AssertionError.class)
-  void oneFromBeforeTheClockWasSetIsNotMoved() {
+  @ParameterizedTest
+  @ValueSource(longs = {Boot.UNTOLD, BOOT_MS + 90_000})
+  void oneFromBeforeTheClockWasSetIsNotMoved(long sinceMs) {
     long setByMs = 20_000;
+    unsetSinceMs = sinceMs;
     upgrade(60_000 - setByMs, 0, 0);
 
     assertThat(lines)
@@ -64,7 +64,11 @@ class InheritedLinesTest implements Dating.Listener {
   private void upgrade(long sinceBootMs, long sleptMs, long floorMs) {
     long nowMs = BOOT_MS + UPTIME_MS;
     RobotClock clock =
-        new RobotClock(() -> nowMs, () -> UPTIME_MS, Tolerance.DEFAULT, new Boot(1, () -> sleptMs));
+        new RobotClock(
+            () -> nowMs,
+            () -> UPTIME_MS,
+            Tolerance.DEFAULT,
+            new Boot(1, () -> sleptMs, false, () -> Boot.UNTOLD, unsetSinceMs));
     clock.sample(nowMs + SLOW_BY_MS, 0);
     ByteWriter waiting = new ByteWriter().choice(Line.Kind.EVENT).bool(true).text("main").varint(1);
     Event picture = Event.collect(BOOT_MS + sinceBootMs, LineRig.LAT, LineRig.LON, "imagery", "");

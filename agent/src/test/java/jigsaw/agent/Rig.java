@@ -66,6 +66,11 @@ final class Rig implements GroupListener {
   /** What even that clock has missed, as in a virtual machine that was paused. */
   long unseenMs;
 
+  /** It takes effect at the agent's next start. */
+  boolean virtual;
+
+  boolean showsHostsClock;
+
   /** As in {@link RobotAgent#recovered}. */
   long clockStopsMs = Mission.NO_END;
 
@@ -91,7 +96,13 @@ final class Rig implements GroupListener {
         host -> {
           Loop agents = host.newLoop("agent");
           loop = agents;
-          Boot kernel = new Boot(boot, () -> tellsSleeps ? sleptMs - unseenMs : Boot.UNTOLD);
+          Boot kernel =
+              new Boot(
+                  boot,
+                  () -> tellsSleeps ? sleptMs - unseenMs : Boot.UNTOLD,
+                  virtual,
+                  () -> showsHostsClock ? unseenMs - world.wallMs() % 1000 : Boot.UNTOLD,
+                  Boot.UNTOLD);
           RobotClock own =
               robotClock
                   ? new RobotClock(agents::wallMs, this::uptimeMs, mission.tolerance(), kernel)

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a robot's system clock shows, its events get the cluster's time. */
 class RobotClockTest {
@@ -164,11 +163,14 @@ class RobotClockTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"300, false", "900, true"})
-  void aLinkTooSlowToHoldTheStampsGivesDoubt(long roundTripMs, boolean inDoubt) {
-    robot.squad.pongDelayMs = roundTripMs;
-    robot.squad.welcomeDelayMs = roundTripMs;
-    robot.reboot(0, 700);
+  @CsvSource({"300, 700, false", "0, 0, true"})
+  void aLinkTooSlowToHoldTheStampsGivesDoubt(long answerMs, long errorMs, boolean inDoubt) {
+    robot.squad.pongDelayMs = answerMs;
+    robot.squad.welcomeDelayMs = answerMs;
+    if (inDoubt) {
+      robot.rig.robot.radio().delay(450_000, 0);
+    }
+    robot.reboot(0, errorMs);
     robot.work(40);
     long actedMs = robot.world.wallMs();
     robot.tell(robot.picture(0));
@@ -181,14 +183,12 @@ class RobotClockTest {
         .isEqualTo(inDoubt);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a loose stamp gets doubt beside it, but is still stored as a piece",
-      withExceptions = AssertionError.class)
-  void aLinkTooSlowToHoldTheStampsStoresNoPictureAtAWrongTime() {
-    robot.squad.pongDelayMs = 3000;
-    robot.squad.welcomeDelayMs = 3000;
-    robot.reboot(0, 1000);
+  @ParameterizedTest
+  @CsvSource({"3000, 1000", "3000, 0", "3000, -1000", "900, 700"})
+  void aLinkTooSlowToHoldTheStampsStoresNoPictureAtAWrongTime(long roundTripMs, long errorMs) {
+    robot.squad.pongDelayMs = roundTripMs;
+    robot.squad.welcomeDelayMs = roundTripMs;
+    robot.reboot(0, errorMs);
     robot.work(60);
     long actedMs = robot.world.wallMs();
     robot.tell(robot.picture(0));
@@ -196,6 +196,26 @@ class RobotClockTest {
 
     assertThat(robot.stored(EventType.COLLECT))
         .allMatch(picture -> Math.abs(picture.timeMs() - actedMs) <= 250);
+    assertThat(robot.rig.troubles).singleElement().matches(one -> one.message().contains("clock"));
+
+    robot.squad.pongDelayMs = 0;
+    robot.work(20);
+    assertPictureAt(actedMs);
+    robot.assertAllClear();
+  }
+
+  @Test
+  void onASlowLinkWhatWaitedIsStoredOnceTheRobotsClockIsSet() {
+    robot.rig.robot.radio().delay(450_000, 0);
+    robot.reboot(0, -HOUR);
+    robot.work(30);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.picture(0));
+    robot.work(5);
+    robot.rig.robot.stepClock(HOUR);
+    robot.work(20);
+
+    assertPictureAt(actedMs);
   }
 
   @Test

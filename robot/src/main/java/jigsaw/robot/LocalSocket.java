@@ -31,10 +31,10 @@ public final class LocalSocket {
   public static void serve(Path path, LineFeed feed, Consumer<String> notes)
       throws IOException, InterruptedException {
     removeIfStale(path);
+    LocalPeers peers = new LocalPeers();
     try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         InputWatch watch = new InputWatch(feed::steadyMs, feed.steadyMs())) {
       bindPrivately(server, path);
-      LocalPeers peers = new LocalPeers(server.getLocalAddress().toString());
       path.toFile().deleteOnExit();
       notes.accept("Listening for JSON lines on " + path);
       Semaphore seats = new Semaphore(MAX_CLIENTS);

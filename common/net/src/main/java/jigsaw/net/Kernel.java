@@ -1,10 +1,15 @@
 package jigsaw.net;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What Linux says of this boot. Other systems say nothing. */
 public final class Kernel {
@@ -13,6 +18,24 @@ public final class Kernel {
   /** The boot-time clock, in hundredths of a second. Unlike the monotonic one it counts sleeps. */
   private static final Path UPTIME = Path.of("/proc/uptime");
 
+  private static final Path HARDWARE_CLOCK = Path.of("/sys/class/rtc/rtc0/since_epoch");
+
+  /** One of these names the hypervisor, if there is one. Only x86 has it among its flags. */
+  private static final List<String> MAKERS =
+      List.of(
+          "/proc/cpuinfo",
+          "/sys/hypervisor/type",
+          "/sys/class/dmi/id/sys_vendor",
+          "/sys/class/dmi/id/product_name",
+          "/proc/device-tree/compatible");
+
+  private static final Pattern HYPERVISOR =
+      Pattern.compile("\\b(hypervisor|xen|QEMU|KVM|VMware|Parallels|Virtual\\w*|dummy-virt)\\b");
+
+  /** Of the fields after its name in a process's {@code stat}, its start in hundredths. */
+  private static final int START_FIELD = 19;
+
+  private static final long SAME_MS = 100;
   private static final long MOST_READING_NANOS = 20_000_000;
   private static final int READINGS = 10;
 
@@ -32,15 +55,62 @@ public final class Kernel {
     try {
       for (int i = 0; i < READINGS; i++) {
         long beforeNanos = System.nanoTime();
-        String uptime = Files.readString(UPTIME);
+        long uptimeMs = uptimeMs();
         if (System.nanoTime() - beforeNanos <= MOST_READING_NANOS) {
-          double seconds = Double.parseDouble(uptime.split(" ", 2)[0]);
-          return OptionalLong.of(Math.round(seconds * 1000) - beforeNanos / 1_000_000);
+          return OptionalLong.of(uptimeMs - beforeNanos / 1_000_000);
         }
       }
       return OptionalLong.empty();
     } catch (IOException | NumberFormatException _) {
       return OptionalLong.empty();
+    }
+  }
+
+  public static boolean isVirtual() {
+    return MAKERS.stream().map(Path::of).anyMatch(Kernel::namesHypervisor);
+  }
+
+  /** How far the hardware clock, which has whole seconds, is ahead of the time since the boot. */
+  public static OptionalLong hardwareLeadMs() {
+    try {
+      long seconds = Long.parseLong(Files.readString(HARDWARE_CLOCK).strip());
+      return OptionalLong.of(seconds * 1000 - uptimeMs());
+    } catch (IOException | NumberFormatException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /**
+   * A time since which the system clock has not been set. The first process mounts {@code /proc} as
+   * it starts, so the kernel has that one moment by both clocks.
+   */
+  public static OptionalLong clockUnsetSinceMs() {
+    try {
+      long mountedMs = Files.getLastModifiedTime(Path.of("/proc")).toMillis();
+      String stat = Files.readString(Path.of("/proc/1/stat"));
+      String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+      long startedMs = 10 * Long.parseLong(fields[START_FIELD]);
+      for (int i = 0; i < READINGS; i++) {
+        long bootMs = System.currentTimeMillis() - uptimeMs();
+        if (Math.abs(bootMs + startedMs - mountedMs) <= SAME_MS) {
+          return OptionalLong.of(mountedMs);
+        }
+      }
+      return OptionalLong.empty();
+    } catch (IOException | NumberFormatException | IndexOutOfBoundsException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  private static long uptimeMs() throws IOException {
+    return Math.round(Double.parseDouble(Files.readString(UPTIME).split(" ", 2)[0]) * 1000);
+  }
+
+  private static boolean namesHypervisor(Path file) {
+    try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
+      return lines.takeWhile(line -> !line.isEmpty()).anyMatch(HYPERVISOR.asPredicate());
+    } catch (IOException | UncheckedIOException _) {
+      return false;
     }
   }
 }

@@ -1,10 +1,12 @@
 package jigsaw.net;
 
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollDomainSocketChannel;
-import io.netty.channel.unix.DomainSocketAddress;
-import io.netty.channel.unix.Socket;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which program is at the other end of a Unix socket, on Linux. The JDK tells neither a peer's
@@ -20,15 +23,11 @@ import java.util.zip.CRC32C;
  */
 public final class LocalPeers {
   private static final Path DESCRIPTORS = Path.of("/proc/self/fd");
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_PEERCRED = 17;
 
-  private final String boundPath;
-  private Map<Path, Integer> known;
-
-  /** For a socket that was bound to that path, and has accepted nobody yet. */
-  public LocalPeers(String boundPath) {
-    this.boundPath = boundPath;
-    known = sockets();
-  }
+  private final @Nullable MethodHandle getsockopt = getsockopt();
+  private Map<Path, Integer> known = peers();
 
   /**
    * Call it once after each accept, before that connection can be closed.
@@ -38,7 +37,7 @@ public final class LocalPeers {
    */
   public OptionalLong programOfNewest() {
     Map<Path, Integer> before = known;
-    known = sockets();
+    known = peers();
     List<Integer> fresh =
         known.keySet().stream()
             .filter(inode -> !before.containsKey(inode))
@@ -48,8 +47,7 @@ public final class LocalPeers {
       return OptionalLong.empty();
     }
     try {
-      int pid = new EpollDomainSocketChannel(fresh.getFirst()).peerCredentials().pid();
-      byte[] command = Files.readAllBytes(Path.of("/proc/" + pid + "/cmdline"));
+      byte[] command = Files.readAllBytes(Path.of("/proc/" + fresh.getFirst() + "/cmdline"));
       CRC32C sum = new CRC32C();
       sum.update(command);
       return command.length == 0
@@ -60,35 +58,56 @@ public final class LocalPeers {
     }
   }
 
-  /** The descriptors of the sockets that have the path, by their inodes. */
-  private Map<Path, Integer> sockets() {
+  /** The process at the other end of each socket, by its inode, if that is another and is seen. */
+  private Map<Path, Integer> peers() {
     Map<Path, Integer> found = new HashMap<>();
-    if (!Epoll.isAvailable()) {
-      return found;
-    }
     try (DirectoryStream<Path> links = Files.newDirectoryStream(DESCRIPTORS)) {
-      for (Path link : links) {
-        addIfBound(link, found);
-      }
+      links.forEach(link -> addPeer(link, found));
     } catch (IOException _) {
-      found.clear();
+      // It is not Linux.
     }
     return found;
   }
 
-  private void addIfBound(Path link, Map<Path, Integer> found) {
+  private void addPeer(Path link, Map<Path, Integer> found) {
     try {
       Path inode = Files.readSymbolicLink(link);
-      int descriptor = Integer.parseInt(String.valueOf(link.getFileName()));
-      DomainSocketAddress address =
-          inode.toString().startsWith("socket:")
-              ? new Socket(descriptor).localDomainSocketAddress()
-              : null;
-      if (address != null && address.path().equals(boundPath)) {
-        found.put(inode, descriptor);
+      int pid = peerOf(Integer.parseInt(String.valueOf(link.getFileName())));
+      if (pid > 0 && pid != ProcessHandle.current().pid()) {
+        found.put(inode, pid);
       }
     } catch (IOException _) {
       // Another thread has closed it meanwhile.
     }
+  }
+
+  /** Returns 0 for anything but a Unix socket. */
+  private int peerOf(int descriptor) {
+    if (getsockopt == null) {
+      return 0;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment pid = arena.allocate(ValueLayout.JAVA_INT);
+      MemorySegment bytes = arena.allocateFrom(ValueLayout.JAVA_INT, Integer.BYTES);
+      int status = (int) getsockopt.invokeExact(descriptor, SOL_SOCKET, SO_PEERCRED, pid, bytes);
+      return status == 0 ? pid.get(ValueLayout.JAVA_INT, 0) : 0;
+    } catch (Throwable e) {
+      throw new IllegalStateException("getsockopt cannot be called", e);
+    }
+  }
+
+  @SuppressWarnings("restricted") // Netty needs native access too.
+  private static @Nullable MethodHandle getsockopt() {
+    Linker linker;
+    try {
+      linker = Linker.nativeLinker();
+    } catch (UnsupportedOperationException _) {
+      return null;
+    }
+    ValueLayout number = ValueLayout.JAVA_INT;
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow("getsockopt"),
+        FunctionDescriptor.of(
+            number, number, number, number, ValueLayout.ADDRESS, ValueLayout.ADDRESS));
   }
 }

@@ -35,7 +35,7 @@ class LocalPeersTest {
     List<Long> programs = new ArrayList<>();
     try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
       server.bind(UnixDomainSocketAddress.of(path));
-      LocalPeers peers = new LocalPeers(path.toString());
+      LocalPeers peers = new LocalPeers();
       for (String job : List.of("camera", "radio", "camera")) {
         Process client = start(path, job);
         try (SocketChannel _ = server.accept()) {

@@ -6,8 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import jigsaw.agent.spool.LineSource;
 import jigsaw.core.log.Concerns;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 
 /** Says once what to do about each doubt that goes on, and that only a person can end. */
 final class Advice {
@@ -18,9 +21,12 @@ final class Advice {
 
   private final Map<String, Span> spans = new HashMap<>();
   private final Set<String> given = new HashSet<>();
+  private final Supplier<Mission> mission;
   private final Consumer<String> listener;
 
-  Advice(Consumer<String> listener) {
+  /** The mission is the latest that is known. */
+  Advice(Supplier<Mission> mission, Consumer<String> listener) {
+    this.mission = mission;
     this.listener = listener;
   }
 
@@ -36,13 +42,17 @@ final class Advice {
   }
 
   void unreported(Concerns actions, long timeMs) {
-    if (actions.emissions() && lasts(Concerns.EMIT.label(), timeMs)) {
+    List<RuleSpec> rules = mission.get().rules();
+    if (actions.emissions()
+        && rules.stream().anyMatch(rule -> rule.type().equals("budget"))
+        && lasts(Concerns.EMIT.label(), timeMs)) {
       listener.accept(
           "its roster row lets it emit, and nothing reports that, so no budget in its reach can be"
               + " Clear. If it has no emitter, give the row a 'max_emit' of 0");
     }
     for (String kind : actions.kinds()) {
-      if (lasts(Concerns.collect(kind).label(), timeMs)) {
+      if (rules.stream().anyMatch(rule -> rule.kinds().contains(kind))
+          && lasts(Concerns.collect(kind).label(), timeMs)) {
         listener.accept(
             ("its roster row lets it collect %s, and nothing reports that, so no site in its reach"
                     + " can be Clear. If it cannot, take that kind from the row")

@@ -107,7 +107,7 @@ public final class Agent {
             && !mission.agents().get(log.agent()).key().equals(member.key().publicBase64());
     batcher = new Batcher(group, uplink);
     recorder = new Recorder(group, log, monitor, batcher::add);
-    Advice advice = new Advice(words -> report(Trouble.Kind.LASTING_DOUBT, words));
+    Advice advice = new Advice(this::mission, words -> report(Trouble.Kind.LASTING_DOUBT, words));
     feeds = new Feeds(group, log, recorder, advice);
     RobotClock clock = group.robotClock();
     time =

@@ -37,7 +37,11 @@ final class Sources {
   /** A program that connects again may be heard this long before its hanging up is. */
   private static final long OVERLAP_MS = 1000;
 
+  /** A line that is older than this is a backlog's, and not just slow. */
+  private static final long MOST_LAG_MS = 30_000;
+
   private static final int MAX_FEEDS = 64;
+  private static final Connection NO_CONNECTION = new Connection(0, 0);
   static final Concerns ACTIONS = Concerns.COLLECT.and(Concerns.EMIT);
 
   /**
@@ -46,6 +50,8 @@ final class Sources {
    * @param before the seats whose clients had gone when it came
    */
   private record Client(String seat, long firstMs, long lastMs, Set<String> before) {}
+
+  private record Connection(long program, long openedMs) {}
 
   private record Pair(LineSource client, LineSource seat) {}
 
@@ -59,10 +65,9 @@ final class Sources {
   private final long countsFromMs;
   private final Map<Integer, Client> clients = new LinkedHashMap<>();
   private final Map<Integer, String> feedOfClient = new HashMap<>();
-  private final Map<Integer, Long> programs = new HashMap<>();
+  private final Map<Integer, Connection> connections = new HashMap<>();
   private final Set<Integer> spoken = new HashSet<>();
   private final Set<Integer> quiet = new HashSet<>();
-  private final Set<Integer> connectedLate = new HashSet<>();
   private final Set<String> fromEarlierRun = new HashSet<>();
   private final Set<String> stuck = new HashSet<>();
   private final List<Event> raised = new ArrayList<>();
@@ -106,8 +111,7 @@ final class Sources {
     spoken.clear();
     stuck.clear();
     quiet.clear();
-    connectedLate.clear();
-    programs.clear();
+    connections.clear();
     for (LineSource connected : inState(State.QUIET)) {
       staging.remove(connected.key());
       leaveUnheard(connected.program(), connected.shown());
@@ -163,21 +167,17 @@ final class Sources {
       quiet.remove(line.client());
     } else {
       quiet.add(line.client());
-      programs.put(line.client(), line.number());
-      if (line.timeMs() > countsFromMs) {
-        connectedLate.add(line.client());
-      }
+      connections.put(line.client(), new Connection(line.number(), line.timeMs()));
     }
     noteQuiet();
   }
 
   void hangUp(Line line) {
-    connectedLate.remove(line.client());
     boolean known = spoken.remove(line.client()) || feedOfClient.containsKey(line.client());
     if (!known && line.client() != Line.SOLE_CLIENT) {
       leaveUnheard(programOf(line.client()), connectedKeys());
     }
-    programs.remove(line.client());
+    connections.remove(line.client());
     Client gone = leave(line, State.VACANT);
     for (Client other : clients.values()) {
       if (gone != null
@@ -218,7 +218,11 @@ final class Sources {
   }
 
   private long programOf(int client) {
-    return programs.getOrDefault(client, 0L);
+    return connections.getOrDefault(client, NO_CONNECTION).program;
+  }
+
+  private long openedMs(int client) {
+    return connections.getOrDefault(client, NO_CONNECTION).openedMs;
   }
 
   private List<String> connectedKeys() {
@@ -432,7 +436,7 @@ final class Sources {
     match(line);
     boolean prompt =
         log.floorMs() == 0
-            && !connectedLate.contains(line.client())
+            && openedMs(line.client()) <= countsFromMs
             && Math.max(startMs, line.timeMs() - silenceMs) <= countsFromMs;
     if (!tookOver && heldBy(client) == null && !prompt && unvouched != null) {
       doubtGap(0, vouchesFromMs(line), unvouched);
@@ -498,7 +502,8 @@ final class Sources {
       LineSource next = seat.heldBy(holders.getOrDefault(seat.key(), ""));
       staging.put(next);
       if (next.isHeld() && !seat.isHeld()) {
-        doubtGap(seat.throughMs(), vouchesFromMs(cause), reportedBy(seat));
+        long fromMs = vouchesFromMs(clientIn(next.holder()), cause.timeMs());
+        doubtGap(seat.throughMs(), fromMs, reportedBy(seat));
         dropLocator(seat.key());
       }
     }
@@ -565,8 +570,20 @@ final class Sources {
     return staging.sources().stream().filter(source -> source.state() == state).toList();
   }
 
+  private int clientIn(String seat) {
+    return clients.keySet().stream()
+        .filter(client -> Objects.requireNonNull(clients.get(client)).seat.equals(seat))
+        .findAny()
+        .orElseThrow();
+  }
+
   private long vouchesFromMs(Line line) {
-    return Math.min(Math.max(line.timeMs(), startMs), clockMs.getAsLong());
+    return vouchesFromMs(line.client(), line.timeMs());
+  }
+
+  /** Whatever time a client's word has, the agent has heard it only since it connected. */
+  private long vouchesFromMs(int client, long saidMs) {
+    return Math.min(Math.max(saidMs, Math.max(startMs, openedMs(client))), clockMs.getAsLong());
   }
 
   private void count(Line line) {
@@ -585,29 +602,36 @@ final class Sources {
     LineSource next = line.concerns() == null ? feed : feed.concerning(line.concerns());
     long number = line.number();
     if (number - (line.kind() == Line.Kind.EVENT ? 1 : 0) != feed.number()) {
-      number = closesGap(line) ? number : feed.number();
-      long fromMs = Math.min(feed.throughMs(), line.earliestMs());
+      // A feed may report some things later than others, so what it lost may be the newer.
+      long untilMs = Math.clamp(clockMs.getAsLong(), line.timeMs(), line.timeMs() + MOST_LAG_MS);
+      number = closesGap(line, feed, untilMs) ? number : feed.number();
+      long fromMs =
+          line.hasEvent() ? Math.min(feed.throughMs(), line.earliestMs()) : feed.throughMs();
       Concerns lost =
           feed.number() == 0 ? reportedBy(next) : reportedBy(next).and(reportedBy(feed));
-      if (line.timeMs() >= off.beganMs()) {
+      if (untilMs >= off.beganMs()) {
         off.end(fromMs);
       }
       if (lost.position()) {
         // Its "not moved" is since a fix that may be lost, whatever fix another source has given.
         staging.setLocator("");
       }
-      raised.add(Event.blind(fromMs, 0, 0, line.timeMs() + 1, lost));
+      raised.add(Event.blind(fromMs, 0, 0, Math.max(fromMs, untilMs) + 1, lost));
     }
     State state = line.kind() == Line.Kind.END ? State.ENDED : State.PRESENT;
     staging.put(next.in(state).numbered(number).through(line.earliestMs()));
   }
 
-  /** An action may be reported late, and the lines that were lost before it be of later times. */
-  private boolean closesGap(Line line) {
+  /**
+   * Whether doubt until then covers the lost lines. If it ends before they were missed, that takes
+   * a backlog's line in its order, and no action, which may be reported late.
+   */
+  private boolean closesGap(Line line, LineSource feed, long untilMs) {
     long seenMs = gapsSeenMs.computeIfAbsent(keyOf(line), _ -> clockMs.getAsLong());
     boolean closes =
-        !(line.hasEvent() && StandIns.isAction(line.event()))
-            || line.timeMs() >= seenMs - RobotClock.SLACK_MS;
+        untilMs >= seenMs - RobotClock.SLACK_MS
+            || (line.timeMs() >= Math.max(feed.throughMs(), countsFromMs)
+                && !(line.hasEvent() && StandIns.isAction(line.event())));
     if (closes) {
       gapsSeenMs.remove(keyOf(line));
     }

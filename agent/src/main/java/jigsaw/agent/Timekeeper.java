@@ -209,6 +209,10 @@ final class Timekeeper implements ClusterTime {
       }
       return Receipt.FULL;
     }
+    if (overflowed) {
+      // The loss so far comes first, or this line would vouch for that time.
+      stage(Line.of(Line.Kind.LOST, clock.nowMs()), sure);
+    }
     stage(line, sure);
     if (!line.takesNumber()) {
       return Receipt.NOTED;

@@ -3,6 +3,7 @@ package jigsaw.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.RangeSet;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,26 @@ class LongBacklogTest {
 
     assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
     assertThat(robot.squad.blinds()).isNotEmpty();
+  }
+
+  @Test
+  void aGreetingWhileThereIsNoRoomVouchesForNothingThatWasRefused() {
+    LineRig robot = new LineRig(1, 10_000, -1000, new AgentSettings(16 << 10, 3000));
+    robot.squad.refusing.addAll(List.of(0, 1, 2));
+    for (int line = 0; line < 2 * LINES; line++) {
+      robot.tell(robot.position(0).from(1));
+      robot.world.runFor(9);
+    }
+    robot.work(5, line -> line.from(1));
+    long actedMs = robot.world.wallMs();
+    assertThat(robot.tell(robot.picture(0).from(1))).isEqualTo(Receipt.FULL);
+    robot.work(5, line -> line.from(1));
+    robot.tell(robot.alive().concerning(Concerns.EMIT).from(2));
+    robot.work(5, line -> line.from(1));
+    robot.squad.refusing.clear();
+    robot.work(30, line -> line.from(1));
+
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
   }
 
   @Test

@@ -4,10 +4,13 @@ import static jigsaw.agent.LineRig.LAT;
 import static jigsaw.agent.LineRig.LON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A marker needs a positive word, and nobody vouches for another. */
 class SourcesTest {
@@ -42,6 +45,42 @@ class SourcesTest {
 
     assertThat(robot.doubtsPictureAt(robot.mission.startsMs() + 1000)).isTrue();
     assertThat(robot.doubtsPictureAt(robot.mission.startsMs() + 3000)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientThatComesBackWithAnOldLineDoesNotVouchForItsAbsence(boolean inSeconds) {
+    Line greeting = robot.alive().concerning(CAMERA.and(Concerns.EMIT).and(Concerns.POSITION));
+    robot.tell(greeting.from(1));
+    robot.work(8, line -> line.from(1));
+    robot.tell(greeting.from(1));
+    robot.tell(HANG_UP.from(1));
+    robot.world.runFor(8000);
+    long backMs = robot.world.wallMs();
+    robot.tell(OPEN.from(2));
+    Line old = inSeconds ? Line.of(Line.Kind.ALIVE, backMs / 1000) : robot.position(8100);
+    robot.tell(old.concerning(Objects.requireNonNull(greeting.concerns())).from(2));
+    robot.work(15, line -> line.from(2));
+
+    assertThat(robot.doubtsPictureAt(backMs - 7000)).isTrue();
+    assertThat(robot.doubtsPictureAt(backMs - 100)).isTrue();
+    assertThat(robot.doubtsPictureAt(backMs + 3000)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSkippedNumberMayBeOfALaterTimeThanTheLineThatShowsIt(boolean inSeconds) {
+    robot.work(8, _ -> robot.numbered(robot.position(1500)));
+    long actedMs = robot.world.wallMs();
+    robot.number++;
+    if (inSeconds) {
+      robot.tell(robot.numbered(Line.of(Line.Kind.ALIVE, actedMs / 1000)));
+    }
+    robot.work(15, _ -> robot.numbered(robot.position(1500)));
+
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
+    assertThat(robot.doubtsPictureAt(actedMs + 3000)).isFalse();
+    assertThat(robot.stored(EventType.OTHER)).as("late records").isEmpty();
   }
 
   @Test

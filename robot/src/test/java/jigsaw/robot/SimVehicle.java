@@ -39,6 +39,7 @@ final class SimVehicle {
   /** Whether each of its streams runs. */
   final List<Boolean> streams = new ArrayList<>();
 
+  boolean tellsOfStreams = true;
   boolean hasFix = true;
 
   /** A router numbers the packets that it passes on, so a lost one leaves no gap. */
@@ -113,7 +114,7 @@ final class SimVehicle {
               ? CameraCapFlags.CAMERA_CAP_FLAGS_CAPTURE_VIDEO
               : CameraCapFlags.CAMERA_CAP_FLAGS_CAPTURE_IMAGE;
       send(camera, CameraInformation.builder().timeBootMs(bootMs()).flags(can).build());
-      for (int i = 0; i < streams.size(); i++) {
+      for (int i = 0; i < streams.size() && tellsOfStreams; i++) {
         send(
             camera,
             VideoStreamStatus.builder()

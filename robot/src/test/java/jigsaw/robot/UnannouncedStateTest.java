@@ -128,6 +128,23 @@ class UnannouncedStateTest {
   }
 
   @Test
+  void aStreamIsDoubtWhileOnlyTheStatusOfCapturesComes() {
+    Trip trip = new Trip(CAMERA);
+    trip.vehicle.streams.add(false);
+    trip.fly(15_000);
+    trip.vehicle.tellsOfStreams = false;
+    trip.fly(300);
+    trip.vehicle.streams.set(0, true);
+    trip.fly(10_000);
+    trip.vehicle.streams.set(0, false);
+    trip.vehicle.tellsOfStreams = true;
+    trip.fly(15_000);
+
+    trip.assertImageryShows(15_300, 25_300);
+    assertThat(trip.after(28_000)).isNotEmpty().allMatch(one -> one.type() == EventType.POSITION);
+  }
+
+  @Test
   void anEstimateOfAVehicleThatStreamsNoGpsStatusIsNoFix() {
     Trip trip = new Trip(CAMERA);
     trip.vehicle.hasFix = false;

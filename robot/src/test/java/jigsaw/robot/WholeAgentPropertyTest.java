@@ -45,6 +45,7 @@ class WholeAgentPropertyTest {
     int budget = RobotTruth.DEEDS.indexOf(RobotTruth.EMIT);
 
     assertThat(story.truth.actions).anyMatch(action -> action.deed.equals(RobotTruth.EMIT));
+    assertThat(story.toString()).containsOnlyOnce("give the row a 'max_emit' of 0");
     assertThat(StoryCheck.of(story))
         .allMatch(
             one ->

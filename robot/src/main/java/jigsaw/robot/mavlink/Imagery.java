@@ -157,7 +157,7 @@ final class Imagery {
             video(() -> recordings.obeyed(dated, obeyed.recording()), 0, nowMs, out);
         case MayRecord _ -> recordings.mayRecord(dated);
         case Ordered ordered -> recordings.ordered(ordered.component(), ordered.mayStart());
-        case StreamsTold _ -> recordings.streamsTold(dated);
+        case StreamsTold _ -> recordings.streamsTold(dated, streams.isEmpty());
         case Abilities can -> recordings.abilities(dated, can);
         case Streaming stream when stream.on() -> {
           long sinceMs = recordings.streamUnseenSinceMs(dated);

@@ -54,6 +54,11 @@ final class Recordings {
 
     long streamRoundMs;
     long earlierStreamRoundMs;
+    boolean streamRoundWasIdle;
+
+    /** It tells of its streams again and again while none runs, so it does when it is asked. */
+    boolean answersOfStreams;
+
     boolean hasSaidRecording;
     Abilities can = new Abilities(true, true);
     boolean hasToldAbilities;
@@ -102,10 +107,12 @@ final class Recordings {
 
   /** The first moment that is not known, if all was known up to that time. */
   long notKnownSinceMs(long timeMs) {
-    return cameras.values().stream()
-        .filter(this::isOverdue)
-        .mapToLong(camera -> camera.statusMs)
-        .reduce(timeMs, Math::min);
+    long sinceMs = timeMs;
+    for (Camera camera : cameras.values()) {
+      sinceMs = Math.min(sinceMs, isOverdue(camera) ? camera.statusMs : timeMs);
+      sinceMs = Math.min(sinceMs, areStreamsOverdue(camera) ? camera.streamRoundMs : timeMs);
+    }
+    return sinceMs;
   }
 
   /** The earliest that the sender can have begun what it now tells of, if it tells when asked. */
@@ -132,6 +139,7 @@ final class Recordings {
     Camera camera = camera(id);
     return camera.state == State.NOT_KNOWN
         || isOverdue(camera)
+        || areStreamsOverdue(camera)
         || (camera.streamUnheard && camera.can.streams())
         || (id == Frame.AUTOPILOT && mayHideVideo(camera));
   }
@@ -142,6 +150,10 @@ final class Recordings {
         camera.state == State.IDLE && camera.startPending && camera.can.records();
     return (mayHaveRolled || (areAsked && camera.answersRegularly))
         && nowMs - camera.statusMs > ANSWER_MS;
+  }
+
+  private boolean areStreamsOverdue(Camera camera) {
+    return areAsked && camera.answersOfStreams && nowMs - camera.streamRoundMs > ANSWER_MS;
   }
 
   /** ArduPilot starts video on arming, by a switch and in a mission, and still reports it idle. */
@@ -159,10 +171,15 @@ final class Recordings {
     cameras.values().forEach(Camera::missed);
   }
 
-  void streamsTold(DatedFrame from) {
+  void streamsTold(DatedFrame from, boolean noneRuns) {
     Camera camera = cameras.get(from.frame().component());
     if (camera != null) {
       if (from.timeMs() - camera.streamRoundMs > SAME_ANSWER_MS) {
+        camera.answersOfStreams |=
+            noneRuns
+                && camera.streamRoundWasIdle
+                && from.timeMs() - camera.streamRoundMs <= ANSWER_MS;
+        camera.streamRoundWasIdle = noneRuns;
         camera.earlierStreamRoundMs = camera.streamRoundMs;
         camera.streamRoundMs = from.timeMs();
       }

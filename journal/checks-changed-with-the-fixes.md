@@ -5,6 +5,9 @@ An independent tester (a model) that had not made the change read each of these,
 | check | change | second reading |
 |---|---|---|
 | the oracle's anchors | An event without a fix [ends an `off`](bugs/blind-in-off-has-no-reach.md), so reach grows from it | strict enough; the contract still says that reach grows from `until` |
+| `SuccessionTest`, `DatingTest`, `InheritedLinesTest`: four cases that were expected to fail | Each had the very input of a healthy case. They now give the agent what the kernel tells it: each client's program, that the machine is virtual, since when its clock is unset. `LineStreamTest` opens its client itself | none yet |
+| `RobotClockTest.aLinkTooSlowToHoldTheStampsGivesDoubt` | Its slow case demanded a picture that was stored [450 ms from its time](bugs/slow-link-guesses-the-time.md). It now has an even link and a right clock, and the next test has the old figures | none yet |
+| `MavlinkFeedTest.putsEachSendersPiecesTogether` | Its vehicle goes on after the burst, which is [not dated before](bugs/first-burst-taken-for-prompt.md) | none yet |
 | the oracle's `FixGaps` | A silence before a broken `off`'s `until` is late doubt, as any other is. Seed 214 of `EnginePropertyTest` under a tolerance had called its mark wrong | **slightly loose**: gaps count as late until `until`, even after an early return |
 | the oracle's `Closeness` | Under `tolerance: none`, in a trace with late records, a cell may be too close if a [late fix](bugs/late-fix-completes-crowd.md) could overfill it | stricter about breaches, but **loose under `none`**: it never demands that doubt |
 | the simulation's `ACKNOWLEDGED_SURVIVES` | no waiver in a move | stricter |

@@ -12,11 +12,16 @@ In both, the system clock leaps forward and the steady clock does not. The lines
 A sleep before the first pong is still doubt, since the kernel times it with a clock of whole seconds. After the first pong the kernel is not asked:
 the cluster's time shows how much was slept.
 
-No clock of the machine shows a pause that its kernel does not count, as of a virtual machine. Before the first pong nothing can tell that from a clock that was slow all along.
+## A virtual machine
+
+Its kernel does not count a pause, so there any leap forward may be one. If nothing sets the system clock afterwards, the hardware clock still shows the pause, since most hypervisors run it by the host's.
+With neither, each clock reads just as on a machine whose clock was slow all along. The agent takes it for that, since doubt would cost every such start its first lines.
 
 ## Lines that 0.4.0 left waiting
 
 Such a line has only its time by the system clock. The spool is the same, byte for byte, whether that clock was right or was set after the old agent stopped.
-So no rule is right in both cases. The agent believes the time, as it does the `t` of any late line, if the kernel does not speak against it: all
-the lines lie in this boot, after the log's end, and the machine has never slept. Their span is in doubt as well, so no Clear rests on them.
-A clock that was set in that very boot moves them by as much, as it did in 0.4.0. Taking them all for doubt was tried, and lost the Violations of a plain upgrade.
+So the agent believes the time only if the kernel speaks for it: all
+the lines lie in this boot, after the log's end, the machine has never slept, and its clock has not been set. Their span is in doubt as well, so no Clear rests on them.
+
+The last shows in `/proc`. Its own time is the system clock's when the first process mounted it, and that process's start is given since the boot. If the two agree with today's clocks within 100 ms,
+nothing has set the clock since. If not, it may only have been mounted late, and the lines are doubt all the same. Taking them all for doubt was tried, and lost the Violations of a plain upgrade.

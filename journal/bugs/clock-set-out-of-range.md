@@ -5,4 +5,4 @@
 - **Cause.** Any leap forward counted as a possible sleep.
 - **Fix.** [The kernel says whether it slept](../sleep-or-set-clock.md), also between two runs.
 - **Test.** `RobotClockTest.aRobotThatBootsOutOfRangeWithAWrongClockIsDatedWhenItActed` and `whatAnEarlierRunRecordedOutOfRangeIsDelivered`.
-- **Cost.** A virtual machine that is paused before the first pong, and then has its clock set, gets its earlier lines moved, as in 0.4.0.
+- **Cost.** It holds only on real hardware, since [a virtual machine's kernel misses a pause](paused-virtual-machine.md).

@@ -10,4 +10,4 @@
 
 **Test.** `WholeAgentPropertyTest`.
 
-**Cost.** On a link whose every round trip takes over 4 s, lines wait in the spool. On one that is slow but quicker than that, stamps are still recorded under doubt, and can prove a Violation.
+**Cost.** On a link whose every round trip takes over 4 s, lines wait in the spool. So they do on [a less slow one](slow-link-guesses-the-time.md), if the robot's clock disagrees.

@@ -5,4 +5,4 @@
 - **Cause.** An earlier run's lines were dated only if that run had noted its boot, which 0.4.0 does not.
 - **Fix.** [They keep their time](../sleep-or-set-clock.md#lines-that-040-left-waiting) if they fit this boot.
 - **Test.** `InheritedLinesTest`.
-- **Cost.** Their span is in doubt too. If the clock was set between the two runs they are moved, as in 0.4.0.
+- **Cost.** Their span is in doubt too. If [the clock may have been set](clock-set-before-upgrade.md) since, they are only doubt.

@@ -10,4 +10,6 @@
 
 **Test.** `WholeAgentPropertyTest.aVehiclesEmissionIsInDoubtAndItsOtherRulesGetClear`.
 
-**Cost.** `max_emit` has no limit by default. Until its row says 0, a vehicle logs a `blind` about every 2 s, and blocks the budgets in its reach.
+**Cost.** `max_emit` has no limit by default. Until its row says 0, a vehicle logs a `blind` about every 2 s, and blocks the budgets in its reach. If the mission has one, the agent says what to do.
+
+**Tried.** Nothing else can be right. The roster says that it may emit, and nobody reports that. A default of 0, or a 0 from `import`, would clear every budget for a vehicle with a radio.

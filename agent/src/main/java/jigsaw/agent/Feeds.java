@@ -44,6 +44,7 @@ final class Feeds {
   private final Deque<Wait> waits = new ArrayDeque<>(0);
   private boolean heard;
   private long heardMs;
+  private long fixedMs;
   private long gathersUntilMs;
   private long drainsUntilMs;
   private long nextWaitingMs = Long.MAX_VALUE;
@@ -277,10 +278,12 @@ final class Feeds {
   private Receipt place(Line line) {
     Event event = line.event();
     undatedFix = null;
+    boolean fixes = event.hasFix() && event.type() != EventType.BLIND;
+    fixedMs = fixes ? Math.max(fixedMs, event.timeMs()) : fixedMs;
     if (line.isDated()) {
       return Receipt.of(store(event));
     }
-    undatedFix = event.hasFix() && event.type() != EventType.BLIND ? event : null;
+    undatedFix = fixes && event.timeMs() >= fixedMs ? event : null;
     long fromMs = Math.max(line.earliestMs(), Math.min(countsFromMs, event.timeMs()));
     return Receipt.undated(store(StandIns.of(event, fromMs, event.timeMs())));
   }

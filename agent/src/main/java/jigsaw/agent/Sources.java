@@ -542,7 +542,8 @@ final class Sources {
   /** From now on the two count as one program, whose next client must do the job of both. */
   private void mergeIntoHolder(LineSource held) {
     LineSource holder = source(held.holder()).showing(held.isUnheard() ? List.of() : held.shown());
-    unheardBeside(held.key()).forEach(seat -> staging.put(seat.showing(List.of(holder.key()))));
+    unheardBeside(held.key()).forEach(seat -> staging.put(seat.showing(List.of(held.holder()))));
+    holder = holder.program() == 0 ? holder.run(held.program(), false) : holder;
     staging.put(holder.concerns().isAll() ? holder.concerning(held.concerns()) : holder);
     forget(held.key());
   }

@@ -90,7 +90,9 @@ final class Succession {
    * position, and all else that it gave before.
    */
   private static boolean mayBeOneProgram(LineSource client, LineSource seat, boolean sole) {
-    if (seat.program() == 0 || isSameProgram(client.program(), seat.program())) {
+    if (seat.program() == 0
+        || client.program() == 0
+        || isSameProgram(client.program(), seat.program())) {
       return true;
     }
     return sole

@@ -66,6 +66,13 @@ class MavlinkFeedTest {
         one.send(ByteBuffer.wrap(bytes, at, 32), to);
         other.send(ByteBuffer.wrap(bytes, at, 32), to);
       }
+      // A burst is dated only once the vehicle is heard again.
+      for (int i = 41; i < 140 && events.isEmpty(); i++) {
+        Thread.sleep(100);
+        out.reset();
+        vehicle.send2(1, 1, GlobalPositionInt.builder().timeBootMs(i * 100L).lat(i).lon(1).build());
+        one.send(ByteBuffer.wrap(out.toByteArray()), to);
+      }
       for (int i = 1; i <= 40; i++) {
         assertThat(events.poll(10, TimeUnit.SECONDS)).extracting(Event::latE7).isEqualTo(i);
       }

@@ -32,7 +32,8 @@ class WholeAgentPropertyTest {
   @ValueSource(
       longs = {
         17, 83, 139, 229, 262, 280, 369, 391, 569, 693, 1466, 1893, 3423, 3454, 4497, 6037, 8574,
-        20384, 20869, 22150, 23325, 25003, 101317, 101697, 105769
+        20384, 20869, 22150, 23325, 25003, 101317, 101697, 105769, 201005, 201017, 201516, 201767,
+        202361
       })
   void aSeedThatFoundABugKeepsEveryPromise(long seed) {
     assertThat(brokenBy(seed)).isEmpty();

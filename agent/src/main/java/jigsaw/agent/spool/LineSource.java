@@ -30,7 +30,7 @@ public record LineSource(
   /**
    * What is known of a seat's client apart from its lines.
    *
-   * @param program as its connection told, or 0 if it came on none
+   * @param program as its connection told, or 0 if it came on none, or on one of an earlier run
    * @param follows when it came, the only other source was a vacant seat of the same program
    */
   public record Peer(long program, boolean follows) {

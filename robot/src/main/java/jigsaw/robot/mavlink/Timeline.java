@@ -60,7 +60,7 @@ final class Timeline {
       if (position.reading() == BootClock.Reading.FRESH
           && position.frame().message() instanceof GlobalPositionInt at) {
         BootClock.Epoch epoch = Objects.requireNonNull(position.epoch());
-        if (nowMs - settleMs < epoch.startedMs) {
+        if (!isSettled(epoch, nowMs)) {
           return dated;
         }
         sentMs = Math.min(sentMs, epoch.timeOf(at.timeBootMs()));
@@ -86,6 +86,15 @@ final class Timeline {
   /** All that still waits when the feed ends. */
   List<DatedFrame> finish() {
     return take(Long.MAX_VALUE);
+  }
+
+  /** A stalled link's packets come at once, so silence after them says nothing of their delay. */
+  private boolean isSettled(BootClock.Epoch epoch, long nowMs) {
+    return nowMs == Long.MAX_VALUE
+        || waiting.stream()
+            .filter(later -> later.timeMs() - settleMs >= epoch.startedMs)
+            .anyMatch(
+                later -> later.reading() != null || later.timeMs() < nowMs - POSITION_WAIT_MS);
   }
 
   private @Nullable DatedFrame nextPosition() {

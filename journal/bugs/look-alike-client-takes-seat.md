@@ -1,0 +1,15 @@
+# Another program that sent the same lines ended the doubt about a dead client
+
+**Found by** a reading of the code.
+
+**How it showed.** A camera with no `concerns` died. A radio connected and said `alive`, as the camera had, and the site was Clear.
+
+**Cause.** Nothing but its lines described a client.
+
+**Fix.** `LocalPeers` asks the kernel for each peer's command line. Unless both name their `concerns`, only the same program takes a seat, or one that names every action. Each program that hangs up unheard has a seat of its own.
+
+**Test.** `SuccessionTest.anotherProgramIsNotTheCameraWhateverItSends`, seen to fail, and `LocalPeersTest`.
+
+**Cost.** Beside other clients, one with no `concerns` whose command line changes, or is hidden by a container, leaves doubt until it is retired. The agent says how. Two programs behind one command are still one to the agent: see [the limits](../agent-limits.md).
+
+**Tried.** Letting no such client come back was rejected: two plain clients would never be Clear after a restart. Asking for the same program also of a client from an earlier run, whose lines had waited, left lasting doubt in three of 2,500 seeds.

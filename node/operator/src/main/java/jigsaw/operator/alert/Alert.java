@@ -115,12 +115,13 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
   }
 
   /** The labels are the alert's identity, so they hold nothing that changes while it fires. */
-  ObjectNode forAlertmanager(String mission, String console, long nowMs) {
+  ObjectNode forAlertmanager(AlertOrigin origin, long nowMs) {
     ObjectNode alert = Json.MAPPER.createObjectNode();
     String kind = content.path("kind").asString();
     ObjectNode labels = alert.putObject("labels").put("alertname", "jigsaw_" + kind);
-    labels.put("mission", mission);
+    labels.put("mission", origin.mission());
     ObjectNode annotations = alert.putObject("annotations").set("summary", content.get("summary"));
+    annotations.put(AlertOrigin.CLUSTER_ANNOTATION, origin.cluster());
     if (!kind.equals("heartbeat")) {
       Stream.of("id", "rule", "place", "squad", "node", SEVERITY)
           .filter(content::has)
@@ -135,7 +136,7 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
             ? (endsMs != 0 ? endsMs : nowMs + INDEFINITELY_MS)
             : pastEndMs(startsMs, endsMs, nowMs);
     alert.put("startsAt", Times.format(startsMs)).put("endsAt", Times.format(toldEndMs));
-    return alert.put("generatorURL", link(console));
+    return alert.put("generatorURL", link(origin.console()));
   }
 
   /** An end that Alertmanager takes at once, whatever its clock says. */

@@ -36,8 +36,7 @@ final class AlertSender {
   private final PendingAlerts outbox;
   private final Receiver receiver;
   private final ForgottenAlerts forgotten;
-  private final String mission;
-  private final String console;
+  private final AlertOrigin origin;
 
   /** Of the alerts that are still due, by id. */
   private final Map<String, Failure> failures = new ConcurrentHashMap<>();
@@ -49,13 +48,12 @@ final class AlertSender {
 
   private volatile Round round = new Round(0, 0);
 
-  AlertSender(AlertRoute route, Deliveries deliveries, String mission, String console) {
+  AlertSender(AlertRoute route, Deliveries deliveries, AlertOrigin origin) {
     this.route = route;
     this.outbox = new PendingAlerts(route, deliveries);
     this.receiver = isWebhook() ? route.receiver() : route.receiver().under("/api/v2/alerts");
-    this.forgotten = new ForgottenAlerts(route, receiver, deliveries, mission);
-    this.mission = mission;
-    this.console = console;
+    this.forgotten = new ForgottenAlerts(route, receiver, deliveries, origin);
+    this.origin = origin;
   }
 
   /** Why the latest of the waiting alerts failed, or empty. */
@@ -143,11 +141,11 @@ final class AlertSender {
       Alert alert = alerts.getFirst();
       status =
           receiver.post(
-              alert.forWebhook(mission, console),
+              alert.forWebhook(origin.mission(), origin.console()),
               Map.of("Idempotency-Key", alert.id() + "-" + alert.state()));
     } else {
       ArrayNode body = Json.MAPPER.createArrayNode();
-      alerts.forEach(alert -> body.add(alert.forAlertmanager(mission, console, nowMs)));
+      alerts.forEach(alert -> body.add(alert.forAlertmanager(origin, nowMs)));
       status = receiver.post(body, Map.of());
     }
     if (status / 100 != 2) {

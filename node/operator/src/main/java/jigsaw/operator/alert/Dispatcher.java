@@ -16,6 +16,7 @@ import jigsaw.mission.control.Restores;
 import jigsaw.operator.SavedState;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentTracker;
+import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -36,6 +37,7 @@ public final class Dispatcher {
   private static final long SAVE_EVERY_MS = 10_000;
 
   private final int self;
+  private final long clusterId;
   private final IncidentTracker tracker;
   private final Supplier<Configuration> configuration;
   private final Supplier<ClusterClient> cluster;
@@ -55,6 +57,7 @@ public final class Dispatcher {
 
   public Dispatcher(
       int self,
+      long clusterId,
       IncidentTracker tracker,
       Supplier<Configuration> configuration,
       Supplier<ClusterClient> cluster,
@@ -62,6 +65,7 @@ public final class Dispatcher {
       Disk disk) {
     this.clockMs = clockMs;
     this.self = self;
+    this.clusterId = clusterId;
     this.tracker = tracker;
     this.configuration = configuration;
     this.cluster = cluster;
@@ -188,11 +192,13 @@ public final class Dispatcher {
 
   private AlertSender newAlertSender(AlertRoute route, Configuration now) {
 
+    List<String> consoles =
+        now.placement().nodes().stream().map(Placement.Node::consoleAddress).toList();
     return new AlertSender(
         route,
         deliveries,
-        now.mission().name(),
-        now.placement().nodes().get(self).consoleAddress());
+        new AlertOrigin(
+            now.mission().name(), "%016x".formatted(clusterId), consoles.get(self), consoles));
   }
 
   /** The routes that no earlier member is able to serve. It asks only as many as it must. */

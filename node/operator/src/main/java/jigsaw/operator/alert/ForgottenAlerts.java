@@ -29,7 +29,7 @@ final class ForgottenAlerts {
   private final AlertRoute route;
   private final Receiver alertmanager;
   private final Deliveries deliveries;
-  private final String mission;
+  private final AlertOrigin origin;
 
   /** 0 while the cluster does not judge. */
   private long dueMs;
@@ -37,11 +37,12 @@ final class ForgottenAlerts {
   /** The restore whose alerts have been ended. */
   private volatile long endedForMs;
 
-  ForgottenAlerts(AlertRoute route, Receiver alertmanager, Deliveries deliveries, String mission) {
+  ForgottenAlerts(
+      AlertRoute route, Receiver alertmanager, Deliveries deliveries, AlertOrigin origin) {
     this.route = route;
     this.alertmanager = alertmanager;
     this.deliveries = deliveries;
-    this.mission = mission;
+    this.origin = origin;
   }
 
   /** Returns the thread that it has started, if a try is due. */
@@ -86,7 +87,7 @@ final class ForgottenAlerts {
   private boolean isForgotten(JsonNode alert, long restoredMs) {
     JsonNode labels = alert.path("labels");
     return labels.path("alertname").asString("").startsWith("jigsaw_")
-        && labels.path("mission").asString("").equals(mission)
+        && origin.hasSent(alert)
         && labels.has("id")
         && startsMs(alert) < restoredMs
         && !deliveries.hasFired(labels.get("id").asString());

@@ -28,6 +28,7 @@ import jigsaw.files.text.Times;
 import jigsaw.mission.control.Configuration;
 import jigsaw.operator.ScriptedShift;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,7 +114,7 @@ class AlertSenderTest {
     Deliveries restarted = new Deliveries();
     restarted.restore(new ByteReader(copied.snapshot().toBytes()));
     AlertSender second =
-        new AlertSender(AlertRoute.in(configuration).getFirst(), restarted, "m", "https://n2/");
+        new AlertSender(AlertRoute.in(configuration).getFirst(), restarted, origin("n2"));
 
     round(second, 50_000);
     assertThat(endOf(accepted.getLast())).isGreaterThan(shift.nowMs);
@@ -147,7 +148,7 @@ class AlertSenderTest {
     order.putArray("regions").add("south");
     AlertRoute route =
         AlertRoute.in(AlertRoute.adding(order).applyTo(configuration, 1).next()).getFirst();
-    AlertSender south = new AlertSender(route, deliveries, "m", "https://n1/");
+    AlertSender south = new AlertSender(route, deliveries, origin("n1"));
     shift.hear(crowded(0, 1));
     round(south, 0);
     assertThat(accepted).isEmpty();
@@ -312,6 +313,7 @@ class AlertSenderTest {
     round(alertSender, 0);
     ObjectNode known = (ObjectNode) accepted.getFirst();
     ObjectNode forgotten = relabelled(known, "id", "0123456789ab");
+    ObjectNode ofEarlierRelease = annotated(relabelled(known, "id", "ours"), null);
     restoredMs = shift.nowMs + 1000;
     listed =
         List.of(
@@ -319,6 +321,10 @@ class AlertSenderTest {
                 forgotten,
                 relabelled(forgotten, "mission", "another"),
                 relabelled(forgotten, "alertname", "DiskFull"),
+                annotated(relabelled(forgotten, "id", "theirs"), "another cluster"),
+                annotated(relabelled(forgotten, "id", "old"), null)
+                    .put("generatorURL", "https://x/"),
+                ofEarlierRelease,
                 relabelled(known, "id", "new").put("startsAt", Times.format(restoredMs)))
             .toString();
     doubtSinceMs = 1;
@@ -333,7 +339,20 @@ class AlertSenderTest {
     round(alertSender, ForgottenAlerts.PAUSE_MS);
     assertThat(accepted.stream().filter(alert -> endOf(alert) < shift.nowMs - 60_000))
         .map(alert -> alert.get("labels"))
-        .containsExactly(forgotten.get("labels"));
+        .containsExactly(forgotten.get("labels"), ofEarlierRelease.get("labels"));
+  }
+
+  static AlertOrigin origin(String node) {
+    return new AlertOrigin(
+        "m", "ours", "https://" + node + "/", List.of("https://n1/", "https://n2/"));
+  }
+
+  private static ObjectNode annotated(ObjectNode alert, @Nullable String cluster) {
+    ObjectNode annotations = alert.withObject("annotations").without("cluster");
+    if (cluster != null) {
+      annotations.put("cluster", cluster);
+    }
+    return alert;
   }
 
   private static ObjectNode relabelled(ObjectNode alert, String label, String value) {
@@ -386,7 +405,7 @@ class AlertSenderTest {
         AlertRoute.in(configuration.withSetting("alert-route-1/pager", stored)).getFirst();
     shift.hear(crowded(0, 1), crowded(1, 1));
     deliveries.add(shift.incidents().getLast().id() + "+pager", Deliveries.UNDATED);
-    round(new AlertSender(route, deliveries, "m", "https://n1/"), 0);
+    round(new AlertSender(route, deliveries, origin("n1")), 0);
 
     // The first is only refreshed, under the labels that it has had.
     assertThat(accepted)
@@ -399,7 +418,7 @@ class AlertSenderTest {
     ObjectNode order = Json.MAPPER.createObjectNode().put("name", "pager").put("url", url);
     configuration =
         AlertRoute.adding(order.put("format", format)).applyTo(configuration, ++shift.nowMs).next();
-    return new AlertSender(AlertRoute.in(configuration).getFirst(), deliveries, "m", "https://n1/");
+    return new AlertSender(AlertRoute.in(configuration).getFirst(), deliveries, origin("n1"));
   }
 
   private String url(String userInfo) {
@@ -423,7 +442,7 @@ class AlertSenderTest {
   }
 
   private JsonNode labels() {
-    return Alert.firing(shift.only(), 1).forAlertmanager("m", "https://n1/", 0).path("labels");
+    return Alert.firing(shift.only(), 1).forAlertmanager(origin("n1"), 0).path("labels");
   }
 
   private List<String> told() {

@@ -65,7 +65,9 @@ final class ScriptedPager {
           pending.due(new AlertInputs(incidents, shift.notes(), Map.of(), false, 0, 0, nowMs))) {
         messages.add(alert.forWebhook("m", ""));
         List<Object> identity =
-            List.of(route.url(), alert.forAlertmanager("m", "", nowMs).path("labels"));
+            List.of(
+                route.url(),
+                alert.forAlertmanager(AlertSenderTest.origin("n1"), nowMs).path("labels"));
         active.compute(identity, (_, _) -> alert.firing() ? alert : null);
         pending.delivered(alert, nowMs, nowMs);
       }

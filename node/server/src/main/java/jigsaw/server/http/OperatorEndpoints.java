@@ -90,7 +90,9 @@ final class OperatorEndpoints implements AutoCloseable {
         new Derived<>(current, now -> new IncidentAcknowledgements(now.audit()));
     tracker =
         new IncidentTracker(queries, () -> current.get().mission(), names, notes, clockMs, disk);
-    dispatcher = new Dispatcher(node.index(), tracker, current, cluster, clockMs, disk);
+    dispatcher =
+        new Dispatcher(
+            node.index(), node.trust().clusterId(), tracker, current, cluster, clockMs, disk);
     threads =
         List.of(
             thread("incidents", () -> tracker.follow(listener)),

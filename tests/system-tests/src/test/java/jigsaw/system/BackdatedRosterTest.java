@@ -2,6 +2,7 @@ package jigsaw.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
@@ -12,20 +13,18 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.query.Rollup;
 import jigsaw.mission.query.Selection;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One agent of each post is silent, so no place is decided and a change may be dated back. */
 class BackdatedRosterTest {
   private final SimulatedCluster cluster = new SimulatedCluster(1, 60_000, Mission.NO_END);
   private final Mission mission = cluster.mission;
+  private final AgentSpec sealed = mission.agents().getFirst();
 
   @Test
   void aClearSquadThatGainsAnAgentStaysClearAndIsMarked() {
-    AgentSpec sealed = mission.agents().getFirst();
-    cluster.agents.stream()
-        .filter(agent -> mission.agents().get(agent.index).squad().equals(sealed.squad()))
-        .forEach(agent -> agent.mark(cluster.lastEndedWindow()));
-    cluster.world.runFor(3000);
-    assertThat(firstWindowOf(sealed.squad()).answer()).isEqualTo(Answer.CLEAR);
+    sealTheFirstSquad();
 
     List<AgentSpec> added = List.of(like(sealed, sealed.squad(), 100), like(sealed, "new", 101));
     cluster.order(
@@ -38,6 +37,52 @@ class BackdatedRosterTest {
         .returns(Answer.CLEAR, Rollup::answer)
         .returns(Evidence.LOST, Rollup::evidence);
     assertThat(firstWindowOf("new").answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void aClearAgentThatIsEnrolledAgainStaysClearAndIsMarked() {
+    sealTheFirstSquad();
+    AgentSpec silent = mission.agents().get(1);
+
+    for (AgentSpec agent : List.of(sealed, silent)) {
+      String key = Posts.key(100 + mission.agents().indexOf(agent)).publicBase64();
+      cluster.order(MissionChanges.enrolAgain(agent.name(), key, null, mission.startsMs()));
+      cluster.world.runFor(3000);
+    }
+
+    assertThat(firstWindowOf(Rollup.Level.AGENT, sealed.name()))
+        .returns(Answer.CLEAR, Rollup::answer)
+        .returns(Evidence.LOST, Rollup::evidence);
+    assertThat(firstWindowOf(Rollup.Level.AGENT, silent.name()).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClearSquadWhoseAgentsAreAllReplacedStaysClearAndIsMarked(boolean theyMove) {
+    sealTheFirstSquad();
+    List<AgentSpec> roster = new ArrayList<>(List.of(like(sealed, sealed.squad(), 100)));
+    for (AgentSpec agent : mission.agents()) {
+      if (!agent.squad().equals(sealed.squad())) {
+        roster.add(agent);
+      } else if (theyMove) {
+        roster.add(agent.withGroups("elsewhere", agent.region()));
+      }
+    }
+
+    cluster.order(MissionChanges.apply(mission.withAgents(roster), mission.startsMs()));
+    cluster.world.runFor(3000);
+
+    assertThat(firstWindowOf(sealed.squad()))
+        .returns(Answer.CLEAR, Rollup::answer)
+        .returns(Evidence.LOST, Rollup::evidence);
+  }
+
+  private void sealTheFirstSquad() {
+    cluster.agents.stream()
+        .filter(agent -> mission.agents().get(agent.index).squad().equals(sealed.squad()))
+        .forEach(agent -> agent.mark(cluster.lastEndedWindow()));
+    cluster.world.runFor(3000);
+    assertThat(firstWindowOf(sealed.squad()).answer()).isEqualTo(Answer.CLEAR);
   }
 
   private static AgentSpec like(AgentSpec other, String squad, int key) {
@@ -55,11 +100,15 @@ class BackdatedRosterTest {
   }
 
   private Rollup firstWindowOf(String squad) {
+    return firstWindowOf(Rollup.Level.SQUAD, squad);
+  }
+
+  private Rollup firstWindowOf(Rollup.Level level, String name) {
     Selection first =
         new Selection(
             Selection.ALL.rule(), "", mission.startsMs(), mission.endOf(mission.firstWindow()));
-    return cluster.await(cluster.queries(0).rollups(Rollup.Level.SQUAD, first)).stream()
-        .filter(rollup -> rollup.name().equals(squad))
+    return cluster.await(cluster.queries(0).rollups(level, first)).stream()
+        .filter(rollup -> rollup.name().equals(name))
         .findFirst()
         .orElseThrow();
   }

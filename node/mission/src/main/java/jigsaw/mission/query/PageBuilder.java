@@ -214,12 +214,16 @@ final class PageBuilder {
 
       RangeSet backdated = decider.view().backdated(span.place());
       for (int i = 0; i < backdated.rangeCount(); i++) {
+        long firstMs = mission.startOf(backdated.first(i));
+        long lastMs = Math.min(toMs, mission.endOf(backdated.last(i)));
         records.add(
-            RollupSweep.backdated(
-                agent.over(
-                    Math.max(markedToMs, mission.startOf(backdated.first(i))),
-                    Math.min(toMs, mission.endOf(backdated.last(i)))),
-                coverage));
+            RollupSweep.backdated(agent.over(Math.max(markedToMs, firstMs), lastMs), coverage));
+        if (!service.earlierRows().isEmpty()) {
+          records.add(RollupSweep.formerMember(agent.over(firstMs, Math.min(markedToMs, lastMs))));
+        }
+      }
+      if (service.leaves()) {
+        records.add(RollupSweep.formerMember(agent.over(service.leavesMs(), markedToMs)));
       }
     }
     return records;

@@ -33,6 +33,7 @@ final class RollupSweep {
     AT_RISK,
     CONTRADICTED,
     BACKDATED,
+    FORMER,
     UNAVAILABLE
   }
 
@@ -83,6 +84,29 @@ final class RollupSweep {
    */
   static Verdict backdated(Verdict.Subject about, Coverage agent) {
     return Verdict.questionedClear(about, List.of(agent.missingAs(Missing.Cause.FOLDING)));
+  }
+
+  /**
+   * Says that the agent is sealed in windows for which a change took it out of service, or out of
+   * its squad or region. It may have been all that their Clear rested on.
+   */
+  static Verdict formerMember(Verdict.Subject about) {
+    return Verdict.questionedClear(
+        about,
+        List.of(
+            new Missing(
+                about.place(), 1, Missing.OPEN, about.fromMs(), Missing.Cause.DECLARED_LOST)));
+  }
+
+  static boolean isOfFormerMember(Verdict verdict) {
+    return verdict.rule() == Verdict.LIMITS
+        && verdict.answer() == Answer.CLEAR
+        && verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.DECLARED_LOST);
+  }
+
+  /** It gives the roll-up no window that it would not have had. */
+  void addFormerMember(Verdict.Subject about) {
+    mark(about, Count.FORMER);
   }
 
   private static boolean isBackdated(Verdict verdict) {
@@ -163,7 +187,7 @@ final class RollupSweep {
       if (toMs == null
           || change.getKey() < firstMs
           || toMs > lastMs
-          || Arrays.stream(counts).sum() == 0) {
+          || Arrays.stream(counts).sum() == counts[Count.FORMER.ordinal()]) {
         run = null;
         continue;
       }
@@ -189,7 +213,7 @@ final class RollupSweep {
       answer = Answer.CLEAR;
     } else if (Rollups.isOfAgents(level)
         && !unavailable
-        && any.test(Count.CLEAR)
+        && (any.test(Count.CLEAR) || (any.test(Count.FORMER) && any.test(Count.BACKDATED)))
         && counts[Count.CLEAR.ordinal()] + counts[Count.BACKDATED.ordinal()] == places) {
       return new Outcome(Answer.CLEAR, Evidence.LOST, false, any.test(Count.CONTRADICTED), false);
     }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Verdict;
 
 /**
@@ -53,9 +54,13 @@ final class Rollups implements ScanReducer<List<Rollup>> {
   @Override
   public void add(VerdictScan.Page page) {
     for (Verdict verdict : page.verdicts()) {
-      split(
-          verdict.subject(),
-          (sweep, part) -> sweep.add(verdict.over(part.fromMs(), part.toMs(), verdict.events())));
+      if (!RollupSweep.isOfFormerMember(verdict)) {
+        split(
+            verdict.subject(),
+            (sweep, part) -> sweep.add(verdict.over(part.fromMs(), part.toMs(), verdict.events())));
+      } else if (isOfAgents(level)) {
+        split(verdict.subject(), (_, part) -> formerSweepOf(part).addFormerMember(part));
+      }
     }
     page.unavailable().forEach(about -> split(about, RollupSweep::addUnavailable));
   }
@@ -80,6 +85,20 @@ final class Rollups implements ScanReducer<List<Rollup>> {
           sweepOf(about.rule(), about.place(), fromMs),
           new Verdict.Subject(about.rule(), about.place(), fromMs, toMs));
     }
+  }
+
+  /** That of the agent's last row in service, or else of the row that a change replaced. */
+  private RollupSweep formerSweepOf(Verdict.Subject part) {
+    ServicePeriod service = mission.service(part.place());
+    long changedMs =
+        service.isOverBy(part.fromMs())
+            ? service.leavesMs()
+            : service.earlierRows().stream()
+                .mapToLong(ServicePeriod.Row::untilMs)
+                .filter(untilMs -> untilMs <= part.fromMs())
+                .max()
+                .orElse(0);
+    return sweepOf(Verdict.LIMITS, part.place(), changedMs - 1);
   }
 
   private RollupSweep sweepOf(int rule, int place, long timeMs) {

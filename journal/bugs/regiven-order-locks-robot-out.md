@@ -7,7 +7,7 @@
 **Cause.** The command made a new pair each time, though the folder held the one that the robot had.
 
 **Fix.** While a restore is in doubt, `mission apply`, `key rotate` and `agent reenrol` take the first key that the folder made for that name after the last which the
-cluster knows. `key revoke` always makes a new one: an unused key may be the stolen one.
+cluster knows. `key revoke` [has its own rule](regiven-revoke-locks-robot-out.md), since an unused key may be the stolen one.
 
 **Test.** `DisasterTest.ordersThatAreGivenAgainNameTheKeysThatTheRobotsHave`. The tester's script failed before; the test was written with the fix.
 

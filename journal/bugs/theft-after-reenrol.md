@@ -1,9 +1,15 @@
-# A thief's Clears stay unmarked if the agent was enrolled again before the theft (open)
+# A thief's Clears stayed unmarked if the agent was enrolled again before the theft
 
 **Found by** an independent tester (a model).
 
-**Cause.** `KeyTheft.logsIn` leaves out a log whose service was over at the theft, though it still owed markers.
+**How it showed.** A stolen key sealed the windows that its replaced log still owed. They became Clear, stayed so after `key revoke`, and could be proved.
+The key could also seal them after the revocation.
 
-**Left to try.** Date each log's revocation by itself. One date for all logs would mark every Clear since the old log's loss when only the new key is stolen.
+**Cause.** A revocation left out a log whose service was over at the theft, though it still owed markers.
 
-**Test.** `tests/known/readers/theft_after_reenrol.py`, expected to fail.
+**Fix.** It covers every log of the name, each from where that log was sealed at the theft (`Thefts`). One date for all would have marked every Clear since
+the old log's loss. A replaced log that nobody has sealed since marks nothing.
+
+**Test.** The three cases of a replaced log in `StolenKeyTest`. Two were seen to fail, and the third guards against too many marks. The tester's script passes.
+
+**Cost.** The order needs the shard of each earlier log. The spool of a replaced log cannot be delivered after a revocation.

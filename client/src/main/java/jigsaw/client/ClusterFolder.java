@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -34,6 +35,8 @@ public final class ClusterFolder extends SettingsFolder {
   private static final String AGENT_KEYS = "secrets/agents.keys";
   private static final String KEY_RING = "key-ring.bin";
   private static final String LATEST_MISSION = "latest-mission.bin";
+  private static final String GIVEN_REVOCATIONS = "given-revocations.bin";
+  private static final int GIVEN_REVOCATIONS_FORMAT = 1;
 
   private ClusterFolder(Path path) {
     super(path);
@@ -122,6 +125,34 @@ public final class ClusterFolder extends SettingsFolder {
           .forEach(key -> unused.put(agent, key));
     }
     return unused;
+  }
+
+  /** Oldest first. */
+  public List<GivenRevocation> givenRevocations() {
+    if (!Files.exists(path().resolve(GIVEN_REVOCATIONS))) {
+      return List.of();
+    }
+    return read(
+        GIVEN_REVOCATIONS,
+        bytes -> {
+          ByteReader in = new ByteReader(bytes);
+          in.version(GIVEN_REVOCATIONS_FORMAT, "the revocations");
+          return in.list(GivenRevocation::read);
+        });
+  }
+
+  public void keep(GivenRevocation given) {
+    inTurn(
+        () -> {
+          List<GivenRevocation> all = new ArrayList<>(givenRevocations());
+          all.add(given);
+          write(
+              GIVEN_REVOCATIONS,
+              new ByteWriter()
+                  .u8(GIVEN_REVOCATIONS_FORMAT)
+                  .list(all, GivenRevocation::write)
+                  .toBytes());
+        });
   }
 
   /** Adds private keys, by agent name, to those that the folder holds. */

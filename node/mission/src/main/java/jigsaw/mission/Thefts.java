@@ -1,7 +1,9 @@
 package jigsaw.mission;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import jigsaw.core.change.KeyTheft;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -12,18 +14,24 @@ public final class Thefts {
   private Thefts() {}
 
   /**
-   * The time from which a key that was stolen at {@code stolenMs} must count for nothing. It fails
-   * if the agent's shard cannot be reached, unless the theft lies before the agent's service.
+   * For each log of that name, the time from which a key that was stolen at {@code stolenMs} must
+   * count for nothing. It fails if a log's shard cannot be reached, unless the theft lies before
+   * that log's service.
    */
-  public static CompletableFuture<Long> distrustedFromMs(
+  public static CompletableFuture<KeyTheft> dated(
       Mission mission, MissionQueries queries, String name, long stolenMs) {
     int agent = new Roster(mission).agentNamed(name);
-    List<Integer> logs = agent < 0 ? List.of() : new KeyTheft(agent, stolenMs).logsIn(mission);
-    return logs.stream()
-        .filter(log -> mission.joinsMs(log) < stolenMs)
-        .map(log -> queries.unsealedFromMsAt(log, stolenMs))
-        .reduce(
-            CompletableFuture.completedFuture(stolenMs),
-            (some, more) -> some.thenCombine(more, Math::min));
+    Map<Integer, Long> fromMs = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            (agent < 0 ? List.<Integer>of() : KeyTheft.logsOf(mission, agent))
+                .stream()
+                    .filter(log -> mission.joinsMs(log) < stolenMs)
+                    .map(
+                        log ->
+                            queries
+                                .unsealedFromMsAt(log, stolenMs)
+                                .thenAccept(unsealedMs -> fromMs.put(log, unsealedMs)))
+                    .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> new KeyTheft(Map.copyOf(fromMs)));
   }
 }

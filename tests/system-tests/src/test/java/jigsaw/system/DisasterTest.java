@@ -162,13 +162,18 @@ class DisasterTest {
   void ordersThatAreGivenAgainNameTheKeysThatTheRobotsHave() throws Exception {
     Path backup = temp.resolve("backup");
     order("cluster", "backup", backup);
+    long stolenMs = System.currentTimeMillis() - 5000;
+    order("key", "revoke", mission.agents().get(1).name(), "--stolen", stolenMs);
     List<KeyRing.Key> lost = rotateTwice();
+    String successor = cluster.folder().latestMission().agents().get(1).key();
     restoreAll(backup);
     cluster.up();
 
+    order("key", "revoke", mission.agents().get(1).name(), "--stolen", stolenMs);
     assertThat(rotateTwice())
         .extracting(KeyRing.Key::base64)
         .isEqualTo(lost.stream().map(KeyRing.Key::base64).toList());
+    assertThat(cluster.folder().latestMission().agents().get(1).key()).isEqualTo(successor);
   }
 
   private List<KeyRing.Key> rotateTwice() throws Exception {

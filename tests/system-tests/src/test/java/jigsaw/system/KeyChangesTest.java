@@ -67,9 +67,9 @@ class KeyChangesTest {
   void aClearRestsOnTheAgentsThatCouldHaveBeenThere() {
     Mission mission = Posts.mission(2, 0, Mission.NO_END);
     Verdict run = Verdict.clear(new Verdict.Subject(Posts.CROWDING, 0, 0, 60_000), false);
-    assertThat(new DependentClears(mission, 0).of(run, 25_000))
+    assertThat(new DependentClears(mission, 0, 25_000).of(run))
         .contains(run.over(20_000, 60_000, List.of()));
-    assertThat(new DependentClears(mission, 0).of(run, 60_000)).isEmpty();
-    assertThat(new DependentClears(mission, Posts.CREW).of(run, 25_000)).isEmpty();
+    assertThat(new DependentClears(mission, 0, 60_000).of(run)).isEmpty();
+    assertThat(new DependentClears(mission, Posts.CREW, 25_000).of(run)).isEmpty();
   }
 }

@@ -98,6 +98,10 @@ final class SimulatedCluster {
     return Objects.requireNonNull(nodes.get(node)).missionTier().queries();
   }
 
+  Mission latestMission() {
+    return Objects.requireNonNull(nodes.get(0)).administration().current().mission();
+  }
+
   void order(Administration.Change change) {
     Order order = new Order("order at " + world.wallMs(), "a test", "change", "to see");
     await(Objects.requireNonNull(nodes.get(0)).administration().commit(order, change));

@@ -1,15 +1,20 @@
 package jigsaw.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import jigsaw.core.change.KeyTheft;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.Thefts;
 import jigsaw.mission.control.KeyChanges;
+import jigsaw.mission.control.MissionChanges;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;
 
@@ -80,12 +85,60 @@ class StolenKeyTest {
     assertThat(distrustedFromMs(cluster.world.wallMs() - 2000))
         .isGreaterThanOrEqualTo(theftMs - Posts.WINDOW_MS);
 
-    cluster.order(
-        KeyChanges.revoke(thief.name, NEW_KEY.publicBase64(), theftMs, distrustedFromMs(theftMs)));
-    cluster.world.runFor(1000);
+    revokeAsStolenAt(theftMs);
+
     assertThat(cluster.verdict(Posts.CROWDING, 0, window).missing())
         .extracting(Missing::cause)
         .containsExactly(Missing.Cause.REVOKED_KEY);
+  }
+
+  @Test
+  void aReplacedLogThatTheThiefHasSealedIsMarked() {
+    long window = replaceTheSilentLog();
+    long theftMs = cluster.world.wallMs();
+    thief.connect(0).mark(cluster.lastEndedWindow());
+    cluster.world.runFor(3000);
+    assertThat(cluster.verdict(Posts.CROWDING, 0, window).isAllClear()).isTrue();
+
+    revokeAsStolenAt(theftMs);
+
+    assertThat(cluster.verdict(Posts.CROWDING, 0, window).missing())
+        .extracting(Missing::agent, Missing::cause)
+        .containsExactly(tuple(thief.index, Missing.Cause.REVOKED_KEY));
+    assertThat(cluster.verdict(Posts.CROWDING, 0, cluster.mission.firstWindow()).isAllClear())
+        .isTrue();
+  }
+
+  @Test
+  void aReplacedLogCannotBeSealedAfterTheRevocation() {
+    long window = replaceTheSilentLog();
+    revokeAsStolenAt(cluster.world.wallMs());
+
+    thief.connect(0).mark(cluster.lastEndedWindow());
+    cluster.world.runFor(3000);
+
+    assertThat(cluster.verdict(Posts.CROWDING, 0, window).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void aReplacedLogThatNobodySealedMarksNoClear() {
+    SimulatedCluster old = new SimulatedCluster(1, 600_000, Mission.NO_END);
+    ScriptedAgent lost = old.agents.getFirst();
+    // It starts 20 m from its cell, and its last fix is over 3 km away.
+    long fixMs = old.mission.startsMs() + 540_000;
+    lost.send(lost.record(Event.position(fixMs, Posts.latE7(0) + 300_000, Posts.LON_E7)));
+    lost.mark(old.mission.windowOf(fixMs));
+    old.world.runFor(1000);
+    old.order(MissionChanges.enrolAgain(lost.name, key(101), null, MissionChanges.SOON));
+    old.world.runFor(3 * Posts.WINDOW_MS);
+    old.agents.stream().skip(1).forEach(agent -> agent.connect(0).mark(old.lastEndedWindow()));
+    old.world.runFor(3000);
+    long window = old.mission.windowOf(fixMs) + 2;
+    assertThat(old.verdict(Posts.CROWDING, 0, window).isAllClear()).isTrue();
+
+    revokeAsStolenAt(old, old.world.wallMs());
+
+    assertThat(old.verdict(Posts.CROWDING, 0, window).isAllClear()).isTrue();
   }
 
   @Test
@@ -120,6 +173,32 @@ class StolenKeyTest {
     assertAwaitsNewKey(cluster.verdict(Posts.CROWDING, 0, window));
   }
 
+  /** Returns a window that the old log owes. It has sealed the first. */
+  private long replaceTheSilentLog() {
+    thief.mark(cluster.mission.firstWindow());
+    cluster.order(MissionChanges.enrolAgain(thief.name, key(101), null, MissionChanges.SOON));
+    cluster.world.runFor(3 * Posts.WINDOW_MS);
+    othersMark(cluster.lastEndedWindow());
+    long window = cluster.mission.firstWindow() + 2;
+    assertThat(cluster.verdict(Posts.CROWDING, 0, window).evidence()).isEqualTo(Evidence.LOST);
+    return window;
+  }
+
+  private static String key(int seed) {
+    return Posts.key(seed).publicBase64();
+  }
+
+  private void revokeAsStolenAt(long theftMs) {
+    revokeAsStolenAt(cluster, theftMs);
+  }
+
+  private void revokeAsStolenAt(SimulatedCluster on, long theftMs) {
+    CompletableFuture<KeyTheft> dated =
+        Thefts.dated(on.latestMission(), on.queries(0), thief.name, theftMs);
+    on.order(KeyChanges.revoke(thief.name, NEW_KEY.publicBase64(), theftMs, on.await(dated)));
+    on.world.runFor(2000);
+  }
+
   private void assertAwaitsNewKey(Verdict verdict) {
     assertThat(verdict.answer()).isEqualTo(Answer.UNKNOWN);
     assertThat(verdict.missing())
@@ -146,7 +225,9 @@ class StolenKeyTest {
   }
 
   private long distrustedFromMs(long theftMs) {
-    return cluster.await(
-        Thefts.distrustedFromMs(cluster.mission, cluster.queries(0), thief.name, theftMs));
+    return cluster
+        .await(Thefts.dated(cluster.mission, cluster.queries(0), thief.name, theftMs))
+        .fromMs()
+        .getOrDefault(thief.index, theftMs);
   }
 }

@@ -1,27 +1,32 @@
 package jigsaw.core.change;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
 
-/** Another has had an agent's keys since some time. */
-public record KeyTheft(int agent, long stolenMs) {
-  /** The agent's log, and those that bore its name before and were still in service then. */
-  public List<Integer> logsIn(Mission mission) {
-    List<Integer> logs = new ArrayList<>(List.of(agent));
-    for (int log = mission.service(agent).earlierLog();
-        log != ServicePeriod.FIRST_LOG && !mission.service(log).isOverBy(stolenMs);
-        log = mission.service(log).earlierLog()) {
-      logs.add(log);
-    }
-    return logs;
+/**
+ * Another has had the keys of some logs.
+ *
+ * @param fromMs by log, from when its seals may be the thief's
+ */
+public record KeyTheft(Map<Integer, Long> fromMs) {
+  public KeyTheft(int log, long fromMs) {
+    this(Map.of(log, fromMs));
   }
 
-  /** The mission's next version, in which those logs count as sealed only up to the theft. */
+  /** The agent's log, and then all that bore its name before. */
+  public static List<Integer> logsOf(Mission mission, int agent) {
+    return Stream.iterate(
+            agent, log -> log != ServicePeriod.FIRST_LOG, log -> mission.service(log).earlierLog())
+        .toList();
+  }
+
+  /** The mission's next version, in which each log counts as sealed only up to its time. */
   public Amendment amend(Mission current) {
     MissionDraft draft = new MissionDraft(current);
-    logsIn(current).forEach(log -> draft.revoke(log, stolenMs));
+    fromMs.forEach(draft::revoke);
     return draft.finish(Mission.NO_END);
   }
 }

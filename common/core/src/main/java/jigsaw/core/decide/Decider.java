@@ -470,7 +470,9 @@ public final class Decider {
           runner.index(i, now);
         });
     for (int agent : new TreeSet<>(mission.history().revocations().keySet())) {
-      if (changed && mission.history().revokesAfter(savedChangeNumber, agent)) {
+      if (changed
+          && mission.history().revokesAfter(savedChangeNumber, agent)
+          && !isReplacedUnsealed(agent)) {
         questionClearsOf(agent);
       }
     }
@@ -479,6 +481,15 @@ public final class Decider {
           mission.windowOf(mission.history().agreesWithUntilMs(savedChangeNumber)), now.ended());
     }
     hints.anyMayBeHot();
+  }
+
+  /**
+   * Whether a later log has taken its name, and nobody has sealed it since it owed markers. Every
+   * shard hears the seals of a log that is lost.
+   */
+  private boolean isReplacedUnsealed(int log) {
+    long sealedMs = Math.max(coverage.sealed(log).revokedThroughMs(), mission.joinsMs(log));
+    return sealedMs == mission.trustedUntilMs(log) && mission.isReplaced(log);
   }
 
   /** A thief may have signed any position, so only the roster's bounds where the agent has been. */

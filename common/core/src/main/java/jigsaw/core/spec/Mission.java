@@ -89,6 +89,11 @@ public record Mission(
     return earlier == ServicePeriod.FIRST_LOG ? 1 : 1 + logNumber(earlier);
   }
 
+  /** Whether its name has been enrolled again. */
+  public boolean isReplaced(int log) {
+    return history.services().values().stream().anyMatch(later -> later.earlierLog() == log);
+  }
+
   /** The start of the agent's first window. */
   public long joinsMs(int agent) {
     return Math.max(startOf(firstWindow()), service(agent).joinsMs());

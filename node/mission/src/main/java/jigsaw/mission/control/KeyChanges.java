@@ -40,34 +40,50 @@ public final class KeyChanges {
    * new version of the mission, so that each shard stops believing them at one entry of its log.
    */
   public static Administration.Change revoke(String agent, String newKey, long stolenMs) {
-    return revoke(agent, newKey, stolenMs, stolenMs);
+    return revoke(agent, newKey, stolenMs, new KeyTheft(Map.of()));
   }
 
-  /** The same from {@code fromMs}, which is earlier if the agent owed markers at the theft. */
+  /** The same, with earlier times for those of its logs that owed markers at the theft. */
   public static Administration.Change revoke(
-      String agent, String newKey, long stolenMs, long fromMs) {
+      String name, String newKey, long stolenMs, KeyTheft dated) {
     return (current, nowMs) -> {
       if (stolenMs > nowMs) {
         throw new RefusedChangeException("the time of the theft lies in the future");
       }
-      String note =
-          "the earlier ones are revoked from "
-              + Instant.ofEpochMilli(fromMs)
-              + (fromMs < stolenMs ? ", since it was sealed no further at the theft" : "");
-      Outcome replaced = replace(current, Map.of(agent, newKey), 0, fromMs, note);
       Mission mission = current.mission();
-      KeyTheft theft = new KeyTheft(new Roster(mission).agentNamed(agent), fromMs);
+      int agent = new Roster(mission).agentNamed(name);
+      long fromMs = dated.fromMs().getOrDefault(agent, stolenMs);
+      Outcome replaced =
+          replace(
+              current,
+              Map.of(name, newKey),
+              0,
+              fromMs,
+              "the earlier ones are " + revokedFrom(fromMs, stolenMs));
       Map<Integer, List<KeyRing.Key>> changed = new TreeMap<>(replaced.next().keys().changed());
-      for (int log : theft.logsIn(mission)) {
-        if (log != theft.agent()) {
-          changed.put(log, limited(current.keys().of(mission, log), 0, fromMs));
+      List<String> changes = new ArrayList<>(replaced.changes());
+      Map<Integer, Long> logsFromMs = new TreeMap<>();
+      for (int log : KeyTheft.logsOf(mission, agent)) {
+        long logFromMs = dated.fromMs().getOrDefault(log, stolenMs);
+        logsFromMs.put(log, logFromMs);
+        if (log != agent) {
+          changed.put(log, limited(current.keys().of(mission, log), 0, logFromMs));
+          changes.add(
+              "~ agent %s: the keys of its log %d are %s"
+                  .formatted(name, mission.logNumber(log), revokedFrom(logFromMs, stolenMs)));
         }
       }
       Outcome amended =
-          MissionChanges.amending((known, _) -> theft.amend(known))
+          MissionChanges.amending((known, _) -> new KeyTheft(logsFromMs).amend(known))
               .applyTo(current.withKeys(new KeyRing(changed)), nowMs);
-      return new Outcome(amended.next(), replaced.changes());
+      return new Outcome(amended.next(), changes);
     };
+  }
+
+  private static String revokedFrom(long fromMs, long stolenMs) {
+    return "revoked from "
+        + Instant.ofEpochMilli(fromMs)
+        + (fromMs < stolenMs ? ", since it was sealed no further at the theft" : "");
   }
 
   /**
@@ -79,11 +95,11 @@ public final class KeyChanges {
       List<String> changes = new ArrayList<>();
       for (Map.Entry<Integer, RevokedKeys.Theft> entry :
           revoked.unknownTo(current.mission(), current.keys()).entrySet()) {
-        KeyTheft theft = new KeyTheft(entry.getKey(), entry.getValue().stolenMs());
+        int log = entry.getKey();
+        long stolenMs = entry.getValue().stolenMs();
+        KeyTheft theft = new KeyTheft(log, stolenMs);
         Map<Integer, List<KeyRing.Key>> changed = new TreeMap<>(next.keys().changed());
-        changed.put(
-            theft.agent(),
-            succeeded(next.keys().of(next.mission(), theft.agent()), entry.getValue(), revoked));
+        changed.put(log, succeeded(next.keys().of(next.mission(), log), entry.getValue(), revoked));
         next =
             MissionChanges.amending((known, _) -> theft.amend(known))
                 .applyTo(next.withKeys(new KeyRing(changed)), nowMs)
@@ -91,8 +107,7 @@ public final class KeyChanges {
         changes.add(
             "~ agent %s: its stolen keys are revoked from %s"
                 .formatted(
-                    next.mission().agents().get(theft.agent()).name(),
-                    Instant.ofEpochMilli(theft.stolenMs())));
+                    next.mission().agents().get(log).name(), Instant.ofEpochMilli(stolenMs)));
       }
       if (changes.isEmpty()) {
         throw new RefusedChangeException("those keys are all revoked");

@@ -5,6 +5,7 @@ import java.util.Optional;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 
 /**
@@ -14,15 +15,32 @@ import jigsaw.core.verdict.Verdict;
 public final class DependentClears {
   private final Rulebook rulebook;
   private final int agent;
+  private final long sinceMs;
+  private final boolean replaced;
 
-  public DependentClears(Mission mission, int agent) {
+  public DependentClears(Mission mission, int agent, long sinceMs) {
     this.rulebook = new Rulebook(mission);
     this.agent = agent;
+    this.sinceMs = sinceMs;
+    replaced = mission.service(agent).isOverBy(sinceMs) && mission.isReplaced(agent);
   }
 
-  /** The part of a Clear run that ends after the time and needs the agent's log, if any does. */
-  public Optional<Verdict> of(Verdict run, long sinceMs) {
+  /** No Clear before this time is among them. */
+  public long earliestMs() {
+    return replaced ? Math.min(sinceMs, rulebook.mission().trustedUntilMs(agent)) : sinceMs;
+  }
+
+  /**
+   * The part of a Clear run that ends after the time and needs the agent's log, if any does. For a
+   * log that had been replaced by then, it is a run that its revocation has marked.
+   */
+  public Optional<Verdict> of(Verdict run) {
     Mission mission = rulebook.mission();
+    if (replaced) {
+      return Optional.of(run)
+          .filter(clear -> clear.answer() == Answer.CLEAR)
+          .filter(clear -> clear.missing().stream().anyMatch(this::namesItsKey));
+    }
     if (run.answer() != Answer.CLEAR || run.toMs() <= sinceMs || run.rule() == Verdict.LIMITS) {
       return Optional.empty();
     }
@@ -32,5 +50,9 @@ public final class DependentClears {
     boolean needed =
         mission.service(agent).leaves() || Prover.neededSeqs(rulebook, part).containsKey(agent);
     return needed ? Optional.of(part) : Optional.empty();
+  }
+
+  private boolean namesItsKey(Missing gap) {
+    return gap.agent() == agent && gap.cause() == Missing.Cause.REVOKED_KEY;
   }
 }

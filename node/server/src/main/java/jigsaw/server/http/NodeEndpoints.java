@@ -115,6 +115,8 @@ final class NodeEndpoints {
     awaited.forEach(document.putArray("awaited")::add);
     Configuration known = services.administration().current();
     Restores.describeDoubt(known).ifPresent(doubt -> document.put("restore_doubt", doubt));
+    Restores.doubtSinceMs(known)
+        .ifPresent(sinceMs -> document.put("restore_doubt_since", Times.format(sinceMs)));
     NodeChanges.drained(known).stream()
         .map(node -> known.placement().nodes().get(node).name())
         .forEach(document.putArray("drained")::add);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.client.OperatorTokens;
+import jigsaw.core.change.KeyTheft;
 import jigsaw.core.spec.Mission;
 import jigsaw.mission.Thefts;
 import jigsaw.mission.control.Administration;
@@ -50,9 +51,9 @@ final class SecretActions {
     String key = key(body, "key");
     long stolenMs = OrderFields.timeMs(body, "stolen");
     Mission mission = services.administration().current().mission();
-    long fromMs =
-        Reply.awaitSilently(Thefts.distrustedFromMs(mission, services.queries(), agent, stolenMs));
-    return KeyChanges.revoke(agent, key, stolenMs, fromMs);
+    KeyTheft dated =
+        Reply.awaitSilently(Thefts.dated(mission, services.queries(), agent, stolenMs));
+    return KeyChanges.revoke(agent, key, stolenMs, dated);
   }
 
   static Administration.Change renew(JsonNode body) {

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import jigsaw.cli.io.ClusterOption;
 import jigsaw.cli.io.OrderOptions;
@@ -12,6 +13,7 @@ import jigsaw.cli.io.Output;
 import jigsaw.cli.io.TimeOption;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.GivenRevocation;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.OperatorTokens;
 import jigsaw.client.UnreachableException;
@@ -60,19 +62,19 @@ public final class KeyCommand {
     VerdictJson names = new VerdictJson(client.mission());
     VerdictText text = new VerdictText(client.mission());
     List<DependentClears> logs =
-        new KeyTheft(agent, sinceMs)
-            .logsIn(client.mission()).stream()
-                .map(log -> new DependentClears(client.mission(), log))
-                .toList();
+        KeyTheft.logsOf(client.mission(), agent).stream()
+            .map(log -> new DependentClears(client.mission(), log, sinceMs))
+            .toList();
+    long fromMs = logs.stream().mapToLong(DependentClears::earliestMs).min().orElseThrow();
     List<String> lines = new ArrayList<>();
     if (!client.verdictsByThisVersion(
-        new VerdictQuery("", "", Long.toString(sinceMs), "", ""), lines::add)) {
+        new VerdictQuery("", "", Long.toString(fromMs), "", ""), lines::add)) {
       throw new UnreachableException("a shard cannot be reached; ask again with 'key clears'");
     }
     List<Verdict> clears =
         lines.stream()
             .map(line -> names.read(line).verdict())
-            .flatMap(run -> logs.stream().flatMap(log -> log.of(run, sinceMs).stream()).limit(1))
+            .flatMap(run -> logs.stream().flatMap(log -> log.of(run).stream()).limit(1))
             .toList();
     System.err.printf("%,d runs of Clear windows rest on the key of %s.%n", clears.size(), name);
     try (Output out = new Output()) {
@@ -118,9 +120,30 @@ public final class KeyCommand {
           throw new InputException(String.valueOf(file), i + 1, "expected 'PUBLIC_KEY AGENT'");
         }
       }
-      order.keysFor(agents).forEach(keys::put);
+      List<String> due = withoutLaterKeys();
+      if (due.isEmpty() && !agents.isEmpty() && keys.isEmpty()) {
+        return 0;
+      }
+      order.keysFor(due).forEach(keys::put);
       order.sendAndKeep("key-rotate", graceS == null ? fields : fields.put("grace_s", graceS));
       return 0;
+    }
+
+    /** A revocation that is repeated after a restore brings back the agent's newest key. */
+    private List<String> withoutLaterKeys() {
+      LostRevocations lost = LostRevocations.of(order.folder());
+      List<String> done = new ArrayList<>(agents.stream().filter(lost::concern).toList());
+      if (!done.isEmpty()) {
+        ClusterClient client = order.recallRevokedKeys();
+        done.removeAll(
+            order.folder().unusedKeys(done, client.allKeys().everyKey(client.mission())).keySet());
+      }
+      done.forEach(
+          agent ->
+              System.err.printf(
+                  "%s has its newest key since the backup. To replace that, run 'jigsaw cluster resume' first.%n",
+                  agent));
+      return agents.stream().filter(agent -> !done.contains(agent)).toList();
     }
   }
 
@@ -149,14 +172,38 @@ public final class KeyCommand {
     @Override
     public Integer call() {
       String since = order.time("--stolen", stolen);
-      ObjectNode fields = Json.MAPPER.createObjectNode().put("agent", agent).put("stolen", since);
-      fields.put("key", key != null ? key : order.newKeys(List.of(agent)).get(agent));
-      ObjectNode entry = order.sendAndKeep("key-revoke", fields);
-      ClusterClient client = clientAt(order.folder(), entry);
+      long stolenMs = Times.parse(since);
+      ClusterClient client =
+          LostRevocations.of(order.folder())
+              .repeatedBy(agent, stolenMs, TimeOption.isRelative(stolen), key)
+              .map(this::repeat)
+              .orElseGet(() -> give(stolenMs));
       Mission mission = client.mission();
       long revokedMs = mission.trustedUntilMs(new Roster(mission).agentNamed(agent));
-      listClears(client, agent, Math.min(revokedMs, Times.parse(since)), order.json());
+      listClears(client, agent, Math.min(revokedMs, stolenMs), order.json());
       return 0;
+    }
+
+    private ClusterClient give(long stolenMs) {
+      String next = key != null ? key : order.newKeys(List.of(agent)).get(agent);
+      ObjectNode fields = Json.MAPPER.createObjectNode().put("agent", agent).put("key", next);
+      ObjectNode entry =
+          order.sendAndKeep("key-revoke", fields.put("stolen", Times.format(stolenMs)));
+      if (!order.dryRun()) {
+        long atMs = Times.parse(entry.path("at").asString());
+        order
+            .folder()
+            .keep(new GivenRevocation(agent, stolenMs, Objects.requireNonNull(next), atMs));
+      }
+      return clientAt(order.folder(), entry);
+    }
+
+    private ClusterClient repeat(GivenRevocation lost) {
+      ClusterClient client = order.recallRevokedKeys();
+      System.err.printf(
+          "This is the order of %s again, so %s gets no further key.%n",
+          Times.format(lost.atMs()), agent);
+      return client;
     }
   }
 

@@ -6,7 +6,6 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.files.text.Json;
 import jigsaw.wire.Placement;
-import jigsaw.wire.keys.RevokedKeys;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -26,11 +25,7 @@ final class ClusterResumeCommand implements Callable<Integer> {
 
   /** This folder may be the only one that has survived with a revocation. */
   private void revokeAgain(ClusterFolder folder) {
-    ClusterClient client = ClusterClient.connect(folder).requireConfirmed();
-    RevokedKeys keys = folder.revokedKeys();
-    if (!keys.unknownTo(client.mission(), client.allKeys()).isEmpty()) {
-      order.send("keys-recall", Json.MAPPER.createObjectNode().put("keys", keys.encode()));
-    }
+    ClusterClient client = order.recallRevokedKeys();
     for (Placement.Node node : folder.latestPlacement().nodes()) {
       int index = client.placement().indexOf(node.name());
       if (node.isRevoked() && index >= 0 && !client.placement().nodes().get(index).isRevoked()) {

@@ -15,6 +15,7 @@ import jigsaw.client.OperatorTokens;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
+import jigsaw.wire.keys.RevokedKeys;
 import jigsaw.wire.keys.SigningKey;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -96,6 +97,21 @@ public final class OrderOptions {
     }
     keys.putAll(newKeys(agents.stream().filter(agent -> !keys.containsKey(agent)).toList()));
     return keys;
+  }
+
+  /**
+   * Revokes again the keys that a restore has brought back, and returns a client that knows it. The
+   * folder may be the only one that has survived with a revocation.
+   */
+  public ClusterClient recallRevokedKeys() {
+    ClusterClient client = ClusterClient.connect(folder()).requireConfirmed();
+    RevokedKeys keys = folder().revokedKeys();
+    if (keys.unknownTo(client.mission(), client.allKeys()).isEmpty()) {
+      return client;
+    }
+    ObjectNode entry =
+        send("keys-recall", Json.MAPPER.createObjectNode().put("keys", keys.encode()));
+    return ClusterClient.connect(folder(), entry.path("revision").asLong());
   }
 
   public void backUp(int node, Path backup, boolean acceptLoss) {

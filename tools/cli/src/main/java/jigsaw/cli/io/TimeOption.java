@@ -20,6 +20,11 @@ public final class TimeOption {
     }
   }
 
+  /** Whether the same text means another time later. */
+  public static boolean isRelative(String text) {
+    return text.strip().matches("(?i)now|[+-].*");
+  }
+
   public static long parse(String option, String text, ClusterClient cluster, long ifAbsentMs) {
     return text.isEmpty() ? ifAbsentMs : parse(option, text, cluster::nowMs);
   }

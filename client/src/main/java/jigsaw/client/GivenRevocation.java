@@ -1,0 +1,21 @@
+package jigsaw.client;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * A {@code key revoke} that was given from a folder.
+ *
+ * @param stolenMs as the operator stated it
+ * @param key the agent's new one
+ * @param atMs when the cluster took it
+ */
+public record GivenRevocation(String agent, long stolenMs, String key, long atMs) {
+  void write(ByteWriter out) {
+    out.text(agent).varint(stolenMs).text(key).varint(atMs);
+  }
+
+  static GivenRevocation read(ByteReader in) {
+    return new GivenRevocation(in.text(), in.varint(), in.text(), in.varint());
+  }
+}

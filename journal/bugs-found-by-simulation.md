@@ -10,7 +10,7 @@ the bugs are also staged by hand where the table names a test.
 |---|---|---|---|---|---|
 | 1 | 2 | `ONLY_FAULTS_STOP_A_PROCESS` | One flipped bit in `data/node/identity` made the node call its own data foreign, and never start again | The mark has a checksum; a damaged one is written anew | `FoundBugsTest` |
 | 2 | 429 | `REDUNDANCY_RETURNS` | The placement dropped a node before its shard had removed it as a voter. After a restart it opened no member, and the other two waited at the gate for ever, with every machine up | A node opens a member when that group asks for it, and keeps it while it is a voter | `FoundBugsTest` |
-| 3 | 531 | `REDUNDANCY_RETURNS` | A member fetched its ledger only from placed members, while a dropped voter had it. The shard changed leaders 221 times and did not settle | It also asks the voters | the seed only |
+| 3 | 531 | `REDUNDANCY_RETURNS` | A member fetched its ledger only from placed members, while a dropped voter had it. The shard changed leaders 221 times and did not settle | It also asks the voters | as for 17 |
 | 4 | 161 | `VIOLATION_IS_PROMPT` | A member that could hear but not be heard got heartbeats and no entries, and told its reader "nothing new" for as long as the cut lasted | It says so only after a recent linearizable read, which all readers share | `FoundBugsTest` |
 | 5 | 1478 | `UNAVAILABLE_IS_NOT_ABSENT` | A node whose clock was a day behind thought that no window had begun, so an unreachable shard's verdicts were absent and the answer looked whole | Each place is named as unavailable for at least one window. The run still ends at that node's own time | `FoundBugsTest` |
 | 6 | 294 | `ACKNOWLEDGED_SURVIVES` | Two partitions in a row replaced both replicas that held an event, the second before the first newcomer was filled. Acknowledged events were gone, though no disk was lost | The configuration lists unfilled newcomers, and their squads lose no other replica | `PlacementPlannerTest` |
@@ -19,8 +19,8 @@ the bugs are also staged by hand where the table names a test.
 | 9 | 1070054 | `REDUNDANCY_RETURNS` | Three replacements outran a shard, until the placement named none of its voters. A leader that was to leave would only hand over, and had no voter to hand over to, so the shard never moved | Such a leader first adds a successor and gives it a vote. The seed passes on `5d13aa7` with the fix added | `GroupTest` |
 | 10 | 1034275, 1041897 | `VIOLATION_IS_PROMPT` | An agent left a cell and was back in the same millisecond. The shard dropped the new entry as lying within the old stay, so the cell was not hot and the held-back rest waited: 729 and 2,083 ms. Also, only an agent's last stay could make a cell hot, though the middle of an earlier one may be held back | An open stay is dropped only for a later one. Every open stay counts, up to the agent's next. Both seeds, and 1,040,000 to 1,042,999, pass on `5d13aa7` with the fix added | `ContinuationTest` |
 | 11 | 1061846, 1071003 | `ACKNOWLEDGED_SURVIVES` | A misread: nothing was lost. Two replicas missed the replacement of one of them, while the third and the newcomer acknowledged events. One took the other's roll as enough, and said that the log ended | One peer's roll counts only once the control leader has confirmed the placement, by a linearizable read | `RepairTest`, `ControlTest` |
-| 12 | 2072809 | `NOTHING_IS_DROPPED` | Unknown was right, but named the wrong agent: no evidence was lost and no healthy stream stalled. A cut-off replica's stale view lacked agent 0, and excused the jammed agent 3 by an older fix. The other two views lacked only agent 3. The tie went to the stale view, so the verdict waited for an agent that had been heard in full | Blockers come from the view that names the fewest agents already heard, and only then the fewest in all. The seed passes on `b94792c` with the fix added | the seed only |
-| 13 | 2103664, with changes | `UNAVAILABLE_IS_NOT_ABSENT` | Bug 5 again, for added places. A node whose clock was a day behind named only the mission's first window as unavailable, so an unreachable shard's places that began later were left out | Each place is named for at least its own first window | the seed, in `SimulationTest` |
+| 12 | 2072809 | `NOTHING_IS_DROPPED` | Unknown was right, but named the wrong agent: no evidence was lost and no healthy stream stalled. A cut-off replica's stale view lacked agent 0, and excused the jammed agent 3 by an older fix. The other two views lacked only agent 3. The tie went to the stale view, so the verdict waited for an agent that had been heard in full | Blockers come from the view that names the fewest agents already heard, and only then the fewest in all. The seed passes on `b94792c` with the fix added | `SquadCoverageTest` |
+| 13 | 2103664, with changes | `UNAVAILABLE_IS_NOT_ABSENT` | Bug 5 again, for added places. A node whose clock was a day behind named only the mission's first window as unavailable, so an unreachable shard's places that began later were left out | Each place is named for at least its own first window | `AddedPlacesTest` |
 | 14 | 2102034, with changes | `VIOLATION_IS_PROVED` | A false alarm. The Violation is true of the logs: three robots were in a cell for two. One had been retired and drove on. The contract counts such events for every rule, and the check's oracle dropped them | The oracle counts them, so a Clear that they break must now be contradicted too | `SimulationTest`, by runs that retire an agent |
 | 15 | 2109202, 3010542, with changes | `CLEAR_IS_COMPLETE` | A false alarm. In the first, the agent's sealed fix was 12.7 m from the cell, 1.5 s before the window's end, at 2 m/s with 4 m of position error, so it blocked nothing. It then gave a fix at 10.0 m and lost its fix. Reach from that later fix, with the error allowed anew and 5 m of outward rounding, touches the window's last 112 ms. Both bounds are sound, and the check knew only the looser one, which it took from the product's own `Checker` | The check asks the oracle which losses must block, as the plain runs do | none |
 | 16 | 2109245, with changes | `ACKNOWLEDGED_IS_DURABLE` | A false alarm. Node 1 lost power in mid-compaction, and its disk held the event at the restart. `JournalTap` looked for such copies only among the first roster's agents | It covers agents that joined. The seeds of 14 to 16 pass on `b9b778a` with only the checks changed | none |

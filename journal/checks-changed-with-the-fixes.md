@@ -5,11 +5,11 @@ An independent tester (a model) that had not made the change read each of these,
 | check | change | second reading |
 |---|---|---|
 | the oracle's anchors | An event without a fix [ends an `off`](bugs/blind-in-off-has-no-reach.md), so reach grows from it | strict enough; the contract still says that reach grows from `until` |
+| the oracle's `FixGaps` | A silence before a broken `off`'s `until` is late doubt, as any other is. Seed 214 of `EnginePropertyTest` under a tolerance had called its mark wrong | right, since a Clear may rest on the `off` until the return is heard of. The slack was in the `off`'s seal, and is [gone](stricter-judge.md) |
+| the oracle's `Closeness` | Under `tolerance: none`, in a trace with late records, a cell may be too close if a [late fix](bugs/late-fix-completes-crowd.md) could overfill it | stricter about breaches. It never demanded that doubt, and [now does](stricter-judge.md) |
 | `SuccessionTest`, `DatingTest`, `InheritedLinesTest`: four cases that were expected to fail | Each had the very input of a healthy case. They now give the agent what the kernel tells it: each client's program, that the machine is virtual, since when its clock is unset. `LineStreamTest` opens its client itself | none yet |
 | `RobotClockTest.aLinkTooSlowToHoldTheStampsGivesDoubt` | Its slow case demanded a picture that was stored [450 ms from its time](bugs/slow-link-guesses-the-time.md). It now has an even link and a right clock, and the next test has the old figures | none yet |
 | `MavlinkFeedTest.putsEachSendersPiecesTogether` | Its vehicle goes on after the burst, which is [not dated before](bugs/first-burst-taken-for-prompt.md) | none yet |
-| the oracle's `FixGaps` | A silence before a broken `off`'s `until` is late doubt, as any other is. Seed 214 of `EnginePropertyTest` under a tolerance had called its mark wrong | **slightly loose**: gaps count as late until `until`, even after an early return |
-| the oracle's `Closeness` | Under `tolerance: none`, in a trace with late records, a cell may be too close if a [late fix](bugs/late-fix-completes-crowd.md) could overfill it | stricter about breaches, but **loose under `none`**: it never demands that doubt |
 | the simulation's `ACKNOWLEDGED_SURVIVES` | no waiver in a move | stricter |
 | `NodeReplacementTest.emptiedFounders...` | Its set-up waits 3 s before it kills a founder. It did so within milliseconds of the start, and one more sync left a survivor unreconciled, so that the drain rightly waited | not yet read |
 | `MoveTrackerTest` | a silent node is never given up | two assertions had gone; they are back, for a revoked node |
@@ -20,7 +20,7 @@ An independent tester (a model) that had not made the change read each of these,
 | `ReturnFromOffTest` | `submit` must survive the cut. `tell`, which waits for no disk, must survive it or leave doubt | as strict |
 | `LongBacklogTest`, `LineStreamTest` | a small heap cuts the memory, not the spool; a connection's first line is its opening | as strict |
 | the judge's `Limits` | a `blind` with no fix breaks no `off` | right: a robot's is the same event as its agent's, so no log can tell them apart. Its doubt must still mark the Clears |
-| the judge's `RecordCheck`, its marks, `FinalityCheck`, `mayAwait`, `Flight.live`, `ChangedMissionCheck` | allow for early returns and late records | were **weaker**, and are [strict again](excuses-taken-out.md). Still looser than the contract: `mustAwait` ignores an unsealed jump, any late record excuses a `too_close` mark, and `ChangedMissionCheck` bounds no departed agent's doubt |
+| the judge's `RecordCheck`, its marks, `FinalityCheck`, `mayAwait`, `Flight.live`, `ChangedMissionCheck` | allow for early returns and late records | were **weaker**, and are [strict again](excuses-taken-out.md). So are [jumps, marks and blame](stricter-judge.md) |
 | `ReportTap`, `ReportOrder` | count a late emission at its own time | as strict, but by the product's own decoder |
 | `GroupingTest`, `AlertSenderTest` | a breach pages at each return | follows the new promise |
 | `UnheardCameraTest`, `RealLinksTest`, the black-box lookalike, `ScriptedNode` | new set-up | as strict or stricter |
@@ -28,9 +28,13 @@ An independent tester (a model) that had not made the change read each of these,
 | `MissionChangeTest` | accepts `still` | as strict: each line must still be that very fix |
 | `RecordingStateTest` | the camera says that it has no stream | right: otherwise the lost packet may have started one, which has a case of its own |
 | `PageBuilderTest` | reads through `RunJoiner` | as strict: every reader does, and the runs must equal the history. It now also bounds a page's size |
-| `RecordingStateTest`, `RealLinksTest`, `UnheardCameraTest`, `VehicleTest` | an autopilot says that it takes no video; neither its stop nor one "idle" after a start ends the doubt; a total waits 2 s for its reports | the same assertions on easier input. One of `RecordingStateTest` had gone, and is back |
-| the simulation's `ARRIVAL_DECIDES_NOTHING` | a cell may be `too_close` in one order by an agent that [had left](bugs/found-spool-too-close-to-clear.md) | none yet |
-| `WithdrawnFactTest`, `SpeedCheckTest` | the thinned collect's two cases are now three, and name no site; every pair is matched to 0.01% | none yet |
+| `RecordingStateTest`, `RealLinksTest`, `UnheardCameraTest`, `VehicleTest` | an autopilot says that it takes no video; neither its stop nor one "idle" after a start ends the doubt; a total waits 2 s for its reports | the same assertions on easier input. One of `RecordingStateTest` had gone, and is back. The old input is now doubt from the start, so tests of a gap would prove nothing on it; `anAutopilotThatIsNamedAndAnswersNothingIsDoubtAllAlong` holds it. In a log an autopilot's stop still ends the doubt, as it always did, since the camera that it passes orders to is heard |
+| `ExpiryWatch`, `ChangeRun`, `DiskLosses`, `MoveRun`, `InvariantChecker` | no waiver for a disk that a move gives up, nor for the expired start of a stay in an added cell | stricter: every run is now judged to its end, with the same faults and limits |
+| `ScriptedShard` | can take over, fold anew and seal wrongly | as strict: older tests take the same steps |
+| `LineFeedTest` | one refused line has a time of its own | stricter: it demands doubt at that time too. Two refused lines still have none |
+| `QuotaTest`'s helper | gives the mission's age, 58 days | as strict: that is the backlog's own span, and the counts are unchanged. A young mission has two cases of its own |
+| the simulation's `ARRIVAL_DECIDES_NOTHING` | a cell may be `too_close` in one order by an agent that [had left](bugs/found-spool-too-close-to-clear.md) | right, but it had no end in time. It now holds only just after the service, or if the agent records more |
+| `WithdrawnFactTest`, `SpeedCheckTest` | the thinned collect's two cases are now three, and name no site; every pair is matched to 0.01% | stricter: the same Violation and Clear, by each of three ways of thinning, and a bound 50 times as tight |
 | five sabotage patches | made to apply again | each breaks the same rule as before. Each is caught, `mix-coverage` only at seed 831 |
 
 ## Testers' scripts that cannot pass on a right product
@@ -39,7 +43,7 @@ The scripts are in `tests/known/replaced/`. A tester who had not written them re
 
 | script | why | replacement, and result |
 |---|---|---|
-| `k01_replacement_gives_up_only_copy` | it waits for a `move-finish` that the fix forbids | the same without demanding that end, so a stuck move would pass: 0 of 1,657 events lost |
+| `k01_replacement_gives_up_only_copy` | it waits for a `move-finish` that the fix forbids | it demands that end once the node is back |
 | `second_revoke_kills_cluster` | a revocation now replaces the read token | it reads the token again, and is as strict |
 | `forged_clear_verifies` | it edits a proof's `verdict`, and proofs now have `verdicts` | none yet; `ProofForgeryTest` holds the case |
 | `sleep_out_of_range` | it waits for collects that are now quoted by a `blind`, and its sleep is a set clock to the kernel | `tests/known/replaced/sleep_out_of_range.py` steps the boot-time clock too, waits for the log to pass the waking, and also forbids a misplaced Violation. It fails on 0.4.0, with 14 false Clears |

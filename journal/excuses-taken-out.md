@@ -1,6 +1,6 @@
 # Excuses taken out of the checks
 
-A model that had written none of these checks made them as strict as the contract. Nobody has yet read its changes.
+A model that had written none of these checks made them as strict as the contract. [Later ones](stricter-judge.md) closed more gaps.
 
 ## The judge
 
@@ -49,11 +49,8 @@ These checks and the [new runs](../docs/internals/simulation.md#one-history-seve
 | the black-box lookalike | strict again: a position with a `kind` must be Unknown |
 | black-box `keys`, `prompt` and `progress` | the old checks were wrong: only an Ack promises storage, a revocation beside a fault is two machines, and a jammed agent in reach forbids a Clear |
 | `SendingTest`'s paused replica | the old check was wrong for an agent alone, since a node may hold an Ack for a second. `LiveWaitTest` keeps the 1,400 ms with real nodes |
-| `StolenNodeTest` | **no test** on real processes follows a Moved from a port that was taken over |
-| pinned seeds | **they may not replay their bugs.** `ExpiryRaceTest` stages 700200912, and fails if a round that a change overtakes goes on |
+| `StolenNodeTest` | strict again: a robot follows a Moved from a port that a spare has taken over, on real processes |
+| pinned seeds | they may not replay their bugs, so [each bug is staged](stricter-judge.md#seeds-that-stood-for-tests) too |
 | `Shown` excuses an added place that an answer omits | right: only in an answer that says that it is unconfirmed |
 
 Simulated time still stands still within a task, so no seed can fail through one long step.
-
-**Not traced:** in about one tolerant seed in 50 of `--arrivals 1`, a window is too close to call in one order of arrival and Clear in another (seed 1000000310).
-The oracle allows both, so this comparison is stricter than the contract.

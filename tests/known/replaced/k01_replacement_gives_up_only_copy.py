@@ -1,6 +1,6 @@
 """K1: a node is replaced while it is down, and another comes back with an empty disk.
 
-A right product passes. The move may rightly wait for the node that is down, so its end is awaited but not demanded.
+A right product passes. The move may rightly wait for the node that is down, so its end is demanded only once that node is back.
 --control: the other comes back with its disk.
 """
 
@@ -12,6 +12,11 @@ sys.path.insert(0, str(Path("../shared/bugs/durable").resolve()))
 
 from lib import CONTROL, Fleet, SetUp, run, say, stop_group, until
 from power import Site, acked, stored
+
+
+def has_moved(audit):
+    steps = [action for action in audit if action == "node-replace" or action.startswith("move-")]
+    return bool(steps) and steps[-1] in ("move-finish", "move-cancel")
 
 
 def body(folder, closers):
@@ -42,6 +47,8 @@ def body(folder, closers):
     say("n4 returns with its whole disk")
     if cluster.cli("cluster", "ready", "--wait", "60").returncode:
         raise SetUp("the cluster is not ready")
+    if not until(lambda: has_moved(cluster.audit("n1")), 120):
+        return True, "all six nodes are ready, and a move has not ended after 120 s"
     time.sleep(5)
     confirmed, lost = acked(folder / "acks"), 0
     for agent in agents:

@@ -53,6 +53,23 @@ class AddedPlacesTest {
         .containsExactly(1, 3, 5, PostedFleet.POSTS);
   }
 
+  /** Only a node that has heard no other since its start goes by its own clock. */
+  @Test
+  void andSoIsEveryPlaceByANodeWhoseClockIsADayBehind() {
+    changeAt(0, 1, 2, 3, 4, 5);
+    cluster.world.network().isolate(cluster.outsider);
+    cluster.world.machine(cluster.outsider).stepClock(-86_400_000);
+    cluster.world.machine(cluster.outsider).restart();
+    cluster.world.runFor(500);
+    changeAtOnce(cluster.outsider);
+
+    assertThat(cluster.verdicts(cluster.outsider, SITES).unavailable())
+        .as("each for its first window alone, which shows that the clock is wrong")
+        .allMatch(span -> span.toMs() - span.fromMs() == cluster.fleet.mission().windowMs())
+        .extracting(Verdict.Subject::place)
+        .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, PostedFleet.POSTS);
+  }
+
   @Test
   void aRollUpIsOfTheVersionThatItsNodeHearsOfMeanwhile() {
     changeAt(0, 1, 2, 3, 4, 5);

@@ -63,6 +63,11 @@ class UnheardCameraTest {
   }
 
   @Test
+  void anAutopilotThatIsNamedAndAnswersNothingIsDoubtAllAlong() throws IOException {
+    assertThat(secondsInDoubt(fly(IMAGERY, Set.of(AUTOPILOT)), "imagery")).hasSize(SECONDS);
+  }
+
+  @Test
   void aCameraThatIsSaidToBeWiredToTheAutopilotIsNoDoubt() throws IOException {
     Object knowsOfNoVideo =
         CommandAck.builder()

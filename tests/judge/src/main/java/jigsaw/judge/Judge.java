@@ -80,9 +80,22 @@ public final class Judge {
 
   /** A Clear that a late record contradicts names the events itself. */
   private Stream<Verdict.Subject> explainedBy(Verdict verdict) {
-    return verdict.contradicted() && oracle.anyLateRecord(Held.named(verdict.events()))
+    return verdict.contradicted() && needsLateRecord(verdict)
         ? Stream.of(verdict.subject())
         : verdict.contradicts().stream();
+  }
+
+  /** Whether its events prove it only with what a late record holds, in one window at least. */
+  private boolean needsLateRecord(Verdict clear) {
+    Held named = Held.named(clear.events());
+    long from = mission.windowOf(clear.fromMs());
+    long through = mission.windowOf(clear.toMs() - 1);
+    return oracle.anyLateRecord(named)
+        && oracle
+                .pieces(clear.rule())
+                .broken(clear.place(), from, through, Held.timely(named))
+                .cardinality()
+            <= through - from;
   }
 
   private Timing judgePlace(

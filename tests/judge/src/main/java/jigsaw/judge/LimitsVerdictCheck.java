@@ -31,6 +31,9 @@ final class LimitsVerdictCheck {
           ? !provesBreach(subject, verdict)
           : !provesJoint(oracle, verdict)) {
         subject.report(Fault.UNPROVED_VIOLATION, window, verdict.toString());
+      } else if (!verdict.contradicts().stream()
+          .allMatch(clear -> oracle.isToBlame(agent, clear, Held.named(verdict.events())))) {
+        subject.report(Fault.WRONG_CONTRADICTION, window, "no breach led to a piece of " + verdict);
       }
     }
     @Nullable Verdict[] finals = subject.byWindow(readings.finals);

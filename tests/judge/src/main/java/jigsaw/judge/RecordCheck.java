@@ -3,12 +3,14 @@ package jigsaw.judge;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Arrivals;
+import jigsaw.judge.oracle.Closeness;
 import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.OracleBlockers;
@@ -127,8 +129,13 @@ final class RecordCheck {
         .mayDoubt(subject.place(), window)
         .filter(loss -> loss.late() && held.event(loss.agent(), (int) loss.seq()))
         .forEach(loss -> may.add(loss.agent()));
-    if (oracle.anyLateRecord(held)) {
-      oracle.closeness(subject.rule()).suspects(subject.place(), window).forEach(may::add);
+    Closeness closeness = oracle.closeness(subject.rule());
+    List<Integer> close = closeness.suspects(subject.place(), window).boxed().toList();
+    // A late record has the windows around it judged again, with what an offender has added since.
+    if (closeness.hasLatePiece(subject.place(), window, held)
+        || (oracle.anyLateRecord(held)
+            && close.stream().anyMatch(agent -> !oracle.breaches(agent).isEmpty()))) {
+      may.addAll(close);
     }
     boolean last = clear.toMs() == oracle.mission().endOf(window);
     if (may.isEmpty()

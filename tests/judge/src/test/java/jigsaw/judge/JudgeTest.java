@@ -8,21 +8,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.sample.Field;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.Closeness;
+import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Trace;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One right run, written out, and each way of corrupting it. Agents x and y complete the near site
@@ -316,6 +322,97 @@ class JudgeTest {
   void failsAClearThatRestsOnAnAnchorFromBeforeAJump() {
     record(2, Event.position(START_MS + 5000, lat(0), lon(40)));
     assertThat(judge().findings().faults()).contains(Fault.EARLY_CLEAR);
+  }
+
+  /** Agent z jumps just before a jam. That is heard of before the second window ends. */
+  @ParameterizedTest
+  @CsvSource({"4960, false", "9000, true"})
+  void failsAClearBesideAnUnsealedJump(int eastM, boolean fails) {
+    record(2, Event.position(START_MS + 12_000, lat(0), lon(eastM)));
+    assertThat(fails(Fault.EARLY_CLEAR)).isEqualTo(fails);
+  }
+
+  /** Agent z is off until 40 s, and its far places are Clear on that word while it is jammed. */
+  @ParameterizedTest
+  @CsvSource({"16000, false", "12000, true"})
+  void failsAClearThatRestsOnAnOffAfterTheReturnWasHeardOf(long returnsMs, boolean fails) {
+    record(2, Event.off(START_MS + 8000, lat(0), lon(5005), START_MS + 40_000));
+    record(2, Event.position(START_MS + returnsMs, lat(0), lon(5005)));
+    move(LATE_CLEAR, 20_500);
+    assertThat(fails(Fault.EARLY_CLEAR)).isEqualTo(fails);
+  }
+
+  /** Agent y enters the near cell at 6 s. A late fix had put x in it, or beside it, at 5 s. */
+  @ParameterizedTest
+  @CsvSource({"15, false", "5, true"})
+  void failsAClearThatALateFixMayHaveCrowded(int eastM, boolean fails) {
+    record(1, Event.position(START_MS + 6000, lat(0), lon(-5)));
+    recordLate(0, Event.position(START_MS + 5000, lat(0), lon(eastM)), 12_000);
+    assertThat(fails(Fault.DOUBTFUL_CLEAR)).isEqualTo(fails);
+  }
+
+  /** Agents x and y pass within the tolerance of the near cell, and z reports a fix late. */
+  @Test
+  void findsNoLatePieceAtAPlaceThatTheRecordIsFarFrom() {
+    Trace close = new Trace(trace.mission().withTolerance(Tolerance.DEFAULT));
+    close.add(0, Event.position(START_MS + 5000, lat(0), lon(11)));
+    close.add(1, Event.position(START_MS + 5000, lat(0), lon(-11)));
+    close.add(2, late(Event.position(START_MS + 5000, lat(0), lon(4995)), 12_000, 4950));
+    Closeness crowding = new Oracle(close).closeness(2);
+    long window = trace.mission().firstWindow();
+
+    assertThat(crowding.suspects(0, window)).contains(0, 1);
+    assertThat(crowding.hasLatePiece(0, window, Held.EVERYTHING)).isFalse();
+    assertThat(crowding.hasLatePiece(1, window, Held.EVERYTHING)).isTrue();
+    assertThat(crowding.hasLatePiece(1, window, Held.NOTHING)).isFalse();
+  }
+
+  /** A late collect of x completes the near site again at 25 s. Agent y jumps only afterwards. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsABreachThatIsBlamedForWhatALateRecordDid(boolean blamesY) {
+    record(1, Event.collect(START_MS + 25_000, lat(0), lon(-30), "b", "near"));
+    record(1, Event.position(START_MS + 36_000, lat(0), lon(-2000)));
+    recordLate(0, Event.collect(START_MS + 25_000, lat(0), lon(30), "a", "near"), 36_000);
+    List<EventRange> proof = List.of(new EventRange(0, 2, 2), new EventRange(1, 2, 3));
+    Verdict.Subject clear = about(0, 0, 2);
+    publish(36_100, Verdict.contradictedClear(clear, proof));
+    publish(
+        36_100,
+        Verdict.limits(
+            1,
+            START_MS + 30_000,
+            START_MS + 40_000,
+            Limit.SPEED,
+            proof,
+            blamesY ? List.of(clear) : List.of()));
+    assertThat(fails(Fault.WRONG_CONTRADICTION)).isEqualTo(blamesY);
+  }
+
+  /**
+   * Agent y completes it from beyond its range, and the proof's range holds an idle late record.
+   */
+  @Test
+  void failsALateRecordThatIsBlamedForWhatABreachDid() {
+    record(0, Event.collect(START_MS + 25_000, lat(0), lon(30), "a", "near"));
+    recordLate(0, Event.position(START_MS + 24_000, lat(0), lon(30)), 26_000);
+    record(1, Event.collect(START_MS + 25_000, lat(0), lon(-2000), "b", "near"));
+    List<EventRange> proof = List.of(new EventRange(0, 2, 3), new EventRange(1, 2, 2));
+    publish(36_100, Verdict.contradictedClear(about(0, 0, 2), proof));
+    assertThat(fails(Fault.WRONG_CONTRADICTION)).isTrue();
+  }
+
+  private void recordLate(int agent, Event held, long stampedAfterMs) {
+    record(agent, late(held, stampedAfterMs, 30));
+  }
+
+  private static Event late(Event held, long stampedAfterMs, int eastM) {
+    return Objects.requireNonNull(
+        LateRecord.holding(held, Event.position(START_MS + stampedAfterMs, lat(0), lon(eastM))));
+  }
+
+  private boolean fails(Fault fault) {
+    return judge().findings().faults().contains(fault);
   }
 
   @Test

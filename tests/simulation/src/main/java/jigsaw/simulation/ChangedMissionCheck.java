@@ -9,8 +9,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.change.StatedMission;
@@ -35,6 +35,7 @@ import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Loss;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.OracleBlockers;
+import jigsaw.judge.oracle.OracleLog;
 import jigsaw.judge.oracle.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,13 @@ final class ChangedMissionCheck {
         stage
             .invariantChecker()
             .broken(Invariant.VIOLATION_IS_PROVED, "it kept its limits: %s", verdict);
+      }
+      for (Verdict.Subject clear : verdict.contradicts()) {
+        if (cellsOf(clear).noneMatch(cell -> isToBlame(verdict.place(), cell, verdict.events()))) {
+          stage
+              .invariantChecker()
+              .broken(Invariant.VIOLATION_IS_PROVED, "no breach led to a piece of %s", verdict);
+        }
       }
       byCell(List.of(verdict)).keySet().forEach(cell -> judge(cell, verdict, last.get(cell)));
     }
@@ -143,30 +151,54 @@ final class ChangedMissionCheck {
     if (other.answer() == Answer.VIOLATION || other.contradicted()) {
       return !isBroken(cell, Reference::oracle, Held.EVERYTHING);
     }
-    Predicate<Missing> offends = gap -> keptLimitsUntilMs(gap.agent()) < other.toMs();
-    boolean closeByOffence =
-        other.missing().stream()
-            .filter(gap -> gap.cause() == Missing.Cause.TOO_CLOSE)
-            .anyMatch(offends.or(gap -> isNearAfterService(gap, cell)));
+    IntPredicate offends = agent -> keptLimitsUntilMs(agent) < other.toMs();
+    boolean mayDiffer = isCloseBy(other, offends.or(agent -> isNearAfterService(agent, cell)));
     return other.missing().stream()
         .allMatch(
             gap ->
                 gap.cause() == Missing.Cause.TOO_CLOSE
-                    ? closeByOffence
-                    : offends.test(gap) || outlivesService(gap, cell));
+                    ? mayDiffer
+                    : offends.test(gap.agent()) || outlivesService(gap, cell));
+  }
+
+  private static boolean isCloseBy(Verdict verdict, IntPredicate agents) {
+    return verdict.missing().stream()
+        .anyMatch(gap -> gap.cause() == Missing.Cause.TOO_CLOSE && agents.test(gap.agent()));
   }
 
   /**
    * An agent that has left is in no cell. If its fixes come before that window settles, the way to
    * and from them may still be rounded into it.
    */
-  private boolean isNearAfterService(Missing gap, Cell cell) {
-    return mission.rules().get(cell.rule).type().equals("occupancy") && outlivesService(gap, cell);
+  private boolean isNearAfterService(int agent, Cell cell) {
+    ServicePeriod service = mission.service(agent);
+    long startMs = mission.startOf(cell.window);
+    return mission.rules().get(cell.rule).type().equals("occupancy")
+        && service.isOverBy(startMs)
+        && (keptServiceUntilMs(agent) != Mission.NO_END
+            || startMs <= service.leavesMs() + mission.tolerance().clockMs());
   }
 
   /** Doubt that a shard held before it heard of the order is cut by time alone, not by reach. */
   private boolean outlivesService(Missing gap, Cell cell) {
-    return mission.service(gap.agent()).isOverBy(mission.startOf(cell.window));
+    return mission.service(gap.agent()).isOverBy(mission.startOf(cell.window))
+        && !isSpent(gap, cell);
+  }
+
+  /**
+   * Whether all that the gap can hide ended with its agent's service, and has left the lookback. A
+   * window that settled before the order stays as it is.
+   */
+  private boolean isSpent(Missing gap, Cell cell) {
+    ServicePeriod service = mission.service(gap.agent());
+    long lookbackMs = mission.rules().get(cell.rule).withinMs() + mission.tolerance().clockMs();
+    return (gap.cause() == Missing.Cause.BLIND || gap.cause() == Missing.Cause.NO_FIX)
+        && gap.first() == gap.last()
+        && gap.sinceMs() < service.leavesMs()
+        && departureHeardMs.applyAsLong(gap.agent()) < mission.endOf(cell.window)
+        && service.isOverBy(mission.startOf(cell.window) - lookbackMs - 1)
+        && eventsOf(new EventRange(gap.agent(), gap.first(), gap.last()))
+            .allMatch(event -> event.timeMs() < service.leavesMs());
   }
 
   private void judgeFinal(Cell cell, @Nullable Verdict verdict, boolean explained) {
@@ -177,7 +209,7 @@ final class ChangedMissionCheck {
       return;
     }
     if (verdict.contradicted() != explained
-        && !(verdict.contradicted() && verdict.events().stream().anyMatch(this::needsNoOffender))) {
+        && !(verdict.contradicted() && needsNoOffender(verdict))) {
       stage
           .invariantChecker()
           .broken(
@@ -191,6 +223,16 @@ final class ChangedMissionCheck {
       stage
           .invariantChecker()
           .broken(Invariant.CLEAR_IS_COMPLETE, "in doubt: %s in %s", cell, verdict);
+    }
+    if (verdict.toMs() == mission.endOf(cell.window)
+        && verdict.missing().stream().anyMatch(gap -> isSpent(gap, cell))) {
+      stage
+          .invariantChecker()
+          .broken(
+              Invariant.UNKNOWN_NAMES_BLOCKERS,
+              "doubt outlasts a service: %s in %s",
+              cell,
+              verdict);
     }
     if (verdict.answer() == Answer.UNKNOWN && isBrokenByWhatIsStored(cell, verdict)) {
       stage
@@ -241,13 +283,39 @@ final class ChangedMissionCheck {
                   case REVOKED_KEY ->
                       mission.trustedUntilMs(gap.agent()) < mission.endOf(cell.window);
                   case TOO_CLOSE ->
-                      IntStream.range(0, stage.logs().size())
-                          .anyMatch(
-                              agent ->
-                                  mayComeLate(new EventRange(agent, 1, Long.MAX_VALUE), endMs));
+                      hasLatePiece(cell)
+                          || isCloseBy(clear, agent -> keptLimitsUntilMs(agent) < endMs);
                   default ->
                       mayComeLate(new EventRange(gap.agent(), gap.first(), gap.last()), endMs);
                 });
+  }
+
+  private boolean hasLatePiece(Cell cell) {
+    Reference reference = referenceAt(cell.window);
+    Cell there = within(reference.mission, cell);
+    return reference
+        .oracle
+        .closeness(there.rule)
+        .hasLatePiece(there.place, cell.window, Held.EVERYTHING);
+  }
+
+  /** Whether it had broken its limits by one of its pieces, or with a late record, in the proof. */
+  private boolean isToBlame(int agent, Cell cell, List<EventRange> proof) {
+    Reference reference = referenceAt(cell.window);
+    Cell there = within(reference.mission, cell);
+    OracleLog log = reference.promised.trace().log(agent);
+    int seq =
+        reference
+            .promised
+            .pieces(there.rule)
+            .lastPiece(agent, there.place, cell.window, cell.window, named(proof));
+    return seq > 0 && keptLimitsUntilMs(agent) <= log.timeMs(Math.min(seq, log.size()));
+  }
+
+  /** A record's events, by the oracle's numbers. */
+  private Held named(List<EventRange> events) {
+    Held named = Held.named(events);
+    return (agent, seq) -> named.event(agent, (int) (seq + earlyEvents(agent)));
   }
 
   /** Whether a Clear that ends then need not have awaited one of these events. */
@@ -264,12 +332,49 @@ final class ChangedMissionCheck {
                                 e -> e.type() == EventType.OFF && e.value() > event.timeMs()));
   }
 
-  /** A late record breaks no limit, nor does what an agent writes by itself after it has left. */
-  private boolean needsNoOffender(EventRange range) {
-    long leavesMs = mission.service(range.agent()).leavesMs();
-    return holdsLateRecord(range)
-        || eventsOf(range)
-            .anyMatch(event -> event.timeMs() >= leavesMs && event.type() == EventType.BLIND);
+  /**
+   * Whether the proof needs a late record, or what an agent wrote by itself after it had left.
+   * Neither breaks a limit.
+   */
+  private boolean needsNoOffender(Verdict clear) {
+    Held named = named(clear.events());
+    return clear.events().stream()
+            .anyMatch(
+                range ->
+                    eventsOf(range)
+                        .anyMatch(
+                            event ->
+                                LateRecord.heldBy(event) != null
+                                    || isLeaversOwn(range.agent(), event)))
+        && cellsOf(clear.subject())
+            .anyMatch(
+                cell ->
+                    !isBroken(
+                        cell, Reference::oracle, Held.timely(withoutLeaversOwn(named, cell))));
+  }
+
+  private Held withoutLeaversOwn(Held events, Cell cell) {
+    Trace truth = referenceAt(cell.window).oracle.trace();
+    return new Held() {
+      @Override
+      public boolean event(int agent, int seq) {
+        return events.event(agent, seq) && !isLeaversOwn(agent, truth.log(agent).event(seq));
+      }
+
+      @Override
+      public boolean marker(int agent, long window) {
+        return mission.endOf(window) <= mission.service(agent).leavesMs();
+      }
+    };
+  }
+
+  private boolean isLeaversOwn(int agent, Event event) {
+    return event.timeMs() >= mission.service(agent).leavesMs()
+        && !LateRecord.unwrapped(event).showsService();
+  }
+
+  private Stream<Cell> cellsOf(Verdict.Subject subject) {
+    return byCell(List.of(Verdict.clear(subject, true))).keySet().stream();
   }
 
   private boolean holdsLateRecord(EventRange range) {

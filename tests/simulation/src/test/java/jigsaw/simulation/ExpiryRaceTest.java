@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
@@ -23,9 +24,9 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.mission.control.RetentionSetting;
+import jigsaw.server.Node;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.api.Test;
 
 /**
  * The schedule of retention seed 700200912: a zone with a long lookback is added while a round of
@@ -37,13 +38,15 @@ class ExpiryRaceTest {
   private static final long ENDS_MS = World.START_MS + 45_000;
   private static final RuleSpec FAR = budget("far", 5000, 1000);
 
-  static IntStream orderedAfterMs() {
-    return IntStream.range(0, 20).map(step -> 37_000 + 50 * step);
+  @Test
+  void aZoneThatIsAddedDuringARoundKeepsWhatItsViolationNames() {
+    assertThat(IntStream.range(0, 20).mapToObj(step -> addZone(37_000 + 50 * step)).toList())
+        .as("whether each order met a round")
+        .contains(true);
   }
 
-  @ParameterizedTest
-  @MethodSource("orderedAfterMs")
-  void aZoneThatIsAddedDuringARoundKeepsWhatItsViolationNames(int afterMs) {
+  /** Returns whether the squad's first replica was reading for a round when it heard the order. */
+  private static boolean addZone(int afterMs) {
     World world = new World(1);
     Stage stage = Stage.of(world, setup());
     SimNodes cluster = new SimNodes(stage);
@@ -66,6 +69,11 @@ class ExpiryRaceTest {
         "apply",
         MissionChanges.apply(mission(FAR, budget("near", -10, 60_000)), World.START_MS + 41_000),
         _ -> {});
+    int first = cluster.placement().squadReplicas().getFirst().getFirst();
+    Node node = Objects.requireNonNull(cluster.node(first));
+    assertThat(world.runUntil(() -> node.control().current().mission().rules().size() == 2, 3000))
+        .isTrue();
+    boolean met = cluster.machine(first).disk().isReading();
     world.runFor(ENDS_MS + 3000 - world.wallMs());
 
     List<Verdict> shown = reader.seen().stream().map(Run.Seen::verdict).toList();
@@ -74,11 +82,12 @@ class ExpiryRaceTest {
         .filteredOn(one -> one.rule() == 1 && one.answer() == Answer.VIOLATION)
         .flatExtracting(Verdict::missing)
         .filteredOn(gap -> gap.cause() == Missing.Cause.EXPIRED)
-        .as("all that expired had gone before the zone counted it")
+        .as("all that expired had gone before the zone of %d ms counted it", afterMs)
         .extracting(Missing::last)
         .containsOnly(expiry.expiredOf(0).max());
     expiry.judge(cluster.configuration().mission(), shown);
     stage.invariantChecker().throwIfBroken();
+    return met;
   }
 
   private static List<Event> emissions() {

@@ -72,6 +72,9 @@ class FoundBugsTest {
     awaitServing();
     cluster.machine(SPARE).stepClock(-86_400_000);
     world.network().isolate(SPARE);
+    // A node that has heard the others keeps to their time.
+    cluster.machine(SPARE).restart();
+    world.runFor(1000);
 
     VerdictScan scan = node(SPARE).missionTier().queries().verdicts(Selection.ALL);
 

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.contentOf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.agent.AgentSettings;
+import jigsaw.agent.RobotAgent;
 import jigsaw.client.AdminClient;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
@@ -25,6 +28,7 @@ import jigsaw.host.Link;
 import jigsaw.host.Loop;
 import jigsaw.net.NettyHost;
 import jigsaw.net.TlsDialer;
+import jigsaw.wire.Placement;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,20 +116,7 @@ class StolenNodeTest {
   @Test
   void anAgentThatKnowsOnlyNodesThatAreGoneReachesTheNewOne() throws Exception {
     ClusterFolder folder = cluster.folder();
-    int port = Layout.local(mission, 3, 0, 1).nodes().getFirst().agentPort();
-    Jigsaw.succeed(
-        "cluster",
-        "add",
-        "n4",
-        "--host",
-        "127.0.0.1",
-        "--base-port",
-        port,
-        "--cluster",
-        dir,
-        "--reason",
-        "a spare");
-    cluster.up();
+    addSpare("n4");
     revoke();
     Jigsaw.succeed("cluster", "ready", "--cluster", dir);
     IntStream.range(0, 3).forEach(cluster::kill);
@@ -144,6 +135,58 @@ class StolenNodeTest {
                       || (answer instanceof ToAgent.Refused refused
                           && refused.cause() == ToAgent.Refused.Cause.BUSY));
     }
+  }
+
+  @Test
+  void aRobotFollowsAMovedFromThePortThatASpareHasTakenOver() throws Exception {
+    Placement enrolled = cluster.folder().placement();
+    addSpare("n4");
+    revoke();
+    Jigsaw.succeed("cluster", "ready", "--cluster", dir);
+    // The squads now live on n2, n3 and n4, so n5 can only send a robot on.
+    addSpare("n5");
+    cluster.kill(0);
+    cluster.kill(3);
+    int port = enrolled.nodes().getFirst().agentPort();
+    Placement onlyThatPort =
+        enrolled
+            .withNodes(
+                enrolled.nodes().stream()
+                    .map(
+                        n ->
+                            new Placement.Node(
+                                n.name(), n.site(), n.host(), port, n.peerPort(), n.httpPort()))
+                    .toList())
+            .withVersion(enrolled.version());
+
+    try (RobotAgent robot =
+        new RobotAgent(
+            new RobotAgent.Enrolment(
+                mission, onlyThatPort, cluster.folder().trust(), "a0", Posts.key(0)),
+            temp.resolve("spool"),
+            AgentSettings.DEFAULT,
+            _ -> {})) {
+      robot.position(Posts.outsideLatE7(0) / 1e7, Posts.LON_E7 / 1e7);
+
+      assertThat(robot.awaitAcknowledged(Duration.ofSeconds(45))).isTrue();
+    }
+  }
+
+  private void addSpare(String name) throws IOException, InterruptedException {
+    int port = Layout.local(mission, 3, 0, 1).nodes().getFirst().agentPort();
+    Jigsaw.succeed(
+        "cluster",
+        "add",
+        name,
+        "--host",
+        "127.0.0.1",
+        "--base-port",
+        port,
+        "--cluster",
+        dir,
+        "--reason",
+        "a spare");
+    cluster.up();
   }
 
   private void call(Dialer dialer, Loop loop, CompletableFuture<ToAgent> told) {

@@ -95,6 +95,19 @@ public final class Closeness {
     return during(place, window, earlierMs).mapToInt(Leeway::agent);
   }
 
+  /** Whether one of these late records could count for this place and window. */
+  public boolean hasLatePiece(int place, long window, Held held) {
+    return during(place, window, 0)
+        .anyMatch(
+            one ->
+                one.late().stream()
+                    .anyMatch(
+                        span ->
+                            span.fromMs() < mission.endOf(window)
+                                && span.toMs() > mission.startOf(window)
+                                && held.event(one.agent(), span.key())));
+  }
+
   private Stream<Leeway> during(int place, long window, long earlierMs) {
     long fromMs = mission.startOf(window) - earlierMs;
     return byPlace.getOrDefault(place, List.of()).stream()

@@ -21,7 +21,7 @@ final class Leeways {
   private static final double INWARD_M = 0.1;
   private static final double OUTWARD_M = 0.5;
 
-  private record Tallies(WeightedSpans surely, WeightedSpans possibly) {}
+  private record Tallies(WeightedSpans surely, WeightedSpans possibly, WeightedSpans late) {}
 
   private final Mission mission;
   private final OracleLog log;
@@ -34,7 +34,13 @@ final class Leeways {
   private final double metresPerMs;
   private final boolean sureOfLate;
   private final Map<Integer, Tallies> byPlace = new HashMap<>();
-  private boolean discardsSure;
+  private long offUntilMs;
+
+  /** The number of the late record that is being added, or 0. */
+  private int lateSeq;
+
+  /** No monitor need know of that record for earlier instants. */
+  private long sureFromMs;
 
   /** {@code sureOfLate} is false for a monitor that may not have the late records yet. */
   Leeways(Trace trace, int agent, OracleRule rule, boolean sureOfLate) {
@@ -51,7 +57,7 @@ final class Leeways {
   }
 
   List<Leeway> find() {
-    if (rule.type() == OracleRule.Type.OCCUPANCY) {
+    if (rule.type() == OracleRule.Type.OCCUPANCY && !tolerance.isNone()) {
       addStart();
     }
     for (int seq = 1; seq <= log.size(); seq++) {
@@ -68,19 +74,26 @@ final class Leeways {
       }
       Event late = LateRecord.heldBy(event);
       if (late != null && late.timeMs() >= mission.startsMs()) {
-        addLate(late, event.timeMs());
+        addLate(seq, late, event.timeMs());
       }
+      offUntilMs = Math.max(offUntilMs, event.type() == EventType.OFF ? event.value() : 0);
     }
     return byPlace.entrySet().stream()
         .map(
             e ->
                 new Leeway(
-                    e.getKey(), agent, e.getValue().surely.spans(), e.getValue().possibly.spans()))
+                    e.getKey(),
+                    agent,
+                    e.getValue().surely.spans(),
+                    e.getValue().possibly.spans(),
+                    e.getValue().late.spans()))
         .toList();
   }
 
-  private void addLate(Event late, long stampMs) {
-    discardsSure = !sureOfLate;
+  /** The seal of its stamp's window needs a late record, unless an off stands for that seal. */
+  private void addLate(int seq, Event late, long stampMs) {
+    lateSeq = seq;
+    sureFromMs = sureOfLate ? 0 : mission.startOf(mission.windowOf(Math.max(stampMs, offUntilMs)));
     if (rule.type() == OracleRule.Type.COLLECTION) {
       addCollect(late);
     } else if (rule.type() == OracleRule.Type.BUDGET && late.type() == EventType.EMIT) {
@@ -88,7 +101,8 @@ final class Leeways {
     } else if (rule.type() == OracleRule.Type.OCCUPANCY && late.hasFix()) {
       addPresence(late, Event.position(tolerance.isNone() ? stampMs : late.timeMs(), 0, 0), true);
     }
-    discardsSure = false;
+    lateSeq = 0;
+    sureFromMs = 0;
   }
 
   private void addCollect(Event event) {
@@ -102,10 +116,10 @@ final class Leeways {
     long lastMs = event.timeMs() + clockMs + rule.spec().withinMs();
     double rangeM = spec.sensorRangeM() + tolerance.fixM();
     for (int site : rule.sitesOf(event, rangeM - INWARD_M)) {
-      of(site).surely.add(earliestMs(event), lastMs + 1, kind, 1);
+      addSure(site, earliestMs(event), lastMs + 1, kind, 1);
     }
     for (int site : rule.sitesOf(event, rangeM * 1.001 + OUTWARD_M)) {
-      of(site).possibly.add(event.timeMs() - clockMs, lastMs + clockMs + 1, kind, 1);
+      addPossible(site, event.timeMs() - clockMs, lastMs + clockMs + 1, kind, 1);
     }
   }
 
@@ -117,22 +131,20 @@ final class Leeways {
     long withinMs = rule.spec().withinMs();
     long roundedMs = (clockMs + 999) / 1000 * 1000;
     for (int zone : placesWithin(tolerance.fixM() + OUTWARD_M, event)) {
-      of(zone)
-          .possibly
-          .add(
-              second(t - clockMs),
-              second(t) + withinMs + 2 * roundedMs,
-              WeightedSpans.ADDS_UP,
-              event.value());
+      addPossible(
+          zone,
+          second(t - clockMs),
+          second(t) + withinMs + 2 * roundedMs,
+          WeightedSpans.ADDS_UP,
+          event.value());
       if (rule.shape(zone).holds(event.latE7(), event.lonE7())
           || isWithin(tolerance.fixM() - INWARD_M, zone, event)) {
-        of(zone)
-            .surely
-            .add(
-                second(earliestMs(event)),
-                second(t + clockMs) + withinMs,
-                WeightedSpans.ADDS_UP,
-                event.value());
+        addSure(
+            zone,
+            second(earliestMs(event)),
+            second(t + clockMs) + withinMs,
+            WeightedSpans.ADDS_UP,
+            event.value());
       }
     }
   }
@@ -149,13 +161,17 @@ final class Leeways {
     } else if (first != null) {
       long untilMs = first.timeMs() + 1;
       IntStream.range(0, rule.spec().places().size())
-          .forEach(cell -> of(cell).possibly.add(mission.startsMs(), untilMs, agent, 1));
+          .forEach(cell -> addPossible(cell, mission.startsMs(), untilMs, agent, 1));
     }
   }
 
   private void addPresence(Event event, @Nullable Event next, boolean counts) {
     long t = event.timeMs();
     long nextMs = next == null ? endMs : Math.max(t, next.timeMs());
+    if (tolerance.isNone()) {
+      addStay(event, nextMs);
+      return;
+    }
     boolean off = event.type() == EventType.OFF;
     if (off) {
       nextMs = Math.max(nextMs, event.value());
@@ -168,16 +184,29 @@ final class Leeways {
                 : 0;
     double radiusM = tolerance.fixM() + metresPerMs * (double) clockMs + travelM;
     for (int cell : placesWithin(radiusM * 1.001 + OUTWARD_M, event)) {
-      of(cell).possibly.add(t - clockMs, nextMs + clockMs + 1, agent, 1);
+      addPossible(cell, t - clockMs, nextMs + clockMs + 1, agent, 1);
       if (!counts) {
         continue;
       }
       if (rule.shape(cell).holds(event.latE7(), event.lonE7())
           || isWithin(tolerance.fixM() - INWARD_M, cell, event)) {
-        of(cell).surely.add(earliestMs(event), t + clockMs + 1, agent, 1);
+        addSure(cell, earliestMs(event), t + clockMs + 1, agent, 1);
       }
       if (!off && next != null && next.hasFix() && nextMs - t <= tolerance.silenceMs()) {
         addDetour(event, next, cell);
+      }
+    }
+  }
+
+  /** Without a tolerance, the agent is exactly at the fix. An off may outlast an unheard return. */
+  private void addStay(Event event, long nextMs) {
+    long t = event.timeMs();
+    long untilMs = Loss.names(event, "position") ? t + 1 : Math.max(t + 1, nextMs);
+    long promisedMs = event.type() == EventType.OFF ? event.value() : 0;
+    for (int cell : placesWithin(OUTWARD_M, event)) {
+      if (rule.shape(cell).holds(event.latE7(), event.lonE7())) {
+        addSure(cell, Math.max(t, mission.startsMs()), untilMs, agent, 1);
+        addPossible(cell, t, Math.max(untilMs, promisedMs), agent, 1);
       }
     }
   }
@@ -190,9 +219,7 @@ final class Leeways {
     if (metresPerMs > 0) {
       long arrivesMs = from.timeMs() - clockMs + (long) Math.ceil(outM / metresPerMs);
       long leavesMs = to.timeMs() + clockMs - (long) Math.ceil(backM / metresPerMs);
-      of(cell)
-          .surely
-          .add(Math.max(from.timeMs(), arrivesMs), Math.min(to.timeMs(), leavesMs), agent, 1);
+      addSure(cell, Math.max(from.timeMs(), arrivesMs), Math.min(to.timeMs(), leavesMs), agent, 1);
     }
   }
 
@@ -233,11 +260,19 @@ final class Leeways {
     return timeMs - Math.floorMod(timeMs, 1000);
   }
 
+  private void addSure(int place, long fromMs, long toMs, int key, long weight) {
+    of(place).surely.add(Math.max(fromMs, sureFromMs), toMs, key, weight);
+  }
+
+  private void addPossible(int place, long fromMs, long toMs, int key, long weight) {
+    of(place).possibly.add(fromMs, toMs, key, weight);
+    if (lateSeq > 0) {
+      of(place).late.add(fromMs, toMs, lateSeq, weight);
+    }
+  }
+
   private Tallies of(int place) {
-    Tallies own =
-        byPlace.computeIfAbsent(place, _ -> new Tallies(new WeightedSpans(), new WeightedSpans()));
-    return discardsSure || tolerance.isNone()
-        ? new Tallies(new WeightedSpans(), own.possibly)
-        : own;
+    return byPlace.computeIfAbsent(
+        place, _ -> new Tallies(new WeightedSpans(), new WeightedSpans(), new WeightedSpans()));
   }
 }

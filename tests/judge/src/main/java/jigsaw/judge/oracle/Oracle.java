@@ -10,6 +10,7 @@ import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +112,28 @@ public final class Oracle {
    */
   public List<Limits.Breach> breaches(int agent) {
     return breaches.computeIfAbsent(agent, a -> breachesIn(a, trace.log(a).events()));
+  }
+
+  /**
+   * Whether the agent had broken a limit by the time of one of its timely pieces in that proof, or
+   * did so with a late record in it.
+   */
+  public boolean isToBlame(int agent, Verdict.Subject clear, Held proof) {
+    int pieceSeq =
+        pieces(clear.rule())
+            .lastPiece(
+                agent,
+                clear.place(),
+                mission().windowOf(clear.fromMs()),
+                mission().windowOf(clear.toMs() - 1),
+                proof);
+    return breaches(agent).stream()
+        .mapToInt(breach -> (int) breach.seq())
+        .anyMatch(
+            seq ->
+                seq <= pieceSeq
+                    || (proof.event(agent, seq)
+                        && LateRecord.heldBy(trace.log(agent).event(seq)) != null));
   }
 
   /** The breaches that some of an agent's events, in order, prove on their own. */

@@ -64,24 +64,52 @@ public final class OracleBlockers {
 
   /**
    * The same for a monitor that has heard of breaches. No anchor from before a sealed jump excuses
-   * an agent, and one that has left its area or its kinds blocks everywhere until that is sealed.
+   * an agent, and one that has left its reach, its area or its kinds blocks everywhere until that
+   * is sealed. An off seals nothing once the early return is heard of.
    */
   public IntStream mustAwait(int place, long window, Seals earliest, long atMs, Hearing hearing) {
     long endMs = mission.endOf(window);
-    return earliest
-        .unsealed(window, atMs)
-        .filter(
-            agent -> {
-              long sealed = earliest.sealedThrough(agent, atMs);
-              for (long w = sealed; reaches(agent, w, place, window); w--) {
-                if (w < markers.firstWindow() || isKnownToJump(agent, w, sealed, hearing, endMs)) {
-                  return true;
-                }
-              }
-              return owedAfter(agent, sealed)
-                  .filter(breach -> breach.limit() == Limit.AREA || breach.limit() == Limit.KIND)
-                  .anyMatch(breach -> hearing.knows(agent, breach.seq(), endMs));
-            });
+    IntStream returned =
+        offsCutShort.stream()
+            .filter(off -> hearing.knows(off.agent, off.seq + 1, endMs))
+            .mapToInt(Off::agent)
+            .distinct()
+            .filter(
+                agent ->
+                    earliest.restsOnAnEndedOff(
+                        agent, window, atMs, seq -> hearing.knows(agent, seq, endMs)))
+            .filter(agent -> alwaysReached(agent, window - 1, place, window));
+    IntStream unsealed =
+        earliest
+            .unsealed(window, atMs)
+            .filter(
+                agent -> {
+                  long sealed = earliest.sealedThrough(agent, atMs);
+                  for (long w = sealed;
+                      reaches(agent, w, place, window) || isKnownToStray(agent, w, hearing, endMs);
+                      w--) {
+                    if (w < markers.firstWindow()
+                        || isKnownToJump(agent, w, sealed, hearing, endMs)) {
+                      return true;
+                    }
+                  }
+                  return owedAfter(agent, sealed)
+                      .filter(
+                          breach -> breach.limit() == Limit.AREA || breach.limit() == Limit.KIND)
+                      .anyMatch(breach -> hearing.knows(agent, breach.seq(), endMs));
+                });
+    return IntStream.concat(returned, unsealed);
+  }
+
+  /** Whether a fix has been heard of that lies beyond the reach from that window's anchor. */
+  private boolean isKnownToStray(int agent, long window, Hearing hearing, long atMs) {
+    OracleLog log = oracle.trace().log(agent);
+    return owedAfter(agent, window)
+        .filter(breach -> breach.limit() == Limit.SPEED && hearing.knows(agent, breach.seq(), atMs))
+        .anyMatch(
+            breach ->
+                reach.isBeyond(
+                    agent, markers.anchor(agent, window), log.event((int) breach.seq())));
   }
 
   /** Whether the agent outran its speed in that window, and a seal of it has been heard of. */

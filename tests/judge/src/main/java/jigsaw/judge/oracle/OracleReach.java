@@ -1,5 +1,6 @@
 package jigsaw.judge.oracle;
 
+import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.RuleSpec;
@@ -83,6 +84,14 @@ final class OracleReach {
             || shape.within(
                 rounded(radiusM(agent, anchor, byMs) + rangeM), anchor.latE7(), anchor.lonE7()))
         && (area == null || area.within(rounded(errorM + rangeM), shape));
+  }
+
+  /** Whether the fix lies outside the disc for its own time, however that is rounded. */
+  boolean isBeyond(int agent, @Nullable Fix anchor, Event fix) {
+    return anchor != null
+        && fix.timeMs() >= anchor.timeMs()
+        && Spot.at(anchor.latE7(), anchor.lonE7()).metresTo(Spot.at(fix.latE7(), fix.lonE7()))
+            > rounded(radiusM(agent, anchor, fix.timeMs()));
   }
 
   private double radiusM(int agent, Fix anchor, long byMs) {

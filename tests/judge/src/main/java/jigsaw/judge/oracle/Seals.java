@@ -2,6 +2,7 @@ package jigsaw.judge.oracle;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -67,6 +68,29 @@ public final class Seals {
   IntStream unsealed(long window, long atMs) {
     return Arrays.stream(latestFirst[(int) (window - firstWindow)])
         .takeWhile(agent -> sealedAtMs(agent, window) > atMs);
+  }
+
+  /** Whether only offs seal that window by then, and each is followed by one of these events. */
+  boolean restsOnAnEndedOff(int agent, long window, long atMs, IntPredicate heard) {
+    OracleLog log = oracle.trace().log(agent);
+    Markers markers = oracle.markers();
+    Held held = heldAt(atMs);
+    long endMs = oracle.mission().endOf(window);
+    int missingSeq = 1;
+    while (missingSeq <= log.size() && held.event(agent, missingSeq)) {
+      missingSeq++;
+    }
+    for (long w = firstWindow; w <= markers.lastWindow(); w++) {
+      int seq = markers.lastSeq(agent, w);
+      if (seq < missingSeq && held.marker(agent, w)) {
+        boolean isOff =
+            seq > 0 && log.event(seq).type() == EventType.OFF && log.event(seq).value() >= endMs;
+        if (w >= window || (isOff && (seq == log.size() || !heard.test(seq + 1)))) {
+          return false;
+        }
+      }
+    }
+    return sealedAtMs(agent, window) <= atMs;
   }
 
   /** The evidence that has arrived by this time. */

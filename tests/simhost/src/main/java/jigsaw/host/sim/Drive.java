@@ -31,6 +31,7 @@ public final class Drive {
   private int minSyncMicros = 200;
   private int maxSyncMicros = 400;
   private long readMicros;
+  private long readingUntilMicros;
   private long heldUntilMicros;
   private long changesUntilCrash;
   private boolean failNextSync;
@@ -50,6 +51,11 @@ public final class Drive {
   /** Each read keeps its thread waiting for this long. */
   public void readTime(long micros) {
     readMicros = micros;
+  }
+
+  /** Whether a thread now waits for such a read. */
+  public boolean isReading() {
+    return world.nowMicros() < readingUntilMicros;
   }
 
   /** Syncs that begin in the next {@code forMs} return only once that time is over. */
@@ -189,6 +195,7 @@ public final class Drive {
     }
     if (readMicros > 0) {
       world.blockUntil(world.nowMicros() + readMicros);
+      readingUntilMicros = Math.max(readingUntilMicros, world.nowMicros());
     }
   }
 

@@ -245,7 +245,7 @@ final class Recorder {
     WaitingLines waiting = log.staging().waiting();
     return spool.accepting()
         && waiting.tailBytes() - inheritedBytes < settings.memoryBytes()
-        && log.heldBytes() + waiting.pagedBytes() / PAGED_BYTES_A_BYTE < settings.spoolBytes();
+        && log.heldBytes() + waiting.pagedBytes() / PAGED_BYTES_A_BYTE < roomBytes();
   }
 
   /** Whether new lines must wait on disk, where the spool has more room than in memory. */
@@ -255,8 +255,7 @@ final class Recorder {
 
   /** A page's lines cannot be refused, so they must not fill the spool. */
   boolean hasRoomForPage() {
-    return spool.accepting()
-        && !isLogBeyond(Math.min(settings.memoryBytes(), settings.spoolBytes() * 3 / 4));
+    return spool.accepting() && !isLogBeyond(Math.min(settings.memoryBytes(), roomBytes() * 3 / 4));
   }
 
   private boolean isLogBeyond(long bytes) {
@@ -264,7 +263,12 @@ final class Recorder {
   }
 
   boolean hasRoom() {
-    return spool.accepting() && (log.heldBytes() < settings.spoolBytes() || log.allAcknowledged());
+    return spool.accepting() && (log.heldBytes() < roomBytes() || log.allAcknowledged());
+  }
+
+  /** On a disk that is nearly full, the spool holds no more than a live robot needs. */
+  private long roomBytes() {
+    return spool.isDiskShort() ? AgentSettings.MIN_SPOOL_BYTES : settings.spoolBytes();
   }
 
   /** Whether an event of that time is too far behind the log's end to be moved up to it. */

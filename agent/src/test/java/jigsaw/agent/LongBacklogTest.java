@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was answered as recorded is delivered, however it had to wait. */
 class LongBacklogTest {
@@ -129,9 +128,6 @@ class LongBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a start must write a snapshot before it sends anything",
-      withExceptions = AssertionError.class)
   void anAgentWhoseDiskIsFullStillDeliversWhatItRecorded() {
     LineRig robot = new LineRig(1, 10_000, -1000);
     robot.work(5);

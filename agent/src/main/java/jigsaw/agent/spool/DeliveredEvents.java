@@ -89,6 +89,10 @@ final class DeliveredEvents {
     return found;
   }
 
+  private long keptBytes() {
+    return sizes.values().stream().mapToLong(size -> size).sum();
+  }
+
   private long fileBytes() {
     return mostBytes / FILES;
   }
@@ -100,10 +104,20 @@ final class DeliveredEvents {
     long offset = sizes.getOrDefault(current, 0L);
     sizes.put(current, offset + block.remaining());
     contents.remove(current);
-    while (sizes.size() > 1 && sizes.values().stream().mapToLong(size -> size).sum() > mostBytes) {
+    // They take at most half of the room that the spool could use.
+    long spareBytes = disk.freeBytes() - DiskRoom.NEEDED_BYTES;
+    long roomBytes = Math.min(mostBytes, (spareBytes + keptBytes()) / 2);
+    while (keptBytes() > roomBytes
+        && (sizes.size() > 1 || roomBytes < mostBytes)
+        && !sizes.isEmpty()) {
       long oldest = sizes.pollFirstEntry().getKey();
       contents.remove(oldest);
-      disk.delete(PREFIX + oldest);
+      if (disk.list().contains(PREFIX + oldest)) {
+        disk.delete(PREFIX + oldest);
+      }
+    }
+    if (sizes.isEmpty()) {
+      return;
     }
     try (DiskFile file = disk.open(PREFIX + current)) {
       file.write(offset, block);

@@ -56,6 +56,7 @@ public final class Spool {
   private final List<Runnable> lazyWaiters = new ArrayList<>();
   private final Queue<Runnable> lazySynced = new ArrayDeque<>();
   private final @Nullable DeliveredEvents delivered;
+  private final @Nullable DiskRoom room;
   private long generation;
   private long diskBytes;
   private long nextCompactionCheckNanos;
@@ -108,11 +109,17 @@ public final class Spool {
       logs.forEach(log -> log.staging().noteUncleanStop());
     }
     logs.forEach(log -> log.staging().journalTo(() -> SpoolFormat.beginStaging(log, unwritten)));
+    room = ofRobot ? new DiskRoom(disk) : null;
     // What was just read may never have been synced, and is about to be sent.
     byte[] snapshot = SpoolFormat.snapshot(mission, logs).get();
-    files.writeSnapshot(generation, snapshot);
+    if (generation == 1 || recoveredVersion < SpoolFormat.VERSION || fits(snapshot.length)) {
+      files.writeSnapshot(generation, snapshot);
+      diskBytes = snapshot.length;
+    } else {
+      generation -= files.endedUncleanly() ? 0 : 1;
+      diskBytes = files.syncAll();
+    }
     files.startLog(generation);
-    diskBytes = snapshot.length;
     nextCompactionCheckNanos = loop.monotonicNanos();
     delivered =
         ofRobot ? new DeliveredEvents(host.disk(folder + "-delivered"), DELIVERED_BYTES) : null;
@@ -120,6 +127,7 @@ public final class Spool {
       logs.getFirst().keepReleased();
       pages.keepOnly(logs.getFirst().staging().waiting().pages());
     }
+    restoreReserve();
     writer = host.newWorker(folder + "-sync");
     compactor = host.newWorker(folder + "-compact");
     commits = GroupCommit.onWorker(loop, writer, new LogCommits());
@@ -216,6 +224,21 @@ public final class Spool {
     return !stopped && unwritten.size() < MAX_UNSYNCED_BYTES;
   }
 
+  /** Whether more lines would take the room on a robot's disk that delivery needs. */
+  public boolean isDiskShort() {
+    return room != null && room.isShortOf(unwritten.size());
+  }
+
+  private boolean fits(long snapshotBytes) {
+    return room == null || room.fits(snapshotBytes);
+  }
+
+  private void restoreReserve() {
+    if (room != null) {
+      room.reserve();
+    }
+  }
+
   /** Numbers the event, which has its final time. */
   public Event append(SpooledLog log, Event event, long timeMs) {
     Event numbered = event.stamped(log.lastSeq() + 1, timeMs);
@@ -301,6 +324,9 @@ public final class Spool {
           if (block.length > 0) {
             files.append(block);
           }
+          if (room != null) {
+            room.measure();
+          }
         }
 
         @Override
@@ -346,7 +372,8 @@ public final class Spool {
     nextCompactionCheckNanos = nowNanos + 1_000_000_000;
     long heldBytes =
         logs.stream().mapToLong(log -> log.heldBytes() + log.staging().seenBytes()).sum();
-    return diskBytes > slackBytes + 4 * heldBytes;
+    long keptBytes = (isDiskShort() ? 2 : 4) * heldBytes;
+    return diskBytes > slackBytes + keptBytes && fits(heldBytes);
   }
 
   /** Captures the state now, and returns what the writer must do after the block now due. */
@@ -360,6 +387,7 @@ public final class Spool {
         () -> {
           byte[] content = snapshot.get();
           files.writeSnapshot(next, content);
+          restoreReserve();
           loop.execute(
               () -> {
                 diskBytes += content.length;

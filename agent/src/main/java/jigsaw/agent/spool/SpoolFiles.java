@@ -84,6 +84,20 @@ final class SpoolFiles {
     }
   }
 
+  /** Makes what was recovered durable where it lies, which takes no room. Returns its size. */
+  long syncAll() {
+    long bytes = 0;
+    for (String prefix : List.of(SNAPSHOT, LOG)) {
+      for (long generation : generations(prefix)) {
+        try (DiskFile file = disk.open(prefix + generation)) {
+          file.sync();
+          bytes += file.size();
+        }
+      }
+    }
+    return bytes;
+  }
+
   void startLog(long generation) {
     closeLog();
     log = disk.open(LOG + generation);

@@ -1,6 +1,7 @@
 package jigsaw.cli.agent;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -133,7 +134,14 @@ final class AgentRunCommand implements Callable<Integer> {
     Path home = spool != null ? spool : folder.defaultSpool(enrolment.name());
     resumed = hasFiles(home);
     CompletableFuture<Boolean> healthy = new CompletableFuture<>();
-    try (RobotAgent agent = open(enrolment, home, healthy)) {
+    RobotAgent opened;
+    try {
+      opened = open(enrolment, home, healthy);
+    } catch (UncheckedIOException e) {
+      say("Stopping, because the spool cannot be written: " + e.getMessage());
+      return NodeCommand.TRY_AGAIN;
+    }
+    try (RobotAgent agent = opened) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(agent)));
       // A feed may block in a read for ever, so a failed disk must not have to wait for it.
       Thread.ofPlatform().daemon().start(() -> deliver(agent, enrolment.mission(), home, healthy));

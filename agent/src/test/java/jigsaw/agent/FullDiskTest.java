@@ -1,0 +1,94 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only delivery frees a spool's disk, so it must need no room that may be lacking. */
+class FullDiskTest {
+  private final LineRig robot = new LineRig(1, 10_000, -1000);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSpoolThatOutgrowsItsDiskRefusesLinesAndDeliversTheRest(boolean hadTheTime) {
+    leaveRange(hadTheTime);
+    robot.rig.robot.disk().leaveFree(4 << 20);
+    long recorded = takePictures(2000);
+    long refusedMs = robot.world.wallMs();
+    assertThat(robot.tell(robot.picture(0))).isEqualTo(Receipt.FULL);
+    robot.squad.refusing.clear();
+    robot.work(60);
+
+    assertThat(recorded).isGreaterThan(200);
+    assertAllIsDelivered(recorded);
+    assertThat(robot.doubtsPictureAt(refusedMs)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBacklogWithNoRoomForItsSnapshotIsDeliveredThroughRestarts(boolean cleanly) {
+    leaveRange(true);
+    long recorded = takePictures(1200);
+    robot.work(1);
+    robot.restart(100, cleanly);
+    if (cleanly) {
+      robot.rig.onLoop(() -> robot.rig.group().close(() -> {}));
+      robot.world.runFor(1000);
+    }
+    robot.rig.robot.disk().leaveFree(0);
+    robot.restart(100, false);
+    robot.work(5);
+    robot.reboot(100, 0);
+    robot.squad.refusing.clear();
+    robot.work(60);
+
+    assertThat(recorded).isEqualTo(1200);
+    assertAllIsDelivered(recorded);
+  }
+
+  private void leaveRange(boolean hadTheTime) {
+    robot.work(5);
+    robot.squad.refusing.addAll(List.of(0, 1, 2));
+    robot.rig.robot.radio().reset();
+    if (!hadTheTime) {
+      robot.restart(100, true);
+    }
+  }
+
+  /** Each takes 3 kB. Returns how many were recorded. */
+  private long takePictures(int count) {
+    long recorded = 0;
+    for (int i = 0; i < count; i++) {
+      String note =
+          random.ints(1000, 100, 1000).mapToObj(String::valueOf).collect(Collectors.joining());
+      Event picture =
+          new Event(
+              0,
+              robot.rig.systemMs(),
+              EventType.COLLECT,
+              LineRig.LAT,
+              LineRig.LON,
+              0,
+              "imagery",
+              "",
+              "{\"note\":\"" + note + "\"}");
+      recorded += robot.tell(Line.of(picture)).refusal() == null ? 1 : 0;
+      robot.world.runFor(9);
+    }
+    return recorded;
+  }
+
+  private void assertAllIsDelivered(long recorded) {
+    assertThat(robot.rig.troubles).extracting(Trouble::kind).doesNotContain(Trouble.Kind.FAILED);
+    assertThat(robot.stored(EventType.COLLECT).size()).isEqualTo(recorded);
+    assertThat(robot.verdicts()).isNotEmpty();
+    assertThat(robot.doubtsPictureAt(robot.world.wallMs() - 20_000)).isFalse();
+  }
+}

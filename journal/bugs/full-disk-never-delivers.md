@@ -1,11 +1,13 @@
-# An agent whose disk has filled never delivers its backlog (open)
+# An agent whose disk had filled never delivered its backlog
 
 **Found by** an independent tester (a model).
 
-**How it showed.** The spool's disk filled out of range. Back in range each start exited 2, where the manual says 75, and nothing was sent until the disk was enlarged. Nothing is lost.
+**How it showed.** The spool's disk filled out of range. Back in range each start exited 2, where the manual says 75, and nothing was sent until the disk was enlarged.
 
-**Cause.** A start writes a snapshot before it sends anything, and nothing keeps room for that. Only delivery would free the pages.
+**Cause.** A start wrote a snapshot before it sent anything, and nothing kept room for that. Only delivery would free the pages.
 
-**Left to try.** Count the spool as full while the disk has less room than a snapshot and the delivery need, as nodes do.
+**Fix.** [The spool keeps that room](../../docs/internals/agent.md#the-spool), against its own lines and against other programs, and a start can do without a snapshot. A start that still cannot write exits 75.
 
-**Test.** `LongBacklogTest.anAgentWhoseDiskIsFullStillDeliversWhatItRecorded`, expected to fail. It passes when the disk has room.
+**Test.** `FullDiskTest` and `LongBacklogTest.anAgentWhoseDiskIsFullStillDeliversWhatItRecorded`, seen to fail.
+
+**Cost.** 4 MiB of disk. On a small disk, fewer delivered events are kept for a restore. If another program takes the reserve too, the agent exits 75 until there is room.

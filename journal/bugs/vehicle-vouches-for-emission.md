@@ -12,4 +12,5 @@
 
 **Cost.** `max_emit` has no limit by default. Until its row says 0, a vehicle logs a `blind` about every 2 s, and blocks the budgets in its reach. If the mission has one, the agent says what to do.
 
-**Tried.** Nothing else can be right. The roster says that it may emit, and nobody reports that. A default of 0, or a 0 from `import`, would clear every budget for a vehicle with a radio.
+**Tried.** Nothing else can be right while the roster says that it may emit, and nobody reports that. A default of 0 would clear every budget for a vehicle with a radio, in silence.
+`import` writes a 0 among its other guesses, and says so.

@@ -243,6 +243,11 @@ final class Feeds {
   }
 
   private Receipt lose(Line line) {
+    if (line.kind() == Line.Kind.FINAL) {
+      // No other feed will come, and those that came have vouched for their part.
+      gathersUntilMs = 0;
+      release();
+    }
     long untilMs = Math.min(line.timeMs(), clockMs.getAsLong());
     undatedFix = null;
     sources.loseFix(untilMs);

@@ -233,6 +233,24 @@ class SourcesTest {
   }
 
   @Test
+  void theLastRunOfALateStartThatNeverHadTheTimeDoubtsOnlyWhatFollowsItsLines() {
+    LineRig late = new LineRig(1, 10_000, -20_000);
+    late.rig.robot.radio().jam();
+    late.reboot(0, 0);
+    late.work(20, late::numbered);
+    long stoppedMs = late.world.wallMs();
+    late.rig.clockStopsMs = stoppedMs + 2000;
+    late.restart(3000, false);
+    late.tell(Line.of(Line.Kind.FINAL, 0).onArrival());
+    late.rig.robot.radio().up();
+    late.world.runFor(10_000);
+
+    assertThat(late.stored(EventType.POSITION)).hasSize(20);
+    assertThat(late.doubtsPictureAt(stoppedMs - 5000)).isFalse();
+    assertThat(late.doubtsPictureAt(stoppedMs + 1000)).isTrue();
+  }
+
+  @Test
   void theLastRunOfALogDeliversWhatWaitedForADeadFeed() {
     robot.tell(robot.alive().numbered("camera", 0).concerning(CAMERA));
     robot.work(5, robot::numbered);

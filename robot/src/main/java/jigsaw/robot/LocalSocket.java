@@ -34,7 +34,11 @@ public final class LocalSocket {
     LocalPeers peers = new LocalPeers();
     try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         InputWatch watch = new InputWatch(feed::steadyMs, feed.steadyMs())) {
-      bindPrivately(server, path);
+      try {
+        bindPrivately(server, path);
+      } catch (IOException e) {
+        throw InputException.of(path.toString(), e);
+      }
       path.toFile().deleteOnExit();
       notes.accept("Listening for JSON lines on " + path);
       Semaphore seats = new Semaphore(MAX_CLIENTS);

@@ -1,6 +1,7 @@
 package jigsaw.robot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
@@ -16,10 +17,22 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import jigsaw.core.spec.Mission;
+import jigsaw.files.text.InputException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalSocketTest {
+  @Test
+  void aMissingFolderIsNamed(@TempDir Path folder) {
+    Mission mission = RobotTruth.mission(List.of("imagery"));
+    LineFeed feed = new LineFeed("robot", () -> mission, () -> 0, _ -> new CompletableFuture<>());
+    Path path = folder.resolve("missing/agent.sock");
+
+    assertThatThrownBy(() -> LocalSocket.serve(path, feed, _ -> {}))
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining(path.toString());
+  }
+
   @Test
   void theSocketIsPrivateFromItsFirstMoment(@TempDir Path folder) throws Exception {
     Mission mission = RobotTruth.mission(List.of("imagery"));

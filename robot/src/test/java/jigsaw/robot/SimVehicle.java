@@ -39,6 +39,7 @@ final class SimVehicle {
   /** Whether each of its streams runs. */
   final List<Boolean> streams = new ArrayList<>();
 
+  boolean hearsQuestions = true;
   boolean tellsOfStreams = true;
   boolean hasFix = true;
 
@@ -108,7 +109,9 @@ final class SimVehicle {
       send(
           AUTOPILOT,
           GpsRawInt.builder().timeUsec(BigInteger.valueOf(bootMs() * 1000)).fixType(fix).build());
-    } else if (question.about() == Question.About.CAMERA && question.component() == camera) {
+    } else if (question.about() == Question.About.CAMERA
+        && question.component() == camera
+        && hearsQuestions) {
       CameraCapFlags can =
           takesVideo
               ? CameraCapFlags.CAMERA_CAP_FLAGS_CAPTURE_VIDEO

@@ -144,6 +144,29 @@ class UnannouncedStateTest {
     assertThat(trip.after(28_000)).isNotEmpty().allMatch(one -> one.type() == EventType.POSITION);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 15_000})
+  void oneAnswerBetweenTwoOutagesDoesNotHoldThroughTheSecond(int healthyMs) {
+    Trip trip = new Trip(CAMERA);
+    trip.fly(healthyMs);
+    trip.vehicle.hearsQuestions = false;
+    trip.fly(4000);
+    trip.vehicle.hearsQuestions = true;
+    trip.fly(1000);
+    trip.vehicle.hearsQuestions = false;
+    trip.fly(5000);
+    trip.vehicle.recording = true;
+    trip.fly(8000);
+    trip.vehicle.recording = false;
+    trip.vehicle.hearsQuestions = true;
+    trip.fly(15_000);
+
+    trip.assertImageryShows(healthyMs + 10_000, healthyMs + 18_000);
+    assertThat(trip.after(healthyMs + 21_000))
+        .isNotEmpty()
+        .allMatch(one -> one.type() == EventType.POSITION);
+  }
+
   @Test
   void anEstimateOfAVehicleThatStreamsNoGpsStatusIsNoFix() {
     Trip trip = new Trip(CAMERA);

@@ -22,7 +22,15 @@ final class StartingRoster {
 
   static String csv(Tracks tracks, Consumer<FileProblem> notes) {
     StringBuilder text =
-        new StringBuilder("agent,squad,region,lat,lon,max_speed,kinds,sensor_range\n");
+        new StringBuilder("agent,squad,region,lat,lon,max_speed,kinds,sensor_range");
+    text.append(tracks.areFromMavlink() ? ",max_emit\n" : "\n");
+    if (tracks.areFromMavlink()) {
+      notes.accept(
+          new FileProblem(
+              "import",
+              0,
+              "MAVLink tells of no emission, so each max_emit is 0. Before you add a budget, change it for a vehicle that has an emitter"));
+    }
     double[] sustainedMps =
         tracks.byAgent().values().stream()
             .map(track -> track.stream().filter(Event::hasFix).toList())
@@ -50,7 +58,7 @@ final class StartingRoster {
               Long.toString(1 + (long) (SPEED_HEADROOM * top.mps())),
               quoted(kinds),
               Integer.toString(kinds.isEmpty() ? 0 : SENSOR_RANGE_M));
-      text.append(String.join(",", cells)).append('\n');
+      text.append(String.join(",", cells)).append(tracks.areFromMavlink() ? ",0\n" : "\n");
     }
     return text.toString();
   }

@@ -19,6 +19,16 @@ import jigsaw.robot.EventTimes;
 /** Recorded events by agent, each agent's in time order. Agents are numbered by name. */
 public final class Tracks {
   private final NavigableMap<String, List<Event>> byAgent = new TreeMap<>();
+  private boolean fromMavlink;
+
+  /** All tracks are of MAVLink vehicles, whose own agents report no emission either. */
+  public void noteMavlink() {
+    fromMavlink = true;
+  }
+
+  boolean areFromMavlink() {
+    return fromMavlink;
+  }
 
   public void addAll(Map<String, List<Event>> more) {
     more.forEach(

@@ -47,6 +47,7 @@ final class Recordings {
     boolean startPending;
 
     long statusMs;
+    boolean wasAsked;
     boolean answersRegularly;
 
     /** When its latest answer of each sort began to come, and the one about streams before that. */
@@ -101,7 +102,9 @@ final class Recordings {
     return cameras.keySet().stream().filter(this::isNotKnown).toList();
   }
 
+  /** The caller asks them. */
   List<Integer> toAsk() {
+    cameras.values().forEach(camera -> camera.wasAsked = true);
     return List.copyOf(cameras.keySet());
   }
 
@@ -240,7 +243,12 @@ final class Recordings {
     Camera camera = heard(from);
     if (from.timeMs() - camera.statusRoundMs > SAME_ANSWER_MS) {
       camera.statusRoundMs = from.timeMs();
-      camera.answersRegularly = from.timeMs() - camera.statusMs <= ANSWER_MS;
+      // One that has shown that it answers is overdue whenever it does not, however poor its link.
+      camera.answersRegularly =
+          from.timeMs() - camera.statusMs <= ANSWER_MS
+              || (areAsked
+                  && camera.wasAsked
+                  && (camera.answersRegularly || camera.hasToldAbilities));
     }
     camera.statusMs = from.timeMs();
     if (recording) {

@@ -65,6 +65,15 @@ class StartingMissionTest {
     assertThat(mission.tolerance()).isEqualTo(new Tolerance(1000, 12, 60_000));
   }
 
+  @Test
+  void aVehicleIsSaidToEmitNothing(@TempDir Path folder) throws IOException {
+    Tracks tracks = track(i -> Event.position(START_MS + i * 1000L, 470_000_001, 1));
+    tracks.noteMavlink();
+
+    assertThat(write(tracks, folder).agents().getFirst().maxEmit()).isZero();
+    assertThat(notes).singleElement().matches(note -> note.cause().contains("max_emit"));
+  }
+
   private static Tracks track(IntFunction<Event> fix) {
     Tracks tracks = new Tracks();
     tracks.addAll(Map.of("a", IntStream.range(0, 60).mapToObj(fix).toList()));

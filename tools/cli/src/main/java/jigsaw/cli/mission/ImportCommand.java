@@ -123,6 +123,9 @@ public final class ImportCommand implements Callable<Integer> {
       recorded.add(file, found);
     }
     Tracks tracks = recorded.tracks(sameName, notes);
+    if (files.stream().allMatch(ImportCommand::isTlog)) {
+      tracks.noteMavlink();
+    }
     OptionalLong maxGapMs = maxGapMs(tracks);
     Tolerance tolerance =
         "none".equals(maxGap) ? Tolerance.NONE : StartingTolerance.of(tracks, maxGapMs);

@@ -6,8 +6,9 @@
 
 **Cause.** A fold from the start read each agent's log from its first event, one agent after another.
 
-**Fix.** It first takes every agent's latest 1,024 events. The same run then took 115 ms.
+**Fix.** It first takes every agent's latest 1,024 events. The same run then took 115 ms. Next it goes back through what a live window needs: the lookbacks of up to
+five minutes, and the collects since the change. At 20 events a second, 1,024 do not fill a budget's minute.
 
-**Test.** `TakeoverTest.aFoldFromTheStartTakesEveryAgentsLatestEventsFirst`, seen to fail.
+**Test.** `TakeoverTest.aFoldFromTheStartTakesEveryAgentsLatestEventsFirst` and the test after it, both seen to fail.
 
-**Cost.** Those events are read twice. A Violation that needs an older piece of that squad still waits for the fold to reach it.
+**Cost.** Those events are read twice. A Violation waits for as long as it takes to read the events since its oldest piece. A budget of over five minutes waits for the whole fold.

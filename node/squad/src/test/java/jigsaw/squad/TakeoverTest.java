@@ -170,6 +170,30 @@ class TakeoverTest {
   }
 
   @Test
+  void andThenAllThatALiveWindowLooksBackOn() {
+    Event forbidden = Event.collect(0, 0, 0, "a kind that nobody carries", "");
+    cluster.store(0, new EventBatch(0, List.of(forbidden.stamped(1, World.START_MS))));
+    cluster.store(0, TestCluster.positions(0, 2, 5000));
+    cluster.store(0, TestCluster.positions(1, 1, 5000));
+    world.runFor(10 * TestCluster.WINDOW_MS);
+    List<Event> recent = new ArrayList<>(List.of(forbidden));
+    recent.addAll(TestCluster.positions(1, 1, 5000).events());
+    for (int i = 0; i < recent.size(); i++) {
+      recent.set(i, recent.get(i).stamped(5001 + i, world.wallMs()));
+    }
+    cluster.store(0, new EventBatch(1, recent));
+    world.runFor(5 * TestCluster.WINDOW_MS);
+
+    cluster.shard.forgetEverything();
+    world.runFor(5000);
+
+    assertThat(cluster.shard.feed)
+        .filteredOn(record -> record.broke() == Limit.KIND)
+        .extracting(Verdict::place)
+        .containsExactly(1, 0);
+  }
+
+  @Test
   void oneStandbyIsEnough() {
     world.runFor(SHIPPED_MS);
     cluster.node(0).crash();

@@ -5,15 +5,17 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.squad.state.AgentReplica;
 import jigsaw.squad.state.EntryBatch;
 import jigsaw.squad.state.SquadReplica;
 import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
 
 /**
  * Gives a fold that has just begun what is durable here and is not in its snapshot. New evidence
- * does not wait for it, since a fold takes events in any order. For the same reason the first pass
- * over the agents takes only their latest events, which live Violations need.
+ * does not wait for it, since a fold takes events in any order. For the same reason it begins with
+ * what live Violations need.
  */
 public final class FoldBacklog {
   /** More than this for each agent is no takeover, and must not crowd out live evidence. */
@@ -22,6 +24,13 @@ public final class FoldBacklog {
   /** A marker costs about as much as this many events. */
   private static final int MARKER_EVENTS = 16;
 
+  /** What a pass over the agents takes. Events that are taken out of order are read twice. */
+  private enum Pass {
+    LATEST,
+    RECENT,
+    REST
+  }
+
   final SquadFold fold;
 
   /** Whether a step waits in the scheduler. */
@@ -29,17 +38,28 @@ public final class FoldBacklog {
 
   private final SquadReplica squad;
   private final StoredLogs logs;
+  private final long recentFromMs;
   private int slot;
   private long foldedEvents;
-  private boolean firstPass = true;
+  private Pass pass = Pass.LATEST;
 
   /** Whether this pass over the agents has left something, or met what cannot be read now. */
   private boolean skipped;
 
-  FoldBacklog(SquadReplica squad, SquadFold fold, StoredLogs logs) {
+  FoldBacklog(SquadReplica squad, SquadFold fold, StoredLogs logs, StripeContext stripe) {
     this.squad = squad;
     this.fold = fold;
     this.logs = logs;
+    this.recentFromMs = recentFromMs(stripe.rulebook(), stripe.loop().wallMs());
+  }
+
+  /** The shards have dropped the sightings since the latest change, if the fold had passed it. */
+  private static long recentFromMs(Rulebook rulebook, long nowMs) {
+    long changedMs = rulebook.mission().history().latestFromMs();
+    return rulebook.rules().stream()
+        .filter(rule -> rule.thinsPieces() && changedMs > 0)
+        .mapToLong(rule -> Math.max(changedMs, nowMs - rule.lookbackMs()))
+        .reduce(nowMs - rulebook.recentMs(), Math::min);
   }
 
   boolean isDone() {
@@ -55,7 +75,7 @@ public final class FoldBacklog {
     if (slot == squad.agents.size()) {
       slot = 0;
       skipped = false;
-      firstPass = false;
+      pass = pass == Pass.LATEST ? Pass.RECENT : Pass.REST;
     }
     int events = 0;
     while (events < EntryBatch.STEP_EVENTS && slot < squad.agents.size()) {
@@ -75,7 +95,10 @@ public final class FoldBacklog {
 
   private int foldNext(AgentReplica agent, int mostEvents) {
     RangeSet events = unfolded(agent, LogKind.EVENTS, fold.foldedEvents(agent.index));
-    if (firstPass && !events.isEmpty()) {
+    if (pass == Pass.RECENT && !events.isEmpty()) {
+      return foldRecent(agent, events, mostEvents);
+    }
+    if (pass == Pass.LATEST && !events.isEmpty()) {
       long latestFrom = agent.durable.events().max() - SHORT_EVENTS_EACH + 1;
       events = events.within(Math.max(1, latestFrom), Long.MAX_VALUE);
       if (events.isEmpty()) {
@@ -103,5 +126,19 @@ public final class FoldBacklog {
       skipped = true;
     }
     return 0;
+  }
+
+  /** Goes back from the latest unfolded event, for as long as those are recent. */
+  private int foldRecent(AgentReplica agent, RangeSet events, int mostEvents) {
+    long last = events.max();
+    long from = Math.max(events.first(events.rangeCount() - 1), last - mostEvents + 1);
+    EventBatch batch = logs.store().read(agent.index, from, last);
+    if (batch == null
+        || (batch.lastSeq() == last && batch.events().getLast().timeMs() < recentFromMs)) {
+      skipped = true;
+      return 0;
+    }
+    fold.fold(batch);
+    return batch.events().size();
   }
 }

@@ -169,7 +169,7 @@ public final class Folds {
       running.add(squad);
       reports.attach(squad.reports);
       squad.fold = fold;
-      backlog = squad.backlog = new FoldBacklog(squad, fold, logs);
+      backlog = squad.backlog = new FoldBacklog(squad, fold, logs, stripe);
     }
     // What is left of a long backlog goes on as a replay does, from the next tick on.
     if (backlog.isLong() || reports.isNearlyFull()) {
@@ -243,7 +243,7 @@ public final class Folds {
       start(squad);
     } else {
       squad.fold = fold;
-      squad.backlog = new FoldBacklog(squad, fold, logs);
+      squad.backlog = new FoldBacklog(squad, fold, logs, stripe);
       enqueue(squad);
     }
   }

@@ -17,5 +17,6 @@ the events that remain.
 
 **Cost.** Each change of the mission can cost a round.
 
-**Options and wrong guesses.** In that last case the Violation is true but cannot be exported as a proof. Closing it would need each base to carry a
-version, and replicas to refuse one that a peer has already acted on.
+**Options and wrong guesses.** In that last case the Violation is true but cannot be exported as a proof. That stays open:
+`SquadExpiryTest.anAddedZonesViolationNamesNoEventsThatARoundUnderWayLetsExpire` is expected to fail. It takes two active replicas, of which one has not heard of the
+change. The other cannot just refuse the base, since the next one builds on it. A fix needs a majority to agree on a base before it counts, and a lookback to ask a majority first.

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.fold.SquadFold;
@@ -203,6 +204,29 @@ class SquadExpiryTest {
 
     assertThat(cluster.status(TestCluster.SPARE).counters()).containsEntry("bases_adopted", 1L);
     assertThat(cluster.evidence(TestCluster.SPARE, 0)).startsWith(first.first());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica that has not heard of the change lets them expire",
+      withExceptions = AssertionError.class)
+  void anAddedZonesViolationNamesNoEventsThatARoundUnderWayLetsExpire() {
+    round(new NeededEvidence());
+    world.runFor(KEEP_MS);
+    Rulebook changed = cluster.addHourlyBudget(50, world.wallMs());
+    world.network().cut(0, 1);
+    world.network().cut(1, 0);
+    cluster.tier(1).apply(changed, cluster.placement);
+    world.runFor(2 * TestCluster.WINDOW_MS);
+
+    round(new NeededEvidence());
+    world.network().heal();
+    Stream.of(0, 2).forEach(node -> cluster.tier(node).apply(changed, cluster.placement));
+    world.runFor(5000);
+
+    if (cluster.shard.hasViolation(1)) {
+      assertThat(cluster.page(1, 0, 1)).isInstanceOf(EvidencePage.Events.class);
+    }
   }
 
   @Test

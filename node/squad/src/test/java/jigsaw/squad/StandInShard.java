@@ -16,6 +16,7 @@ import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
@@ -45,7 +46,7 @@ final class StandInShard {
   final Map<Integer, Integer> coveredBy = new TreeMap<>();
 
   private final World world;
-  private final Rulebook rulebook;
+  private Rulebook rulebook;
   private final Map<Integer, Received> streams = new TreeMap<>();
   private final Map<Long, Long> takenOfStream = new HashMap<>();
   private long aheadMs;
@@ -81,7 +82,7 @@ final class StandInShard {
         peers,
         new FromShard.Hot(
             0,
-            1,
+            mission().version(),
             encode(decider.hints().hotPlaces()::write),
             encode(full::write),
             decider.hints().nearSquads()));
@@ -105,6 +106,19 @@ final class StandInShard {
     streams.clear();
     takenOfStream.clear();
     feed.clear();
+  }
+
+  Mission mission() {
+    return rulebook.mission();
+  }
+
+  void follow(Rulebook changed) {
+    ByteWriter saved = new ByteWriter();
+    decider.write(saved);
+    rulebook = changed;
+    decider = new Decider(rulebook, (rule, place) -> true);
+    decider.restore(new ByteReader(saved.toBytes()));
+    decider.fence(Mission.NO_END);
   }
 
   void runAheadBy(long ms) {
@@ -149,7 +163,7 @@ final class StandInShard {
     feed.addAll(decider.decide(world.wallMs() + aheadMs));
     if (message instanceof ToShard.Numbered) {
       for (EventRequest eventRequest : decider.eventRequests()) {
-        broadcast(peers, new FromShard.Ask(0, 1, encode(eventRequest::write)));
+        broadcast(peers, new FromShard.Ask(0, mission().version(), encode(eventRequest::write)));
       }
       hint(peers);
     }

@@ -21,6 +21,7 @@ import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 is the primary of both squads, and node 1 comes second. */
 class TakeoverTest {
@@ -191,6 +192,29 @@ class TakeoverTest {
         .filteredOn(record -> record.broke() == Limit.KIND)
         .extracting(Verdict::place)
         .containsExactly(1, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a long budget waits for the fold to come by",
+      withExceptions = AssertionError.class)
+  void aChangeThatIsDatedFarBackHoldsUpNoViolationOfALongBudget() {
+    Rulebook hourly = cluster.addHourlyBudget(100, World.START_MS);
+    IntStream.range(0, 3).forEach(node -> cluster.tier(node).apply(hourly, cluster.placement));
+    cluster.store(0, TestCluster.positions(0, 1, 30_000));
+    cluster.store(
+        0, new EventBatch(0, List.of(cluster.emit(0, 60).stamped(30_001, World.START_MS))));
+    cluster.store(0, TestCluster.positions(0, 30_002, 32_000));
+    world.runFor(12 * TestCluster.WINDOW_MS);
+    TestLink link = cluster.connect(0, 0);
+    long before = cluster.counter(0, Counters.Name.EVENTS_REFOLDED);
+
+    Rulebook changed = cluster.addHourlyBudget(1000, World.START_MS);
+    IntStream.range(0, 3).forEach(node -> cluster.tier(node).apply(changed, cluster.placement));
+    link.sendUrgent(cluster.emission(0, 32_001, 60));
+    cluster.await(() -> shard.hasViolation(1), 20_000);
+
+    assertThat(cluster.counter(0, Counters.Name.EVENTS_REFOLDED) - before).isLessThan(10_000);
   }
 
   @Test

@@ -3,6 +3,7 @@ package jigsaw.squad;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -166,6 +168,31 @@ final class TestCluster {
         List.of(SHARD_MEMBERS),
         List.of(),
         List.of(List.of(0)));
+  }
+
+  /** Adds a rule with a lookback of an hour for the same zone. Only the shard hears of it. */
+  Rulebook addHourlyBudget(long under, long fromMs) {
+    Mission current = shard.mission();
+    PlaceSpec zone =
+        new PlaceSpec("zone", current.rules().getFirst().places().getFirst().shape(), under);
+    List<RuleSpec> rules = new ArrayList<>(current.rules());
+    rules.add(
+        new RuleSpec(
+            "hourly-" + rules.size(),
+            "budget",
+            RuleSpec.Scope.REACH,
+            List.of(zone),
+            3_600_000,
+            List.of()));
+    Rulebook changed =
+        new Rulebook(
+            Amendment.apply(current, rulebook.mission().withRules(rules), fromMs).mission());
+    placement =
+        placement
+            .withPlaces(Collections.nCopies(rules.size(), List.of(0)))
+            .withVersion(placement.version() + 1);
+    shard.follow(changed);
+    return changed;
   }
 
   /** Takes both squads through a whole move, as the control group would. */

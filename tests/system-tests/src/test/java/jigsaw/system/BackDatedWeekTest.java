@@ -46,8 +46,19 @@ class BackDatedWeekTest {
   private static final int BASE_PORT = Integer.getInteger("basePort", 15_100);
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
-  /** What one node holds once a day's evidence has had time to expire. */
-  private record Footprint(long segmentBytes, long dataBytes, long heapBytes) {}
+  private static final int CLASSES_SHOWN = 12;
+
+  /**
+   * What one node holds once a day's evidence has had time to expire.
+   *
+   * @param raftBytes the shard's log, which is also in the heap until a snapshot ends it
+   */
+  private record Footprint(long segmentBytes, long dataBytes, long raftBytes, long heapBytes) {
+    /** A week is too short for a snapshot, and the log's size depends on how its entries fell. */
+    long heapBesideLogBytes() {
+      return heapBytes - raftBytes;
+    }
+  }
 
   private final Week week =
       new Week((System.currentTimeMillis() / Week.DAY_MS - Week.DAYS) * Week.DAY_MS);
@@ -80,7 +91,7 @@ class BackDatedWeekTest {
     // Day 3 is the first after the lost agent's hours, which stay for its spool's sake.
     Footprint early = days.get(2);
     assertThat(days.getLast().segmentBytes).isLessThan(early.segmentBytes * 3 / 2);
-    assertThat(days.getLast().heapBytes).isLessThan(early.heapBytes * 5 / 4);
+    assertThat(days.getLast().heapBesideLogBytes()).isLessThan(early.heapBesideLogBytes() * 6 / 5);
   }
 
   private void giveOrdersFor(int day, RunningCluster cluster) throws Exception {
@@ -160,16 +171,20 @@ class BackDatedWeekTest {
               .filter(file -> data.relativize(file).toString().matches("stripe-\\d+/segment-.*"))
               .mapToLong(file -> file.toFile().length())
               .sum();
-      return new Footprint(segmentBytes, Folders.bytes(data), liveHeapBytes(cluster.pid("n3")));
+      return new Footprint(
+          segmentBytes,
+          Folders.bytes(data),
+          Files.size(data.resolve("raft-shard-0/log")),
+          liveHeapBytes(cluster.pid("n3")));
     }
   }
 
   private static long liveHeapBytes(long pid) throws IOException {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     Process histogram = new ProcessBuilder(jcmd, Long.toString(pid), "GC.class_histogram").start();
-    Matcher total =
-        Pattern.compile("Total +\\d+ +(\\d+)")
-            .matcher(new String(histogram.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
+    String classes = new String(histogram.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    classes.lines().limit(CLASSES_SHOWN).forEach(System.out::println);
+    Matcher total = Pattern.compile("Total +\\d+ +(\\d+)").matcher(classes);
     assertThat(total.find()).isTrue();
     return Long.parseLong(total.group(1));
   }

@@ -18,6 +18,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.files.text.InputException;
+import jigsaw.files.text.Times;
 import jigsaw.net.Authority;
 import jigsaw.net.FileDisk;
 import jigsaw.net.Pem;
@@ -25,6 +26,7 @@ import jigsaw.wire.Placement;
 import jigsaw.wire.keys.KeyRing;
 import jigsaw.wire.keys.RevokedKeys;
 import jigsaw.wire.keys.SigningKey;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The folder that describes a cluster. It holds no path, so a copy works on any machine, and each
@@ -241,14 +243,17 @@ public final class ClusterFolder extends SettingsFolder {
   /** A node that is deployed again from here must find its peers, and know what is revoked. */
   private void updateNodeFolders() {
     Placement latest = latestPlacement();
-    for (int index = 0; index < latest.nodes().size(); index++) {
-      Placement.Node node = latest.nodes().get(index);
-      if (!node.isRevoked() && Files.isWritable(pathOf(node).resolve(PLACEMENT))) {
-        NodeFolder folder = NodeFolder.open(pathOf(node));
-        folder.remember(latest);
-        folder.remember(revokedKeys());
-      }
+    for (NodeFolder folder : foldersOf(latest.nodes())) {
+      folder.remember(latest);
+      folder.remember(revokedKeys());
     }
+  }
+
+  private List<NodeFolder> foldersOf(List<Placement.Node> nodes) {
+    return nodes.stream()
+        .filter(node -> !node.isRevoked() && Files.isWritable(pathOf(node).resolve(PLACEMENT)))
+        .map(node -> NodeFolder.open(pathOf(node)))
+        .toList();
   }
 
   @Override
@@ -281,14 +286,20 @@ public final class ClusterFolder extends SettingsFolder {
   }
 
   /** Should the order's fate be unknown, the new tokens are left in files that end in .new. */
-  public <T> T replaceTokens(String admin, String read, Supplier<T> order) {
+  public ObjectNode replaceTokens(String admin, String read, Supplier<ObjectNode> order) {
     // One that is left from an earlier try may be the only copy of a token that is in force.
     String suffix = "." + System.currentTimeMillis() + ".new";
     Map<String, String> tokens = Map.of(ADMIN_TOKEN, admin, READ_TOKEN, read);
     tokens.forEach((file, token) -> write(file + suffix, token + "\n"));
-    T answer = order.get();
+    ObjectNode answer = order.get();
     tokens.forEach((file, token) -> write(file, token + "\n"));
     tokens.keySet().forEach(file -> new FileDisk(path()).delete(file + suffix));
+    // Or a node that is deployed again from here would bring the old ones back.
+    OperatorTokens renewed =
+        new OperatorTokens(
+            Times.parse(answer.path("at").asString()), OperatorTokens.sha256(admin), read);
+    foldersOf(OperatorTokens.withRevocations(admin, latestPlacement().nodes()))
+        .forEach(node -> node.remember(renewed));
     return answer;
   }
 

@@ -186,8 +186,20 @@ public final class NodeFolder extends SettingsFolder {
     if (stated.generation() <= held.generation()) {
       return held;
     }
-    write(RENEWED_TOKENS, stated.text());
+    remember(stated);
     return stated;
+  }
+
+  /** Keeps the tokens, unless it has later ones. */
+  void remember(OperatorTokens tokens) {
+    inTurn(
+        () -> {
+          if (!Files.exists(path().resolve(RENEWED_TOKENS))
+              || readText(RENEWED_TOKENS, OperatorTokens::parse).generation()
+                  < tokens.generation()) {
+            write(RENEWED_TOKENS, tokens.text());
+          }
+        });
   }
 
   /** A folder from before 0.4.0 has the token itself, until this replaces it. */

@@ -17,6 +17,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.FeedRecord;
 import jigsaw.client.FeedSubscription;
 import jigsaw.client.LocalCluster;
+import jigsaw.client.OperatorTokens;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Dialer;
@@ -191,6 +192,10 @@ class DisasterTest {
 
     assertThat(cluster.folder().node(3).latestPlacement())
         .isEqualTo(cluster.folder().latestPlacement());
+    OperatorTokens tokens = cluster.folder().node(3).tokens(Map.of());
+    assertThat(tokens).isEqualTo(cluster.folder().node(0).tokens(Map.of()));
+    assertThat(tokens.read()).isEqualTo(cluster.folder().readToken());
+    assertThat(cluster.folder().node(4).tokens(Map.of()).read()).isNotEqualTo(tokens.read());
   }
 
   private void order(Object... words) throws Exception {

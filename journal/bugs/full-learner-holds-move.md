@@ -11,4 +11,4 @@ partial copy frees room again, so the node is chosen anew only with twice its ol
 
 **Test.** `NodeReplacementTest.aSpareThatCannotTakeTheCopyGivesWayToAnother`, seen to fail for a disk that is full from the start and for the hang, and `aFullSpareIsUsedOnceItHasRoom`. Not run on real processes.
 
-**Cost.** A learner that takes over 70 s to read its disk is replaced like a silent node.
+**Cost.** One more state in each sign of life.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a silent learner cancelled a move, and a node whose disk hangs still talks to the control group.
 
-**Fix.** A learner probes its disk at each tick of the control group (`LearnerDisk`). After 10 s with no answer it says so, and counts as silent until the disk
+**Fix.** A learner probes its disk at each tick of the control group (`DiskWatch`). After 10 s with no answer it says so, and counts as silent until the disk
 answers. So the move is cancelled after `replace_after_s`, and the node is not chosen again meanwhile.
 
 **Test.** `NodeReplacementTest.aSpareWhoseDiskHangsGivesWayToAnother`, seen to fail with a hang before the move and one during it. Not run on real processes.

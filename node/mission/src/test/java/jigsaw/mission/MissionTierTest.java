@@ -346,6 +346,9 @@ class MissionTierTest {
     sender.peers().send(cluster.leader(), ToShard.topic(0), claim);
     runTo(cluster, 3000);
     assertThat(answers).contains(new FromShard.Forgotten(0, lacked.position()));
+    assertThat(cluster.await(cluster.queries().now()).positions().getFirst())
+        .as("readers may hold any earlier position")
+        .isGreaterThan(World.START_MS * 1000);
   }
 
   @Test

@@ -163,7 +163,7 @@ final class Reporter implements FoldSink {
       }
       case FromShard.Hot hot ->
           everHot = everHot.union(HotPlaces.read(new ByteReader(hot.places())));
-      case FromShard.Leader _, FromShard.Forgotten _ -> {}
+      case FromShard.Leader _, FromShard.Forgotten _, FromShard.Echo _ -> {}
     }
   }
 

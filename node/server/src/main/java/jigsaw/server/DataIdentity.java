@@ -11,6 +11,10 @@ record DataIdentity(long clusterId, String nodeName) {
   private static final String FILE = "identity";
   private static final String HEADER = "Swarm Jigsaw Monitor data, format 1: ";
 
+  static boolean isClaimed(Disk disk) {
+    return disk.list().contains(FILE);
+  }
+
   /**
    * Marks unmarked data as this node's. A damaged mark counts as none, so that one bad bit does not
    * cost the node.

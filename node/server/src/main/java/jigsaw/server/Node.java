@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.host.Disk;
 import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
@@ -63,9 +64,12 @@ public final class Node {
         peers.self() < founders.size()
             ? founders.get(peers.self()).name()
             : peers.nameOf(peers.self());
-    new DataIdentity(clusterId, name).claim(host.disk("node"));
+    Disk data = host.disk("node");
+    Disk outside = host.disk(Control.WITNESS_FOLDER);
+    boolean emptied = !DataIdentity.isClaimed(data) && DataIdentity.isClaimed(outside);
+    List.of(data, outside).forEach(new DataIdentity(clusterId, name)::claim);
 
-    control = new Control(host, peers, first, settings);
+    control = new Control(host, peers, first, settings, emptied);
     Configuration known = control.current();
     Rulebook original = new Rulebook(first.mission());
     rulebook = known.mission().changeNumber() == 0 ? original : new Rulebook(known.mission());

@@ -150,7 +150,7 @@ final class StandInShard {
           peers.send(node, replyTopic, apply(node, report).toBytes());
         }
       }
-      case ToShard.Relayed _, ToShard.Returned _ -> {}
+      case ToShard.Relayed _, ToShard.Returned _, ToShard.Echo _ -> {}
       case ToShard.Claim claim -> {
         StreamPosition claimed = claim.committed().position();
         if (!includes(claimed)) {

@@ -203,6 +203,22 @@ class NodeReplacementTest {
     assertThat(cluster.statusAfterWindow(1).blockers()).isEmpty();
   }
 
+  @Test
+  void aNodeWhoseDiskHangsSaysSoAndIsReplaced() {
+    SimulatedOperations cluster = new SimulatedOperations(0);
+    cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));
+    cluster.boot(3);
+    cluster.world.runFor(3000);
+    cluster.world.machine(2).disk().holdSyncs(1_000_000);
+    cluster.world.runFor(15_000);
+    assertThat(cluster.node(2).awaited()).anyMatch(cause -> cause.contains("disk"));
+
+    Supplier<Configuration> known = cluster.node(1).control()::current;
+    assertThat(cluster.world.runUntil(() -> !known.get().placement().holdsAnything(2), 70_000))
+        .isTrue();
+    assertThat(cluster.statusAfterWindow(1).blockers()).isEmpty();
+  }
+
   enum Trouble {
     FULL_FROM_THE_START,
     FILLS_WITH_THE_COPY,

@@ -210,6 +210,19 @@ class RestoreTest {
   }
 
   @Test
+  void aShardWhoseNodesWereAllEmptiedGivesOutNoPositionAgain() {
+    Cursor lost = cluster.await(cluster.node(0).missionTier().queries().now());
+    long lostMs = cluster.world.wallMs();
+    lose(Loss.EMPTIED_DATA, 0, 1, 2);
+    awaitServing(0, 1, 2);
+
+    Cursor end = cluster.await(cluster.node(0).missionTier().queries().now());
+    assertThat(end.positions().getFirst()).isGreaterThan(lostMs * 1000);
+    assertThat(feed(lost, end)).anyMatch(verdict -> verdict.fromMs() == World.START_MS);
+    assertThat(actions()).isEmpty();
+  }
+
+  @Test
   void aLateNodeWithAHigherRevisionUndoesNoOrder() {
     addTheSpare();
     backUp(0, 1, 2);

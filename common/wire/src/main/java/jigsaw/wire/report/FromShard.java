@@ -61,12 +61,16 @@ public sealed interface FromShard {
   record Hot(int shard, int missionVersion, byte[] places, byte[] full, RangeSet nearSquads)
       implements FromShard {}
 
+  /** The answer to a {@link ToShard.Echo}. */
+  record Echo(int shard, long sentMs) implements FromShard {}
+
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(shard());
     switch (this) {
       case Ack m -> out.u8(0).int64(m.stream).varint(m.through);
       case UnknownStream m -> out.u8(1).int64(m.stream).int64(m.held);
       case Forgotten m -> m.claimed.write(out.u8(5));
+      case Echo m -> out.u8(6).int64(m.sentMs);
       case Leader m -> out.u8(2).varint(m.term).signed(m.node);
       case Ask m -> out.u8(3).varint(m.missionVersion).blob(m.eventRequest);
       case Hot m ->
@@ -79,12 +83,13 @@ public sealed interface FromShard {
     ByteReader in = new ByteReader(message);
     in.version(FORMAT, "a message from a shard");
     int shard = in.index();
-    return switch (in.index(6)) {
+    return switch (in.index(7)) {
       case 0 -> new Ack(shard, in.int64(), in.varint());
       case 1 -> new UnknownStream(shard, in.int64(), in.int64());
       case 2 -> new Leader(shard, in.varint(), (int) in.signed());
       case 3 -> new Ask(shard, in.index(), in.blob());
       case 5 -> new Forgotten(shard, StreamPosition.read(in));
+      case 6 -> new Echo(shard, in.int64());
       default -> new Hot(shard, in.index(), in.blob(), in.blob(), RangeSet.read(in));
     };
   }

@@ -88,6 +88,9 @@ public sealed interface ToShard {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Returned(int stripe, int node, byte[] fromShard) implements ToShard {}
 
+  /** Any member answers it at once and directly, with a {@link FromShard.Echo}. */
+  record Echo(int stripe, long sentMs) implements ToShard {}
+
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(stripe());
     switch (this) {
@@ -102,6 +105,7 @@ public sealed interface ToShard {
       }
       case Relayed m -> out.u8(4).varint(m.node).blob(m.toShard);
       case Returned m -> out.u8(5).varint(m.node).blob(m.fromShard);
+      case Echo m -> out.u8(6).int64(m.sentMs);
       case Claim m -> m.committed.write(out.u8(2));
       case Answer m -> out.u8(1).varint(m.missionVersion).blob(m.eventResponse);
     }
@@ -112,7 +116,7 @@ public sealed interface ToShard {
     ByteReader in = new ByteReader(message);
     in.version(FORMAT, "a message to a shard");
     int stripe = in.index();
-    int kind = in.index(6);
+    int kind = in.index(7);
     boolean plain = kind == 3;
     return switch (kind) {
       case 0, 3 ->
@@ -127,6 +131,7 @@ public sealed interface ToShard {
       case 1 -> new Answer(stripe, in.index(), in.blob());
       case 4 -> new Relayed(stripe, in.index(), in.blob());
       case 5 -> new Returned(stripe, in.index(), in.blob());
+      case 6 -> new Echo(stripe, in.int64());
       default -> new Claim(stripe, Prerequisite.read(in));
     };
   }

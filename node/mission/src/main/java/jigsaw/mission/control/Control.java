@@ -76,11 +76,12 @@ public final class Control implements Administration, Start {
   private final Confirmation sinceStart;
   private final RestoreWatch restoreWatch;
   private final boolean fromBackup;
+  private final boolean emptied;
   private final CompletableFuture<String> misfit = new CompletableFuture<>();
   private BooleanSupplier shardsRun = () -> true;
   private BooleanSupplier shardsRenumbered = () -> true;
   private volatile long restoreMark;
-  private final LearnerDisk learnerDisk = new LearnerDisk();
+  private final DiskWatch diskWatch = new DiskWatch();
   private Supplier<CompletableFuture<Long>> evidenceProbe =
       () -> CompletableFuture.completedFuture(0L);
   private int lastTold;
@@ -91,6 +92,13 @@ public final class Control implements Administration, Start {
    * @param first the configuration that the cluster was created with, the same on every node
    */
   public Control(Host host, Peers peers, Configuration first, ControlSettings settings) {
+    this(host, peers, first, settings, false);
+  }
+
+  /** The same for a node that knows whether it {@link #wasEmptied}. */
+  public Control(
+      Host host, Peers peers, Configuration first, ControlSettings settings, boolean emptied) {
+    this.emptied = emptied;
     this.host = host;
     this.peers = peers;
     this.first = first;
@@ -152,6 +160,11 @@ public final class Control implements Administration, Start {
     return fromBackup;
   }
 
+  @Override
+  public boolean wasEmptied() {
+    return emptied;
+  }
+
   /** Completes, with the cause for a person, if this node's disk is of a history that was lost. */
   public CompletableFuture<String> misfit() {
     return misfit;
@@ -168,9 +181,12 @@ public final class Control implements Administration, Start {
         });
   }
 
-  /** What this node awaits of the control group, for a person; empty if nothing. */
+  /** What this node awaits of the control group or its disk, for a person; empty if nothing. */
   public List<String> awaited() {
     List<String> awaited = new ArrayList<>();
+    if (diskWatch.hangs()) {
+      awaited.add("its disk has not answered for over 10 s");
+    }
     if (!confirmed()) {
       awaited.add("it takes no evidence until the control group has confirmed its configuration");
     }
@@ -277,8 +293,8 @@ public final class Control implements Administration, Start {
     Placement placement = current.placement();
     // One more node in turn, in case every member that this node knows of has been replaced.
     lastTold = (lastTold + 1) % placement.nodes().size();
-    learnerDisk.tick(placement, peers.self(), liveness.tickMs(), this::probeDisk);
-    byte[] alive = word().write(message(Kind.ALIVE).choice(learnerDisk.state())).toBytes();
+    diskWatch.tick(placement, peers.self(), liveness.tickMs(), this::probeDisk);
+    byte[] alive = word().write(message(Kind.ALIVE).choice(diskWatch.state())).toBytes();
     IntStream.concat(placement.controlMembers().stream().mapToInt(n -> n), IntStream.of(lastTold))
         .distinct()
         .forEach(
@@ -298,7 +314,7 @@ public final class Control implements Administration, Start {
     loop.schedule(liveness.tickMs() * 1000, this::tick);
   }
 
-  /** The copy of the configuration that began the move is written on that worker. */
+  /** The copy of the configuration is written on that worker. */
   private CompletableFuture<Long> probeDisk() {
     return evidenceProbe.get().thenApplyAsync(roomBytes -> roomBytes, diskWorker);
   }
@@ -367,7 +383,7 @@ public final class Control implements Administration, Start {
     liveness.heard(node);
     switch (in.choice(Kind.values())) {
       case ALIVE -> {
-        liveness.heardOfDisk(node, in.choice(LearnerDisk.State.values()));
+        liveness.heardOfDisk(node, in.choice(DiskWatch.State.values()));
         restoreWatch.hear(node, RestoreWatch.Word.read(in));
       }
       case PROPOSAL -> {

@@ -41,7 +41,7 @@ final class Liveness {
   }
 
   /** A node counts as silent for as long as it says that its disk hangs. */
-  void heardOfDisk(int node, LearnerDisk.State disk) {
+  void heardOfDisk(int node, DiskWatch.State disk) {
     hung.remove(node);
     full.remove(node);
     switch (disk) {

@@ -17,4 +17,9 @@ public interface Start {
   default boolean isFromBackup() {
     return false;
   }
+
+  /** Whether it has run before, and has now started with no data. */
+  default boolean wasEmptied() {
+    return false;
+  }
 }

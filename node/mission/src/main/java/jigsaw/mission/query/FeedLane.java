@@ -13,6 +13,13 @@ final class FeedLane {
 
   private static final long SILENCE_NANOS = 2 * RENEW_MICROS * 1000;
   private static final long UNAVAILABLE_AFTER_NANOS = 900_000_000;
+
+  /** A link that slows down gradually is never silent, so a reply's age counts too. */
+  private static final long LATE_MS = 1000;
+
+  /** In case all members are as slow. */
+  private static final long LATE_MOVES_APART_NANOS = 5_000_000_000L;
+
   private static final int RENEWALS_BETWEEN_RETURNS = 6;
 
   /** No more is fetched while this much waits for the reader. */
@@ -21,16 +28,18 @@ final class FeedLane {
   private static final int ENOUGH_BYTES = 256 << 10;
   private static final long NOT_ASKED = -1;
 
-  /** Consecutive blocks, and how many records the member's ledger has. */
-  record Reply(int changeNumber, long records, List<FeedBlock> blocks) {
+  /** Consecutive blocks, how many records the member's ledger has, and the cluster's time. */
+  record Reply(int changeNumber, long sentMs, long records, List<FeedBlock> blocks) {
     void write(ByteWriter out) {
       out.varint(changeNumber)
+          .signed(sentMs)
           .varint(records)
           .list(blocks, (block, to) -> to.blob(block.payload()));
     }
 
     static Reply read(ByteReader in) {
-      return new Reply(in.index(), in.varint(), in.list(from -> FeedBlock.parse(from.blob())));
+      return new Reply(
+          in.index(), in.signed(), in.varint(), in.list(from -> FeedBlock.parse(from.blob())));
     }
   }
 
@@ -45,6 +54,7 @@ final class FeedLane {
   private int member;
   private long heardNanos;
   private long triedNanos;
+  private long mayMoveAtNanos;
   private int renewals;
 
   FeedLane(FeedRouter router, int shard, long number, long position) {
@@ -64,6 +74,7 @@ final class FeedLane {
   }
 
   void open(long nowNanos) {
+    mayMoveAtNanos = nowNanos;
     heardNanos = nowNanos;
     triedNanos = nowNanos;
     ask();
@@ -94,10 +105,17 @@ final class FeedLane {
     }
   }
 
-  void receive(int node, Reply reply, long nowNanos) {
+  void receive(int node, Reply reply, long nowNanos, long nowMs) {
     if (node == router.self() || node == member) {
       member = node;
       triedNanos = nowNanos;
+    }
+    if (node == member
+        && node != router.self()
+        && nowMs - reply.sentMs > LATE_MS
+        && nowNanos - mayMoveAtNanos >= 0) {
+      mayMoveAtNanos = nowNanos + LATE_MOVES_APART_NANOS;
+      tryNextMember(nowNanos);
     }
     heardNanos = nowNanos;
     memberRecords = reply.records;

@@ -105,6 +105,6 @@ final class FeedPublisher {
   private Consumer<ByteWriter> page(Supplier<List<FeedBlock>> blocks) {
     int changeNumber = state.selector().mission().changeNumber();
     long records = state.ledger().records();
-    return out -> new FeedLane.Reply(changeNumber, records, blocks.get()).write(out);
+    return out -> new FeedLane.Reply(changeNumber, loop.wallMs(), records, blocks.get()).write(out);
   }
 }

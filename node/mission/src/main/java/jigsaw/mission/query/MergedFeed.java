@@ -59,7 +59,7 @@ final class MergedFeed implements Feed {
       if (reply == null) {
         lane.refusedBy(node);
       } else {
-        lane.receive(node, reply, loop.monotonicNanos());
+        lane.receive(node, reply, loop.monotonicNanos(), loop.wallMs());
       }
       wake = answerIf(lane.hasBlocks());
     }

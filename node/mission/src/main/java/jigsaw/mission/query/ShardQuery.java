@@ -8,7 +8,7 @@ import jigsaw.core.bytes.ByteWriter;
  * the question; the reply is the version, the call number, whether it is answered, and the answer.
  */
 sealed interface ShardQuery {
-  int FORMAT = 2;
+  int FORMAT = 3;
   String REPLY_TOPIC = "shard-reply";
 
   /** The feed's answers go apart, so that they never queue behind a scan's. */

@@ -33,6 +33,7 @@ final class ConfigProposer {
   }
 
   private boolean mustRenumber() {
+    lost.presumeIfAllWereEmptied(group.status().term());
     return lost.lieAhead() || (!renumbered && known.get().inDoubt() && !state.config().inDoubt());
   }
 

@@ -37,6 +37,7 @@ final class Leadership {
   private final Lookahead lookahead;
   private final Recalls recalls;
   private final Runnable onFailure;
+  private final Runnable onReportsLost;
   private final Stripes stripes;
   private final int shard;
   private final long term;
@@ -60,7 +61,9 @@ final class Leadership {
       WallClock clock,
       Stripes stripes,
       ArchiveReader archive,
-      Runnable onFailure) {
+      Runnable onFailure,
+      Runnable onReportsLost) {
+    this.onReportsLost = onReportsLost;
     this.group = group;
     this.loop = group.loop();
     this.state = state;
@@ -111,8 +114,8 @@ final class Leadership {
     switch (message) {
       case ToShard.Numbered sent -> intake.offer(new Source(node, sent.stripe()), sent);
       case ToShard.Claim claim -> check(new Source(node, claim.stripe()), claim.committed());
-      case ToShard.Relayed _, ToShard.Returned _ ->
-          throw new MalformedException("a relayed message is wrapped twice");
+      case ToShard.Relayed _, ToShard.Returned _, ToShard.Echo _ ->
+          throw new MalformedException("such a message cannot be relayed");
       case ToShard.Answer answer -> {
         eventRequester.accept(input.eventResponse(answer));
         considerSoon();
@@ -129,6 +132,7 @@ final class Leadership {
       group.read(
           current -> {
             if (current && !ended && !intake.has(source.stripe(), claimed)) {
+              onReportsLost.run();
               stripes.send(source, new FromShard.Forgotten(shard, claimed.position()));
             }
           });

@@ -5,12 +5,12 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.mission.control.Start;
 import jigsaw.mission.ledger.Ledger;
 
 /**
- * How far the feed's positions may have been given out in a history that a restore has lost. Any
- * member may come to lead, so one that started from a backup tells the others. The shard's loop
- * owns it.
+ * How far the feed's positions may have been given out in a history that was lost. Any member may
+ * come to lead, so one that started from a backup tells the others. The shard's loop owns it.
  */
 final class LostPositions {
   /** More than a shard can decide in that time. */
@@ -21,10 +21,16 @@ final class LostPositions {
   private final Peers peers;
   private final String topic;
   private final Ledger ledger;
+  private final Loop loop;
+  private final boolean emptied;
   private long end;
+  private long presumedInTerm = -1;
   private volatile boolean skipped;
 
-  LostPositions(Peers peers, int shard, Loop loop, Ledger ledger, boolean fromBackup) {
+  LostPositions(Peers peers, int shard, Loop loop, Ledger ledger, Start start) {
+    boolean fromBackup = start.isFromBackup();
+    emptied = start.wasEmptied();
+    this.loop = loop;
     this.peers = peers;
     this.ledger = ledger;
     topic = "lost-positions-" + shard;
@@ -36,6 +42,21 @@ final class LostPositions {
   private void hear(ByteReader in) {
     in.version(FORMAT, "a message about a restore");
     end = Math.max(end, in.varint());
+  }
+
+  /** The shard has lost something that it had committed. One skip in a term covers all of it. */
+  void presume(long term) {
+    if (term != presumedInTerm) {
+      presumedInTerm = term;
+      end = Math.max(end, loop.wallMs() * POSITIONS_PER_MS);
+    }
+  }
+
+  /** For a leader. If it was emptied and no member had records to give it, all were emptied. */
+  void presumeIfAllWereEmptied(long term) {
+    if (emptied && ledger.records() == 0) {
+      presume(term);
+    }
   }
 
   /** The position after the last that may be lost. */

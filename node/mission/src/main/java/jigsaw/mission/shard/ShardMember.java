@@ -73,7 +73,7 @@ public final class ShardMember implements StateMachine {
     stripes = new Stripes(shard, peers, placement, group.loop());
     Ledger ledger = new Ledger(host.disk(Ledger.folderOf(shard)));
     state = new ShardState(shard, origin, known, ledger);
-    lost = new LostPositions(peers, shard, group.loop(), ledger, start.isFromBackup());
+    lost = new LostPositions(peers, shard, group.loop(), ledger, start);
     newRuns = new NewRuns(start, group.loop(), this::onRoleChange);
     configProposer = new ConfigProposer(group, state, known, start, lost);
     // While the members change, the only whole ledgers may be those of voters that are to leave.
@@ -213,7 +213,16 @@ public final class ShardMember implements StateMachine {
     }
     if (leading && leadership == null && newRuns.mayBegin(state.revision())) {
       FromShard.Leader self = new FromShard.Leader(shard, term, stripes.peers().self());
-      leadership = new Leadership(self, group, state, clock, stripes, archive, this::endLeadership);
+      leadership =
+          new Leadership(
+              self,
+              group,
+              state,
+              clock,
+              stripes,
+              archive,
+              this::endLeadership,
+              this::onReportsLost);
     }
   }
 
@@ -222,6 +231,11 @@ public final class ShardMember implements StateMachine {
     lost.tell(List.of(node));
     newRuns.add(node);
     onRoleChange();
+  }
+
+  private void onReportsLost() {
+    lost.presume(group.status().term());
+    configProposer.advance();
   }
 
   /** If this member still leads, the next report or beat begins a new term. */
@@ -235,6 +249,12 @@ public final class ShardMember implements StateMachine {
   private void receive(int node, ToShard message) {
     if (message.stripe() >= placement.get().stripes()) {
       throw new MalformedException("there is no stripe " + message.stripe());
+    }
+    if (message instanceof ToShard.Echo(int stripe, long sentMs)) {
+      stripes
+          .peers()
+          .send(node, FromShard.topic(stripe), new FromShard.Echo(shard, sentMs).toBytes());
+      return;
     }
     if (message instanceof ToShard.Returned returned) {
       stripes.passBack(returned);

@@ -80,6 +80,11 @@ public final class ReportStream {
   /** The member through which it reaches the leader, and when it last chose its way. */
   private int relay = DIRECT;
 
+  private final MemberLinks links = new MemberLinks();
+
+  /** Whether it keeps to a relay until the leader's own link is prompt again. */
+  private boolean leaderIsSlow;
+
   private long routedMs = Long.MIN_VALUE / 2;
   private long hotDueMs = Long.MAX_VALUE;
   private long heardMs = Long.MIN_VALUE / 2;
@@ -276,7 +281,7 @@ public final class ReportStream {
   }
 
   void onAck(int from, FromShard.Ack ack) {
-    if (from == leader) {
+    if (from == leader && !leaderIsSlow) {
       // The leader answers by the way on which it last heard this stripe.
       relay = DIRECT;
     }
@@ -309,6 +314,7 @@ public final class ReportStream {
     if (news.term() != term || news.node() != leader) {
       term = news.term();
       leader = news.node();
+      leaderIsSlow = false;
       route(DIRECT);
     } else if (from != leader
         && from != relay
@@ -316,6 +322,22 @@ public final class ReportStream {
         && nowMs - routedMs > DETOUR_AFTER_MS) {
       // That member hears both this stripe and the leader.
       route(from);
+    }
+  }
+
+  void onEcho(int from, FromShard.Echo echo) {
+    long nowMs = stripe.nowMs();
+    if (!links.onEcho(from, echo.sentMs(), nowMs)) {
+      return;
+    }
+    if (from == leader) {
+      relay = leaderIsSlow ? DIRECT : relay;
+      leaderIsSlow = false;
+    } else if (links.isSlow(leader, nowMs)) {
+      leaderIsSlow = true;
+      if (relay == DIRECT || links.isSlow(relay, nowMs)) {
+        route(from);
+      }
     }
   }
 
@@ -413,8 +435,12 @@ public final class ReportStream {
     if (overflowed) {
       dropWaiting();
     }
-    if (stripe.nowMs() - routedMs > RELAY_FOR_MS) {
+    if (stripe.nowMs() - routedMs > RELAY_FOR_MS && !leaderIsSlow) {
       relay = DIRECT;
+    }
+    if ((leaderIsSlow || commitWaitMs() > DETOUR_AFTER_MS) && links.beginRound(stripe.nowMs())) {
+      byte[] echo = new ToShard.Echo(stripe.index(), stripe.nowMs()).toBytes();
+      members.forEach(member -> transmitDirectly(member, echo));
     }
     if (stripe.nowMs() > hotDueMs) {
       // With nothing to report it would not notice a cut, and would miss the event requests.

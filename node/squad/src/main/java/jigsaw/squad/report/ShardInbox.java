@@ -74,6 +74,7 @@ public final class ShardInbox implements Peers.Receiver {
     int version = stripe.mission().version();
     switch (message) {
       case FromShard.Ack ack -> stream.onAck(node, ack);
+      case FromShard.Echo echo -> stream.onEcho(node, echo);
       case FromShard.Leader news -> stream.onLeader(node, news);
       case FromShard.UnknownStream refusal -> {
         if (stream.reopen(refusal)) {

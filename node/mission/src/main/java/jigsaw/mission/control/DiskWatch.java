@@ -5,10 +5,10 @@ import java.util.function.Supplier;
 import jigsaw.wire.Placement;
 
 /**
- * Finds out whether this node's disk hangs or is full while squads move to it. Probes go on after
- * the move is cancelled, so that the node is not chosen again before its disk is fit.
+ * Finds out whether this node's disk hangs, or is too full for the squads that move to it. It stays
+ * so after the move is cancelled, so that the node is not chosen again before its disk is fit.
  */
-final class LearnerDisk {
+final class DiskWatch {
   private static final long PATIENCE_MS = 10_000;
 
   /** To erase a copy that did not fit gives back the old room, which is tried again after this. */
@@ -23,7 +23,7 @@ final class LearnerDisk {
   }
 
   private CompletableFuture<Long> probe = CompletableFuture.completedFuture(UNKNOWN);
-  private long waitedMs;
+  private volatile long waitedMs;
   private long fullForMs;
   private long mostRoomBytes;
 
@@ -31,7 +31,8 @@ final class LearnerDisk {
   void tick(
       Placement placement, int self, long tickMs, Supplier<CompletableFuture<Long>> newProbe) {
     if (!probe.isDone()) {
-      waitedMs += tickMs;
+      long beforeMs = waitedMs;
+      waitedMs = beforeMs + tickMs;
       return;
     }
     waitedMs = 0;
@@ -43,17 +44,20 @@ final class LearnerDisk {
     }
     boolean tooSmall =
         !learning && isFull() && fullForMs < RETRY_MS && roomBytes / 2 <= mostRoomBytes;
-    fullForMs = roomBytes < 0 || tooSmall ? fullForMs + tickMs : 0;
-    if (learning || isFull()) {
-      probe = newProbe.get();
-    } else {
-      probe = CompletableFuture.completedFuture(UNKNOWN);
+    fullForMs = ((learning || isFull()) && roomBytes < 0) || tooSmall ? fullForMs + tickMs : 0;
+    if (!learning && !isFull()) {
       mostRoomBytes = 0;
     }
+    probe = newProbe.get();
+  }
+
+  /** Any thread may ask. */
+  boolean hangs() {
+    return waitedMs >= PATIENCE_MS;
   }
 
   State state() {
-    return waitedMs >= PATIENCE_MS ? State.HUNG : isFull() ? State.FULL : State.FIT;
+    return hangs() ? State.HUNG : isFull() ? State.FULL : State.FIT;
   }
 
   private boolean isFull() {

@@ -211,5 +211,5 @@ All 39 sabotages were caught at `a58497fe`. **Neither of these seeds is fixed**,
   after that event, which is within promise 4 but after the one second that the run allows. A fact that only prolongs a stay may wait, and no marker came to
   take it along.
 
-On `1775937c`, 36,400 seeds of the other four kinds had one failure, which is **not traced or fixed**. In plain seed 1800100048, after repeated
+On `1775937c`, 36,400 seeds of the other four kinds had one failure, which was [the checker's](untraced-waits.md). In plain seed 1800100048, after repeated
 losses of power on all nodes, a budget's Violation came 5.4 s after it could be proved.

@@ -13,6 +13,9 @@ An independent tester (a model) that had not made the change read each of these,
 | `MavlinkFeedTest.putsEachSendersPiecesTogether` | Its vehicle goes on after the burst, which is [not dated before](bugs/first-burst-taken-for-prompt.md) | none yet |
 | the simulation's `ACKNOWLEDGED_SURVIVES` | no waiver in a move | stricter |
 | `NodeReplacementTest.emptiedFounders...` | Its set-up waits 3 s before it kills a founder. It did so within milliseconds of the start, and one more sync left a survivor unreconciled, so that the drain rightly waited | not yet read |
+| `LastCopyTest.aDeadNodeThatOthersStandInForIsRevoked` | Likewise, its set-up waits until the two others are up to date, and not only serving | not yet read |
+| the simulation's `JournalTap` | A write that threw [no longer counts as a copy](untraced-waits.md). So less counts as durable: the check of acknowledgements is stricter, and no Violation is due for such an event | not yet read |
+| `PartialCutTest`, `ReportingTest.aBacklogOfReports...` | The old cases are kept with their limits, and new ones share their code | not yet read |
 | `MoveTrackerTest` | a silent node is never given up | two assertions had gone; they are back, for a revoked node |
 | `DisasterTest` | a restore ends with `resume` | as strict, but it reads the doubt from text |
 | `RobotClockTest`, `DatingTest` | the two slow clocks are back. A set clock is doubt only where [the kernel cannot tell](sleep-or-set-clock.md) | as strict or stricter |

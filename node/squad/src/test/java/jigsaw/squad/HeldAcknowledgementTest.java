@@ -128,6 +128,26 @@ class HeldAcknowledgementTest {
     assertThat(idle.nudges).isEmpty();
   }
 
+  /** Its agents would else shun it as their standby until they next ping it. */
+  @Test
+  void aReplicaThatIsBackFromACutSaysSoWhileItIsStillBehind() {
+    TestLink idle = settled(0);
+    world.network().dropIf((_, to, _, _) -> to == 0);
+    world.runFor(1000);
+    idle.sendFrame(new FromAgent.Ping(ToAgent.Pong.NO_TIME).encode());
+    world.runFor(50);
+    assertThat(idle.paces.getLast().cutOff()).isTrue();
+
+    cluster.node(0).pause();
+    world.runFor(1000);
+    cluster.node(0).resume();
+    world.network().dropIf((_, _, _, _) -> false);
+    world.runFor(300);
+
+    assertThat(idle.paces.getLast().cutOff()).isFalse();
+    assertThat(idle.paces.getLast().lagMs()).isPositive();
+  }
+
   @Test
   void aReplicaThatIsBackFromACutNamesNoPeerThatItHasYetToHear() {
     TestLink idle = settled(0);

@@ -105,13 +105,14 @@ final class JournalTap {
     @Override
     public void write(long offset, ByteBuffer bytes) {
       long salt = bytes.remaining() < Long.BYTES ? 0 : bytes.getLong(bytes.position());
+      byte[] frame = new byte[salt == 0 ? 0 : bytes.remaining()];
+      bytes.get(bytes.position(), frame);
+      // A write that throws has stored nothing, and is no copy.
+      super.write(offset, bytes);
       if (salt != 0) {
-        byte[] frame = new byte[bytes.remaining()];
-        bytes.get(bytes.position(), frame);
         JournalFrame.replay(frame, salt, this);
         compactedSinceLastWrite = false;
       }
-      super.write(offset, bytes);
     }
 
     /** A failed sync may have dropped its writes, and recovery reads nothing beyond that hole. */

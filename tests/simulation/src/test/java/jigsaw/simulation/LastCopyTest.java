@@ -52,6 +52,12 @@ class LastCopyTest {
   @Test
   void aDeadNodeThatOthersStandInForIsRevoked() {
     awaitServing();
+    // A node serves a moment before it has compared its disk with the others'.
+    for (int other : List.of(4, 5)) {
+      while (!await(node(other).checkCopies()).lacks().isEmpty() && world.nowMicros() < 5_000_000) {
+        world.runFor(50);
+      }
+    }
     cluster.machine(3).crash();
 
     assertThat(rehearse("n3", false).changes()).containsExactly("- the certificates of n3");

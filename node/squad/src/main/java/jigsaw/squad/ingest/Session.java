@@ -125,6 +125,7 @@ public final class Session {
   /** Tells an agent that waits on this node, or that thinks worse of it than it should. */
   void tellPaceIfAwaited() {
     if (pendingBytes(Lane.LIVE) + pendingBytes(Lane.REPLAY) > 0
+        || (toldPace.cutOff() && !notices.pace().cutOff())
         || notices.pace().equals(ToAgent.Pace.KEEPING_UP)) {
       tellPaceAlone();
     }

@@ -20,4 +20,5 @@ While no replica of a squad is heard after a change, it blocks every site, as `f
 **Tried, and undone.** Thinning only what was decided. A shard that could decide nothing then kept two sightings of a kind for each site and window, and in
 `DenseReplayTest` all three nodes ran out of memory. Reading the lookback back from the store would hold up every site's Clears for as long as that takes.
 
-**Not covered.** A snapshot of 0.4.0 has no such list. A collect from before the upgrade is lost as before, if such a change follows within one lookback.
+**After an upgrade.** A snapshot of 0.4.0 has no such list. For one lookback, a change that is already in force when a replica hears of it has the squad folded
+anew (`SquadFold.lacksSightings`, in `UpgradeTest`).

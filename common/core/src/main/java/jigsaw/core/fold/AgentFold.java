@@ -94,6 +94,10 @@ final class AgentFold {
     return windows;
   }
 
+  long latestMs() {
+    return checks.times.latestMs();
+  }
+
   long markedEndMs() {
     return sealer.markedEndMs();
   }

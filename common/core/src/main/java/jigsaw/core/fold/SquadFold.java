@@ -53,6 +53,12 @@ public final class SquadFold {
 
   private final TrustedMarkers trusted;
 
+  /** An earlier release folded the events up to this time, and kept no latest sightings. */
+  private long unlistedThroughMs;
+
+  /** From when the changes apply that it was restored across. */
+  private long changedFromMs = Mission.NO_END;
+
   /** For markers that have all been checked against the keys that the mission has now. */
   public SquadFold(Rulebook rulebook, int squad, EventSource source, FoldSink sink) {
     this(rulebook, squad, source, sink, _ -> true);
@@ -265,6 +271,7 @@ public final class SquadFold {
     reducers.forEach(reducer -> reducer.write(out));
     Stream.of(agents).forEach(agent -> agent.write(out));
     trusted.write(out);
+    out.varint(unlistedThroughMs);
   }
 
   /**
@@ -282,12 +289,28 @@ public final class SquadFold {
     if (version >= 3) {
       trusted.restore(in, changeNumber);
     }
+    unlistedThroughMs =
+        version > 4
+            ? in.varint()
+            : savedAgents.stream().mapToLong(AgentFold::latestMs).max().orElse(0);
     if (changeNumber < rulebook.mission().changeNumber()) {
       savedAgents.forEach(agent -> agent.followFrom(changeNumber));
-      long fromMs = rulebook.mission().history().agreesWithUntilMs(changeNumber);
-      savedReducers.forEach(reducer -> reducer.changedFrom(fromMs));
+      changedFromMs = rulebook.mission().history().agreesWithUntilMs(changeNumber);
+      savedReducers.forEach(reducer -> reducer.changedFrom(changedFromMs));
     }
     IntStream.range(0, agents.length).forEach(this::noteChange);
+  }
+
+  /**
+   * Whether it has just been restored across a change that is already in force, and cannot report
+   * again all sightings that may have been thinned out. The squad must then be folded anew.
+   */
+  public boolean lacksSightings(long nowMs) {
+    return changedFromMs <= nowMs
+        && rulebook.rules().stream()
+            .anyMatch(
+                rule ->
+                    rule.thinsPieces() && changedFromMs - rule.lookbackMs() <= unlistedThroughMs);
   }
 
   private void noteChange(int slot) {

@@ -55,7 +55,8 @@ record FoldLoader(StripeContext stripe, StoredLogs logs, Reports reports, Signat
     SquadFold fold = newFold(squad);
     try {
       fold.restore(new ByteReader(state));
-      if (!basesOf(squad).stream().allMatch(fold::hasPassed)) {
+      if (!basesOf(squad).stream().allMatch(fold::hasPassed)
+          || fold.lacksSightings(stripe.loop().wallMs())) {
         return null;
       }
       if (open != null) {

@@ -8,6 +8,6 @@
 
 **Fix.** Where the proof holds a late record, a breach that follows all of its agent's events in the proof is passed over.
 
-**Test.** `LateRecordTest.aBreachThatFollowsItsAgentsPiecesIsNotBlamedForThat`, for the late record's agent and for the other.
+**Test.** `LateRecordTest.aBreachThatFollowsItsAgentsPiecesIsNotBlamedForThat`, for the late record's agent and for the other. The tester's script passes on three real nodes.
 
 **Cost.** Only an agent's newest breach is kept. So if an earlier one did play a part beside the late record, the marked Clear names all events, and no offender.

@@ -13,6 +13,7 @@ latest of each kind at each site (`LatestSightings`), and reports them again whe
 for a view of each squad that has heard of it. That holds for a squad that is far away or `off` too, whose old view would excuse it.
 
 **Test.** `WithdrawnFactTest.aSightingThatWasThinnedOutCountsAgainWhenALaterOneIsTakenBack`, for each of the three steps, and the two tests after it.
+On three real nodes the case was Clear before the fix. It is now a Violation, also with one node killed.
 
 **Cost.** A snapshot holds about 8 bytes for each site and kind that its squad has seen within the lookback. Each change sends those once more.
 While no replica of a squad is heard after a change, it blocks every site, as `folding`.

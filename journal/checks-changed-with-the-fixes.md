@@ -39,6 +39,7 @@ An independent tester (a model) that had not made the change read each of these,
 | `QuotaTest`'s helper | gives the mission's age, 58 days | as strict: that is the backlog's own span, and the counts are unchanged. A young mission has two cases of its own |
 | the simulation's `ARRIVAL_DECIDES_NOTHING` | a cell may be `too_close` in one order by an agent that [had left](bugs/found-spool-too-close-to-clear.md) | right, but it had no end in time. It now holds only just after the service, or if the agent records more |
 | `WithdrawnFactTest`, `SpeedCheckTest` | the thinned collect's two cases are now three, and name no site; every pair is matched to 0.01% | stricter: the same Violation and Clear, by each of three ways of thinning, and a bound 50 times as tight |
+| `LargeFleetTest`, `RoutineQueueTest` | the pauses are counted among 16,000 places, where a [place's share](bugs/unknowns-pause-at-normal-load.md) is the former 16. Withheld Unknowns must come after 6 s, not with the next window's | none yet |
 | five sabotage patches | made to apply again | each breaks the same rule as before. Each is caught, `mix-coverage` only at seed 831 |
 
 ## Testers' scripts that cannot pass on a right product
@@ -49,7 +50,7 @@ The scripts are in `tests/known/replaced/`. A tester who had not written them re
 |---|---|---|
 | `k01_replacement_gives_up_only_copy` | it waits for a `move-finish` that the fix forbids | it demands that end once the node is back |
 | `second_revoke_kills_cluster` | a revocation now replaces the read token | it reads the token again, and is as strict |
-| `forged_clear_verifies` | it edits a proof's `verdict`, and proofs now have `verdicts` | none yet; `ProofForgeryTest` holds the case |
+| `forged_clear_verifies` | it edits a proof's `verdict`, and proofs now have `verdicts` | the same forgery, and also with a node's real statement of another Clear. Both real proofs must verify first. It fails on 0.4.0. No second reading yet |
 | `sleep_out_of_range` | it waits for collects that are now quoted by a `blind`, and its sleep is a set clock to the kernel | `tests/known/replaced/sleep_out_of_range.py` steps the boot-time clock too, waits for the log to pass the waking, and also forbids a misplaced Violation. It fails on 0.4.0, with 14 false Clears |
 | `k14_late_capture`, `k15_late_action` | the rig looks for the action's type at the top of the event | `event.get("record", event)["type"]`: both pass, and the second fails on 0.4.0 |
 | `upgrade_voids_proofs` | it wants 0.3.0's own proof of a Clear to verify, and such a proof cannot be told from a forgery | only its second half: the Clear is proved again. `ProverTest` holds both the refusal and the new proof |

@@ -12,7 +12,7 @@ A block's dictionary of blockers did not help, because one list (84 kB) is large
 | A token bucket for each place, 16 entries a window | On paper still 1.4 to 6 GB a day |
 | Repeat only when the list has changed | Comparing needs the list, which is 20 million reach checks a window |
 | Pause for as long as the blockers have been silent (doubling) | Built. One round at two hours measured 164 MB, and two hours have ten rounds |
-| Pause for that long for every 40 blockers | Chosen: three rounds in two hours, and the fourth after five days. A dark squad of 40 is still named in every window for half an hour |
+| Pause for that long for every 40 blockers | Chosen: three rounds in two hours, and the fourth after five days. It now applies only [beyond a place's share](bugs/unknowns-pause-at-normal-load.md) |
 
 The median silence is used and not the mean, or one agent that is dark for a week would silence a large zone's fresh jams.
 

@@ -1,9 +1,15 @@
-# After a place is changed, a squad that has returned stays `blocked` while another is away (open)
+# After a place had ended, a squad that returned stayed `blocked` while another was away
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). A reading of the code added the mission's end.
 
-**Cause.** From a reading: `Blockages.waitOnlyFor` needs a new Unknown of the old place, and a place that has ended gets none.
+**How it showed.** Two squads were jammed, and a cell's limit was changed. The incident and the alert of the squad that returned stayed open.
 
-**Left to try.** Repeat the Unknown of an ended place when its blockers change.
+**Cause.** Incidents follow the feed, and the feed named blockers only as a window fell due. A changed or removed place has no further window, nor has any
+place of a mission that is over. So an agent that was then added for the past blocked with no incident, too.
 
-**Test.** `tests/known/readers/changed_place_keeps_wrong_blocker.py`, expected to fail.
+**Fix.** Such a place repeats its last record when its blockers have changed (`OpenWindows`). After the mission's end it looks once seals have paused for 2 s (`AnnounceTimer`).
+Ending the wait in each node's own book would have given different incidents on different nodes.
+
+**Test.** `EndedPlaceTest`, seen to fail. The tester's script passes.
+
+**Cost.** One record for each such change, and about 15 bytes in a snapshot for each place that has been Unknown.

@@ -41,6 +41,7 @@ public final class Decider {
   private final FleetCoverage coverage;
   private final LimitsDecider limits;
   private final LateSeals lateSeals;
+  private final AnnounceTimer announceTimer = new AnnounceTimer();
   private final PlaceDeciders placeDeciders;
   private WindowProgress now;
   private int decidesAs = VERSION;
@@ -136,8 +137,11 @@ public final class Decider {
     if (decidesAs > 4 && entry.mayRestOnStolenKey(mission)) {
       coverage.endStolenOff(agent);
     }
-    if (decidesAs > 4 && limits.owns(agent) && coverage.sealed(agent).throughMs() > sealedMs) {
-      lateSeals.sealedBeyond(agent, sealedMs);
+    if (decidesAs > 4 && coverage.sealed(agent).throughMs() > sealedMs) {
+      coverage.noteNews();
+      if (limits.owns(agent)) {
+        lateSeals.sealedBeyond(agent, sealedMs);
+      }
     }
   }
 
@@ -264,6 +268,9 @@ public final class Decider {
   /** Does that much routine work. A place with nothing to say takes four units. */
   public List<Verdict> doTasks(long workUnits, TaskScope scope) {
     boolean announces = scope.announces() || now.overdue() > mission.lastWindow();
+    if (!announces && decidesAs > 4) {
+      announceTimer.withheld(now.nowMs());
+    }
     return decide(now.nowMs(), workUnits, new TaskScope(scope.settlesLatest(), announces), false);
   }
 
@@ -287,6 +294,10 @@ public final class Decider {
             && now.nowMs() / 1000 > before.nowMs() / 1000
             && keepableFrom() > keptFrom + BACKLOG_WINDOWS)) {
       keptFrom = keepableFrom();
+      workQueue.addToAll(WorkQueue.ANNOUNCE);
+    }
+    if (announceTimer.fires(
+        now.nowMs(), before.overdue() > mission.lastWindow(), coverage.news())) {
       workQueue.addToAll(WorkQueue.ANNOUNCE);
     }
     Arrays.stream(coverage.takeChanged()).forEach(workQueue::coverageChanged);
@@ -352,7 +363,7 @@ public final class Decider {
 
   /** When the time next gives {@link #decide} work, or {@link Long#MAX_VALUE}. */
   public long nextDueMs() {
-    return now.nextChangeMs(mission);
+    return Math.min(now.nextChangeMs(mission), announceTimer.dueMs());
   }
 
   public DeciderView view() {
@@ -418,6 +429,7 @@ public final class Decider {
     coverage.write(out);
     limits.write(out.now());
     lateSeals.write(out.now());
+    announceTimer.write(out.now());
     if (savesArchive && archive instanceof MemoryArchive memory) {
       memory.write(out.now());
     }
@@ -452,6 +464,7 @@ public final class Decider {
     limits.restore(in, version);
     if (version > 4) {
       lateSeals.restore(in);
+      announceTimer.restore(in);
     }
     if (savesArchive && version > 2 && archive instanceof MemoryArchive memory) {
       memory.restore(in);
@@ -477,6 +490,7 @@ public final class Decider {
       }
     }
     if (changed) {
+      coverage.noteNews();
       limits.changedFrom(
           mission.windowOf(mission.history().agreesWithUntilMs(savedChangeNumber)), now.ended());
     }

@@ -30,6 +30,7 @@ final class FleetCoverage {
   private final List<SquadCoverage> withLosses;
   private boolean lossesChanged;
   private long horizonMs;
+  private long news;
 
   /** The squads that a snapshot has yet to encode. Keep one before it changes. */
   private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
@@ -126,6 +127,18 @@ final class FleetCoverage {
 
   List<Coverage> blockers(int squad, Rule rule, int place, long window) {
     return squads[squad].blockers(rule, place, window, horizonMs);
+  }
+
+  /**
+   * Counts what can change who blocks a past window: seals, and changes of the mission. Unlike the
+   * revision, it is the same on every member.
+   */
+  long news() {
+    return news;
+  }
+
+  void noteNews() {
+    news++;
   }
 
   /** Grows with every change of coverage, from 1. */
@@ -261,11 +274,12 @@ final class FleetCoverage {
 
   void write(DeferredWriter out) {
     unsaved.keepAll();
-    out.now().varint(squads.length);
+    out.now().varint(news).varint(squads.length);
     unsaved = out.later(squads.length, (to, squad) -> squads[squad].write(to));
   }
 
   void restore(ByteReader in, int version) {
+    news = version > 4 ? in.varint() : 0;
     Arrays.stream(squads, 0, in.index(squads.length + 1))
         .forEach(squad -> squad.restore(in, version));
     Arrays.fill(reaches, null);

@@ -71,21 +71,50 @@ final class OpenWindows {
     return prepared.update();
   }
 
-  /** Adds an Unknown for each overdue window that has had no record yet. */
+  /**
+   * Adds an Unknown for each overdue window that has had no record yet. A place that has no more
+   * windows repeats its last record when the blockers change.
+   */
   void announce(WindowProgress now, long settledTo, boolean mayBeQuiet, List<Verdict> out) {
-    if (!announcements.isDue(now.overdue(), settledTo)) {
-      return;
+    boolean ended = decidesAs > 4 && now.overdue() >= endWindow();
+    if (ended && announcedTo >= endWindow()) {
+      repeatIfChanged(now, settledTo, out);
+    } else if (ended || announcements.isDue(now.overdue(), settledTo, coverage.news())) {
+      int before = out.size();
+      describe(
+          Math.max(announcedTo, settledTo),
+          Math.min(now.overdue(), findings.endWindow()),
+          false,
+          out::add);
+      announcedTo = now.overdue();
+      if (out.size() > before && decidesAs > 4) {
+        announcements.listed(
+            mission, announcedTo, settledTo, coverage.news(), out.getLast().missing());
+      } else if (out.size() > before && mayBeQuiet) {
+        announcements.listedFormerly(mission, announcedTo, settledTo, out.getLast().missing());
+      }
     }
-    int before = out.size();
-    describe(
-        Math.max(announcedTo, settledTo),
-        Math.min(now.overdue(), findings.endWindow()),
-        false,
-        out::add);
-    announcedTo = now.overdue();
-    if (mayBeQuiet && out.size() > before) {
-      announcements.announced(mission, announcedTo, settledTo, out.getLast().missing());
+  }
+
+  private void repeatIfChanged(WindowProgress now, long settledTo, List<Verdict> out) {
+    long end = endWindow();
+    long window = now.overdue() > mission.lastWindow() ? Long.MAX_VALUE : now.overdue();
+    if (settledTo < end && announcements.mayHaveChanged(window, coverage.news())) {
+      describe(
+          end - 1,
+          end,
+          true,
+          record -> {
+            if (announcements.listed(
+                mission, now.overdue(), settledTo, coverage.news(), record.missing())) {
+              out.add(record);
+            }
+          });
     }
+  }
+
+  private long endWindow() {
+    return Math.min(findings.endWindow(), mission.lastWindow() + 1);
   }
 
   /** The Violations among the unsettled windows {@code [from, to)}, without their blockers. */
@@ -181,7 +210,7 @@ final class OpenWindows {
     announcedTo = in.varint();
     violations.restore(in);
     if (version > 2) {
-      announcements.restore(in);
+      announcements.restore(in, version);
     }
   }
 }

@@ -24,7 +24,6 @@ import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What keeps a shard's work from growing with the fleet: outlines, and a bound on hints. */
 class LargeFleetTest {
@@ -36,8 +35,12 @@ class LargeFleetTest {
   private Rulebook rulebook = fleetOf(2);
   private Decider decider = new Decider(rulebook, (_, _) -> true);
 
-  /** One squad, which starts in the only zone and flies at 20 m/s. */
+  /** One squad, which starts in the first zone and flies at 20 m/s. */
   private static Rulebook fleetOf(int size) {
+    return fleetOf(size, 1);
+  }
+
+  private static Rulebook fleetOf(int size, int zones) {
     Fix start = new Fix(Field.START_MS, Field.lat(0), Field.lon(0));
     List<AgentSpec> agents =
         IntStream.range(0, size)
@@ -55,9 +58,15 @@ class LargeFleetTest {
                         AgentSpec.NO_AREA,
                         ""))
             .toList();
-    PlaceSpec zone = new PlaceSpec("zone", Field.square(0, -50, 100), BUDGET);
+    List<PlaceSpec> places =
+        IntStream.range(0, zones)
+            .mapToObj(
+                i ->
+                    new PlaceSpec(
+                        "zone " + i, Field.square(i % 128 * 200, i / 128 * 200 - 50, 100), BUDGET))
+            .toList();
     RuleSpec rule =
-        new RuleSpec("budget", "budget", RuleSpec.Scope.REACH, List.of(zone), 60_000, List.of());
+        new RuleSpec("budget", "budget", RuleSpec.Scope.REACH, places, 60_000, List.of());
     return new Rulebook(
         new Mission(
             "test",
@@ -161,9 +170,9 @@ class LargeFleetTest {
 
   @ParameterizedTest
   @CsvSource({"16, 720", "40, 206", "6000, 3"})
-  void aLongListOfSilentBlockersIsRepeatedLessAndLessOften(int agents, int expectedRecords) {
-    rulebook = fleetOf(agents);
-    decider = new Decider(rulebook, (_, _) -> true);
+  void amongManyPlacesALongListOfSilentBlockersIsRepeatedLessAndLessOften(
+      int agents, int expectedRecords) {
+    decideOneOf(16_000, agents);
     List<Verdict> feed = new ArrayList<>();
     for (long ms = WINDOW_MS; ms <= 2 * HOUR_MS; ms += WINDOW_MS) {
       feed.addAll(decider.decide(Field.START_MS + ms + 2000));
@@ -176,17 +185,35 @@ class LargeFleetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a long list of silent blockers is not repeated in every window",
-      withExceptions = AssertionError.class)
-  void everyOpenWindowIsInTheFeedTwoSecondsAfterItsEnd() {
-    rulebook = fleetOf(40);
-    decider = new Decider(rulebook, (_, _) -> true);
+  void aSealEndsThatPauseOnceTheListHasBeenPaidFor() {
+    decideOneOf(3440, 6000);
+    for (long ms = WINDOW_MS; ms <= 2 * HOUR_MS; ms += WINDOW_MS) {
+      decider.decide(Field.START_MS + ms + 2000);
+    }
+
+    send(List.of(sealedFarAway(5999)), List.of());
+
+    assertThat(decider.decide(Field.START_MS + 2 * HOUR_MS + WINDOW_MS + 2000))
+        .singleElement()
+        .matches(record -> record.missing().size() == 5999);
+    send(List.of(sealedFarAway(5998)), List.of());
+    assertThat(decider.decide(Field.START_MS + 2 * HOUR_MS + 2 * WINDOW_MS + 2000)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 40", "1, 600", "3440, 75"})
+  void everyOpenWindowIsInTheFeedTwoSecondsAfterItsEnd(int places, int agents) {
+    decideOneOf(places, agents);
     for (long endMs = Field.START_MS + WINDOW_MS;
         endMs <= Field.START_MS + HOUR_MS;
         endMs += WINDOW_MS) {
       assertThat(decider.decide(endMs + 2000)).map(Verdict::toMs).contains(endMs);
     }
+  }
+
+  private void decideOneOf(int places, int agents) {
+    rulebook = fleetOf(agents, places);
+    decider = new Decider(rulebook, (_, place) -> place == 0);
   }
 
   private void emit(long afterMs, long amount) {

@@ -88,7 +88,7 @@ final class RoutineQueue {
 
   /**
    * After an outage, withholds Unknowns while the fleet calls in. Call it before the time is
-   * proposed. They then wait for the next window's, so this is done only where windows are short.
+   * proposed. Their cost matters only where windows are short.
    */
   void noteLateness(long nowMs) {
     long callingMs = Math.min(CALLING_MS_PER_AGENT * mission().agents().size(), MOST_CALLING_MS);

@@ -20,25 +20,39 @@ import jigsaw.mission.ledger.Ledger;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.StreamPosition;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A leader's slices, applied at once. Windows last 10 s, and every agent blocks the near places.
  */
 class RoutineQueueTest {
   @Test
-  void afterAnOutageALargeFleetsUnknownsWaitOneWindowAndThenCoverAll() {
+  void afterAnOutageALargeFleetsUnknownsWaitOnlyWhileItCallsIn() {
     Leader leader = new Leader(3000);
     leader.runAt(1000);
-    leader.runAt(13_000);
-    assertThat(leader.records()).isEmpty();
+    for (long ms = 13_000; ms < 19_000; ms += 1000) {
+      leader.runAt(ms);
+      assertThat(leader.records()).isEmpty();
+    }
 
-    leader.runAt(15_000);
-    leader.runAt(20_100);
-    leader.runAt(22_000);
+    leader.runAt(19_000);
+
     assertThat(leader.records())
         .isNotEmpty()
         .allMatch(one -> one.answer() == Answer.UNKNOWN)
-        .allMatch(one -> one.fromMs() == START_MS && one.toMs() == START_MS + 20_000);
+        .allMatch(one -> one.fromMs() == START_MS && one.toMs() == START_MS + 10_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "they are withheld while it calls in",
+      withExceptions = AssertionError.class)
+  void afterAnOutageALargeFleetHasItsUnknownsAtOnce() {
+    Leader leader = new Leader(3000);
+    leader.runAt(1000);
+    leader.runAt(13_000);
+
+    assertThat(leader.records()).isNotEmpty();
   }
 
   @Test

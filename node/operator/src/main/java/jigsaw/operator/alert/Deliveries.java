@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import tools.jackson.databind.JsonNode;
@@ -33,7 +34,7 @@ public final class Deliveries {
   /**
    * When a receiver first and last accepted a message.
    *
-   * @param number it starts from the clock, so a restart's are higher
+   * @param number it starts from the clock, since release 0.4.0 takes a restart's to be higher
    * @param region the label that the first had, or empty
    */
   private record Delivery(long number, long atMs, long lastMs, String region) {}
@@ -43,6 +44,7 @@ public final class Deliveries {
   /** In order of their numbers. */
   private final LinkedHashMap<String, Delivery> byKey = new LinkedHashMap<>();
 
+  private final String run = UUID.randomUUID().toString();
   private long next = System.currentTimeMillis() * 1000;
 
   synchronized long atMs(String key) {
@@ -130,6 +132,7 @@ public final class Deliveries {
     ArrayNode regions = document.putArray("delivered_region");
     page.forEach(entry -> regions.add(entry.getValue().region()));
     document
+        .put("run", run)
         .put("through", page.isEmpty() ? after : page.getLast().getValue().number())
         .put("more", newestFirst.size() > PAGE);
   }

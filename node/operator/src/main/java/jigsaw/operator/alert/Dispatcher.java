@@ -44,7 +44,7 @@ public final class Dispatcher {
   private final SavedState saved;
   private final Deliveries deliveries = new Deliveries();
   private final Map<AlertRoute, AlertSender> alertSenders = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> copiedThrough = new ConcurrentHashMap<>();
+  private final Map<Integer, DeliveryCopier> copiers = new ConcurrentHashMap<>();
   private final NodeWatch nodes = new NodeWatch();
   private final LongSupplier clockMs;
 
@@ -218,17 +218,11 @@ public final class Dispatcher {
    */
   private JsonNode copyFrom(int member) {
     try {
-      ObjectNode answer;
-      do {
-        answer =
-            cluster
-                .get()
-                .documentOf(
-                    member, "alerts", "after", copiedThrough.getOrDefault(member, 0L).toString());
-        deliveries.addAll(answer);
-        copiedThrough.put(member, answer.path("through").asLong());
-      } while (answer.path("more").asBoolean());
-      return answer.path("served");
+      return copiers
+          .computeIfAbsent(member, _ -> new DeliveryCopier(deliveries))
+          .copyFrom(
+              after -> cluster.get().documentOf(member, "alerts", "after", Long.toString(after)))
+          .path("served");
     } catch (IOException | RefusedException away) {
       return Json.MAPPER.missingNode();
     }

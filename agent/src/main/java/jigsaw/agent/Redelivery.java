@@ -22,6 +22,9 @@ final class Redelivery {
   /** A node that refuses to be asked may be upgraded after this long. */
   private static final long REFUSED_MS = 60_000;
 
+  /** A link that opens so soon after a refusal replaces the one that the refusal ended. */
+  private static final long RELINK_MS = 5000;
+
   private static final long POLL_MS = 100;
   private static final int SPOOL_PARTS = 8;
   private static final long MOST_PORTION_BYTES = 1 << 20;
@@ -32,6 +35,7 @@ final class Redelivery {
   private final MarkerSigner signer;
   private final Consumer<RangeSet> gone;
   private final Alarm alarm;
+  private final Alarm refusalAlarm;
 
   /** What had been acknowledged when a link last opened or ended, until a node has answered. */
   private @Nullable EntryRanges doubted;
@@ -56,6 +60,7 @@ final class Redelivery {
     this.signer = signer;
     this.gone = gone;
     alarm = new Alarm(group.loop(), this::advance);
+    refusalAlarm = new Alarm(group.loop(), this::begin);
     if (group.robotClock() != null && !log.acknowledged().isEmpty()) {
       awaitsLinkUntilMs = Alarm.nowMs(group.loop()) + FIRST_LINK_MS;
     }
@@ -70,13 +75,14 @@ final class Redelivery {
   /** A node of 0.4.0 knows no Inquiry, and ends the link. */
   void stopAsking() {
     if (doubted != null) {
-      refusedUntilMs = Alarm.nowMs(group.loop()) + REFUSED_MS;
+      refusedUntilMs = Alarm.nowMs(group.loop()) + RELINK_MS;
     }
     doubted = null;
   }
 
   void begin() {
     if (Alarm.nowMs(group.loop()) < refusedUntilMs) {
+      refusalAlarm.ringWithin(REFUSED_MS);
       return;
     }
     EntryRanges acknowledged = log.acknowledged();
@@ -101,6 +107,7 @@ final class Redelivery {
 
   void close() {
     alarm.stop();
+    refusalAlarm.stop();
   }
 
   private void advance() {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -38,7 +39,7 @@ final class NodeRequests {
   private final String token;
 
   NodeRequests(List<Placement.Node> nodes, SSLContext trust, String token) {
-    this(nodes, trust.getSocketFactory(), token);
+    this(nodes, new AnyAddressSockets(trust.getSocketFactory(), InetAddress::getAllByName), token);
   }
 
   private NodeRequests(List<Placement.Node> nodes, SSLSocketFactory sockets, String token) {

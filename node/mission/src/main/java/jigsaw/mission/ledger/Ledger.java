@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
@@ -40,6 +41,7 @@ public final class Ledger implements Archive {
   private static final int RECENT_BLOCKS = 1024;
 
   private final LedgerFile file;
+  private final Executor timer;
   private final PositionIndex positions = new PositionIndex();
   private final NavigableMap<Long, PlaceHistory> histories = new TreeMap<>();
   private final NavigableMap<Long, FeedBlock> recent = new TreeMap<>();
@@ -59,6 +61,12 @@ public final class Ledger implements Archive {
   private List<Long> savedKeys = List.of();
 
   public Ledger(Disk disk) {
+    this(disk, Runnable::run);
+  }
+
+  /** {@code timer} must run each write of new blocks at once. */
+  public Ledger(Disk disk, Executor timer) {
+    this.timer = timer;
     file = new LedgerFile(disk);
     reader = new HistoryReader(file);
   }
@@ -118,7 +126,7 @@ public final class Ledger implements Archive {
       }
     }
     if (!unwritten.isEmpty()) {
-      file.write(unwritten);
+      timer.execute(() -> file.write(unwritten));
       unwritten.clear();
     }
   }

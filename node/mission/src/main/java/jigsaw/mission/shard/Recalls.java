@@ -49,7 +49,7 @@ final class Recalls {
 
   /** Starts to read the next few. */
   void update() {
-    if (reading && reader.shouldHandOver(loop.monotonicNanos())) {
+    if (reading && reader.delay().shouldHandOver(loop.monotonicNanos())) {
       LOG.warn("the disk is slow to read the archive; offering the lead to another member");
       handOver.run();
     }
@@ -58,7 +58,7 @@ final class Recalls {
     }
     if (!state.decider().hasRecalls()) {
       underWay.clear();
-      reader.onIdle();
+      reader.delay().forget();
       return;
     }
     List<Recall> open = state.decider().recalls().limit(MOST_UNDER_WAY).toList();
@@ -96,7 +96,8 @@ final class Recalls {
     Supplier<List<Verdict>> settled = ledger.settled(recall.settledSpan());
     return () ->
         recall.read(
-            address -> reader.timed(() -> ledger.archived(address)), () -> reader.timed(settled));
+            address -> reader.delay().read(() -> ledger.archived(address)),
+            () -> reader.delay().read(settled));
   }
 
   private void read(List<Recall> recalls, List<Supplier<List<Recall.Part>>> tasks) {

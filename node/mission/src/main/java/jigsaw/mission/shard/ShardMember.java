@@ -24,9 +24,12 @@ import jigsaw.wire.Placement;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.ToShard;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's member of one shard: the Raft state machine, and the parts around it. */
 public final class ShardMember implements StateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardMember.class);
   private static final long BEAT_MICROS = 500_000;
   private static final long BEATS_PER_SCRUB = 7200;
 
@@ -41,6 +44,7 @@ public final class ShardMember implements StateMachine {
   private final ShardState state;
   private final LedgerRepair repair;
   private final ArchiveReader archive;
+  private final DiskDelay writeDelay;
   private final WallClock clock;
   private final WindowStart windowStart;
   private final QueryServer queries;
@@ -71,7 +75,8 @@ public final class ShardMember implements StateMachine {
     group = Group.open(host, peers, groupName(shard), founding.shardMembers().get(shard), settings);
     worker = host.newWorker("ledger-" + shard);
     stripes = new Stripes(shard, peers, placement, group.loop());
-    Ledger ledger = new Ledger(host.disk(Ledger.folderOf(shard)));
+    writeDelay = new DiskDelay(group.loop()::monotonicNanos);
+    Ledger ledger = new Ledger(host.disk(Ledger.folderOf(shard)), writeDelay::write);
     state = new ShardState(shard, origin, known, ledger);
     lost = new LostPositions(peers, shard, group.loop(), ledger, start);
     newRuns = new NewRuns(start, group.loop(), this::onRoleChange);
@@ -169,6 +174,10 @@ public final class ShardMember implements StateMachine {
   @Override
   public void apply(long index, byte[] entry) {
     state.apply(entry, group.loop()::monotonicNanos, queries::onApplied);
+    if (leadership != null && writeDelay.shouldHandOver(group.loop().monotonicNanos())) {
+      LOG.warn("the disk is slow to write the ledger; offering the lead to another member");
+      group.handOver();
+    }
   }
 
   @Override

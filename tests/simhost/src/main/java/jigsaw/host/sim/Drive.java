@@ -31,6 +31,7 @@ public final class Drive {
   private int minSyncMicros = 200;
   private int maxSyncMicros = 400;
   private long readMicros;
+  private long writeMicros;
   private long readingUntilMicros;
   private long heldUntilMicros;
   private long changesUntilCrash;
@@ -51,6 +52,17 @@ public final class Drive {
   /** Each read keeps its thread waiting for this long. */
   public void readTime(long micros) {
     readMicros = micros;
+  }
+
+  /** The same for each write. */
+  public void writeTime(long micros) {
+    writeMicros = micros;
+  }
+
+  void awaitWrite() {
+    if (writeMicros > 0) {
+      world.blockUntil(world.nowMicros() + writeMicros);
+    }
   }
 
   /** Whether a thread now waits for such a read. */

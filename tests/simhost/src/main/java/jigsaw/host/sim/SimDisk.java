@@ -59,6 +59,7 @@ record SimDisk(SimHost host, Drive drive, SimFolder folder) implements Disk {
 
     @Override
     public void write(long offset, ByteBuffer bytes) {
+      drive.awaitWrite();
       drive.operate(host);
       drive.reserve(offset + bytes.remaining() - size());
       drive.written(inode, offset);

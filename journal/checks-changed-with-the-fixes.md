@@ -8,11 +8,11 @@ An independent tester (a model) that had not made the change read each of these,
 | the oracle's anchors | An event without a fix [ends an `off`](bugs/blind-in-off-has-no-reach.md), so reach grows from it | strict enough; the contract still says that reach grows from `until` |
 | the oracle's `FixGaps` | A silence before a broken `off`'s `until` is late doubt, as any other is. Seed 214 of `EnginePropertyTest` under a tolerance had called its mark wrong | right, since a Clear may rest on the `off` until the return is heard of. The slack was in the `off`'s seal, and is [gone](stricter-judge.md) |
 | the oracle's `Closeness` | Under `tolerance: none`, in a trace with late records, a cell may be too close if a [late fix](bugs/late-fix-completes-crowd.md) could overfill it | stricter about breaches. It never demanded that doubt, and [now does](stricter-judge.md) |
-| `SuccessionTest`, `DatingTest`, `InheritedLinesTest`: four cases that were expected to fail | Each had the very input of a healthy case. They now give the agent what the kernel tells it: each client's program, that the machine is virtual, since when its clock is unset. `LineStreamTest` opens its client itself | none yet |
-| `RobotClockTest.aLinkTooSlowToHoldTheStampsGivesDoubt` | Its slow case demanded a picture that was stored [450 ms from its time](bugs/slow-link-guesses-the-time.md). It now has an even link and a right clock, and the next test has the old figures | none yet |
-| `MavlinkFeedTest.putsEachSendersPiecesTogether` | Its vehicle goes on after the burst, which is [not dated before](bugs/first-burst-taken-for-prompt.md) | none yet |
+| `SuccessionTest`, `DatingTest`, `InheritedLinesTest`: four cases that were expected to fail | Each had the very input of a healthy case. They now give the agent what the kernel tells it: each client's program, that the machine is virtual, since when its clock is unset. `LineStreamTest` opens its client itself | right, and stricter in what they assert. A program that cannot be seen has a case of its own. A paused machine with no hardware clock, whose clock nobody sets, has none: it is [a limit](agent-limits.md) |
+| `RobotClockTest.aLinkTooSlowToHoldTheStampsGivesDoubt` | Its slow case demanded a picture that was stored [450 ms from its time](bugs/slow-link-guesses-the-time.md). It now has an even link and a right clock, and the next test has the old figures | stricter: on the old figures the picture must now be stored at its true time |
+| `MavlinkFeedTest.putsEachSendersPiecesTogether` | Its vehicle goes on after the burst, which is [not dated before](bugs/first-burst-taken-for-prompt.md) | as strict: the same 40 fixes must come, in order |
 | the simulation's `ACKNOWLEDGED_SURVIVES` | no waiver in a move | stricter |
-| `NodeReplacementTest.emptiedFounders...` | Its set-up waits 3 s before it kills a founder. It did so within milliseconds of the start, and one more sync left a survivor unreconciled, so that the drain rightly waited | not yet read |
+| `NodeReplacementTest.emptiedFounders...` | Its set-up waits 3 s before it kills a founder. It did so within milliseconds of the start, and one more sync left a survivor unreconciled, so that the drain rightly waited | right: the wait is the documented one for a node that has just started, and all that the test is about comes later |
 | `LastCopyTest.aDeadNodeThatOthersStandInForIsRevoked` | Likewise, its set-up waits until the two others are up to date, and not only serving | not yet read |
 | the simulation's `JournalTap` | A write that threw [no longer counts as a copy](untraced-waits.md). So less counts as durable: the check of acknowledgements is stricter, and no Violation is due for such an event | not yet read |
 | `PartialCutTest`, `ReportingTest.aBacklogOfReports...` | The old cases are kept with their limits, and new ones share their code | not yet read |

@@ -15,7 +15,7 @@ to pass wrongly before.
 
 ## What the seeds showed
 
-- `--changes 1`, seed 1000000336: two blinds that a shard had joined outlived their agent's service. That is a bug of the product.
+- `--changes 1`, seed 1000000336: two blinds that a shard had joined outlived their agent's service. `JoinedDoubtTest` holds the fix.
 - `--arrivals 1`, seed 1000000313: an offender's fixes made a Clear too close, and a late record two seconds earlier had it judged again. The mark
   was true, so an offender excuses one.
 - `--retention 1`, seed 1077000052: a silence that began after the service, of an agent that worked on. That doubt is true, and is allowed.
@@ -44,3 +44,9 @@ Each test was seen to fail with its fix taken out.
 | other content for an expired number (K6) | **It has a fix.** No hash of each event is needed: a marker's digest covers the whole log. The node can hold the acknowledgement until the link has sent a marker that matches |
 | a revoked node can pose (K31) | Holds. The caller has nothing that differs. What the thief acknowledged is sent again when the agent next reaches a good node, as far as it keeps it |
 | an idle agent of 0.4.0 after an unheard retirement | Holds. Its repeat is a bare position, and excusing every repeated position would also excuse a robot that reports on. In range it does stop at its end of service |
+
+## The steps for real machines (K66)
+
+They were run on `8a731f79` from the archive, with three loopback addresses for the hosts: `cluster init`, each node from a copy of its folder by the unit's command
+and umask, the four monitoring routes, a robot with only its own files before and after `key rotate`, and a restart after SIGTERM (status 143) and SIGKILL.
+No systemd ran, so the unit itself is still untested.

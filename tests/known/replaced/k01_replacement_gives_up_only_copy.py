@@ -15,7 +15,7 @@ from power import Site, acked, stored
 
 
 def has_moved(audit):
-    steps = [action for action in audit if action == "node-replace" or action.startswith("move-")]
+    steps = [action for action in audit if action and action.startswith(("node-replace", "move-"))]
     return bool(steps) and steps[-1] in ("move-finish", "move-cancel")
 
 

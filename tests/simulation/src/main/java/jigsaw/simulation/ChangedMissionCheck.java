@@ -193,7 +193,6 @@ final class ChangedMissionCheck {
     ServicePeriod service = mission.service(gap.agent());
     long lookbackMs = mission.rules().get(cell.rule).withinMs() + mission.tolerance().clockMs();
     return (gap.cause() == Missing.Cause.BLIND || gap.cause() == Missing.Cause.NO_FIX)
-        && gap.first() == gap.last()
         && gap.sinceMs() < service.leavesMs()
         && departureHeardMs.applyAsLong(gap.agent()) < mission.endOf(cell.window)
         && service.isOverBy(mission.startOf(cell.window) - lookbackMs - 1)

@@ -48,7 +48,7 @@ The scripts are in `tests/known/replaced/`. A tester who had not written them re
 
 | script | why | replacement, and result |
 |---|---|---|
-| `k01_replacement_gives_up_only_copy` | it waits for a `move-finish` that the fix forbids | it demands that end once the node is back |
+| `k01_replacement_gives_up_only_copy` | it waits for a `move-finish` that the fix forbids | it demands that end once the node is back. The move ended, and 0 of 2,157 events were lost |
 | `second_revoke_kills_cluster` | a revocation now replaces the read token | it reads the token again, and is as strict |
 | `forged_clear_verifies` | it edits a proof's `verdict`, and proofs now have `verdicts` | the same forgery, and also with a node's real statement of another Clear. Both real proofs must verify first. It fails on 0.4.0. No second reading yet |
 | `sleep_out_of_range` | it waits for collects that are now quoted by a `blind`, and its sleep is a set clock to the kernel | `tests/known/replaced/sleep_out_of_range.py` steps the boot-time clock too, waits for the log to pass the waking, and also forbids a misplaced Violation. It fails on 0.4.0, with 14 false Clears |

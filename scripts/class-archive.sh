@@ -10,6 +10,13 @@ add_node_options() {
   java+=("@$1/jvm.options")
 }
 
+# add_agent_options: adds to the array `java`. A robot's computer is small, and one agent's work is
+# light, so its heap grows only as far as it is used.
+add_agent_options() {
+  java+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xms16m
+    -XX:MinHeapFreeRatio=10 -XX:MaxHeapFreeRatio=30 -XX:-ShrinkHeapInSteps)
+}
+
 # run_with_archive ARCHIVE COMMAND JAVA ARGS...: runs Java with the archive, and does not return.
 # The first `status` that succeeds makes it, since that loads what every query needs: TLS, HTTP
 # and JSON. Java ignores an archive that other jars made.

@@ -24,6 +24,8 @@ public record AgentSettings(long spoolBytes, long silenceMs, long memoryBytes) {
   /** Storing and recovering what is in memory takes several copies of it. */
   private static final int HEAP_PARTS = 12;
 
+  private static final long UNUSED_BYTES = 48 << 20;
+
   public AgentSettings {
     if (spoolBytes < MIN_SPOOL_BYTES || spoolBytes > MAX_SPOOL_BYTES) {
       throw new IllegalArgumentException("spoolBytes is " + spoolBytes + ", not 16 KiB to 512 MiB");
@@ -36,6 +38,14 @@ public record AgentSettings(long spoolBytes, long silenceMs, long memoryBytes) {
 
   public AgentSettings(long spoolBytes, long silenceMs) {
     this(spoolBytes, silenceMs, spoolBytes);
+  }
+
+  /**
+   * The same for a process that runs nothing else. Java gives its heap half of a small machine, and
+   * needs more than the other half for itself, so some of the heap must stay unused.
+   */
+  public AgentSettings aloneIn(long heapBytes) {
+    return fitting(Math.max(heapBytes - UNUSED_BYTES, heapBytes / 5));
   }
 
   /** The same, with no more in memory than a heap of that size can take. */

@@ -129,6 +129,7 @@ final class AgentRunCommand implements Callable<Integer> {
     if (!(speed > 0)) {
       throw new InputException("--speed", 0, "it must be above 0");
     }
+    HeapKeeper.start();
     ClusterFolder folder = cluster.folder();
     RobotAgent.Enrolment enrolment = enrolment(folder);
     Path home = spool != null ? spool : folder.defaultSpool(enrolment.name());
@@ -284,7 +285,7 @@ final class AgentRunCommand implements Callable<Integer> {
       return new RobotAgent(
           enrolment,
           home,
-          AgentSettings.DEFAULT,
+          AgentSettings.DEFAULT.aloneIn(Runtime.getRuntime().maxMemory()),
           trouble -> {
             say(trouble.message());
             if (trouble.kind() == Trouble.Kind.FAILED) {

@@ -13,8 +13,5 @@ Independent testers (models) left these as suspicions about 0.4.0. Each was chec
 | `import --max-gap none` gives Clears over gaps | reading | It is the operator's statement that silent agents stayed put, and never a default |
 | A kill after an `off` is doubt | reading | So the manual says, for lines with no numbers and no `until`: the line that ended the `off` may have died with the agent |
 
-**The agent's memory.** The manual said 120 MiB. An agent of a three-robot mission had 146 and 151 MiB resident, and a tester saw 160 MiB with a nation's zones.
-The manual now says 200 MiB. None of these ran under a hard limit.
-
 **Not checked.** The unit has still not run under systemd, and the commands for real machines were not run again. A lost robot's last contact was once
 shown as too early after a drain.

@@ -149,5 +149,7 @@ class LongBacklogTest {
     assertThat(AgentSettings.DEFAULT.fitting(60 << 20))
         .isEqualTo(new AgentSettings(64 << 20, 3000, 5 << 20));
     assertThat(AgentSettings.DEFAULT.fitting(1 << 30)).isEqualTo(AgentSettings.DEFAULT);
+    assertThat(AgentSettings.DEFAULT.aloneIn(60 << 20))
+        .isEqualTo(new AgentSettings(64 << 20, 3000, 1 << 20));
   }
 }

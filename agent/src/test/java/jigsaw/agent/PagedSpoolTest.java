@@ -10,6 +10,7 @@ import jigsaw.core.log.LateRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spool holds many times what fits in memory. */
 class PagedSpoolTest {
@@ -37,6 +38,26 @@ class PagedSpoolTest {
     assertThat(robot.squad.blinds()).noneMatch(blind -> blind.value() > picturesMs.get(1));
     robot.assertAllClear();
     assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a line has no number until the pages before it are logged",
+      withExceptions = AssertionError.class)
+  void aLivePictureGoesBeforeMostOfTheBacklog() {
+    robot.rig.robot.radio().jam();
+    work(300);
+    robot.rig.robot.radio().up();
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.numbered(robot.picture(0)));
+    while (robot.stored(EventType.COLLECT).stream().noneMatch(one -> one.timeMs() >= actedMs)) {
+      if (robot.world.wallMs() > actedMs + 60_000) {
+        throw new IllegalStateException("the picture never came");
+      }
+      robot.world.runFor(50);
+    }
+
+    assertThat(robot.squad.events.size()).isLessThan((int) (robot.squad.events.lastKey() / 2));
   }
 
   @Test

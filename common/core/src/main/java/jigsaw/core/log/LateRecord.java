@@ -178,7 +178,7 @@ public final class LateRecord {
                   lon,
                   Long.parseLong(required(fields, "amount")),
                   fields.getOrDefault("kind", ""),
-                  "",
+                  fields.getOrDefault("site", ""),
                   "");
           case "blind" ->
               Event.blind(

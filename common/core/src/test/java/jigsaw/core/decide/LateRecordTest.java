@@ -252,6 +252,13 @@ class LateRecordTest {
     assertThat(shard.verdict(1 - doubtedRule, 10).isAllClear()).isTrue();
   }
 
+  @Test
+  void anEmissionKeepsTheSiteThatMakesItLookLikeACollection() {
+    Event emit = new Event(0, at(11), EventType.EMIT, lat(0), lon(0), 1, "", "site", "");
+
+    assertThat(LateRecord.unwrapped(late(emit, 32, 0))).isEqualTo(emit);
+  }
+
   private static Event late(Event held, long seconds, double eastM) {
     return Objects.requireNonNull(
         LateRecord.holding(held, Event.position(at(seconds), lat(0), lon(eastM))));

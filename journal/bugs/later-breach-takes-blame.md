@@ -6,8 +6,11 @@
 
 **Cause.** `LimitsDecider.offenceIn` took the newest breach of any agent in the proof.
 
-**Fix.** Where the proof holds a late record, a breach that follows all of its agent's events in the proof is passed over.
+**Fix.** Where the proof holds a late record, an agent is blamed only if it had broken a limit by its last timely event in the proof, or did so with a late one.
 
-**Test.** `LateRecordTest.aBreachThatFollowsItsAgentsPiecesIsNotBlamedForThat`, for the late record's agent and for the other. The tester's script passes on three real nodes.
+**Test.** `LateRecordTest.aBreachThatFollowsItsAgentsPiecesIsNotBlamedForThat` and the two after it. The tester's script passes on three real nodes.
 
-**Cost.** Only an agent's newest breach is kept. So if an earlier one did play a part beside the late record, the marked Clear names all events, and no offender.
+**Cost.** A shard keeps one number for each agent that has broken a limit.
+
+**Wrong guess.** The first fix asked only whether the agent's newest breach followed its events. An independent tester (a model) then hid an offender that flew
+back as fast as it had come, beside a partner with one late fix. And in seed 1000000466 of `--arrivals 1`, an earlier breach still took the blame for its own agent's late record.

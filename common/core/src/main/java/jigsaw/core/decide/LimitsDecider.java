@@ -9,6 +9,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -54,6 +55,9 @@ final class LimitsDecider {
 
   /** By agent, the numbers of its late records. The oldest ranges are joined, with their gaps. */
   private final NavigableMap<Integer, RangeSet> lateSeqs = new TreeMap<>();
+
+  /** By agent, the number of the first event that is known to have broken its limits. */
+  private final NavigableMap<Integer, Long> firstOffences = new TreeMap<>();
 
   private boolean blamesByCause = true;
   private final List<Breach> unpublished = new ArrayList<>();
@@ -221,6 +225,9 @@ final class LimitsDecider {
       if (breach.window() < now.begun()) {
         Verdict record = recordOf(breach, breach.window());
         latest.put(breach.agent(), record);
+        if (blamesByCause) {
+          firstOffences.merge(breach.agent(), offendingSeq(breach.events()), Math::min);
+        }
         if (blamesByCause
             && (breach.limit() != Limit.MAX_EMIT
                 || mission.rosterHistory(breach.agent()).at(record.fromMs()).maxEmit() == 0)) {
@@ -274,12 +281,29 @@ final class LimitsDecider {
     return breach != null || suspects.isEmpty() ? breach : suspects.getFirst();
   }
 
-  /** Whether a late record explains the events, and the breach came after all of its agent's. */
+  /**
+   * Whether a late record explains the events, and the breach's agent does not: it had kept its
+   * limits up to its last timely one, and broke none with a late one.
+   */
   private boolean isBeside(Verdict breach, Contradiction contradiction) {
-    long seq = breach.events().stream().mapToLong(EventRange::last).max().orElse(0);
+    long seq = offendingSeq(breach.events());
+    long firstSeq = firstOffences.getOrDefault(breach.place(), seq);
     return restsOnLateRecord(contradiction)
         && contradiction.events().stream()
-            .noneMatch(range -> range.agent() == breach.place() && range.last() >= seq);
+            .filter(range -> range.agent() == breach.place())
+            .noneMatch(range -> range.last() == seq || firstSeq <= lastTimelySeq(range));
+  }
+
+  /** Only a range's ends are sure to be pieces. It is -1 if both are late. */
+  private long lastTimelySeq(EventRange range) {
+    return LongStream.of(range.last(), range.first())
+        .filter(seq -> !holdsLateRecord(new EventRange(range.agent(), seq, seq)))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private static long offendingSeq(List<EventRange> events) {
+    return events.stream().mapToLong(EventRange::last).max().orElse(0);
   }
 
   private boolean restsOnLateRecord(Contradiction contradiction) {
@@ -354,6 +378,9 @@ final class LimitsDecider {
     out.list(
         backdated.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
     out.list(lateSeqs.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
+    out.list(
+        firstOffences.entrySet(),
+        (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue()));
   }
 
   void restore(ByteReader in, int version) {
@@ -384,6 +411,9 @@ final class LimitsDecider {
       }
       for (int left = in.count(); left > 0; left--) {
         lateSeqs.put(in.index(), RangeSet.read(in));
+      }
+      for (int left = in.count(); left > 0; left--) {
+        firstOffences.put(in.index(), in.varint());
       }
     }
   }

@@ -69,6 +69,39 @@ class LateRecordTest {
         .satisfies(breach -> assertThat(breach.contradicts()).isEmpty());
   }
 
+  @Test
+  void norIsAnEarlierOneIfItsAgentsOnlyPieceIsTheLateRecord() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 20), agent("b", 20));
+    shard.record(OTHER, Event.collect(at(12), lat(0), lon(20), "a", "near"));
+    shard.run(10, 40, LATE, OTHER);
+
+    shard.record(LATE, Event.position(at(41), lat(0), lon(2000)));
+    shard.record(LATE, late(Event.collect(at(15), lat(0), lon(20), "b", "near"), 42, 2000));
+    shard.decide(43);
+
+    assertContradicted(shard, SITES, new EventRange(LATE, 2, 2), new EventRange(OTHER, 1, 1));
+    assertThat(shard.feed()).allMatch(record -> record.contradicts().isEmpty());
+  }
+
+  @Test
+  void butAnOffenderIsNamedThoughItOffendsAgainAndAPartnerHasALateFix() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 3000));
+    shard.record(LATE, Event.emit(at(11), lat(0), lon(0), 30));
+    shard.record(LATE, late(Event.position(at(11), lat(0), lon(0)), 12, 0));
+    shard.record(LATE, Event.emit(at(13), lat(0), lon(0), 30));
+    shard.run(20, 40, LATE);
+
+    shard.record(OTHER, Event.emit(at(14), lat(0), lon(0), 50));
+    shard.record(OTHER, Event.position(at(25), lat(0), lon(3000)));
+    shard.decide(44);
+
+    assertThat(shard.feed())
+        .filteredOn(
+            record -> record.contradicts().stream().anyMatch(clear -> clear.rule() == ZONES))
+        .extracting(Verdict::place)
+        .containsExactly(OTHER);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {40, 900})
   void lateEmissionsAddUpWithEachOtherAndWithTheTimelyOnes(long seconds) {

@@ -19,6 +19,7 @@ to pass wrongly before.
 - `--arrivals 1`, seed 1000000313: an offender's fixes made a Clear too close, and a late record two seconds earlier had it judged again. The mark
   was true, so an offender excuses one.
 - `--retention 1`, seed 1077000052: a silence that began after the service, of an agent that worked on. That doubt is true, and is allowed.
+- `--restores 1`, seed 77000020: a breach of speed took the blame for a late emission 20 s before it. It passes since [that fix](bugs/later-breach-takes-blame.md).
 
 ## Seeds that stood for tests
 

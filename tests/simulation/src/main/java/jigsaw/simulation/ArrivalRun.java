@@ -24,6 +24,7 @@ import jigsaw.judge.Run;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Restores;
+import jigsaw.server.Node;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -235,13 +236,18 @@ final class ArrivalRun {
     long lostMs = world.wallMs();
     world.runFor(900);
     shown.restored();
+    boolean again = recordsBeforeRestore > 0;
     recordsBeforeRestore = Math.max(1, reader.seen().size());
     await(
         Invariant.REDUNDANCY_RETURNS,
-        () ->
-            cluster.isInDoubt(lostMs)
-                ? cluster.awaited()
-                : "no node doubts the time since the backup");
+        () -> {
+          if (again) {
+            emptyMisfits();
+          }
+          return cluster.isInDoubt(lostMs)
+              ? cluster.awaited()
+              : "no node doubts the time since the backup";
+        });
     calm = false;
     players.forEach(player -> sender.after(random.nextInt(3000), player::playAgain));
     await(Invariant.NOTHING_IS_DROPPED, sender::awaited);
@@ -250,6 +256,18 @@ final class ArrivalRun {
     shown.requireUndecidedAfter(lostMs + stage.mission().windowMs());
     if (!give("resume " + lostMs, Restores.resume())) {
       stage.invariantChecker().broken(Invariant.NOTHING_IS_DROPPED, "%s", "it refuses to resume");
+    }
+  }
+
+  /** A backup may have orders that an earlier restore gave up. Its node says to empty it. */
+  private void emptyMisfits() {
+    for (int index = 0; index < cluster.size(); index++) {
+      Node node = cluster.node(index);
+      if (node != null && node.control().misfit().isDone()) {
+        stage.invariantChecker().note("backup does not fit", index);
+        faults.losePower(cluster.machine(index), 500);
+        cluster.machine(index).disk().wipe();
+      }
     }
   }
 

@@ -298,7 +298,7 @@ final class ChangedMissionCheck {
         .hasLatePiece(there.place, cell.window, Held.EVERYTHING);
   }
 
-  /** Whether it had broken its limits by one of its pieces, or with a late record, in the proof. */
+  /** Whether it had broken its limits by one of its pieces in the proof. */
   private boolean isToBlame(int agent, Cell cell, List<EventRange> proof) {
     Reference reference = referenceAt(cell.window);
     Cell there = within(reference.mission, cell);

@@ -114,10 +114,7 @@ public final class Oracle {
     return breaches.computeIfAbsent(agent, a -> breachesIn(a, trace.log(a).events()));
   }
 
-  /**
-   * Whether the agent had broken a limit by the time of one of its timely pieces in that proof, or
-   * did so with a late record in it.
-   */
+  /** Whether the agent had broken a limit by one of its pieces in that proof. */
   public boolean isToBlame(int agent, Verdict.Subject clear, Held proof) {
     int pieceSeq =
         pieces(clear.rule())
@@ -127,13 +124,7 @@ public final class Oracle {
                 mission().windowOf(clear.fromMs()),
                 mission().windowOf(clear.toMs() - 1),
                 proof);
-    return breaches(agent).stream()
-        .mapToInt(breach -> (int) breach.seq())
-        .anyMatch(
-            seq ->
-                seq <= pieceSeq
-                    || (proof.event(agent, seq)
-                        && LateRecord.heldBy(trace.log(agent).event(seq)) != null));
+    return breaches(agent).stream().anyMatch(breach -> breach.seq() <= pieceSeq);
   }
 
   /** The breaches that some of an agent's events, in order, prove on their own. */

@@ -73,13 +73,13 @@ public final class Pieces {
   }
 
   /**
-   * The agent's last timely event among these that counts for the place in one of those windows, or
-   * that proves such a stay; 0 if there is none.
+   * The agent's last event among these that counts for the place in one of those windows, or that
+   * proves such a stay; 0 if there is none.
    */
   public int lastPiece(int agent, int place, long fromWindow, long throughWindow, Held held) {
     int proving = rule.type() == OracleRule.Type.OCCUPANCY ? 1 : 0;
     return near(place, fromWindow, throughWindow)
-        .filter(visit -> visit.agent == agent && !visit.late)
+        .filter(visit -> visit.agent == agent)
         .flatMapToInt(visit -> IntStream.rangeClosed(visit.firstSeq, visit.lastSeq))
         .filter(seq -> held.event(agent, seq))
         .map(seq -> seq + proving)

@@ -4,7 +4,7 @@ An independent tester (a model) that had not made the change read each of these,
 
 | check | change | second reading |
 |---|---|---|
-| `BackDatedWeekTest` | The heap is measured [without the Raft log](bugs/week-heap-counts-the-raft-log.md), and may grow by a fifth, not a quarter | none yet |
+| `BackDatedWeekTest` | The heap is measured [without the Raft log](bugs/week-heap-counts-the-raft-log.md), and may grow by a fifth, not a quarter | right to leave out a bounded log. But the old bound left the rest from 3.6 to 6.3 MB, by how the log fell, and the new one always leaves 6.3. So it is **as loose as the old at its loosest**, and would pass the run that failed, whose 5 MB are not traced |
 | the oracle's anchors | An event without a fix [ends an `off`](bugs/blind-in-off-has-no-reach.md), so reach grows from it | strict enough; the contract still says that reach grows from `until` |
 | the oracle's `FixGaps` | A silence before a broken `off`'s `until` is late doubt, as any other is. Seed 214 of `EnginePropertyTest` under a tolerance had called its mark wrong | right, since a Clear may rest on the `off` until the return is heard of. The slack was in the `off`'s seal, and is [gone](stricter-judge.md) |
 | the oracle's `Closeness` | Under `tolerance: none`, in a trace with late records, a cell may be too close if a [late fix](bugs/late-fix-completes-crowd.md) could overfill it | stricter about breaches. It never demanded that doubt, and [now does](stricter-judge.md) |
@@ -13,9 +13,9 @@ An independent tester (a model) that had not made the change read each of these,
 | `MavlinkFeedTest.putsEachSendersPiecesTogether` | Its vehicle goes on after the burst, which is [not dated before](bugs/first-burst-taken-for-prompt.md) | as strict: the same 40 fixes must come, in order |
 | the simulation's `ACKNOWLEDGED_SURVIVES` | no waiver in a move | stricter |
 | `NodeReplacementTest.emptiedFounders...` | Its set-up waits 3 s before it kills a founder. It did so within milliseconds of the start, and one more sync left a survivor unreconciled, so that the drain rightly waited | right: the wait is the documented one for a node that has just started, and all that the test is about comes later |
-| `LastCopyTest.aDeadNodeThatOthersStandInForIsRevoked` | Likewise, its set-up waits until the two others are up to date, and not only serving | not yet read |
-| the simulation's `JournalTap` | A write that threw [no longer counts as a copy](untraced-waits.md). So less counts as durable: the check of acknowledgements is stricter, and no Violation is due for such an event | not yet read |
-| `PartialCutTest`, `ReportingTest.aBacklogOfReports...` | The old cases are kept with their limits, and new ones share their code | not yet read |
+| `LastCopyTest.aDeadNodeThatOthersStandInForIsRevoked` | Likewise, its set-up waits until the two others are up to date, and not only serving | right: until then the refusal is true, and other cases demand it |
+| the simulation's `JournalTap` | A write that threw [no longer counts as a copy](untraced-waits.md). So less counts as durable: the check of acknowledgements is stricter, and no Violation is due for such an event | right: such a write stored nothing, and a copy that is missed could only fail a run |
+| `PartialCutTest`, `ReportingTest.aBacklogOfReports...` | The old cases are kept with their limits, and new ones share their code | as strict |
 | `MoveTrackerTest` | a silent node is never given up | two assertions had gone; they are back, for a revoked node |
 | `DisasterTest` | a restore ends with `resume` | as strict, but it reads the doubt from text |
 | `RobotClockTest`, `DatingTest` | the two slow clocks are back. A set clock is doubt only where [the kernel cannot tell](sleep-or-set-clock.md) | as strict or stricter |
@@ -39,7 +39,7 @@ An independent tester (a model) that had not made the change read each of these,
 | `QuotaTest`'s helper | gives the mission's age, 58 days | as strict: that is the backlog's own span, and the counts are unchanged. A young mission has two cases of its own |
 | the simulation's `ARRIVAL_DECIDES_NOTHING` | a cell may be `too_close` in one order by an agent that [had left](bugs/found-spool-too-close-to-clear.md) | right, but it had no end in time. It now holds only just after the service, or if the agent records more |
 | `WithdrawnFactTest`, `SpeedCheckTest` | the thinned collect's two cases are now three, and name no site; every pair is matched to 0.01% | stricter: the same Violation and Clear, by each of three ways of thinning, and a bound 50 times as tight |
-| `LargeFleetTest`, `RoutineQueueTest` | the pauses are counted among 16,000 places, where a [place's share](bugs/unknowns-pause-at-normal-load.md) is the former 16. Withheld Unknowns must come after 6 s, not with the next window's | none yet |
+| `LargeFleetTest`, `RoutineQueueTest` | the pauses are counted among 16,000 places, where a [place's share](bugs/unknowns-pause-at-normal-load.md) is the former 16. Withheld Unknowns must come after 6 s, not with the next window's | stricter: the same counts, and the case that was expected to fail has its old input |
 | the simulation's `--restores 1` | In a second restore, a node whose backup has orders that the first gave up is emptied, as its message says. A real one exits 2, and seed 77000033 had waited for it | **not yet read.** The run must still raise the doubt and pass every check |
 | five sabotage patches | made to apply again | each breaks the same rule as before. Each is caught, `mix-coverage` only at seed 831 |
 

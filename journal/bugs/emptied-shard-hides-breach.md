@@ -11,4 +11,4 @@ merely old, it skips them when a squad claims a report that the shard lacks.
 
 **Test.** `RestoreTest.aShardWhoseNodesWereAllEmptiedGivesOutNoPositionAgain`, seen to fail. `MissionTierTest.aReportThatBuildsOnWhatTheShardLacksIsRefused` holds the second way.
 
-**Cost.** One more file in `witness/`. Squads claim once a second, so in the second way a survivor can miss a record of the shard's first second.
+**Cost.** One more file in `witness/`. Squads claim within a tick of hearing a new leader. In the second way, a survivor would miss a record that came even sooner.

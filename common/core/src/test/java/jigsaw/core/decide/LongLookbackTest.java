@@ -24,6 +24,7 @@ import jigsaw.core.verdict.EventRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A budget of days that stays broken raises an event request about all those days in every window.
@@ -135,6 +136,24 @@ class LongLookbackTest {
 
   @Test
   void logsThatAreFullOfHolesDoNotSwellAnAnswerBeyondWhatAShardTakes() {
+    EventResponse answer = answerWithLogsFullOfHoles();
+
+    ByteWriter out = new ByteWriter();
+    answer.write(out);
+    assertThat(out.size()).isLessThan(1 << 20);
+    assertThat(answer.events()).contains(new EventRange(0, 1, 1));
+    long named = answer.events().stream().map(EventRange::agent).distinct().count();
+    assertThat(answer.amount()).isEqualTo(100 + 2 * (named - 1));
+  }
+
+  @Test
+  @ExpectedToFail(value = "an answer travels in one message", withExceptions = AssertionError.class)
+  void aBreachThatNeedsAllThoseLogsIsProvedToo() {
+    assertThat(answerWithLogsFullOfHoles().amount()).isEqualTo(100 + 2 * 19);
+  }
+
+  /** One agent has emitted 100, and 19 have emitted 2 each around 16,000 holes. */
+  private static EventResponse answerWithLogsFullOfHoles() {
     List<AgentSpec> agents = IntStream.range(0, 20).mapToObj(n -> Field.agent("a" + n, 0)).toList();
     ScriptedShard shard = new ScriptedShard(budget(100, 60).withAgents(agents));
     int last = 32_001;
@@ -150,15 +169,7 @@ class LongLookbackTest {
     }
     shard.record(0, Event.emit(at(2), lat(0), lon(0), 100));
 
-    EventResponse answer =
-        shard.foldOf(0).respondTo(new EventRequest(0, 0, 0, at(0), at(10), List.of(0)));
-
-    ByteWriter out = new ByteWriter();
-    answer.write(out);
-    assertThat(out.size()).isLessThan(1 << 20);
-    assertThat(answer.events()).contains(new EventRange(0, 1, 1));
-    long named = answer.events().stream().map(EventRange::agent).distinct().count();
-    assertThat(answer.amount()).isEqualTo(100 + 2 * (named - 1));
+    return shard.foldOf(0).respondTo(new EventRequest(0, 0, 0, at(0), at(10), List.of(0)));
   }
 
   private static Mission budget(long under, int seconds) {

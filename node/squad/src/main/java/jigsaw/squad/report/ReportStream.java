@@ -315,6 +315,8 @@ public final class ReportStream {
       term = news.term();
       leader = news.node();
       leaderIsSlow = false;
+      // A shard that has lost its log should hear so before it decides anything.
+      claimAtMs = Long.MIN_VALUE;
       route(DIRECT);
     } else if (from != leader
         && from != relay

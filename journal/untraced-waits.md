@@ -5,6 +5,9 @@
 | Seed 1800100048 (K39) | The checker was wrong; see below |
 | Seed 1701103691 (K44) | [Fixed](bugs/k44-stay-waits-for-no-marker.md) |
 | 2.6 s after a cut that follows another (K41) | [A cause that fits is fixed](bugs/healed-node-stays-suspect.md) |
+| Overload starves a squad (K47) | Not seen in one run of the case that failed; see below |
+| Late Violations after all nodes restart (K42) | Still so. Promise 4 assumes one faulty machine, and the README names the limit. Its cause is [the backlog's work](restart.md) |
+| Stalls around orders and moves (K50) | **Not traced.** The 2.6 s of one drain have no logs, and the standard load was not run again. It and the 2 s of a failure in `JOINT` are within the 5 s. Fenced windows wait only while the control group has lost two members |
 
 ## Seed 1800100048
 
@@ -14,3 +17,14 @@ jam ended at 10,700 ms. The Violation came 47 ms later.
 
 `JournalTap` noted a frame before it was written, and counted it as synced at the node's next start. So it took the events for durable. It now notes only a write that has
 returned, and with that one change the seed passes on `1775937c`.
+
+## Overload, and a restart of all
+
+Each is one run on four cores of a machine whose other cores were busy. The generator was a limit in both.
+
+    ./jigsaw bench --overload --quick --agents 2000 --rate 1000 --duration 30s --node-cpus 0-1/0-1/0-1 --swarm-cpus 2-3
+    ./jigsaw bench --quick --agents 1500 --duration 60s --fault kill:all@20s+5s --node-cpus 0/1/2 --swarm-cpus 3
+
+The judge passed both. In the first, 17% of the events were acknowledged by the end, and 9.6% of the worst squad's. A squad waited at most 7.05 s for an acknowledgement.
+In the second, the worst live wait was 24 s, which includes the outage. The late wait of 32 s was there again, and is still not traced. The double power loss with 30% of each
+core taken was not run: it needs about 20 cores. Neither has a test that is expected to fail, since simulated work takes no time.

@@ -11,3 +11,5 @@
 **Test.** `FullDiskTest` and `LongBacklogTest.anAgentWhoseDiskIsFullStillDeliversWhatItRecorded`, seen to fail.
 
 **Cost.** 4 MiB of disk. On a small disk, fewer delivered events are kept for a restore. If another program takes the reserve too, the agent exits 75 until there is room.
+
+**Tried.** Measuring the disk only at each sync left it full after it was freed, since refused lines are never synced. A short disk is now measured four times a second.

@@ -6,8 +6,8 @@
 
 **Cause.** Only an action was taken to be out of order.
 
-**Fix.** The doubt runs until the next line comes, and at most 30 s past that line's time. If that falls short, a line that is behind its feed leaves the gap open.
+**Fix.** The doubt runs until the next line comes, and at most 30 s past that line's time. If that falls short, a line that is behind its feed leaves the gap open, and an `end` takes the doubt up to the present.
 
-**Test.** `SourcesTest.aSkippedNumberMayBeOfALaterTimeThanTheLineThatShowsIt`, seen to fail.
+**Test.** `SourcesTest.aSkippedNumberMayBeOfALaterTimeThanTheLineThatShowsIt` and `anEndThatIsDatedInSecondsLeavesTheDoubtForItsSkippedNumber`, seen to fail.
 
 **Cost.** A skipped number in a backlog is doubt for 30 s more.

@@ -40,6 +40,9 @@ final class Sources {
   /** A line that is older than this is a backlog's, and not just slow. */
   private static final long MOST_LAG_MS = 30_000;
 
+  /** A client that stays for longer is a program, and gives no order. */
+  private static final long ORDER_MS = 10_000;
+
   private static final int MAX_FEEDS = 64;
   private static final Connection NO_CONNECTION = new Connection(0, 0);
   static final Concerns ACTIONS = Concerns.COLLECT.and(Concerns.EMIT);
@@ -152,6 +155,7 @@ final class Sources {
       }
     }
     if (line.kind() == Line.Kind.LEAVE) {
+      retire(line);
       leave(line, State.ENDED);
       match(line);
     }
@@ -414,6 +418,16 @@ final class Sources {
             .toList();
     List<String> notIts =
         ended.stream().flatMap(key -> unheardBeside(key).stream()).map(LineSource::key).toList();
+    long program = programOf(line.client());
+    // A program that has done its own work, and starts again, stands in for no other.
+    boolean restarts =
+        ended.stream()
+            .map(this::source)
+            .anyMatch(
+                seat ->
+                    Succession.isSameProgram(program, seat.program())
+                        && program != 0
+                        && Succession.hasReported(seat));
     ended.forEach(this::forget);
     int index = 0;
     while (staging.source(LineSource.seatKey(index)) != null) {
@@ -421,12 +435,13 @@ final class Sources {
     }
     Client client =
         new Client(LineSource.seatKey(index), line.timeMs(), line.timeMs(), new HashSet<>());
-    vacantSeats().forEach(seat -> client.before.add(seat.key()));
+    vacantSeats().stream()
+        .filter(seat -> !restarts || seat.program() == program)
+        .forEach(seat -> client.before.add(seat.key()));
     for (String unheard : notIts) {
       client.before.remove(unheard);
       staging.put(source(unheard).showing(List.of(client.seat)));
     }
-    long program = programOf(line.client());
     boolean follows =
         sourcesBesides(client.seat) == 1
             && vacantSeats().stream()
@@ -506,6 +521,18 @@ final class Sources {
         doubtGap(seat.throughMs(), fromMs, reportedBy(seat));
         dropLocator(seat.key());
       }
+    }
+  }
+
+  /** An operator's client names every action and ends, for one that named none and is gone. */
+  private void retire(Line end) {
+    Client client = clients.get(end.client());
+    if (client != null && heldBy(client) == null && end.timeMs() - client.firstMs <= ORDER_MS) {
+      vacantSeats().stream()
+          .filter(seat -> !seat.isHeld() && client.before.contains(seat.key()))
+          .filter(seat -> Succession.retires(source(client.seat), seat))
+          .findFirst()
+          .ifPresent(seat -> takeForGood(seat, end));
     }
   }
 
@@ -605,7 +632,13 @@ final class Sources {
     if (number - (line.kind() == Line.Kind.EVENT ? 1 : 0) != feed.number()) {
       // A feed may report some things later than others, so what it lost may be the newer.
       long untilMs = Math.clamp(clockMs.getAsLong(), line.timeMs(), line.timeMs() + MOST_LAG_MS);
-      number = closesGap(line, feed, untilMs) ? number : feed.number();
+      boolean closes = closesGap(line, feed, untilMs);
+      if (!closes && line.kind() == Line.Kind.END) {
+        // No later line will carry the doubt on.
+        untilMs = Math.max(untilMs, clockMs.getAsLong());
+        closes = closesGap(line, feed, untilMs);
+      }
+      number = closes ? number : feed.number();
       long fromMs =
           line.hasEvent() ? Math.min(feed.throughMs(), line.earliestMs()) : feed.throughMs();
       Concerns lost =

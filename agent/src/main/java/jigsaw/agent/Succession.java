@@ -41,12 +41,12 @@ final class Succession {
    */
   static boolean mayHold(LineSource client, LineSource seat, boolean earlier, boolean sole) {
     List<String> job = jobOf(seat);
-    if (names(client) && names(seat)) {
-      return replaces(client, seat);
-    } else if (namesEveryAction(client)) {
+    if (nameTheSame(client, seat)) {
       return true;
     } else if (!mayBeOneProgram(client, seat, sole)) {
       return false;
+    } else if (names(client) && names(seat)) {
+      return replaces(client, seat);
     } else if (seat.isUnheard()) {
       return true;
     } else if (names(client)) {
@@ -68,16 +68,21 @@ final class Succession {
    * action may have been there for another than the client's.
    */
   static boolean ends(LineSource client, LineSource seat, boolean sole) {
-    return (namesEveryAction(client) && !names(seat))
-        || (replaces(client, seat) && (sole || names(seat) || acts(seat) || !acts(client)));
+    return replaces(client, seat) && (sole || names(seat) || acts(seat) || !acts(client));
+  }
+
+  /** Whether a client that says its end at once has come to retire that seat. */
+  static boolean retires(LineSource client, LineSource seat) {
+    return !names(seat) && client.concerns().equals(Sources.ACTIONS) && !hasReported(client);
+  }
+
+  static boolean hasReported(LineSource client) {
+    return client.shown().stream().anyMatch(word -> !word.equals(IDLE));
   }
 
   /** Whether a numbered feed may be the program that left the seat. */
   static boolean mayHaveGotNumbers(LineSource feed, LineSource seat, boolean sole) {
-    if (names(feed) && names(seat)) {
-      return shared(feed, seat) > 0;
-    }
-    return (namesEveryAction(feed) || mayBeOneProgram(feed, seat, sole))
+    return (nameTheSame(feed, seat) || mayBeOneProgram(feed, seat, sole))
         && (!names(seat) || jobOf(feed).isEmpty() || shared(feed, seat) > 0);
   }
 
@@ -101,8 +106,8 @@ final class Succession {
             || (includes(jobOf(seat), Concerns.POSITION.words()) && replaces(client, seat)));
   }
 
-  private static boolean namesEveryAction(LineSource client) {
-    return names(client) && includes(jobOf(client), Sources.ACTIONS.words());
+  private static boolean nameTheSame(LineSource client, LineSource seat) {
+    return names(seat) && seat.concerns().equals(client.concerns());
   }
 
   /** Whether the client has shown all of the seat's job. */
@@ -115,8 +120,8 @@ final class Succession {
     long kinship = isSameProgram(client.program(), seat.program()) ? SAME_PROGRAM : 0;
     if (seat.isUnheard()) {
       return kinship - 1;
-    } else if (names(seat) && seat.concerns().equals(client.concerns())) {
-      return Long.MAX_VALUE;
+    } else if (nameTheSame(client, seat)) {
+      return 2 * SAME_PROGRAM + kinship;
     }
     return kinship
         + 4 * shared(client, seat)

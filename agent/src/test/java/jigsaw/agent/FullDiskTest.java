@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +52,19 @@ class FullDiskTest {
 
     assertThat(recorded).isEqualTo(1200);
     assertAllIsDelivered(recorded);
+  }
+
+  @Test
+  void linesAreTakenAgainOnceTheDiskIsFreed() {
+    leaveRange(true);
+    takePictures(20);
+    robot.rig.robot.disk().leaveFree(1 << 20);
+    robot.work(40);
+    assertThat(robot.tell(robot.picture(0))).isEqualTo(Receipt.FULL);
+    robot.rig.robot.disk().mend();
+    robot.world.runFor(1000);
+
+    assertThat(robot.tell(robot.picture(0)).refusal()).isNull();
   }
 
   private void leaveRange(boolean hadTheTime) {

@@ -84,6 +84,18 @@ class SourcesTest {
   }
 
   @Test
+  void anEndThatIsDatedInSecondsLeavesTheDoubtForItsSkippedNumber() {
+    robot.tell(robot.alive().numbered("camera", 0));
+    robot.work(8, robot::numbered);
+    long actedMs = robot.world.wallMs();
+    robot.tell(Line.of(Line.Kind.END, actedMs / 1000).numbered("camera", 1));
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
+    assertThat(robot.doubtsPictureAt(actedMs + 3000)).isFalse();
+  }
+
+  @Test
   void oneThatWasConnectedAtTheStartMaySpeakJustAfterIt() {
     robot.tell(OPEN.from(1));
     robot.world.runFor(robot.mission.startsMs() + 500 - robot.world.wallMs());

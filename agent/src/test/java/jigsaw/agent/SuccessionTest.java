@@ -264,6 +264,46 @@ class SuccessionTest {
     assertThat(isInDoubt()).as("once it is back").isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "emit, collect emit position, true",
+    "emit, collect emit position, false",
+    "'', collect emit position, true",
+    "'', collect emit, false",
+    "emit position, emit position, true"
+  })
+  void aProgramThatStartsOrRestartsIsNotAnotherThatReportedLess(
+      String dead, String living, boolean restarts) {
+    Line greeting = robot.alive().concerning(new Concerns(living));
+    robot.tell(Line.opening(2, RADIO_PROGRAM));
+    robot.tell(robot.alive().concerning(new Concerns(dead)).from(2));
+    if (restarts) {
+      robot.tell(Line.opening(3, CAMERA_PROGRAM));
+      robot.tell(greeting.from(3));
+      robot.tell(robot.position(0).from(3));
+    }
+    fly(5);
+    robot.tell(HANG_UP.from(2));
+    fly(3);
+    if (restarts) {
+      leave(3);
+    }
+    robot.tell(Line.opening(4, CAMERA_PROGRAM));
+    robot.tell(greeting.from(4));
+    fly(15);
+    assertThat(doubtsEmission()).isTrue();
+    leave(4);
+    fly(15);
+
+    assertThat(doubtsEmission()).as("after its end").isTrue();
+  }
+
+  private boolean doubtsEmission() {
+    return robot.squad.blinds().stream()
+        .anyMatch(
+            blind -> Concerns.of(blind).emissions() && blind.value() > robot.world.wallMs() - 3000);
+  }
+
   @Test
   void eachProgramThatHungUpUnheardMustComeBack() {
     connect(2, CAMERA_PROGRAM, "is quiet");

@@ -38,6 +38,8 @@ public final class Spool {
   /** Appends are refused while this much waits for a stalled disk. */
   private static final int MAX_UNSYNCED_BYTES = 32 << 20;
 
+  private static final long MEASURE_MICROS = 250_000;
+
   private static final long SLACK_BYTES_PER_AGENT = 64 << 10;
 
   /** Three days at twenty events a second. */
@@ -62,6 +64,7 @@ public final class Spool {
   private long nextCompactionCheckNanos;
   private Loop.@Nullable Timer lazyTimer;
   private boolean compacting;
+  private boolean watchesDisk;
   private boolean stopped;
   private int recoveredVersion = SpoolFormat.VERSION;
 
@@ -226,7 +229,30 @@ public final class Spool {
 
   /** Whether more lines would take the room on a robot's disk that delivery needs. */
   public boolean isDiskShort() {
-    return room != null && room.isShortOf(unwritten.size());
+    boolean isShort = room != null && room.isShortOf(unwritten.size());
+    if (isShort) {
+      watchShortDisk();
+    }
+    return isShort;
+  }
+
+  /** Refused lines are never committed, so nothing else would notice that there is room again. */
+  private void watchShortDisk() {
+    DiskRoom watched = room;
+    if (watched != null && !watchesDisk && !stopped) {
+      watchesDisk = true;
+      loop.schedule(
+          MEASURE_MICROS,
+          () ->
+              onCompactor(
+                  () -> {
+                    watched.measure();
+                    return () -> {
+                      watchesDisk = false;
+                      var _ = isDiskShort();
+                    };
+                  }));
+    }
   }
 
   private boolean fits(long snapshotBytes) {

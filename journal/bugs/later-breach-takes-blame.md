@@ -8,9 +8,9 @@
 
 **Fix.** Where the proof holds a late record, an agent is blamed only if it had broken a limit by its last timely event in the proof, or did so with a late one.
 
-**Test.** `LateRecordTest.aBreachThatFollowsItsAgentsPiecesIsNotBlamedForThat` and the two after it. The tester's script passes on three real nodes.
+**Test.** `LateRecordTest.aBreachThatFollowsItsAgentsPiecesIsNotBlamedForThat` and the three after it. The tester's script passes on three real nodes.
 
-**Cost.** A shard keeps one number for each agent that has broken a limit.
+**Cost.** A shard keeps one number for each agent that has broken a limit. In a cell, two late fixes in a row pass for a timely stay, so an earlier offender among them is still named.
 
 **Wrong guess.** The first fix asked only whether the agent's newest breach followed its events. An independent tester (a model) then hid an offender that flew
 back as fast as it had come, beside a partner with one late fix. And in seed 1000000466 of `--arrivals 1`, an earlier breach still took the blame for its own agent's late record.

@@ -308,7 +308,13 @@ final class ChangedMissionCheck {
             .promised
             .pieces(there.rule)
             .lastPiece(agent, there.place, cell.window, cell.window, named(proof));
-    return seq > 0 && keptLimitsUntilMs(agent) <= log.timeMs(Math.min(seq, log.size()));
+    return (seq > 0 && keptLimitsUntilMs(agent) <= log.timeMs(Math.min(seq, log.size())))
+        || proof.stream()
+            .filter(range -> range.agent() == agent)
+            .flatMap(this::eventsOf)
+            .flatMap(event -> Stream.ofNullable(LateRecord.heldBy(event)))
+            .anyMatch(
+                held -> held.showsService() && mission.service(agent).isOverBy(held.timeMs()));
   }
 
   /** A record's events, by the oracle's numbers. */

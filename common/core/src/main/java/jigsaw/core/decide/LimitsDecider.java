@@ -291,11 +291,17 @@ final class LimitsDecider {
     return restsOnLateRecord(contradiction)
         && contradiction.events().stream()
             .filter(range -> range.agent() == breach.place())
-            .noneMatch(range -> range.last() == seq || firstSeq <= lastTimelySeq(range));
+            .noneMatch(
+                range ->
+                    range.last() == seq || firstSeq <= lastTimelySeq(range, contradiction.clear()));
   }
 
   /** Only a range's ends are sure to be pieces. It is -1 if both are late. */
-  private long lastTimelySeq(EventRange range) {
+  private long lastTimelySeq(EventRange range, Verdict.Subject clear) {
+    if (mission.rules().get(clear.rule()).withinMs() == 0 && range.first() < range.last()) {
+      // It is a stay. A late record's own fix is timely, and what it holds lasts only an instant.
+      return range.last();
+    }
     return LongStream.of(range.last(), range.first())
         .filter(seq -> !holdsLateRecord(new EventRange(range.agent(), seq, seq)))
         .findFirst()

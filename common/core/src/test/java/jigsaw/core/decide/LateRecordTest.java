@@ -84,6 +84,23 @@ class LateRecordTest {
   }
 
   @Test
+  void soIsOneWhoseLateRecordsWereStampedInsideTheCell() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 3000), agent("b", 0));
+    shard.record(OTHER, Event.position(at(1), lat(0), lon(0)));
+    shard.run(10, 40, OTHER);
+
+    shard.record(LATE, Event.position(at(11), lat(0), lon(100)));
+    shard.record(LATE, late(Event.emit(at(1), lat(0), lon(3000), 1), 12, 0));
+    shard.record(LATE, late(Event.emit(at(1), lat(0), lon(3000), 1), 13, 0));
+    shard.decide(44);
+
+    assertThat(shard.feed())
+        .filteredOn(record -> !record.contradicts().isEmpty())
+        .extracting(Verdict::place)
+        .containsExactly(LATE);
+  }
+
+  @Test
   void butAnOffenderIsNamedThoughItOffendsAgainAndAPartnerHasALateFix() {
     ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 3000));
     shard.record(LATE, Event.emit(at(11), lat(0), lon(0), 30));

@@ -42,7 +42,7 @@ Each test was seen to fail with its fix taken out.
 
 | limit | reading |
 |---|---|
-| other content for an expired number (K6) | **It has a fix.** No hash of each event is needed: a marker's digest covers the whole log. The node can hold the acknowledgement until the link has sent a marker that matches |
+| other content for an expired number (K6) | **It [has a fix](bugs/k06-expired-number-takes-other-content.md).** No hash of each event is needed: a marker's digest covers the whole log. The node can hold the acknowledgement until the link has sent a marker that matches |
 | a revoked node can pose (K31) | Holds. The caller has nothing that differs. What the thief acknowledged is sent again when the agent next reaches a good node, as far as it keeps it |
 | an idle agent of 0.4.0 after an unheard retirement | Holds. Its repeat is a bare position, and excusing every repeated position would also excuse a robot that reports on. In range it does stop at its end of service |
 

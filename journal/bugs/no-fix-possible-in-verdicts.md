@@ -2,7 +2,6 @@
 
 | limit | why | what holds |
 |---|---|---|
-| Other content for an expired number is acknowledged and not stored (K6) | A retransmit must be acknowledged, and telling it from other content takes a hash of each expired event. That is about as large as the event, and could never expire | The window was sealed by the agent's own marker. A marker for the other content is refused and is a breach, if that window's marker is kept. Any later one has the wrong digest. `SquadExpiryTest.anotherAccountOfAnExpiredEventIsFoundOutByItsMarker` |
 | An agent of 0.4.0 repeats its fix after a retirement that it has not heard of | Its log is byte for byte that of a robot which reports on, and a verdict depends only on the evidence | In range, it hears of its end and stops. Later releases mark their repeats |
 | A shard that loses all its verdicts gets the expired past back as Unknown (K5) | The verdicts and the evidence are both gone | It is never Clear |
 | A late emission in an expired second only puts a Clear in question (K22) | The squad's other events of that second are gone, so its total cannot be counted again | The Clear is marked, and pages |

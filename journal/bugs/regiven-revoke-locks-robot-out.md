@@ -9,8 +9,11 @@ The theft also moved back to the backup.
 
 **Fix.** The folder keeps each revocation's stated time and key. While a restore is in doubt, an order with the same time or key only makes sure that the cluster has
 repeated it (`LostRevocations`). A date after the first order is a new theft. Any other time, such as `-2h`, could be either: one guess locks the robot out, and the
-other leaves a thief in. So it is refused, and the message gives the time for each case. `key rotate` leaves such an agent its newest key.
+other leaves a thief in. So it is refused, and the message gives the time for each case. `key rotate` makes no further key for such an agent.
+
+A second tester then showed two more cases. With a `reenrol` among the lost orders, an earlier one took the robot's key for the old log, so the folder now notes the log of each key.
+And the repeated revocation put in the key of a later rotation, while the robot still had the one before. It now puts in its own (`ClusterFolderTest`, `MissionChangesTest`).
 
 **Test.** `DisasterTest.ordersThatAreGivenAgainNameTheKeysThatTheRobotsHave` and `LostRevocationsTest`. A longer form of the first was seen to fail, as was the tester's script.
 
-**Cost.** A file, `given-revocations.bin`. The order must come from a copy of the folder that is newer than the first one, as for every order that made a key.
+**Cost.** Two files, `given-revocations.bin` and `key-logs.txt`. The order must come from a copy of the folder that is newer than the first one, as for every order that made a key.

@@ -35,6 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ClusterFolder extends SettingsFolder {
   private static final String AUTHORITY_KEY = "secrets/ca.key";
   private static final String AGENT_KEYS = "secrets/agents.keys";
+  private static final String KEY_LOGS = "key-logs.txt";
   private static final String KEY_RING = "key-ring.bin";
   private static final String LATEST_MISSION = "latest-mission.bin";
   private static final String GIVEN_REVOCATIONS = "given-revocations.bin";
@@ -109,24 +110,46 @@ public final class ClusterFolder extends SettingsFolder {
   }
 
   /**
-   * For each of these agents, the first public key that this folder has made for it since the last
-   * that the cluster knows or was revoked, if any. The order that named it was refused, or a
-   * restore has lost it.
+   * For each of these agents, the first public key that this folder has made for that log of it
+   * since the last that the cluster knows or was revoked, if any. The order that named it was
+   * refused, or a restore has lost it.
    */
-  public Map<String, String> unusedKeys(List<String> agents, Set<String> known) {
+  public Map<String, String> unusedKeys(Map<String, Integer> logNumbers, Set<String> known) {
     Map<String, List<String>> secrets =
         Files.exists(path().resolve(AGENT_KEYS))
             ? readText(AGENT_KEYS, ClusterFolder::parseAgentKeys)
             : Map.of();
     Set<String> revoked = revokedKeys().byKey().keySet();
     Map<String, String> unused = new HashMap<>();
-    for (String agent : agents) {
+    Map<String, String> logs = new HashMap<>();
+    keyLogs()
+        .lines()
+        .map(line -> line.split(" ", 2))
+        .filter(pair -> pair.length == 2)
+        .forEach(pair -> logs.put(pair[0], pair[1]));
+    for (String agent : logNumbers.keySet()) {
+      String log = String.valueOf(logNumbers.get(agent));
       secrets.getOrDefault(agent, List.of()).reversed().stream()
           .map(secret -> SigningKey.fromBase64(secret).publicBase64())
+          .filter(key -> logs.getOrDefault(key, log).equals(log))
           .takeWhile(key -> !known.contains(key) && !revoked.contains(key))
           .forEach(key -> unused.put(agent, key));
     }
     return unused;
+  }
+
+  /** Notes, by public key, the number of the log that each was made for. */
+  public void keepKeyLogs(Map<String, Integer> logNumbers) {
+    inTurn(
+        () -> {
+          StringBuilder lines = new StringBuilder(keyLogs());
+          logNumbers.forEach((key, log) -> lines.append(key).append(' ').append(log).append('\n'));
+          write(KEY_LOGS, lines.toString());
+        });
+  }
+
+  private String keyLogs() {
+    return Files.exists(path().resolve(KEY_LOGS)) ? readText(KEY_LOGS, text -> text) : "";
   }
 
   /** Oldest first. */

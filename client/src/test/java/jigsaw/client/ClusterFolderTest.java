@@ -12,6 +12,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,6 +138,17 @@ class ClusterFolderTest {
         .forEach(CompletableFuture::join);
 
     assertThat(Files.readAllLines(folder.path().resolve("secrets/agents.keys"))).hasSize(41);
+  }
+
+  @Test
+  void anUnusedKeyIsOnlyForTheLogThatItWasMadeFor() {
+    ClusterFolder folder = create(MISSION);
+    SigningKey key = SigningKey.generate(new SecureRandom());
+    folder.keepKeyLogs(Map.of(key.publicBase64(), 2));
+    folder.keepAgentKeys(Map.of("x", key));
+
+    assertThat(folder.unusedKeys(Map.of("x", 1), Set.of())).isEmpty();
+    assertThat(folder.unusedKeys(Map.of("x", 2), Set.of())).containsValue(key.publicBase64());
   }
 
   @Test

@@ -456,7 +456,7 @@ public final class Decider {
     coverage.restore(in, version);
     for (int agent : mission.history().revocations().keySet()) {
       if (mission.history().revokesAfter(savedChangeNumber, agent)) {
-        coverage.revoke(agent, mission.trustedUntilMs(agent), now.nowMs());
+        coverage.revoke(agent, mission.trustedUntilMsSince(savedChangeNumber, agent), now.nowMs());
       }
     }
     endStolenOffs();
@@ -486,7 +486,7 @@ public final class Decider {
       if (changed
           && mission.history().revokesAfter(savedChangeNumber, agent)
           && !isReplacedUnsealed(agent)) {
-        questionClearsOf(agent);
+        questionClearsOf(agent, mission.trustedUntilMsSince(savedChangeNumber, agent));
       }
     }
     if (changed) {
@@ -507,8 +507,7 @@ public final class Decider {
   }
 
   /** A thief may have signed any position, so only the roster's bounds where the agent has been. */
-  private void questionClearsOf(int agent) {
-    long fromMs = Math.max(mission.trustedUntilMs(agent), mission.joinsMs(agent));
+  private void questionClearsOf(int agent, long fromMs) {
     Fix start = mission.agents().get(agent).start();
     for (int rule = 0; rule < mission.rules().size() && fromMs < now.nowMs(); rule++) {
       Doubt doubt =

@@ -113,6 +113,14 @@ public record Mission(
         : Math.max(joinsMs(agent), startOf(windowOf(revocation.stolenMs())));
   }
 
+  /** The same by only those revocations that the given version did not have. */
+  public long trustedUntilMsSince(int knownChangeNumber, int agent) {
+    Revocation revocation = history.revocations().get(agent);
+    return revocation == null || revocation.changeNumber() <= knownChangeNumber
+        ? NO_END
+        : Math.max(joinsMs(agent), startOf(windowOf(revocation.stolenMsNewTo(knownChangeNumber))));
+  }
+
   public Mission endingAt(long newEndsMs) {
     return new Mission(
         name,

@@ -22,6 +22,7 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
@@ -259,6 +260,35 @@ class LateRecordTest {
       assertMarked(shard.verdict(rule, seconds - 10), Missing.Cause.REVOKED_KEY);
       assertThat(shard.verdict(rule, 1, seconds - 10).isAllClear()).isTrue();
     }
+  }
+
+  @Test
+  void aSecondRevocationMarksOnlyTheClearsSinceItsOwnTheft() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 30));
+    shard.run(10, 30, LATE, OTHER);
+    shard.follow(new KeyTheft(LATE, at(25)).amend(shard.mission()));
+    shard.run(40, 100, LATE, OTHER);
+    assertThat(shard.verdict(CELLS, 50).isAllClear()).isTrue();
+
+    Mission second = new KeyTheft(LATE, at(85)).amend(shard.mission()).mission();
+    shard.follow(new Amendment(MissionCodec.decode(MissionCodec.encode(second)), List.of()));
+    shard.decide(104);
+
+    assertMarked(shard.verdict(CELLS, 20), Missing.Cause.REVOKED_KEY);
+    assertThat(shard.verdict(CELLS, 50).isAllClear()).isTrue();
+    assertMarked(shard.verdict(CELLS, 80), Missing.Cause.REVOKED_KEY);
+  }
+
+  @Test
+  void twoRevocationsThatAShardTakesAtOnceMarkTheClearsSinceTheFirstTheft() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 30));
+    shard.run(10, 100, LATE, OTHER);
+
+    Mission first = new KeyTheft(LATE, at(25)).amend(shard.mission()).mission();
+    shard.follow(new KeyTheft(LATE, at(85)).amend(first));
+    shard.decide(104);
+
+    assertMarked(shard.verdict(CELLS, 50), Missing.Cause.REVOKED_KEY);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package jigsaw.wire.keys;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
@@ -17,7 +18,9 @@ public record RevokedKeys(Map<String, RevokedKeys.Theft> byKey) {
   public static final RevokedKeys NONE = new RevokedKeys(Map.of());
   private static final int FORMAT = 1;
 
-  /** When it was stolen, and the newest key of its log, which may be revoked too. */
+  /**
+   * When it was stolen, and the key that replaced the revoked ones of its log, or else its newest.
+   */
   public record Theft(long stolenMs, String successor) {}
 
   public static RevokedKeys in(Mission mission, KeyRing ring) {
@@ -26,14 +29,20 @@ public record RevokedKeys(Map<String, RevokedKeys.Theft> byKey) {
       int log = revoked.getKey();
       // A key that had been rotated out ended before any theft.
       long firstTheftMs = revoked.getValue().stolenMs();
-      String newest = ring.of(mission, log).getFirst().base64();
-      ring.of(mission, log).stream()
+      List<KeyRing.Key> keys = ring.of(mission, log);
+      String successor =
+          keys.reversed().stream()
+              .filter(key -> !key.isRevoked())
+              .findFirst()
+              .orElse(keys.getFirst())
+              .base64();
+      keys.stream()
           .filter(KeyRing.Key::isRevoked)
           .forEach(
               key ->
                   byKey.put(
                       key.base64(),
-                      new Theft(Math.max(firstTheftMs, key.markersUntilMs()), newest)));
+                      new Theft(Math.max(firstTheftMs, key.markersUntilMs()), successor)));
     }
     return new RevokedKeys(byKey);
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.Test;
 
 class MissionChangesTest {
@@ -48,6 +49,20 @@ class MissionChangesTest {
       assertThatThrownBy(() -> give(change)).hasMessageContaining("revoked");
     }
     give(MissionChanges.enrolAgain(agent, "fresh", null, MissionChanges.SOON));
+  }
+
+  @Test
+  void aRevocationThatIsRepeatedPutsInItsOwnKeyAndNotThatOfALaterRotation() {
+    Configuration backedUp = known;
+    give(KeyChanges.revoke(agent, "second", nowMs));
+    give(KeyChanges.rotate(Map.of(agent, "third"), DAY_MS));
+    RevokedKeys kept = RevokedKeys.in(known.mission(), known.keys());
+
+    known = backedUp;
+    give(KeyChanges.revokeAgain(kept));
+    give(KeyChanges.rotate(Map.of(agent, "third"), DAY_MS));
+
+    assertThat(known.keys().forLinks(known.mission(), 0, nowMs)).containsExactly("third", "second");
   }
 
   private Mission withNewAgent(String name, String key) {

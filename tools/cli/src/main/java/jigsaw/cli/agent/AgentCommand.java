@@ -116,7 +116,7 @@ public final class AgentCommand {
       } else if (!at.isEmpty()) {
         throw new InputException("--at", 0, "give a latitude and a longitude, such as 53.99,-1.54");
       }
-      fields.put("key", key != null ? key : order.keysFor(List.of(agent)).get(agent));
+      fields.put("key", key != null ? key : order.keysFor(List.of(agent), true).get(agent));
       order.sendAndKeep("agent-reenrol", fields);
       return 0;
     }

@@ -124,24 +124,23 @@ public final class KeyCommand {
       if (due.isEmpty() && !agents.isEmpty() && keys.isEmpty()) {
         return 0;
       }
-      order.keysFor(due).forEach(keys::put);
+      order.keysFor(due, false).forEach(keys::put);
       order.sendAndKeep("key-rotate", graceS == null ? fields : fields.put("grace_s", graceS));
       return 0;
     }
 
-    /** A revocation that is repeated after a restore brings back the agent's newest key. */
+    /** A lost rotation whose key has been revoked since leaves nothing to do. */
     private List<String> withoutLaterKeys() {
       LostRevocations lost = LostRevocations.of(order.folder());
       List<String> done = new ArrayList<>(agents.stream().filter(lost::concern).toList());
       if (!done.isEmpty()) {
         ClusterClient client = order.recallRevokedKeys();
-        done.removeAll(
-            order.folder().unusedKeys(done, client.allKeys().everyKey(client.mission())).keySet());
+        done.removeAll(order.unusedKeys(client, done, false).keySet());
       }
       done.forEach(
           agent ->
               System.err.printf(
-                  "%s has its newest key since the backup. To replace that, run 'jigsaw cluster resume' first.%n",
+                  "%s gets no further key, since one was revoked after the backup. For a new one, run 'jigsaw cluster resume' first.%n",
                   agent));
       return agents.stream().filter(agent -> !done.contains(agent)).toList();
     }
@@ -179,7 +178,9 @@ public final class KeyCommand {
               .map(this::repeat)
               .orElseGet(() -> give(stolenMs));
       Mission mission = client.mission();
-      long revokedMs = mission.trustedUntilMs(new Roster(mission).agentNamed(agent));
+      long revokedMs =
+          mission.trustedUntilMsSince(
+              mission.changeNumber() - 1, new Roster(mission).agentNamed(agent));
       listClears(client, agent, Math.min(revokedMs, stolenMs), order.json());
       return 0;
     }

@@ -12,6 +12,7 @@ import jigsaw.client.AdminClient;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.OperatorTokens;
+import jigsaw.core.spec.Roster;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
@@ -69,13 +70,25 @@ public final class OrderOptions {
   }
 
   /**
-   * Makes a key pair for each agent and returns the public keys. The folder keeps the private ones.
+   * Makes a key pair for each agent's present log, and returns the public keys. The folder keeps
+   * the private ones.
    */
   public Map<String, String> newKeys(List<String> agents) {
+    return newKeys(logNumbers(ClusterClient.connect(folder()), agents, false));
+  }
+
+  private Map<String, String> newKeys(Map<String, Integer> logNumbers) {
     SecureRandom random = new SecureRandom();
     Map<String, SigningKey> keys = new LinkedHashMap<>();
-    agents.forEach(agent -> keys.put(agent, SigningKey.generate(random)));
+    Map<String, Integer> logsByKey = new LinkedHashMap<>();
+    logNumbers.forEach(
+        (agent, log) -> {
+          SigningKey key = SigningKey.generate(random);
+          keys.put(agent, key);
+          logsByKey.put(key.publicBase64(), log);
+        });
     if (!dryRun && !keys.isEmpty()) {
+      folder().keepKeyLogs(logsByKey);
       // Before the order, since a key that the cluster expects must never be one that nobody has.
       folder().keepAgentKeys(keys);
     }
@@ -86,17 +99,39 @@ public final class OrderOptions {
   /**
    * The same, but an order that is given again after a restore gets the keys that it first had,
    * since the robots have those.
+   *
+   * @param nextLog whether the order gives each agent a new log
    */
-  public Map<String, String> keysFor(List<String> agents) {
+  public Map<String, String> keysFor(List<String> agents, boolean nextLog) {
     Map<String, String> keys = new HashMap<>();
     if (!agents.isEmpty()) {
       ClusterClient client = ClusterClient.connect(folder());
       if (client.document("node").has("restore_doubt")) {
-        keys.putAll(folder().unusedKeys(agents, client.allKeys().everyKey(client.mission())));
+        keys.putAll(unusedKeys(client, agents, nextLog));
       }
+      List<String> keyless = agents.stream().filter(agent -> !keys.containsKey(agent)).toList();
+      keys.putAll(newKeys(logNumbers(client, keyless, nextLog)));
     }
-    keys.putAll(newKeys(agents.stream().filter(agent -> !keys.containsKey(agent)).toList()));
     return keys;
+  }
+
+  /** See {@link ClusterFolder#unusedKeys}. */
+  public Map<String, String> unusedKeys(
+      ClusterClient client, List<String> agents, boolean nextLog) {
+    return folder()
+        .unusedKeys(
+            logNumbers(client, agents, nextLog), client.allKeys().everyKey(client.mission()));
+  }
+
+  private static Map<String, Integer> logNumbers(
+      ClusterClient client, List<String> agents, boolean nextLog) {
+    Roster roster = new Roster(client.mission());
+    Map<String, Integer> numbers = new LinkedHashMap<>();
+    for (String name : agents) {
+      int agent = roster.agentNamed(name);
+      numbers.put(name, agent < 0 ? 1 : client.mission().logNumber(agent) + (nextLog ? 1 : 0));
+    }
+    return numbers;
   }
 
   /**

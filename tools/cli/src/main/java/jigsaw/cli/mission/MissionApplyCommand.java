@@ -54,7 +54,7 @@ final class MissionApplyCommand implements Callable<Integer> {
     if (from != null) {
       fields.put("from", order.time("--from", from));
     }
-    order.keysFor(keyless).forEach(fields.putObject("keys")::put);
+    order.keysFor(keyless, false).forEach(fields.putObject("keys")::put);
     order.sendAndKeep("mission-apply", fields);
     return 0;
   }

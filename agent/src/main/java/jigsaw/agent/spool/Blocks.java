@@ -32,7 +32,8 @@ final class Blocks {
 
   static ByteBuffer frame(byte[] content) {
     ByteWriter out = new ByteWriter(HEADER_BYTES + content.length).int32(MAGIC);
-    return ByteBuffer.wrap(RecordFrames.append(out, to -> to.raw(content)).toBytes());
+    // It is exactly full, and a large block has no room for another copy.
+    return ByteBuffer.wrap(RecordFrames.append(out, to -> to.raw(content)).array());
   }
 
   /**

@@ -22,6 +22,9 @@ public final class WaitingLines {
    */
   public record Page(long position, int bytes, long events) {}
 
+  /** A longer tail, as an earlier release leaves it, grows by an eighth and does not double. */
+  private static final int LONG_BYTES = 1 << 20;
+
   private final Function<Change, ByteWriter> journal;
   private final Deque<Page> pages = new ArrayDeque<>(0);
   private ByteWriter tail = new ByteWriter(0);
@@ -73,6 +76,10 @@ public final class WaitingLines {
 
   public void add(byte[] line) {
     journal.apply(Change.ADD_WAITING).blob(line);
+    if (tail.size() > LONG_BYTES && tail.size() + line.length > tail.array().length) {
+      int bytes = tail.size() + tail.size() / 8 + line.length;
+      tail = new ByteWriter(bytes).raw(tail.array(), 0, tail.size());
+    }
     tail.raw(line);
   }
 

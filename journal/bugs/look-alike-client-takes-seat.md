@@ -15,3 +15,4 @@
 **Tried.** Letting no such client come back was rejected: two plain clients would never be Clear after a restart. Asking for the same program also of a client from an earlier run, whose lines had waited, left lasting doubt in three of 2,500 seeds.
 Letting any client take a seat whose concerns it included was wrong too: an independent tester (a model) showed that a restart of the robot's main program then ended the doubt about a dead radio.
 `aProgramThatStartsOrRestartsIsNotAnotherThatReportedLess` holds that.
+The same tester showed that a program which exits as it connects has no command line, and left a seat that nobody could take. It has reported nothing, so any new client takes that seat.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the status of captures could be overdue.
 
-**Fix.** A camera that has twice in a row told of idle streams is not known once that answer is 2.5 s overdue.
+**Fix.** A camera that has twice in a row told of idle streams, however far apart, is not known once that answer is 2.5 s overdue.
 
 **Test.** `UnannouncedStateTest.aStreamIsDoubtWhileOnlyTheStatusOfCapturesComes`, seen to fail.
 

@@ -35,6 +35,9 @@ public record Line(
   /** A client's program, if the system will not say which it is. */
   public static final long UNKNOWN_PROGRAM = 1;
 
+  /** The same, if that is because it had exited by then. */
+  public static final long EXITED_PROGRAM = Integer.MAX_VALUE;
+
   private static final int MAX_NAME_CHARS = 64;
 
   /** The order is part of the spool's format. */

@@ -198,15 +198,16 @@ final class Sources {
 
   /**
    * A client has gone without a word. It is none of the sources that were connected beside it, and
-   * needs no seat if one awaits its program.
+   * needs no seat if one awaits its program. One that exited at once may have been any program.
    */
   private void leaveUnheard(long program, List<String> beside) {
+    boolean exited = program == Line.EXITED_PROGRAM;
     if (vacantSeats().stream()
         .filter(seat -> !seat.isUnheard() && !seat.isHeld())
-        .anyMatch(seat -> Succession.isSameProgram(program, seat.program()))) {
+        .anyMatch(seat -> exited || Succession.isSameProgram(program, seat.program()))) {
       return;
     }
-    LineSource fresh = LineSource.unheard(program);
+    LineSource fresh = LineSource.unheard(exited ? 0 : program);
     LineSource seat = Objects.requireNonNullElse(staging.source(fresh.key()), fresh);
     staging.put(seat.showing(beside).heldBy(""));
     clients.values().forEach(client -> client.before.remove(seat.key()));

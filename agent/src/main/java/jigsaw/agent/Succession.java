@@ -87,7 +87,7 @@ final class Succession {
   }
 
   static boolean isSameProgram(long one, long other) {
-    return one == other && one != Line.UNKNOWN_PROGRAM;
+    return one == other && !isUnseen(one);
   }
 
   /**
@@ -101,9 +101,13 @@ final class Succession {
       return true;
     }
     return sole
-        && (client.program() == Line.UNKNOWN_PROGRAM
-            || seat.program() == Line.UNKNOWN_PROGRAM
+        && (isUnseen(client.program())
+            || isUnseen(seat.program())
             || (includes(jobOf(seat), Concerns.POSITION.words()) && replaces(client, seat)));
+  }
+
+  private static boolean isUnseen(long program) {
+    return program == Line.UNKNOWN_PROGRAM || program == Line.EXITED_PROGRAM;
   }
 
   private static boolean nameTheSame(LineSource client, LineSource seat) {

@@ -304,6 +304,24 @@ class SuccessionTest {
             blind -> Concerns.of(blind).emissions() && blind.value() > robot.world.wallMs() - 3000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aProgramThatExitedAsItConnectedIsInDoubtUntilItStays(boolean hadSpoken) {
+    fly(3);
+    if (hadSpoken) {
+      connect(2, RADIO_PROGRAM, "is named");
+      robot.tell(HANG_UP.from(2));
+    }
+    connect(3, Line.EXITED_PROGRAM, "is quiet");
+    robot.tell(HANG_UP.from(3));
+    fly(15);
+    assertThat(doubtsEmission()).isTrue();
+    connect(4, RADIO_PROGRAM, "is named");
+    fly(15);
+
+    assertThat(doubtsEmission()).isFalse();
+  }
+
   @Test
   void eachProgramThatHungUpUnheardMustComeBack() {
     connect(2, CAMERA_PROGRAM, "is quiet");

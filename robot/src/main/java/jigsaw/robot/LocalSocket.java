@@ -47,7 +47,8 @@ public final class LocalSocket {
         SocketChannel client = accept(server, watch, feed);
         long sinceMs = watch.emptyMs();
         int id = number;
-        feed.open(id, peers.programOfNewest().orElse(Line.UNKNOWN_PROGRAM));
+        long program = peers.programOfNewest().orElse(Line.UNKNOWN_PROGRAM);
+        feed.open(id, program == LocalPeers.EXITED ? Line.EXITED_PROGRAM : program);
         Thread.ofPlatform()
             .daemon()
             .start(

@@ -127,11 +127,15 @@ class UnannouncedStateTest {
     assertThat(trip.after(32_000)).isNotEmpty().allMatch(one -> one.type() == EventType.POSITION);
   }
 
-  @Test
-  void aStreamIsDoubtWhileOnlyTheStatusOfCapturesComes() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7})
+  void aStreamIsDoubtWhileOnlyTheStatusOfCapturesComes(int roundsAnAnswer) {
     Trip trip = new Trip(CAMERA);
     trip.vehicle.streams.add(false);
-    trip.fly(15_000);
+    for (int round = 0; round < 15; round++) {
+      trip.vehicle.tellsOfStreams = round % roundsAnAnswer == 0;
+      trip.fly(1000);
+    }
     trip.vehicle.tellsOfStreams = false;
     trip.fly(300);
     trip.vehicle.streams.set(0, true);

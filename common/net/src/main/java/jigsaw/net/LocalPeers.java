@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * process nor a channel's descriptor, so the descriptor is looked for among this process's own.
  */
 public final class LocalPeers {
+  public static final long EXITED = 0;
+
   private static final Path DESCRIPTORS = Path.of("/proc/self/fd");
   private static final int SOL_SOCKET = 1;
   private static final int SO_PEERCRED = 17;
@@ -32,8 +34,8 @@ public final class LocalPeers {
   /**
    * Call it once after each accept, before that connection can be closed.
    *
-   * @return a number above 2^32 for the peer's command line. There is none for a peer that has
-   *     exited, or is in another container
+   * @return a number above 2^32 for the peer's command line. It is {@link #EXITED} for a peer that
+   *     has, and there is none for one in another container
    */
   public OptionalLong programOfNewest() {
     Map<Path, Integer> before = known;
@@ -51,10 +53,12 @@ public final class LocalPeers {
       CRC32C sum = new CRC32C();
       sum.update(command);
       return command.length == 0
-          ? OptionalLong.empty()
+          ? OptionalLong.of(EXITED)
           : OptionalLong.of((long) command.length << Integer.SIZE | sum.getValue());
     } catch (IOException _) {
-      return OptionalLong.empty();
+      return ProcessHandle.of(fresh.getFirst()).isEmpty()
+          ? OptionalLong.of(EXITED)
+          : OptionalLong.empty();
     }
   }
 

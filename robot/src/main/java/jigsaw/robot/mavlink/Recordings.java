@@ -178,10 +178,7 @@ final class Recordings {
     Camera camera = cameras.get(from.frame().component());
     if (camera != null) {
       if (from.timeMs() - camera.streamRoundMs > SAME_ANSWER_MS) {
-        camera.answersOfStreams |=
-            noneRuns
-                && camera.streamRoundWasIdle
-                && from.timeMs() - camera.streamRoundMs <= ANSWER_MS;
+        camera.answersOfStreams |= noneRuns && camera.streamRoundWasIdle;
         camera.streamRoundWasIdle = noneRuns;
         camera.earlierStreamRoundMs = camera.streamRoundMs;
         camera.streamRoundMs = from.timeMs();

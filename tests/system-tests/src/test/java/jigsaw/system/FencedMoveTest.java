@@ -18,7 +18,7 @@ class FencedMoveTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"kill", "crash", "pause", "cut"})
-  void aNodeThatFailsAsADrainIsFencedHoldsEvidenceForUnderFiveSeconds(String fault) {
+  void aNodeThatFailsAsADrainIsFencedHoldsEvidenceOnlyUntilTheRetreat(String fault) {
     for (int seed = 0; seed < Integer.getInteger("seeds", 12); seed++) {
       SimulatedOperations cluster = new SimulatedOperations(seed);
       cluster.order(0, NodeChanges.add(SimulatedOperations.at(SPARE)));
@@ -37,7 +37,7 @@ class FencedMoveTest {
             cluster.world.network().dropIf((from, to, _, _) -> from == victim || to == victim);
       }
 
-      assertThat(longestWaitMs(cluster)).as("seed %d", seed).isLessThan(5000);
+      assertThat(longestWaitMs(cluster)).as("seed %d", seed).isLessThan(3500);
     }
   }
 

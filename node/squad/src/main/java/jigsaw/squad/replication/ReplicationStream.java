@@ -3,6 +3,8 @@ package jigsaw.squad.replication;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Loop;
@@ -310,6 +312,12 @@ public final class ReplicationStream {
     if (!answered) {
       entry.agent.markUnconfirmed(buffer.view(entry, view));
     }
+    stopAwaitingAll(entry);
+    entry.outcome.finished(entry, answered);
+    entry.session = null;
+  }
+
+  private void stopAwaitingAll(StreamEntry entry) {
     entry.awaited = 0;
     entry.contradicted = null;
     unfinishedBytes -= entry.length;
@@ -317,12 +325,16 @@ public final class ReplicationStream {
       hedge.cancel();
       hedge = null;
     }
-    entry.outcome.finished(entry, answered);
-    entry.session = null;
   }
 
   /** Sends to these peers from now on. */
   void follow(Collection<Peer> peers) {
+    for (Peer peer : peers) {
+      if (senders.stream().noneMatch(sender -> sender.peer.equals(peer))) {
+        senders.add(new StreamSender(stripe, channels, priority, id, buffer, peer));
+      }
+    }
+    offerToNewPartners();
     for (StreamSender sender : List.copyOf(senders)) {
       if (!peers.contains(sender.peer)) {
         while (sender.answered < buffer.end()) {
@@ -331,9 +343,25 @@ public final class ReplicationStream {
         senders.remove(sender);
       }
     }
-    for (Peer peer : peers) {
-      if (senders.stream().noneMatch(sender -> sender.peer.equals(peer))) {
-        senders.add(new StreamSender(stripe, channels, priority, id, buffer, peer));
+  }
+
+  /** A batch that waits for a silent partner alone must not go on waiting once there is another. */
+  private void offerToNewPartners() {
+    for (long position = buffer.start(), end = buffer.end(); position < end; position++) {
+      StreamEntry entry = buffer.at(position);
+      if (entry.awaited > 0
+          && entry.contradicted == null
+          && !entry.agent.squad.dropped
+          && !entry.partners.containsAll(entry.agent.squad.partners)) {
+        ByteWriter record = new ByteWriter(entry.length);
+        buffer.copyRecord(entry, record);
+        byte[] bytes = record.toBytes();
+        EncodedBatch batch = view.readRecord(bytes, new ByteReader(bytes));
+        StreamEntry again = append(entry.agent, batch, entry.urgent, entry.outcome);
+        again.session = entry.session;
+        again.creditBytes = entry.creditBytes;
+        stopAwaitingAll(entry);
+        entry.session = null;
       }
     }
   }

@@ -10,6 +10,8 @@ place of a mission that is over. So an agent that was then added for the past bl
 **Fix.** Such a place repeats its last record when its blockers have changed (`OpenWindows`). After the mission's end it looks once seals have paused for 2 s (`AnnounceTimer`).
 Ending the wait in each node's own book would have given different incidents on different nodes.
 
+A second tester found that the list's digest missed the roster's first agent, and that a place which had ended under 0.4.0 was never looked at. Both are fixed.
+
 **Test.** `EndedPlaceTest`, seen to fail. The tester's script passes.
 
 **Cost.** One record for each such change, and about 15 bytes in a snapshot for each place that has been Unknown.

@@ -166,7 +166,9 @@ final class Doubts {
     if (earliestMs != Reach.NEVER
         && (everywhere || rule.concerns(agent))
         && since.fromMs() < leavesMs) {
-      long lastMs = rule.lastDoubtedMs(Math.min(since.throughMs(), leavesMs - 1));
+      long lastMs =
+          Blocking.lastLostMs(
+              rule, Math.min(since.throughMs(), leavesMs - 1), settlement.decidesAs());
       questions.raise(
           closed(
               mission.windowOf(Math.max(since.fromMs(), earliestMs - 1)),

@@ -43,7 +43,7 @@ final class UnknownRepeats {
 
   /** Whether the last list is worth making again. */
   boolean mayHaveChanged(long window, long news) {
-    return digest != 0 && news != newsThen && window >= paidAt;
+    return news != newsThen && window >= paidAt;
   }
 
   /** Takes the place's present list, and says whether it differs from the last. */
@@ -54,7 +54,7 @@ final class UnknownRepeats {
     paidAt = window + blockers.size() / share;
     newsThen = news;
     long last = digest;
-    digest = 0;
+    digest = 1;
     for (Missing blocker : blockers) {
       digest = (digest * 1_000_003 + blocker.agent()) * 1_000_003 + blocker.cause().ordinal();
     }

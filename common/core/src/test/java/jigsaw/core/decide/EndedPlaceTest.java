@@ -13,6 +13,8 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Missing;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No further window of such a place falls due, and the feed must still say whom it waits for. */
 class EndedPlaceTest {
@@ -37,14 +39,29 @@ class EndedPlaceTest {
     assertThat(recordsOfCells(shard)).isEqualTo(records);
   }
 
-  @Test
-  void soDoesOneOfAMissionThatIsOver() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void soDoesOneOfAMissionThatIsOver(int returning) {
     ScriptedShard shard = new ScriptedShard(ending);
     shard.run(10, 100);
 
-    shard.seal(40, 1);
+    shard.seal(40, returning);
     shard.decide(110);
     shard.restart();
+    decideWhatFallsDue(shard);
+
+    assertThat(blockers(shard, 30)).containsExactly(1 - returning);
+  }
+
+  @Test
+  void andOneThatEndedUnderTheReleaseBefore() {
+    ScriptedShard shard = new ScriptedShard(ending);
+    shard.decider().decideAs(4);
+    shard.run(10, 100);
+    shard.decider().decideAs(Decider.VERSION);
+
+    shard.seal(40, 1);
+    shard.decide(110);
     decideWhatFallsDue(shard);
 
     assertThat(blockers(shard, 30)).containsExactly(0);

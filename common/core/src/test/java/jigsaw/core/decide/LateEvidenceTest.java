@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import jigsaw.core.change.Amendment;
+import jigsaw.core.change.KeyTheft;
 import jigsaw.core.log.Event;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
@@ -82,6 +83,27 @@ class LateEvidenceTest {
     shard.decide(613);
 
     assertContradicted(shard, ZONES, 10);
+  }
+
+  @Test
+  void aRevocationMarksEveryWindowThatTheLossHadHeld() {
+    Mission mission = Edits.endless(agent("a", 0), inOwnSquad(agent("b", 0)));
+    ScriptedShard shard =
+        new ScriptedShard(
+            Edits.withRule(mission, ZONES, rule -> Edits.within(rule, 10_000))
+                .withTolerance(new Tolerance(250, 1, 600_000)));
+    shard.follow(Amendment.end(shard.mission(), "a", at(20), true));
+    shard.run(10, 60, OTHER);
+    assertThat(shard.verdict(ZONES, 30).isAllClear()).isFalse();
+    shard.seal(20, LATE);
+    shard.decide(64);
+    assertThat(shard.verdict(ZONES, 30).isAllClear()).isTrue();
+
+    shard.follow(new KeyTheft(LATE, at(0)).amend(shard.mission()));
+    shard.decide(65);
+
+    assertThat(shard.verdict(ZONES, 30).isAllClear()).isFalse();
+    assertThat(shard.verdict(ZONES, 40).isAllClear()).isTrue();
   }
 
   /** By the cluster's time both may lie in the 10 s from 20 s on. */

@@ -13,6 +13,9 @@ since its windows never become Clear.
 
 **Test.** `LateEvidenceTest.aLostAgentsLastEmissionIsTooCloseToALaterOneWheneverItIsFound`.
 
+An independent tester (a model) then found that a revocation did not mark that last window, if a thief had sealed the log. It now goes as far as the loss
+(`aRevocationMarksEveryWindowThatTheLostAgentsSealHadCleared`).
+
 **Cost.** A lost agent leaves a zone Unknown for one more window, as it already did a site.
 
 **Cells may differ.** In seed 1000000331 an agent was retired from 14 s, and gave a fix at 16.1 s. In 1000000310 a lost agent's last fix lay within a clock error of its

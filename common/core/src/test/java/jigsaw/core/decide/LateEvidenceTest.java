@@ -141,6 +141,24 @@ class LateEvidenceTest {
   }
 
   @Test
+  void aRevocationMarksEveryWindowThatTheLostAgentsSealHadCleared() {
+    Mission mission =
+        Edits.withRule(Edits.endless(agent("a", 0)), ZONES, rule -> Edits.within(rule, 10_000));
+    ScriptedShard shard = new ScriptedShard(mission.withTolerance(new Tolerance(250, 1, 600_000)));
+    shard.follow(Amendment.end(shard.mission(), "a", at(20), true));
+    shard.decide(63);
+    shard.seal(20, LATE);
+    shard.decide(64);
+    assertThat(shard.verdict(ZONES, 30).isAllClear()).isTrue();
+
+    shard.follow(new KeyTheft(LATE, at(0)).amend(shard.mission()));
+    shard.decide(65);
+
+    assertThat(shard.verdict(ZONES, 30).isAllClear()).isFalse();
+    assertThat(shard.verdict(ZONES, 40).isAllClear()).isTrue();
+  }
+
+  @Test
   void theLastOfThousandsOfBackdatedEventsCountsToo() {
     ScriptedShard shard = new ScriptedShard(agent("a", 0), inOwnSquad(agent("b", 0)));
     shard.record(OTHER, emit(11, 60));

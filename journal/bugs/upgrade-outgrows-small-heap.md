@@ -1,13 +1,13 @@
-# A long backlog of 0.4.0 ran a small heap out of memory
+# A long backlog of 0.4.0 runs a small heap out of memory (open)
 
 **Found by** running a tester's script again, with the package's Java options.
 
-**How it showed.** 0.4.0 left three hours of lines, 6 MB. With a heap of 60 MiB and the serial collector, the upgraded agent died out of range. Nothing was lost.
+**How it showed.** 0.4.0 left three hours of lines, 6 MB. With a heap of 60 MiB and the serial collector, the upgraded agent died. Nothing is lost: the lines stay in the spool for a run with a larger heap.
 
-**Cause.** Those lines are paged out as one. Their buffer doubled at the next line, and the page's block was copied twice.
+**Cause.** All those lines become one page, and a page is logged in one task.
 
-**Fix.** A long buffer grows by an eighth, and a block is copied once.
+**Tried.** With fewer copies of the page it now records on out of range, but still dies as it delivers.
 
-**Test.** That script, by hand. No test in CI holds it.
+**Left to try.** Cut the lines into pages of the usual size. `Dating` would have to judge 0.4.0's lines across pages, since it now needs them and the next run's start in one.
 
-**Cost.** None. A much longer backlog of 0.4.0 still needs a larger heap, of several times its size, until it is delivered.
+**Test.** `PagedSpoolTest.linesThatWaitTogetherBecomeSeveralPages`, expected to fail. It shows the one page, and not the lack of memory.

@@ -60,6 +60,27 @@ class PagedSpoolTest {
     assertThat(robot.squad.events.size()).isLessThan((int) (robot.squad.events.lastKey() / 2));
   }
 
+  /** An agent of 0.4.0 leaves all its lines so, however many. A page must fit the memory. */
+  @Test
+  @ExpectedToFail(
+      value = "all that waits in memory becomes one page",
+      withExceptions = AssertionError.class)
+  void linesThatWaitTogetherBecomeSeveralPages() {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 0);
+    robot.rig.robot.pause();
+    for (int line = 0; line < 300; line++) {
+      robot.rig.post(robot.numbered(robot.position(0)), _ -> {});
+    }
+    robot.rig.robot.resume();
+    robot.world.runFor(5000);
+    if (pages().isEmpty()) {
+      throw new IllegalStateException("nothing was paged out");
+    }
+
+    assertThat(pages()).hasSizeGreaterThan(1);
+  }
+
   @Test
   void pagesComeBackOnlyAsTheLogIsAcknowledged() {
     robot.squad.withholding.addAll(List.of(0, 1, 2));

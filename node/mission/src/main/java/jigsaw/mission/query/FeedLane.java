@@ -17,6 +17,9 @@ final class FeedLane {
   /** A link that slows down gradually is never silent, so a reply's age counts too. */
   private static final long LATE_MS = 1000;
 
+  /** An older reply is no sign that the feed is current, so alerts move to another node. */
+  private static final long STALE_MS = 2000;
+
   /** In case all members are as slow. */
   private static final long LATE_MOVES_APART_NANOS = 5_000_000_000L;
 
@@ -117,7 +120,9 @@ final class FeedLane {
       mayMoveAtNanos = nowNanos + LATE_MOVES_APART_NANOS;
       tryNextMember(nowNanos);
     }
-    heardNanos = nowNanos;
+    if (node == router.self() || nowMs - reply.sentMs <= STALE_MS) {
+      heardNanos = nowNanos;
+    }
     memberRecords = reply.records;
     if (isFull()) {
       askedFrom = NOT_ASKED;

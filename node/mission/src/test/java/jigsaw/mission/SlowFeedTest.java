@@ -1,0 +1,39 @@
+package jigsaw.mission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import jigsaw.mission.query.Feed;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All that a shard's members send to one other node takes ever longer, with no gap in it. */
+class SlowFeedTest {
+  private final ShardCluster cluster = new ShardCluster(1, 1, 400);
+  private Feed.@Nullable Page latest;
+
+  @ParameterizedTest
+  @CsvSource({"600, false", "4000, true"})
+  void theNodeSaysSoOnceItsFeedIsSecondsLate(long delayMs, boolean unavailable) {
+    follow(cluster.queries().feed(cluster.queries().start()));
+    for (long step = 1; step <= 400; step++) {
+      for (int member = 0; member < 3; member++) {
+        cluster.world.network().delay(member, cluster.outsider, Math.min(delayMs, step * 20));
+      }
+      cluster.world.runFor(100);
+    }
+
+    assertThat(latest).isNotNull();
+    assertThat(latest.unavailableShards().contains(0)).isEqualTo(unavailable);
+  }
+
+  private void follow(Feed feed) {
+    var _ =
+        feed.next()
+            .thenAccept(
+                page -> {
+                  latest = page;
+                  follow(feed);
+                });
+  }
+}

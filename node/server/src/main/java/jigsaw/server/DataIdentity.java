@@ -21,7 +21,7 @@ record DataIdentity(long clusterId, String nodeName) {
    *
    * @throws ForeignDataException if it is another's, or of another format
    */
-  void claim(Disk disk) {
+  void claim(Disk disk, boolean isWitness) {
     String own = HEADER + "node " + nodeName + " of cluster " + Long.toHexString(clusterId);
     List<ByteReader> stored = RecordFrames.readAll(disk.readAll(FILE));
     if (stored.isEmpty()) {
@@ -32,7 +32,8 @@ record DataIdentity(long clusterId, String nodeName) {
     if (!found.equals(own)) {
       throw new ForeignDataException(
           "is marked '%s', not '%s'. Put this node's own data there, or empty the folder"
-              .formatted(found, own));
+              .formatted(found, own),
+          isWitness);
     }
   }
 }

@@ -63,21 +63,28 @@ final class FolderKeeper {
     List<Placement.Node> nodes = folder.latestPlacement().nodes();
     if (!revoked.unknownTo(known.mission(), known.keys()).isEmpty()) {
       order("key-revoke", known, KeyChanges.revokeAgain(revoked));
-    } else if (tokens.generation() > generationIn(known)) {
+    } else if (supersedes(tokens, known)) {
       order("tokens-renew", known, renewal(tokens));
     } else if (!known.placement().knowing(nodes).equals(known.placement())) {
       order("nodes-recall", known, NodeChanges.recall(nodes));
     }
   }
 
-  private static long generationIn(Configuration configuration) {
-    String tokens = configuration.settings().get(OperatorTokens.SETTING);
-    return tokens == null ? 0 : OperatorTokens.parse(tokens).generation();
+  /** The cluster's folder dates a renewal by its audit entry, a moment after the cluster does. */
+  private static boolean supersedes(OperatorTokens tokens, Configuration configuration) {
+    String setting = configuration.settings().get(OperatorTokens.SETTING);
+    if (setting == null) {
+      return tokens.generation() > 0;
+    }
+    OperatorTokens inForce = OperatorTokens.parse(setting);
+    return tokens.generation() > inForce.generation()
+        && !new OperatorTokens(inForce.generation(), tokens.adminSha256(), tokens.read())
+            .equals(inForce);
   }
 
   private static Administration.Change renewal(OperatorTokens tokens) {
     return (current, _) -> {
-      if (tokens.generation() <= generationIn(current)) {
+      if (!supersedes(tokens, current)) {
         throw new RefusedChangeException("those tokens are not the latest");
       }
       return new Outcome(

@@ -2,7 +2,15 @@ package jigsaw.server;
 
 /** A data folder belongs to another node or cluster, or has another format. */
 public final class ForeignDataException extends RuntimeException {
-  ForeignDataException(String message) {
+  private final boolean ofWitness;
+
+  ForeignDataException(String message, boolean ofWitness) {
     super(message);
+    this.ofWitness = ofWitness;
+  }
+
+  /** Whether it is the folder that the node keeps outside its data. */
+  boolean ofWitness() {
+    return ofWitness;
   }
 }

@@ -67,7 +67,9 @@ public final class Node {
     Disk data = host.disk("node");
     Disk outside = host.disk(Control.WITNESS_FOLDER);
     boolean emptied = !DataIdentity.isClaimed(data) && DataIdentity.isClaimed(outside);
-    List.of(data, outside).forEach(new DataIdentity(clusterId, name)::claim);
+    DataIdentity identity = new DataIdentity(clusterId, name);
+    identity.claim(data, false);
+    identity.claim(outside, true);
 
     control = new Control(host, peers, first, settings, emptied);
     Configuration known = control.current();

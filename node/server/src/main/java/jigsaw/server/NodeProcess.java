@@ -3,6 +3,7 @@ package jigsaw.server;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -98,7 +99,8 @@ public final class NodeProcess {
       LOG.info("Node {} starts as process {}", folder.name(), ProcessHandle.current().pid());
       new NodeProcess(folder, host, wrap.apply(host)).serve(onServing);
     } catch (ForeignDataException e) {
-      throw new InputException(folder.data().toString(), 0, String.valueOf(e.getMessage()));
+      Path foreign = e.ofWitness() ? folder.path().resolve(Control.WITNESS_FOLDER) : folder.data();
+      throw new InputException(foreign.toString(), 0, String.valueOf(e.getMessage()));
     } catch (BindException e) {
       throw InputException.of(folder.path().toString(), e);
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -100,6 +101,28 @@ class StolenNodeTest {
 
     assertThat(cluster.folder().readToken()).endsWith(".0");
     assertThat(cluster.folder().adminToken()).endsWith(".0");
+  }
+
+  @Test
+  void aRenewalIsInTheAuditLogOnce() throws Exception {
+    Jigsaw.succeed("key", "renew-tokens", "--cluster", dir, "--reason", "somebody left");
+    order();
+    Jigsaw.succeed("cluster", "ready", "--cluster", dir);
+
+    assertThat(Jigsaw.succeed("audit", "--cluster", dir)).containsOnlyOnce("tokens-renew");
+  }
+
+  @Test
+  void anotherNodesWitnessIsNamedAsTheCause() throws Exception {
+    cluster.kill(0);
+    Path witness = dir.resolve("nodes/n1/witness");
+    try (Stream<Path> files = Files.list(dir.resolve("nodes/n2/witness"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, witness.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+
+    assertThat(Jigsaw.run("node", witness.getParent()).err()).contains(witness + ": is marked");
   }
 
   @Test

@@ -2,15 +2,16 @@ package jigsaw.mission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import jigsaw.mission.query.Feed;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** All that a shard's members send to one other node takes ever longer, with no gap in it. */
 class SlowFeedTest {
   private final ShardCluster cluster = new ShardCluster(1, 1, 400);
-  private Feed.@Nullable Page latest;
+  private final List<Feed.Page> pages = new ArrayList<>();
 
   @ParameterizedTest
   @CsvSource({"600, false", "4000, true"})
@@ -23,8 +24,7 @@ class SlowFeedTest {
       cluster.world.runFor(100);
     }
 
-    assertThat(latest).isNotNull();
-    assertThat(latest.unavailableShards().contains(0)).isEqualTo(unavailable);
+    assertThat(pages.getLast().unavailableShards().contains(0)).isEqualTo(unavailable);
   }
 
   private void follow(Feed feed) {
@@ -32,7 +32,7 @@ class SlowFeedTest {
         feed.next()
             .thenAccept(
                 page -> {
-                  latest = page;
+                  pages.add(page);
                   follow(feed);
                 });
   }

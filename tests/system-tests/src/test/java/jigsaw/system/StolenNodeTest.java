@@ -122,7 +122,7 @@ class StolenNodeTest {
       }
     }
 
-    assertThat(Jigsaw.run("node", witness.getParent()).err()).contains(witness + ": is marked");
+    assertThat(Jigsaw.run("node", dir.resolve("nodes/n1")).err()).contains(witness + ": is marked");
   }
 
   @Test

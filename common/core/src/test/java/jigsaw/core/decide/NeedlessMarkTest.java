@@ -1,0 +1,53 @@
+package jigsaw.core.decide;
+
+import static jigsaw.core.decide.ScriptedShard.CELLS;
+import static jigsaw.core.decide.ScriptedShard.at;
+import static jigsaw.core.sample.Field.agent;
+import static jigsaw.core.sample.Field.lat;
+import static jigsaw.core.sample.Field.lon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Objects;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.LateRecord;
+import jigsaw.core.spec.Tolerance;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An agent is lost from 20 s. Its spool is found, and shows it in the cell until just before. */
+class NeedlessMarkTest {
+  @Test
+  void theWindowAfterItsServiceStaysClear() {
+    assertThat(staysAllClear(false)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a late record has the windows around it judged again",
+      withExceptions = AssertionError.class)
+  void alsoIfTheSpoolHasALateFixFromBefore() {
+    assertThat(staysAllClear(true)).isTrue();
+  }
+
+  private static boolean staysAllClear(boolean withLateFix) {
+    ScriptedShard shard =
+        new ScriptedShard(
+            Edits.endless(agent("lost", 0), agent("other", 0))
+                .withTolerance(new Tolerance(1500, 1, 3_600_000)));
+    shard.follow(Amendment.end(shard.mission(), "lost", at(20), true));
+    shard.record(1, Event.position(at(1), lat(0), lon(0)));
+    shard.run(10, 40, 1);
+    assertThat(shard.verdict(CELLS, 20).isAllClear()).isTrue();
+
+    Event last = Event.position(at(20) - 100, lat(0), lon(0));
+    shard.record(0, last);
+    if (withLateFix) {
+      Event late = Event.position(at(18), lat(0), lon(0));
+      shard.record(0, Objects.requireNonNull(LateRecord.holding(late, last)));
+    }
+    shard.seal(20, 0);
+    shard.decide(44);
+    return shard.verdict(CELLS, 20).isAllClear();
+  }
+}

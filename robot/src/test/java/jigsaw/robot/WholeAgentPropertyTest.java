@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Through any mix of faults and by any way in, no true breach ends as an unmarked Clear, an honest
@@ -56,6 +57,24 @@ class WholeAgentPropertyTest {
   @Test
   void aLoneClientThatHasConnectedAgainGetsClear() {
     assertThat(StoryCheck.of(played(101137))).noneMatch(one -> one.startsWith("NEVER_CLEAR"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "a fix is logged at a wrong place", withExceptions = AssertionError.class)
+  void seed410999KeepsEveryPromise() {
+    assertThat(brokenBy(410999)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "a picture is lost with no doubt", withExceptions = AssertionError.class)
+  void seed412642KeepsEveryPromise() {
+    assertThat(brokenBy(412642)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "a picture is lost with no doubt", withExceptions = AssertionError.class)
+  void seed413375KeepsEveryPromise() {
+    assertThat(brokenBy(413375)).isEmpty();
   }
 
   @Test

@@ -34,5 +34,20 @@ two of three p99s are worse. Neither was traced.
 
 The median is higher in every run, by about 0.8 ms, and CPU by about 8%. The ranges of memory overlap this time.
 
+`46a5c46a` has the third group. The judge passed all six runs, and the host again held back the first of 0.4.0.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| live wait, median, ms | 5.26, 4.94, 4.61 | 5.63, 6.46, 5.32 |
+| live wait, p99, ms | 17.5, 14.1, 19.2 | 12.6, 25.1, 13.3 |
+| worst wait after the kill, ms | 229, 216, 210 | 281, 314, 136 |
+| worst late wait after the replay, ms | 315, 438, 435 | 502, 333, 479 |
+| CPU of the cluster, cores | 2.86, 2.53, 2.75 | 2.90, 3.11, 2.60 |
+| peak memory of a node, MiB | 1,398, 1,242, 1,363 | 1,504, 1,535, 1,405 |
+| bytes into the mission tier, % | 5.61, 5.73, 5.58 | 6.06, 5.84, 6.00 |
+| decided within 2 s, % | 99.0, 98.9, 99.0 | 99.0, 99.0, 99.0 |
+
+The median is again higher in every run, by about 0.9 ms, and so is memory, by about 150 MiB.
+
 This is all fixes together; none was timed alone. The load has no `agent run` process, so it does not show a robot's new syncs. Each bug's page in `bugs/` has
 its cost in availability or format.

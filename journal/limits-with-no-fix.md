@@ -9,7 +9,7 @@ An acknowledgement means two synced copies. If both disks go before the third ha
 places stay Unknown until the operator enrols it again. Three copies before each acknowledgement would only move the limit, and would stop evidence whenever one node is down.
 
 Raft entries that only those two disks held are gone too. The verdicts are decided again from the evidence. If they may have been orders, the cluster
-[raises a restore's doubt](bugs/orders-lost-with-two-disks.md). It cannot if two whole machines go back to snapshots, or if all three folders are made anew, without
+[raises a restore's doubt](bugs/orders-lost-with-two-disks.md). It cannot if two whole machines go back to snapshots, or one does and another's folder is made anew (an independent tester, a model, saw that once), or if all three folders are made anew, without
 `cluster restore`. Every file is then as it was in a history that lost nothing.
 
 ## The gate waits for a node that is down (K43)

@@ -11,7 +11,7 @@ depends on the machine, and an idle one makes more. The log is bounded, so this 
 bound left 7 MB for the rest. In the other runs the rest grew by at most 2.1 MB. The product is unchanged.
 
 **Not traced.** In the run that failed, the rest grew by about 5 MB, and had done so by the day on which the rule ended. That run kept no histogram.
-The removed rule's totals take 2.9 MB, and were gone in every run that did. The test now prints the largest classes of each day.
+The removed rule's totals take 2.9 MB, and were gone in every run that did. The new bound would pass that run, so a second reader counts the check as eased, and the README lists this as open. The test now prints the largest classes of each day.
 
 **Wrong guesses.** That the two parts of CI shared a port. That a capture for a snapshot held the 4 MB: forcing one in the middle of the recalls changed nothing.
 That being the leader did: it adds about 1 MB.

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vacant seat goes to the client that reports what it reported, and to no other. */
 class SuccessionTest {
@@ -316,6 +317,25 @@ class SuccessionTest {
     robot.tell(HANG_UP.from(3));
     fly(15);
     assertThat(doubtsEmission()).isTrue();
+    connect(4, RADIO_PROGRAM, "is named");
+    fly(15);
+
+    assertThat(doubtsEmission()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a program that has ended takes only its own seat back",
+      withExceptions = AssertionError.class)
+  void aProgramThatEndedAndThenExitedAsItConnectedComesBack() {
+    fly(3);
+    connect(2, RADIO_PROGRAM, "is named");
+    robot.tell(emission().from(2));
+    fly(3);
+    leave(2);
+    connect(3, Line.EXITED_PROGRAM, "is quiet");
+    robot.tell(HANG_UP.from(3));
+    fly(15);
     connect(4, RADIO_PROGRAM, "is named");
     fly(15);
 

@@ -1,6 +1,7 @@
 package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.stream.Stream;
 import jigsaw.wire.Membership;
@@ -8,6 +9,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The seeds that CI runs. {@code tests/simulation/sweep} runs more, and tells one seed's story. */
 class SimulationTest {
@@ -121,5 +123,14 @@ class SimulationTest {
   @Test
   void anAddedPlaceIsNamedAsUnavailableWhateverTheClockSays() {
     ChangeRun.run(2103664);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "a later late record takes the blame, needed or not",
+      withExceptions = AssertionError.class)
+  void aLateRecordThatAProofDoesNotNeedHidesNoOffender() {
+    assertThatCode(() -> ArrivalRun.run(77_002_037)).doesNotThrowAnyException();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
@@ -14,6 +15,7 @@ import jigsaw.operator.proof.DependentClears;
 import jigsaw.wire.agent.ToAgent;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyChangesTest {
   private static final SigningKey NEW_KEY = Posts.key(100);
@@ -70,6 +72,19 @@ class KeyChangesTest {
     assertThat(new DependentClears(mission, 0, 25_000).of(run))
         .contains(run.over(20_000, 60_000, List.of()));
     assertThat(new DependentClears(mission, 0, 60_000).of(run)).isEmpty();
+    assertThat(new DependentClears(mission, Posts.CREW, 25_000).of(run)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "every Clear is listed for an agent that has left",
+      withExceptions = AssertionError.class)
+  void aClearDoesNotRestOnAFarAgentThatHasLeft() {
+    Mission before = Posts.mission(2, 0, Mission.NO_END);
+    String far = before.agents().get(Posts.CREW).name();
+    Mission mission = Amendment.end(before, far, 50_000, false).mission();
+    Verdict run = Verdict.clear(new Verdict.Subject(Posts.CROWDING, 0, 0, 60_000), false);
+
     assertThat(new DependentClears(mission, Posts.CREW, 25_000).of(run)).isEmpty();
   }
 }

@@ -5,7 +5,7 @@ An independent tester (a model) that had not made the change read each of these,
 | check | change | second reading |
 |---|---|---|
 | `FencedMoveTest` | Its bound is [3.5 s, and was 5](bugs/batch-waits-for-its-first-partner.md) | not needed, since it is stricter |
-| `BackDatedWeekTest` | The heap is measured [without the Raft log](bugs/week-heap-counts-the-raft-log.md), and may grow by a fifth, not a quarter | right to leave out a bounded log. But the old bound left the rest from 3.6 to 6.3 MB, by how the log fell, and the new one always leaves 6.3. So it is **as loose as the old at its loosest**, and would pass the run that failed, whose 5 MB are not traced |
+| `BackDatedWeekTest` | The heap is measured [without the Raft log](bugs/week-heap-counts-the-raft-log.md), and may grow by a fifth, not a quarter. The last reading waits 30 s longer, which no second reader has seen | right to leave out a bounded log. But the old bound left the rest from 3.6 to 6.3 MB, by how the log fell, and the new one always leaves 6.3. So it is **as loose as the old at its loosest**, and would pass the run that failed, whose 5 MB are not traced |
 | the oracle's anchors | An event without a fix [ends an `off`](bugs/blind-in-off-has-no-reach.md), so reach grows from it | strict enough; the contract still says that reach grows from `until` |
 | the oracle's `FixGaps` | A silence before a broken `off`'s `until` is late doubt, as any other is. Seed 214 of `EnginePropertyTest` under a tolerance had called its mark wrong | right, since a Clear may rest on the `off` until the return is heard of. The slack was in the `off`'s seal, and is [gone](stricter-judge.md) |
 | the oracle's `Closeness` | Under `tolerance: none`, in a trace with late records, a cell may be too close if a [late fix](bugs/late-fix-completes-crowd.md) could overfill it | stricter about breaches. It never demanded that doubt, and [now does](stricter-judge.md) |

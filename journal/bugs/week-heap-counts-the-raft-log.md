@@ -10,7 +10,10 @@ depends on the machine, and an idle one makes more. The log is bounded, so this 
 **Change.** The check now leaves the log out, and its bound is 6/5, which allows 6.3 MB. When it was written, all data grew by 0.8 MB and the
 bound left 7 MB for the rest. In the other runs the rest grew by at most 2.1 MB. The product is unchanged.
 
-**Not traced.** In the run that failed, the rest grew by about 5 MB, and had done so by the day on which the rule ended. That run kept no histogram.
+**A second copy.** One later reading of the last day was 5 MB high, and a heap dump seconds afterwards was not. That was the log's size, and fits `GateResponder`,
+which keeps what the emptied node has fetched for 30 s. So the last reading now waits that out.
+
+**Not traced.** In the run that failed, the rest grew by about 5 MB, and had done so by the day on which the rule ended, when no node fetched a log. That run kept no histogram.
 The removed rule's totals take 2.9 MB, and were gone in every run that did. The new bound would pass that run, so a second reader counts the check as eased, and the README lists this as open. The test now prints the largest classes of each day.
 
 **Wrong guesses.** That the two parts of CI shared a port. That a capture for a snapshot held the 4 MB: forcing one in the middle of the recalls changed nothing.

@@ -164,6 +164,10 @@ class BackDatedWeekTest {
     }
     // Segments that hold some later evidence go after twice the setting.
     Thread.sleep(8000);
+    if (day == Week.DAYS - 1) {
+      // The node that gave the emptied one its log keeps that copy for 30 s.
+      Thread.sleep(30_000);
+    }
     Path data = cluster.node("n3").resolve("data");
     try (Stream<Path> files = Files.walk(data)) {
       long segmentBytes =

@@ -45,7 +45,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "jigsaw",
     description = "Finds rules that a fleet breaks together, though no agent breaks them alone.",
-    version = "jigsaw 0.4.0",
+    version = "jigsaw 0.5.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
 public final class Main {

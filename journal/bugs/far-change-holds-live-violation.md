@@ -11,5 +11,5 @@ five minutes, and the collects since the change. At 20 events a second, 1,024 do
 
 **Test.** `TakeoverTest.aFoldFromTheStartTakesEveryAgentsLatestEventsFirst` and the test after it, both seen to fail.
 
-**Cost.** Those events are read twice. A Violation waits for as long as it takes to read the events since its oldest piece. A budget of over five minutes waits for the fold to come by
-(`aChangeThatIsDatedFarBackHoldsUpNoViolationOfALongBudget`, expected to fail). Its sums would have to outlive the fold that is dropped.
+**Cost.** Those events are read twice. A Violation waits for as long as it takes to read the events since its oldest piece. A budget of over five minutes
+[goes by the dropped fold's sums](far-change-holds-long-budget.md).

@@ -21,7 +21,6 @@ import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 is the primary of both squads, and node 1 comes second. */
 class TakeoverTest {
@@ -195,9 +194,6 @@ class TakeoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a long budget waits for the fold to come by",
-      withExceptions = AssertionError.class)
   void aChangeThatIsDatedFarBackHoldsUpNoViolationOfALongBudget() {
     Rulebook hourly = cluster.addHourlyBudget(100, World.START_MS);
     IntStream.range(0, 3).forEach(node -> cluster.tier(node).apply(hourly, cluster.placement));

@@ -15,6 +15,11 @@ final class LateEmissions {
     latestMs = Math.max(latestMs, ownMs);
   }
 
+  void addAll(LateEmissions other) {
+    mostLateMs = Math.max(mostLateMs, other.mostLateMs);
+    latestMs = Math.max(latestMs, other.latestMs);
+  }
+
   /** Every emission of {@code [fromMs, toMs)} is stamped before this. */
   long stampedBeforeMs(long fromMs, long toMs) {
     return fromMs > latestMs ? toMs : Math.max(toMs, Math.min(toMs, latestMs + 1) + mostLateMs);

@@ -1,6 +1,7 @@
 package jigsaw.core.fold;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import jigsaw.core.log.Event;
@@ -25,18 +26,30 @@ record SquadEvents(
     return folded.apply(agent);
   }
 
+  @Override
+  public SquadEvents with(Map<Integer, RangeSet> more) {
+    return new SquadEvents(mission, members, source, agent -> union(agent, more), late);
+  }
+
+  private RangeSet union(int agent, Map<Integer, RangeSet> more) {
+    RangeSet union = of(agent).copy();
+    union.addAll(more.getOrDefault(agent, new RangeSet()));
+    return union;
+  }
+
   void scan(long fromMs, long toMs, Consumer<EventBatch> batches) {
     members.forEach(agent -> scan(agent, fromMs, toMs, batches));
   }
 
   @Override
   public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
+    RangeSet numbers = of(agent);
     source.scan(
         agent,
         Math.max(fromMs, mission.countsFromMs(agent)),
         late.apply(agent).stampedBeforeMs(fromMs, toMs),
         stored -> {
-          RangeSet own = of(agent).within(stored.firstSeq(), stored.lastSeq());
+          RangeSet own = numbers.within(stored.firstSeq(), stored.lastSeq());
           for (int i = 0; i < own.rangeCount(); i++) {
             List<Event> events = stored.slice(own.first(i), own.last(i)).events();
             batches.accept(
@@ -46,8 +59,13 @@ record SquadEvents(
   }
 
   @Override
+  public boolean holds(int agent, RangeSet numbers) {
+    return source.holds(agent, numbers);
+  }
+
+  @Override
   public boolean isWhole() {
-    return members.stream().allMatch(agent -> source.holds(agent, of(agent)));
+    return members.stream().allMatch(agent -> holds(agent, of(agent)));
   }
 
   @Override

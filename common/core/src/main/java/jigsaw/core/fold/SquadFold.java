@@ -19,6 +19,7 @@ import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Outline;
+import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Reducer;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -280,6 +281,37 @@ public final class SquadFold {
    * @throws MalformedException if it cannot be used, so that the squad must be folded anew
    */
   public void restore(ByteReader in) {
+    Saved saved = read(in);
+    if (saved.changeNumber < rulebook.mission().changeNumber()) {
+      saved.agents.forEach(agent -> agent.followFrom(saved.changeNumber));
+      changedFromMs = rulebook.mission().history().agreesWithUntilMs(saved.changeNumber);
+      saved.reducers.forEach(reducer -> reducer.changedFrom(changedFromMs));
+    }
+    IntStream.range(0, agents.length).forEach(this::noteChange);
+  }
+
+  /**
+   * Lets a fold that has folded nothing yet answer event requests by a checkpoint that it cannot go
+   * on from. No change alters what an event adds to a place that the mission had.
+   *
+   * @throws MalformedException if the checkpoint cannot be read; nothing has then changed
+   */
+  public void inherit(ByteReader in) {
+    SquadFold dropped =
+        new SquadFold(rulebook, squad, stored.source(), new ReportOutbox(), _ -> true);
+    dropped.read(in);
+    for (int agent : roster.members(squad)) {
+      of(agent).lateEmissions().addAll(dropped.of(agent).lateEmissions());
+    }
+    for (int rule = 0; rule < reducers.size(); rule++) {
+      reducers.get(rule).inherit(dropped.reducers.get(rule), dropped.stored);
+    }
+  }
+
+  /** The version of the mission that a checkpoint was written for, and the parts that it had. */
+  private record Saved(int changeNumber, List<Reducer> reducers, List<AgentFold> agents) {}
+
+  private Saved read(ByteReader in) {
     int version = in.versionUpTo(VERSION, "the squad's fold");
     int changeNumber = in.index(rulebook.mission().changeNumber() + 1);
     List<Reducer> savedReducers = reducers.subList(0, in.index(reducers.size() + 1));
@@ -293,12 +325,7 @@ public final class SquadFold {
         version > 4
             ? in.varint()
             : savedAgents.stream().mapToLong(AgentFold::latestMs).max().orElse(0);
-    if (changeNumber < rulebook.mission().changeNumber()) {
-      savedAgents.forEach(agent -> agent.followFrom(changeNumber));
-      changedFromMs = rulebook.mission().history().agreesWithUntilMs(changeNumber);
-      savedReducers.forEach(reducer -> reducer.changedFrom(changedFromMs));
-    }
-    IntStream.range(0, agents.length).forEach(this::noteChange);
+    return new Saved(changeNumber, savedReducers, savedAgents);
   }
 
   /**

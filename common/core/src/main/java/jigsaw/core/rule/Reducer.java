@@ -1,6 +1,7 @@
 package jigsaw.core.rule;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import jigsaw.core.bytes.ByteReader;
@@ -42,6 +43,12 @@ public interface Reducer {
    */
   default void changedFrom(long fromMs) {}
 
+  /**
+   * Takes from the reducer of a fold that was dropped what answers event requests until this one
+   * has come as far. {@code folded} is what that fold had.
+   */
+  default void inherit(Reducer dropped, FoldedEvents folded) {}
+
   /** Events up to this time have been passed over. Those that are still stored can be read. */
   default void skippedThrough(long timeMs) {}
 
@@ -67,8 +74,14 @@ public interface Reducer {
 
     RangeSet of(int agent);
 
+    /** As if these stored events, by agent, were folded too. */
+    FoldedEvents with(Map<Integer, RangeSet> more);
+
     /** No event that has expired is dated later. */
     long expiredThroughMs();
+
+    /** Whether a scan would miss none of those events. */
+    boolean holds(int agent, RangeSet numbers);
 
     /** False while a scan would miss events that await their repair. */
     boolean isWhole();

@@ -135,6 +135,56 @@ class LongLookbackTest {
   }
 
   @Test
+  void aFoldFromTheStartAnswersByTheSumsOfTheOneThatWasDropped() {
+    int seconds = 6 * 3600;
+    ScriptedShard shard = new ScriptedShard(budget(1_000_000, seconds));
+    for (int second = 0; second < seconds + 100; second++) {
+      shard.record(0, Event.emit(at(second), lat(0), lon(0), 1));
+    }
+    for (Reducer.Reading ahead = shard.foldOf(0).readAhead(); ahead.step(); ) {}
+    EventRequest request = new EventRequest(0, 0, 0, at(100), at(seconds + 100), List.of(0));
+
+    for (int drop = 0; drop < 2; drop++) {
+      shard.dropFolds();
+      IntStream.rangeClosed(1, 10_000).forEach(seq -> shard.deliver(0, seq));
+      shard.restart();
+    }
+    shard.record(1, Event.emit(at(5000), lat(0), lon(0), 7));
+
+    for (int refolded : List.of(10_000, seconds + 100)) {
+      IntStream.rangeClosed(1, refolded).forEach(seq -> shard.deliver(0, seq));
+      shard.foldOf(0).reportOverdue(at(seconds + 100));
+      long before = shard.scanned();
+      EventResponse answer = shard.foldOf(0).respondTo(request);
+      assertThat(answer.amount()).isEqualTo(seconds + 7);
+      assertThat(answer.events())
+          .containsExactly(new EventRange(0, 101, seconds + 100), new EventRange(1, 1, 1));
+      assertThat(shard.scanned() - before).isLessThanOrEqualTo(1200);
+    }
+  }
+
+  @Test
+  void aSumThatWasInheritedGainsWhatFillsAHoleAndCountsNothingTwice() {
+    ScriptedShard shard = new ScriptedShard(budget(1_000_000, 3600));
+    for (int seq = 1; seq <= 4; seq++) {
+      shard.recordOnly(0, Event.emit(at(1000L * seq), lat(0), lon(0), 1L << seq));
+    }
+    List.of(1, 3, 4).forEach(seq -> shard.deliver(0, seq));
+    for (Reducer.Reading ahead = shard.foldOf(0).readAhead(); ahead.step(); ) {}
+    EventRequest request = new EventRequest(0, 0, 0, at(401), at(4001), List.of(0));
+
+    shard.dropFolds();
+    assertThat(shard.foldOf(0).respondTo(request).events())
+        .containsExactly(new EventRange(0, 1, 1), new EventRange(0, 3, 4));
+    shard.deliver(0, 1);
+    shard.deliver(0, 2);
+
+    EventResponse answer = shard.foldOf(0).respondTo(request);
+    assertThat(answer.amount()).isEqualTo(2 + 4 + 8 + 16);
+    assertThat(answer.events()).containsExactly(new EventRange(0, 1, 4));
+  }
+
+  @Test
   void logsThatAreFullOfHolesDoNotSwellAnAnswerBeyondWhatAShardTakes() {
     EventResponse answer = answerWithLogsFullOfHoles();
 

@@ -136,6 +136,15 @@ public final class ScriptedShard implements EventSource {
     foldOf(agent).fold(markers.getOrDefault(agent, List.of()).getFirst());
   }
 
+  /** The squads begin anew, as when their checkpoints have gone past a change. */
+  void dropFolds() {
+    ByteWriter saved = new ByteWriter();
+    folds.forEach(fold -> fold.write(saved));
+    folds = newFolds();
+    ByteReader in = new ByteReader(saved.toBytes());
+    folds.forEach(fold -> fold.inherit(in));
+  }
+
   /** Goes on from the saved state of the shard and the squads, and returns its size. */
   public int restart() {
     ByteWriter saved = new ByteWriter();

@@ -24,6 +24,7 @@ record FoldLoader(StripeContext stripe, StoredLogs logs, Reports reports, Signat
 
   /** Queues the snapshot's open reports too, and so ahead of any coverage from the fold. */
   SquadFold load(SquadReplica squad) {
+    FoldSnapshot latest = squad.snapshot;
     SquadFold fold = null;
     while (fold == null && squad.snapshot != null) {
       FoldSnapshot snapshot = squad.snapshot;
@@ -33,6 +34,9 @@ record FoldLoader(StripeContext stripe, StoredLogs logs, Reports reports, Signat
     if (fold == null) {
       fold = newFold(squad);
       basesOf(squad).forEach(fold::skipTo);
+      if (latest != null) {
+        inherit(fold, latest);
+      }
     }
     for (AgentReplica agent : squad.agents) {
       if (!agent.disputes.isEmpty()) {
@@ -40,6 +44,14 @@ record FoldLoader(StripeContext stripe, StoredLogs logs, Reports reports, Signat
       }
     }
     return fold;
+  }
+
+  private static void inherit(SquadFold fold, FoldSnapshot unusable) {
+    try {
+      fold.inherit(new ByteReader(unusable.fold()));
+    } catch (MalformedException e) {
+      LOG.warn("long budgets wait for the new fold: {}", e.getMessage());
+    }
   }
 
   /** The same fold under the stripe's present mission version, or null if it cannot be had. */

@@ -100,13 +100,13 @@ final class EmissionReducer implements Reducer {
           Tallies.Tally tally = cursor.add(zone, agent, emit);
           counted(agent, emit, tally);
           if (tally != raised && raised != null) {
-            report(agent, raised);
+            report(agent, raised, run.first().seq(), run.last().seq());
           }
           raised = tally;
         }
       }
       if (raised != null) {
-        report(agent, raised);
+        report(agent, raised, run.first().seq(), run.last().seq());
       }
     }
 
@@ -123,8 +123,8 @@ final class EmissionReducer implements Reducer {
     }
   }
 
-  private void report(int agent, Tallies.Tally tally) {
-    subtotals.invalidate(agent, tally.second);
+  private void report(int agent, Tallies.Tally tally, long firstSeq, long lastSeq) {
+    subtotals.invalidate(agent, tally.second, firstSeq, lastSeq);
     latestSecond = Math.max(latestSecond, tally.second);
     sink.fact(
         new SquadTotal(rule.index(), tally.zone, squad, tally.second, tally.total, tally.large));
@@ -146,7 +146,7 @@ final class EmissionReducer implements Reducer {
       if (wanted.test(zone)) {
         Tallies.Tally tally = tallies.add(zone, agent, event);
         counted(agent, event, tally);
-        report(agent, tally);
+        report(agent, tally, event.seq(), event.seq());
       }
     }
     for (int zone : rule.zonesBeside(event)) {
@@ -170,7 +170,7 @@ final class EmissionReducer implements Reducer {
   @Override
   public EventResponse respondTo(EventRequest eventRequest, FoldedEvents folded) {
     EventResponse whole =
-        tallies.knowsEventsFrom(eventRequest.fromMs() / 1000)
+        isInMemory(eventRequest, folded)
             ? tallies.respondTo(eventRequest, squad, folded)
             : subtotals.respondTo(eventRequest, squad, folded.members(), folded);
     return whole.eventBytes() <= EventResponse.MOST_EVENT_BYTES
@@ -180,9 +180,21 @@ final class EmissionReducer implements Reducer {
 
   @Override
   public Reading prepare(EventRequest eventRequest, FoldedEvents folded) {
-    return tallies.knowsEventsFrom(eventRequest.fromMs() / 1000)
+    return isInMemory(eventRequest, folded)
         ? Reading.DONE
         : subtotals.prepare(eventRequest, folded);
+  }
+
+  private boolean isInMemory(EventRequest eventRequest, FoldedEvents folded) {
+    return !subtotals.isAheadOf(folded) && tallies.knowsEventsFrom(eventRequest.fromMs() / 1000);
+  }
+
+  /** A shorter lookback is among the first events that a new fold takes. */
+  @Override
+  public void inherit(Reducer dropped, FoldedEvents folded) {
+    if (rule.lookbackSeconds() > MOST_LOOKBACK_SECONDS) {
+      subtotals.inherit(((EmissionReducer) dropped).subtotals, folded);
+    }
   }
 
   @Override

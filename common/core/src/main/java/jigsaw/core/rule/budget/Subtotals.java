@@ -14,6 +14,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.rule.Amounts;
@@ -52,6 +53,12 @@ final class Subtotals {
   /** The least recently used first. */
   private final SequencedMap<Span, Sums> spans = new LinkedHashMap<>();
 
+  /**
+   * By agent, the events that a dropped fold had. The sums count them as well as those that are
+   * folded here, so folding them again undoes no sum.
+   */
+  private final Map<Integer, RangeSet> inherited = new TreeMap<>();
+
   private long eventsRead;
 
   Subtotals(BudgetRule rule) {
@@ -66,9 +73,35 @@ final class Subtotals {
     mostSpans = 3 * (lookback / longSpan + Math.min(lookback, 2 * longSpan) / MINUTE + 2);
   }
 
-  /** The agent has a new emission in that second. */
-  void invalidate(int agent, long second) {
-    if (!spans.isEmpty()) {
+  /** Takes over the sums of a dropped fold, for the agents whose events are all stored here. */
+  void inherit(Subtotals dropped, Reducer.FoldedEvents folded) {
+    for (int agent : folded.members()) {
+      RangeSet counted = folded.with(dropped.inherited).of(agent);
+      if (folded.holds(agent, counted)) {
+        inherited.put(agent, counted);
+      }
+    }
+    dropped.spans.values().forEach(sums -> sums.byAgent().keySet().retainAll(inherited.keySet()));
+    spans.putAll(dropped.spans);
+  }
+
+  /** Whether some sums still count events that are not folded here. */
+  boolean isAheadOf(Reducer.FoldedEvents folded) {
+    if (!inherited.isEmpty()) {
+      inherited.keySet().retainAll(folded.members());
+      inherited.entrySet().removeIf(own -> own.getValue().minus(folded.of(own.getKey())).isEmpty());
+    }
+    return !inherited.isEmpty();
+  }
+
+  private Reducer.FoldedEvents counted(Reducer.FoldedEvents folded) {
+    return isAheadOf(folded) ? folded.with(inherited) : folded;
+  }
+
+  /** The agent has an emission in that second, among the events with those numbers. */
+  void invalidate(int agent, long second, long firstSeq, long lastSeq) {
+    RangeSet counted = inherited.isEmpty() ? null : inherited.get(agent);
+    if (!spans.isEmpty() && (counted == null || !counted.containsAll(firstSeq, lastSeq))) {
       invalidate(agent, second, MINUTE);
       invalidate(agent, second, longSpan);
     }
@@ -94,6 +127,7 @@ final class Subtotals {
             .filter(held -> held.getKey().from() * 1000 > held.getValue().expiredThroughMs())
             .toList(),
         (held, to) -> write(held.getValue(), to.varint(held.getKey().from())));
+    out.list(inherited.entrySet(), (own, to) -> own.getValue().write(to.varint(own.getKey())));
   }
 
   private static void write(Sums sums, ByteWriter out) {
@@ -118,6 +152,9 @@ final class Subtotals {
         sums.byAgent().put(agent, own);
       }
       spans.putLast(new Span(from, from + longSpan), sums);
+    }
+    for (int left = in.count(); left > 0; left--) {
+      inherited.put(in.index(), RangeSet.read(in));
     }
   }
 
@@ -149,7 +186,8 @@ final class Subtotals {
   }
 
   EventResponse respondTo(
-      EventRequest eventRequest, int squad, List<Integer> agents, Reducer.FoldedEvents folded) {
+      EventRequest eventRequest, int squad, List<Integer> agents, Reducer.FoldedEvents own) {
+    Reducer.FoldedEvents folded = counted(own);
     Tallies.Tally total = new Tallies.Tally(0);
     boolean whole = folded.isWhole();
     long expiredThroughMs = folded.expiredThroughMs();
@@ -272,7 +310,7 @@ final class Subtotals {
     Pass(List<Span> wanted, int zone, Reducer.FoldedEvents folded) {
       this.wanted = wanted;
       this.zone = zone;
-      this.folded = folded;
+      this.folded = counted(folded);
     }
 
     @Override

@@ -7,9 +7,12 @@ it could not prove a breach that a sound agent of that squad had made alone.
 
 **Cause.** An answer names each agent's events from its first emission to its last, in one range between any two holes.
 
-**Fix.** An answer that would not fit names only as many agents as do, by amount for each byte, and adds up only theirs.
+**Fix.** An answer that would not fit first leaves out the ranges that hold no emission in the zone. Then it names only as many agents as fit, by amount for each byte, and adds up only theirs.
 
-**Test.** `LongLookbackTest.logsThatAreFullOfHolesDoNotSwellAnAnswerBeyondWhatAShardTakes`, seen to fail. Not run on real processes.
+**Test.** `LongLookbackTest.logsThatAreFullOfHolesDoNotSwellAnAnswerBeyondWhatAShardTakes` and `aBreachThatNeedsAllThoseLogsIsProvedToo`, both seen to fail. Not run on real processes.
 
-**Cost.** Such an answer is read from the disk, twice. A breach whose proof itself needs over 1 MiB of one squad's ranges, about 150,000 holes, stays Unknown
-until some are filled.
+**Cost.** The spans with holes are read from the disk for each such answer, on the stripe's loop. After a million events it trims no further agent.
+
+**What is left.** A breach that needs emissions from over about 150,000 separate ranges of one squad stays Unknown until some holes are filled
+(`soIsOneThatNeedsAnEmissionFromBetweenEveryTwoHoles`, expected to fail). A larger answer was considered and not built. Every open window's record repeats its ranges, holes keep
+windows open, and a record must fit a message of 8 MiB. So two squads' larger answers could make a record that no member can send, which is worse than the wait.

@@ -40,6 +40,10 @@ public record EventResponse(
     return new ByteWriter().list(events, EventRange::write).size();
   }
 
+  public EventResponse naming(long otherAmount, List<EventRange> otherEvents) {
+    return new EventResponse(rule, place, window, squad, otherAmount, otherEvents, expired, toMs);
+  }
+
   public EventResponse ofWhatRemains() {
     return new EventResponse(rule, place, window, squad, amount, events, true, toMs);
   }

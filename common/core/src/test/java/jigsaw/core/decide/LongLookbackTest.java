@@ -6,6 +6,8 @@ import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.Amendment;
@@ -24,6 +26,7 @@ import jigsaw.core.verdict.EventRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -31,6 +34,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class LongLookbackTest {
   private static final int DAY = 86_400;
+  private static final int RANGES = 16_001;
+  private static final Map<Integer, EventResponse> ANSWERS = new ConcurrentHashMap<>();
 
   @Test
   void eachEventIsReadBackOnlyAFewTimes() {
@@ -184,34 +189,50 @@ class LongLookbackTest {
     assertThat(answer.events()).containsExactly(new EventRange(0, 1, 4));
   }
 
-  @Test
-  void logsThatAreFullOfHolesDoNotSwellAnAnswerBeyondWhatAShardTakes() {
-    EventResponse answer = answerWithLogsFullOfHoles();
+  @ParameterizedTest
+  @ValueSource(ints = {2, RANGES})
+  void logsThatAreFullOfHolesDoNotSwellAnAnswerBeyondWhatAShardTakes(int each) {
+    EventResponse answer = answerWithLogsFullOfHoles(each);
 
     ByteWriter out = new ByteWriter();
     answer.write(out);
     assertThat(out.size()).isLessThan(1 << 20);
     assertThat(answer.events()).contains(new EventRange(0, 1, 1));
     long named = answer.events().stream().map(EventRange::agent).distinct().count();
-    assertThat(answer.amount()).isEqualTo(100 + 2 * (named - 1));
+    assertThat(answer.amount()).isEqualTo(100 + each * (named - 1));
+  }
+
+  @Test
+  void aBreachThatNeedsAllThoseLogsIsProvedToo() {
+    EventResponse answer = answerWithLogsFullOfHoles(2);
+
+    assertThat(answer.amount()).isEqualTo(100 + 2 * 19);
+    for (int agent = 1; agent <= 19; agent++) {
+      assertThat(answer.events())
+          .contains(new EventRange(agent, 1, 1), new EventRange(agent, 32_001, 32_001));
+    }
   }
 
   @Test
   @ExpectedToFail(value = "an answer travels in one message", withExceptions = AssertionError.class)
-  void aBreachThatNeedsAllThoseLogsIsProvedToo() {
-    assertThat(answerWithLogsFullOfHoles().amount()).isEqualTo(100 + 2 * 19);
+  void soIsOneThatNeedsAnEmissionFromBetweenEveryTwoHoles() {
+    assertThat(answerWithLogsFullOfHoles(RANGES).amount()).isEqualTo(100 + RANGES * 19);
   }
 
-  /** One agent has emitted 100, and 19 have emitted 2 each around 16,000 holes. */
-  private static EventResponse answerWithLogsFullOfHoles() {
+  /** One agent has emitted 100, and 19 have each emitted 1 so many times, around 16,000 holes. */
+  private static EventResponse answerWithLogsFullOfHoles(int each) {
+    return ANSWERS.computeIfAbsent(each, LongLookbackTest::askLogsFullOfHoles);
+  }
+
+  private static EventResponse askLogsFullOfHoles(int each) {
     List<AgentSpec> agents = IntStream.range(0, 20).mapToObj(n -> Field.agent("a" + n, 0)).toList();
     ScriptedShard shard = new ScriptedShard(budget(100, 60).withAgents(agents));
-    int last = 32_001;
+    int last = 2 * RANGES - 1;
+    int apart = (last - 1) / (each - 1);
     for (int agent = 1; agent < agents.size(); agent++) {
       for (int seq = 1; seq <= last; seq++) {
         Event emit = Event.emit(at(1), lat(0), lon(0), 1);
-        shard.recordOnly(
-            agent, seq % (last - 1) == 1 ? emit : Event.position(at(1), lat(0), lon(0)));
+        shard.recordOnly(agent, seq % apart == 1 ? emit : Event.position(at(1), lat(0), lon(0)));
         if (seq % 2 == 1) {
           shard.deliver(agent, seq);
         }

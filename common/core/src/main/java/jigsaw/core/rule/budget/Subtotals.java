@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -19,6 +20,7 @@ import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Reducer;
+import jigsaw.core.verdict.EventRange;
 
 /**
  * Answers event requests from stored events. Requests are about almost the same lookback in every
@@ -30,6 +32,11 @@ final class Subtotals {
   private static final long LONGEST_SPAN = 3600;
   private static final int SPANS_IN_A_LOOKBACK = 64;
   private static final int STEP_EVENTS = 4096;
+
+  /**
+   * Trimming an answer holds up the stripe, so it takes no further agent after reading this many.
+   */
+  private static final int MOST_TRIMMING_EVENTS = 1 << 20;
 
   /** What a read costs besides its events. */
   private static final int READ_EVENTS = 64;
@@ -162,27 +169,86 @@ final class Subtotals {
     return spans.size();
   }
 
+  /** One agent's answer, and its size. */
+  private record Part(int agent, EventResponse own, int bytes) {
+    static final Comparator<Part> MOST_FOR_ITS_SIZE =
+        Comparator.comparingDouble(part -> -(double) part.own.amount() / part.bytes);
+
+    Part(int agent, EventResponse own) {
+      this(agent, own, own.eventBytes());
+    }
+  }
+
   /**
-   * An answer of as many agents as fit, those first that prove most for their size. Any part of a
-   * total is sound, so logs that are full of holes hide no other's emissions.
+   * An answer that fits a message. It first leaves out ranges that hold no emission, and then the
+   * agents that prove least for their size. Any part of a total is sound, so logs that are full of
+   * holes hide no other's emissions.
    */
   EventResponse respondInPart(EventRequest eventRequest, int squad, Reducer.FoldedEvents folded) {
-    record Part(int agent, long amount, int bytes) {}
     List<Part> parts = new ArrayList<>();
     for (int agent : folded.members()) {
-      EventResponse own = respondTo(eventRequest, squad, List.of(agent), folded);
-      parts.add(new Part(agent, own.amount(), own.eventBytes()));
+      parts.add(new Part(agent, respondTo(eventRequest, squad, List.of(agent), folded)));
     }
-    parts.sort(Comparator.comparingDouble(part -> -(double) part.amount / part.bytes));
-    List<Integer> named = new ArrayList<>();
+    parts.sort(Part.MOST_FOR_ITS_SIZE);
+    long excess = parts.stream().mapToLong(Part::bytes).sum() - EventResponse.MOST_EVENT_BYTES;
+    long limit = eventsRead + MOST_TRIMMING_EVENTS;
+    for (int i = parts.size() - 1; i >= 0 && excess > 0 && eventsRead < limit; i--) {
+      Part trimmed = trimmed(parts.get(i), eventRequest, counted(folded));
+      excess -= parts.set(i, trimmed).bytes - trimmed.bytes;
+    }
+    parts.sort(Part.MOST_FOR_ITS_SIZE);
+    List<EventRange> events = new ArrayList<>();
+    long amount = 0;
     int room = EventResponse.MOST_EVENT_BYTES;
     for (Part part : parts) {
       if (part.bytes <= room) {
         room -= part.bytes;
-        named.add(part.agent);
+        amount = Amounts.plus(amount, part.own.amount());
+        events.addAll(part.own.events());
       }
     }
-    return respondTo(eventRequest, squad, named, folded);
+    return parts.getFirst().own.naming(amount, EventRange.joined(events));
+  }
+
+  /** Only the ranges that hold its emissions. It reads the spans that have a hole among those. */
+  private Part trimmed(Part part, EventRequest eventRequest, Reducer.FoldedEvents folded) {
+    int zone = eventRequest.place();
+    RangeSet numbers = folded.of(part.agent);
+    RangeSet needed = new RangeSet();
+    long[] amount = {0};
+    for (Span span : spansOf(eventRequest)) {
+      Sums held = spans.get(span);
+      long[] sums = held == null ? null : held.byAgent().get(part.agent);
+      if (sums != null && tellsOf(sums, zone)) {
+        int at = indexOf(sums, zone);
+        if (at < 0) {
+          continue;
+        }
+        if (numbers.containsAll(sums[at + 2], sums[at + 3])) {
+          amount[0] = Amounts.plus(amount[0], sums[at + 1]);
+          needed.add(sums[at + 2], sums[at + 3]);
+          continue;
+        }
+      }
+      scan(
+          part.agent,
+          span,
+          folded,
+          (event, itsZone) -> {
+            if (itsZone == zone) {
+              amount[0] = Amounts.plus(amount[0], event.value());
+              needed.add(event.seq(), event.seq());
+            }
+          });
+    }
+    List<EventRange> events =
+        part.own.events().stream()
+            .filter(one -> needed.intersects(one.first(), one.last()))
+            .toList();
+    // A scan misses what awaits its repair.
+    return amount[0] == part.own.amount()
+        ? new Part(part.agent, part.own.naming(amount[0], events))
+        : part;
   }
 
   EventResponse respondTo(
@@ -201,14 +267,23 @@ final class Subtotals {
             known.put(agent, sums);
           }
         }
-        for (int at = 1; at < sums.length; at += 4) {
-          if (sums[at] == eventRequest.place()) {
-            total.add(agent, sums[at + 1], sums[at + 2], sums[at + 3]);
-          }
+        int at = indexOf(sums, eventRequest.place());
+        if (at >= 0) {
+          total.add(agent, sums[at + 1], sums[at + 2], sums[at + 3]);
         }
       }
     }
     return total.eventResponse(eventRequest, squad, folded);
+  }
+
+  /** Where the zone's sum begins, or -1. */
+  private static int indexOf(long[] sums, int zone) {
+    for (int at = 1; at < sums.length; at += 4) {
+      if (sums[at] == zone) {
+        return at;
+      }
+    }
+    return -1;
   }
 
   private static boolean tellsOf(long[] sums, int zone) {
@@ -271,8 +346,8 @@ final class Subtotals {
     return held.byAgent();
   }
 
-  private long[] read(int agent, Span span, Reducer.FoldedEvents folded) {
-    Map<Integer, long[]> byZone = new TreeMap<>();
+  /** Gives each of the agent's emissions in the span, with each zone that holds it. */
+  private void scan(int agent, Span span, Reducer.FoldedEvents folded, ObjIntConsumer<Event> each) {
     eventsRead += READ_EVENTS;
     folded.scan(
         agent,
@@ -283,14 +358,24 @@ final class Subtotals {
           for (Event event : batch.events()) {
             if (event.timeMs() >= span.from() * 1000 && event.timeMs() < span.to() * 1000) {
               for (int zone : rule.zonesOf(event)) {
-                long[] sum =
-                    byZone.computeIfAbsent(zone, key -> new long[] {key, 0, Long.MAX_VALUE, 0});
-                sum[1] = Amounts.plus(sum[1], event.value());
-                sum[2] = Math.min(sum[2], event.seq());
-                sum[3] = Math.max(sum[3], event.seq());
+                each.accept(event, zone);
               }
             }
           }
+        });
+  }
+
+  private long[] read(int agent, Span span, Reducer.FoldedEvents folded) {
+    Map<Integer, long[]> byZone = new TreeMap<>();
+    scan(
+        agent,
+        span,
+        folded,
+        (event, zone) -> {
+          long[] sum = byZone.computeIfAbsent(zone, key -> new long[] {key, 0, Long.MAX_VALUE, 0});
+          sum[1] = Amounts.plus(sum[1], event.value());
+          sum[2] = Math.min(sum[2], event.seq());
+          sum[3] = Math.max(sum[3], event.seq());
         });
     return byZone.isEmpty()
         ? inNoZone

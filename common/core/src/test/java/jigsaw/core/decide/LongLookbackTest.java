@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.rule.Reducer;
@@ -187,6 +190,42 @@ class LongLookbackTest {
     EventResponse answer = shard.foldOf(0).respondTo(request);
     assertThat(answer.amount()).isEqualTo(2 + 4 + 8 + 16);
     assertThat(answer.events()).containsExactly(new EventRange(0, 1, 4));
+  }
+
+  @Test
+  void throughAnyDropsAndTakeoversAnAnswerIsOfAllThatWasEverFolded() {
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      ScriptedShard shard = new ScriptedShard(budget(1_000_000, 3600));
+      IntStream.rangeClosed(1, 50)
+          .forEach(seq -> shard.recordOnly(0, Event.emit(at(80L * seq), lat(0), lon(0), seq)));
+      RangeSet ever = new RangeSet();
+      for (int step = 0; step < 200; step++) {
+        switch (random.nextInt(30)) {
+          case 0 -> shard.dropFolds();
+          case 1 -> shard.restart();
+          case 2 -> shard.foldOf(0).readAhead().step();
+          case 3, 4, 5 -> assertNamesAll(ever, shard, random.nextInt(1000));
+          default -> {
+            int seq = 1 + random.nextInt(50);
+            shard.deliver(0, seq);
+            ever.add(seq, seq);
+          }
+        }
+      }
+    }
+  }
+
+  /** Event n is an emission of n at second 80 n. */
+  private static void assertNamesAll(RangeSet ever, ScriptedShard shard, int from) {
+    EventResponse answer =
+        shard.foldOf(0).respondTo(new EventRequest(0, 0, 0, at(from), at(from + 3600), List.of(0)));
+    RangeSet due = ever.within(Math.ceilDiv(from, 80), (from + 3599) / 80);
+    RangeSet named = new RangeSet();
+    answer.events().forEach(range -> named.add(range.first(), range.last()));
+    assertThat(named).isEqualTo(due);
+    assertThat(answer.amount())
+        .isEqualTo(LongStream.rangeClosed(1, 50).filter(due::contains).sum());
   }
 
   @ParameterizedTest

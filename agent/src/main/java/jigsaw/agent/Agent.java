@@ -160,7 +160,8 @@ public final class Agent {
     boolean wasSure = time.isSure();
     Receipt receipt = time.take(line);
     noteRoom(receipt.equals(Receipt.FULL));
-    if (hasStagedLines()) {
+    // What is known of a refused line must outlast a kill too.
+    if (hasStagedLines() || receipt.equals(Receipt.FULL)) {
       // A robot often cuts its power right after an off.
       stagedAlarm.ringWithin(line.event().type() == EventType.OFF ? 0 : STAGED_SYNC_MS);
     }

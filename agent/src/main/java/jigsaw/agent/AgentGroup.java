@@ -120,6 +120,7 @@ public final class AgentGroup {
   public void close(Runnable closed) {
     agents.forEach(Agent::close);
     spool.close(
+        () -> agents.forEach(agent -> agent.spoolStopped(true)),
         () -> {
           agents.forEach(agent -> agent.spoolStopped(true));
           closed.run();

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.EventType;
 
 /**
  * Reads the lines that waited, once the cluster's time is known, and gives each the interval in
@@ -201,7 +202,13 @@ final class Dating {
   /** A line that was late when it came may lie as far before the log's floor. */
   private Line undated(Line line, long ageMs) {
     long lateMs = ageMs + line.timing().spreadMs();
-    return line.shifted(terms.startMs - line.timeMs())
+    // It came before the start, and so did the part of a blind that was over by then.
+    long overMs =
+        line.event().type() == EventType.BLIND
+            ? Math.min(ageMs, Math.max(0, line.event().value() - line.timeMs()))
+            : 0;
+    return line.shifted(terms.startMs - line.timeMs() - overMs)
+        .at(terms.startMs)
         .spread(terms.startMs - terms.floorMs + (lateMs > RobotClock.SLACK_MS ? lateMs : 0));
   }
 

@@ -93,7 +93,8 @@ final class OffPromise {
   /** A line of that time or later may have ended it. */
   void end(long timeMs) {
     LastOff off = last();
-    if (off.lasts()) {
+    // The first line to end it need not be the earliest.
+    if (off.lasts() || timeMs < off.coversMs()) {
       set(off.covering(Math.min(off.coversMs(), timeMs), false));
       log.retract(Math.max(timeMs, log.floorMs()));
     }

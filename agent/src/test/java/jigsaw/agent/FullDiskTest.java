@@ -2,11 +2,13 @@ package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +67,51 @@ class FullDiskTest {
     robot.world.runFor(1000);
 
     assertThat(robot.tell(robot.picture(0)).refusal()).isNull();
+  }
+
+  @Test
+  void aStopWithNoRoomForItsSnapshotKeepsTheLastLines() {
+    robot.work(20, robot::numbered);
+    robot.rig.robot.disk().leaveFree(0);
+    List<Receipt> answers = new ArrayList<>();
+    robot.rig.post(robot.numbered(robot.picture(5000)), answers::add);
+    robot.restart(100, true);
+    robot.rig.robot.disk().mend();
+    robot.work(30, robot::numbered);
+
+    assertThat(answers).singleElement().matches(receipt -> receipt.refusal() == null);
+    assertThat(robot.squad.events.values())
+        .map(LateRecord::unwrapped)
+        .filteredOn(event -> event.type() == EventType.COLLECT)
+        .hasSize(1);
+  }
+
+  @Test
+  void aLateLineThatFoundNoRoomIsDoubtAfterAKill() {
+    robot.work(20, robot::numbered);
+    long takenMs = robot.world.wallMs() - 10_000;
+    robot.squad.refusing.addAll(List.of(0, 1, 2));
+    robot.rig.robot.radio().reset();
+    robot.rig.robot.disk().leaveFree(1 << 20);
+    for (int i = 0; i < 10_000 && robot.tell(robot.position(0)).refusal() == null; i++) {
+      robot.world.runFor(9);
+    }
+    robot.world.runFor(3000);
+    Line late = robot.numbered(robot.picture(robot.world.wallMs() - takenMs));
+    assertThat(robot.tell(late)).isEqualTo(Receipt.FULL);
+    robot.world.runFor(500);
+    robot.restart(100, false);
+    robot.rig.robot.disk().mend();
+    robot.squad.refusing.clear();
+    robot.work(60, robot::numbered);
+
+    assertThat(robot.squad.events.values())
+        .map(LateRecord::unwrapped)
+        .anyMatch(
+            event ->
+                event.type() == EventType.BLIND
+                    && event.timeMs() <= takenMs + 100
+                    && takenMs < event.value());
   }
 
   private void leaveRange(boolean hadTheTime) {

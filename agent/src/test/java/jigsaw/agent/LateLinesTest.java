@@ -170,6 +170,24 @@ class LateLinesTest {
         .matches(record -> record.answer() == Answer.CLEAR && record.evidence() == Evidence.LOST);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20_000})
+  void aBlindThatCannotBeDatedReachesNoFurtherAheadThanItDid(long aheadMs) {
+    robot.work(70);
+    robot.squad.refusing.addAll(List.of(0, 1, 2));
+    robot.reboot(1000, 0);
+    long nowMs = robot.rig.systemMs();
+    robot.tell(Line.of(Event.blind(nowMs - 60_000, 0, 0, nowMs + aheadMs, Concerns.COLLECT)));
+    robot.world.runFor(1000);
+    robot.reboot(1000, 0);
+    long startedMs = robot.world.wallMs();
+    robot.squad.refusing.clear();
+    robot.work(90);
+
+    assertThat(robot.doubtsPictureAt(startedMs + aheadMs - 1000)).isTrue();
+    assertThat(robot.doubtsPictureAt(startedMs + aheadMs + 5000)).isFalse();
+  }
+
   private List<Event> late() {
     return robot.squad.events.values().stream()
         .map(LateRecord::heldBy)

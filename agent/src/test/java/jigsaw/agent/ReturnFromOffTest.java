@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,5 +51,24 @@ class ReturnFromOffTest {
           .containsExactly(takenMs);
     }
     robot.squad.assertSealed();
+  }
+
+  @Test
+  void aReturnThatASlowerFeedDatesEarlierEndsWhatTheOffExcuses() {
+    LineRig robot = new LineRig();
+    robot.tell(robot.alive().numbered("camera", 0).concerning(Concerns.COLLECT));
+    robot.work(5, line -> robot.numbered(line).concerning(Concerns.POSITION));
+    robot.tell(robot.numbered(robot.off(Event.NO_UNTIL)));
+    robot.world.runFor(10_000);
+    long emittedMs = robot.world.wallMs() - 2000;
+    robot.tell(robot.picture(0).numbered("camera", 1));
+    robot.tell(robot.numbered(robot.position(4000)));
+    robot.work(5, robot::numbered);
+    robot.tell(robot.alive().numbered("camera", 1));
+    robot.world.runFor(2000);
+
+    assertThat(robot.squad.blinds())
+        .filteredOn(blind -> Concerns.of(blind).emissions())
+        .anyMatch(blind -> blind.timeMs() <= emittedMs && emittedMs < blind.value());
   }
 }

@@ -298,9 +298,14 @@ public final class Spool {
     }
   }
 
-  /** Stores everything, with what is acknowledged and marked complete, then runs the task. */
-  public void close(Runnable closed) {
+  /**
+   * Stores everything, with what is acknowledged and marked complete, then runs {@code closed}. A
+   * robot's disk may have no room for that, so its log first takes what was appended, and {@code
+   * logged} runs if it has.
+   */
+  public void close(Runnable logged, Runnable closed) {
     boolean healthy = !stopped;
+    byte[] block = unwritten.toBytes();
     stop();
     storeReleased();
     Supplier<byte[]> snapshot = SpoolFormat.snapshot(mission, logs);
@@ -310,6 +315,9 @@ public final class Spool {
         () ->
             compactor.execute(
                 () -> {
+                  if (healthy && room != null && files.appendIfPossible(block)) {
+                    loop.execute(logged);
+                  }
                   attempt(files::closeLog);
                   if (healthy) {
                     attempt(() -> files.writeSnapshot(next, snapshot.get()));

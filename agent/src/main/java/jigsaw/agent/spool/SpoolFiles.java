@@ -1,5 +1,6 @@
 package jigsaw.agent.spool;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableSet;
@@ -39,6 +40,9 @@ final class SpoolFiles {
   private final boolean notesSyncs;
   private long writtenBytes;
   private long allocatedBytes;
+
+  /** Whether the last change to the log has succeeded. */
+  private boolean whole;
 
   /** If it notes syncs, each append takes two, and no damage to a log passes for a torn write. */
   SpoolFiles(Disk disk, boolean notesSyncs) {
@@ -99,6 +103,7 @@ final class SpoolFiles {
   }
 
   void startLog(long generation) {
+    whole = false;
     closeLog();
     log = disk.open(LOG + generation);
     if (notesSyncs) {
@@ -108,11 +113,13 @@ final class SpoolFiles {
     disk.syncFolder();
     writtenBytes = 0;
     allocatedBytes = 0;
+    whole = true;
   }
 
   /** Durable on return. */
   void append(byte[] content) {
     DiskFile file = Objects.requireNonNull(log);
+    whole = false;
     ByteBuffer block = Blocks.frame(content);
     long end = writtenBytes + block.remaining();
     file.write(writtenBytes, block);
@@ -127,6 +134,19 @@ final class SpoolFiles {
     if (synced != null) {
       synced.write(0, Blocks.frame(new ByteWriter().int64(end).toBytes()));
       synced.sync();
+    }
+    whole = true;
+  }
+
+  /** Returns whether that and all before it is durable. Nothing may follow a failed write. */
+  boolean appendIfPossible(byte[] content) {
+    try {
+      if (whole && content.length > 0) {
+        append(content);
+      }
+      return whole;
+    } catch (UncheckedIOException _) {
+      return false;
     }
   }
 

@@ -59,6 +59,7 @@ public final class MavlinkFeed {
   private @Nullable SocketAddress vehicleAddress;
   private long askedMs = Long.MIN_VALUE;
   private Concerns reported = Concerns.ALL;
+  private boolean begun;
   private long recorded;
   private long refused;
 
@@ -192,10 +193,19 @@ public final class MavlinkFeed {
         (id, vehicle) -> {
           vehicle.carry(carried);
           List<Event> events = vehicle.release(nowMs);
-          if (id == system) {
+          if (id == system && !events.isEmpty()) {
+            doubtTheUnheard(carried, events.getFirst().timeMs());
             events.forEach(this::record);
           }
         });
+  }
+
+  /** A pipe keeps what is written before it is read, but a link loses it. */
+  private void doubtTheUnheard(LiveVehicle.Cameras carried, long firstMs) {
+    if (!begun && !carried.carried().isEmpty()) {
+      tell(Line.of(Line.Kind.LOST, toClock.applyAsLong(firstMs) - sleptMs.getAsLong()));
+    }
+    begun = true;
   }
 
   private void tellOfDoubt(LiveVehicle.Cameras carried) {
@@ -212,15 +222,19 @@ public final class MavlinkFeed {
   }
 
   private void record(Event event) {
+    long lagMs = sleptMs.getAsLong();
+    Line line = Line.of(EventTimes.moved(event, ms -> toClock.applyAsLong(ms) - lagMs));
+    boolean taken = tell(line.concerning(reported));
+    recorded += taken ? 1 : 0;
+    refused += taken ? 0 : 1;
+  }
+
+  /** The library reports a refusal's cause, and records the span as blind. */
+  private boolean tell(Line line) {
     try {
-      long lagMs = sleptMs.getAsLong();
-      Line line = Line.of(EventTimes.moved(event, ms -> toClock.applyAsLong(ms) - lagMs));
-      boolean taken = recorder.apply(line.concerning(reported)).refusal() == null;
-      // The library reports a refusal's cause, and records the span as blind.
-      recorded += taken ? 1 : 0;
-      refused += taken ? 0 : 1;
+      return recorder.apply(line).refusal() == null;
     } catch (NotRecordedException _) {
-      refused++;
+      return false;
     }
   }
 }

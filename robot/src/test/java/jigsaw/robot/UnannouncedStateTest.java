@@ -5,7 +5,9 @@ import static jigsaw.robot.SimVehicle.CAMERA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.dronefleet.mavlink.common.MavCmd;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -13,6 +15,7 @@ import jigsaw.agent.Receipt;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.LiveVehicle;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,6 +192,96 @@ class UnannouncedStateTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPositionFromBeforeTheReceiversFirstWordIsNoFix(boolean hasFixByThen) {
+    Trip trip = new Trip(CAMERA);
+    trip.vehicle.hasFix = false;
+    trip.asks = false;
+    trip.fly(500);
+    trip.vehicle.hasFix = hasFixByThen;
+    trip.asks = true;
+    trip.fly(10_000);
+
+    assertThat(trip.events)
+        .filteredOn(one -> one.timeMs() < START_MS + 500)
+        .isNotEmpty()
+        .noneMatch(Event::hasFix);
+    assertThat(trip.after(2000)).isNotEmpty().allMatch(one -> one.hasFix() == hasFixByThen);
+  }
+
+  @Test
+  void positionsThatWereBelievedAreDoubtThoughALateFirstWordHasAFix() {
+    Trip trip = new Trip(CAMERA);
+    trip.asks = false;
+    trip.fly(6000);
+    trip.asks = true;
+    trip.fly(10_000);
+
+    assertThat(LongStream.range(START_MS, START_MS + 6000))
+        .allMatch(
+            ms ->
+                trip.events.stream()
+                    .anyMatch(
+                        one -> one.hidesPosition() && one.timeMs() <= ms && ms < one.value()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 600, 1100, 1600, 2100})
+  void aDeadLinkLetsNothingPassAPictureThatIsStillToBeReported(int diesAfterMs) {
+    Trip trip = new Trip(CAMERA);
+    trip.answerBetweenHeartbeats();
+    trip.fly(13_200);
+    var _ = trip.vehicle.shoot(trip.place());
+    trip.fly(diesAfterMs);
+
+    // The agent may be killed at any step.
+    for (long ms = 0; ms < 15_000; ms += STEP_MS) {
+      trip.hearNothing(STEP_MS);
+      if (!trip.after(14_700).isEmpty()) {
+        trip.assertImageryShows(14_700, 14_700);
+      }
+    }
+    assertThat(trip.after(14_700)).isNotEmpty();
+  }
+
+  @Test
+  void aRebootHidesNoPictureThatWasStillToBeReported() {
+    Trip trip = new Trip(CAMERA);
+    trip.answerBetweenHeartbeats();
+    trip.fly(13_200);
+    var _ = trip.vehicle.shoot(trip.place());
+    trip.fly(600);
+    trip.hearNothing(4000);
+    trip.vehicle.reboot();
+    trip.fly(15_000);
+
+    trip.assertImageryShows(14_700, 14_700);
+  }
+
+  @Test
+  void aRebootInAStallThatFollowsAnotherMovesNoPicture() {
+    Trip trip = new Trip(AUTOPILOT);
+    trip.fly(5000);
+    trip.vehicle.reboot();
+    trip.hearNothing(4000);
+    trip.fly(3500);
+    trip.stalls = true;
+    trip.fly(3000);
+    trip.vehicle.reboot();
+    trip.hearNothing(4500);
+    trip.fly(2000);
+    trip.stalls = false;
+    trip.fly(3000);
+    trip.vehicle.shoot(trip.place()).run();
+    trip.fly(15_000);
+
+    assertThat(trip.events)
+        .filteredOn(one -> one.type() == EventType.COLLECT)
+        .extracting(one -> one.timeMs() - START_MS)
+        .containsExactly(25_000L);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {AUTOPILOT, CAMERA})
   void aHealthyVehicleIsInNoDoubtThoughItsPicturesAreReportedLate(int camera) {
     Trip trip = new Trip(camera);
@@ -213,13 +306,16 @@ class UnannouncedStateTest {
   private static final class Trip {
     final List<Event> events = new ArrayList<>();
     final SimVehicle vehicle;
+    boolean asks = true;
+    boolean stalls;
+    private final Deque<Frame> stalled = new ArrayDeque<>();
     private final MavlinkFeed feed;
     private long nowMs = START_MS;
 
     Trip(int camera) {
       LiveVehicle.Cameras named =
           new LiveVehicle.Cameras("imagery", Set.of("imagery"), Set.of(camera));
-      MavlinkFeed heard =
+      feed =
           new MavlinkFeed(
               line -> Receipt.of(events.add(line.event()) ? 1 : 0),
               () -> nowMs,
@@ -227,8 +323,14 @@ class UnannouncedStateTest {
               1,
               () -> named,
               _ -> {});
-      feed = heard;
-      vehicle = new SimVehicle(camera, () -> nowMs, frame -> heard.take(frame, nowMs));
+      vehicle = new SimVehicle(camera, () -> nowMs, this::carry);
+    }
+
+    private void carry(Frame frame) {
+      stalled.add(frame);
+      while (!stalls && !stalled.isEmpty()) {
+        feed.take(stalled.remove(), nowMs);
+      }
     }
 
     Event place() {
@@ -239,7 +341,23 @@ class UnannouncedStateTest {
       for (long endMs = nowMs + forMs; nowMs < endMs; nowMs += STEP_MS) {
         vehicle.report(place());
         feed.release(nowMs);
-        feed.questionsDue(nowMs).forEach(vehicle::answer);
+        if (asks) {
+          feed.questionsDue(nowMs).forEach(vehicle::answer);
+        }
+      }
+    }
+
+    /** It takes 1.5 s. */
+    void answerBetweenHeartbeats() {
+      fly(500);
+      asks = false;
+      fly(1000);
+      asks = true;
+    }
+
+    void hearNothing(long forMs) {
+      for (long endMs = nowMs + forMs; nowMs < endMs; nowMs += STEP_MS) {
+        feed.release(nowMs);
       }
     }
 

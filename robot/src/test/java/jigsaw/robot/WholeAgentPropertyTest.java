@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Through any mix of faults and by any way in, no true breach ends as an unmarked Clear, an honest
@@ -34,7 +33,7 @@ class WholeAgentPropertyTest {
       longs = {
         17, 83, 139, 229, 262, 280, 369, 391, 569, 693, 1466, 1893, 3423, 3454, 4497, 6037, 8574,
         20384, 20869, 22150, 23325, 25003, 101317, 101697, 105769, 201005, 201017, 201516, 201767,
-        202361
+        202361, 410999, 412642, 413375, 502699, 506427, 507311, 510316, 512273, 518775, 525227
       })
   void aSeedThatFoundABugKeepsEveryPromise(long seed) {
     assertThat(brokenBy(seed)).isEmpty();
@@ -57,24 +56,6 @@ class WholeAgentPropertyTest {
   @Test
   void aLoneClientThatHasConnectedAgainGetsClear() {
     assertThat(StoryCheck.of(played(101137))).noneMatch(one -> one.startsWith("NEVER_CLEAR"));
-  }
-
-  @Test
-  @ExpectedToFail(value = "a fix is logged at a wrong place", withExceptions = AssertionError.class)
-  void seed410999KeepsEveryPromise() {
-    assertThat(brokenBy(410999)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(value = "a picture is lost with no doubt", withExceptions = AssertionError.class)
-  void seed412642KeepsEveryPromise() {
-    assertThat(brokenBy(412642)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(value = "a picture is lost with no doubt", withExceptions = AssertionError.class)
-  void seed413375KeepsEveryPromise() {
-    assertThat(brokenBy(413375)).isEmpty();
   }
 
   @Test

@@ -50,11 +50,18 @@ final class BootClock {
   private Epoch epoch;
   private GlobalPositionInt last;
   private long lastArrivalMs;
+  private long lastStepMs;
+  private int sequence;
+
+  /** Whether a packet's number has shown a loss or a boot since the last position. */
+  private boolean broken;
+
   private boolean stuck;
   private long lagMs;
   private long laggingSinceMs;
 
-  BootClock(GlobalPositionInt first, long arrivalMs) {
+  BootClock(GlobalPositionInt first, int sequence, long arrivalMs) {
+    this.sequence = sequence;
     epoch = new Epoch(arrivalMs, 0);
     last = first;
     advance(first, arrivalMs);
@@ -62,6 +69,12 @@ final class BootClock {
 
   Epoch epoch() {
     return epoch;
+  }
+
+  /** Takes each of the component's later frames, before any position in it is read. */
+  void follow(Frame frame) {
+    broken |= !frame.follows(sequence);
+    sequence = frame.sequence();
   }
 
   Reading read(GlobalPositionInt at, long arrivalMs) {
@@ -77,10 +90,13 @@ final class BootClock {
       lastArrivalMs = arrivalMs;
       return Reading.UNTIMED;
     }
+    // A stalled link goes on with the next number and time, however young the boot is.
+    boolean goesOn = !broken && stepMs > 0 && stepMs <= 2 * lastStepMs;
     // After a long silence, the new boot's time may already have passed the old one's.
     long sinceSentMs = Math.max(quietMs, arrivalMs - epoch.timeOf(last.timeBootMs()));
     boolean rebooted =
-        (stepMs < 0 ? sinceSentMs : quietMs) >= SHORTEST_REBOOT_MS
+        !goesOn
+            && (stepMs < 0 || broken ? sinceSentMs : quietMs) >= SHORTEST_REBOOT_MS
             && at.timeBootMs() <= sinceSentMs;
     if (stepMs < 0 || rebooted) {
       if (!rebooted && quietMs < LOST_MS && -stepMs < Repeats.MEMORY_MS) {
@@ -90,6 +106,7 @@ final class BootClock {
     } else if (stuck || (lagMs > LOST_MS && lastArrivalMs - laggingSinceMs > LOST_MS)) {
       epoch = new Epoch(arrivalMs, epoch.boots);
     }
+    lastStepMs = rebooted ? 0 : stepMs;
     advance(at, arrivalMs);
     return Reading.FRESH;
   }
@@ -106,5 +123,6 @@ final class BootClock {
     last = at;
     lastArrivalMs = arrivalMs;
     stuck = false;
+    broken = false;
   }
 }

@@ -85,10 +85,12 @@ final class Imagery {
   }
 
   /** Takes each frame, before all else. */
-  void beforeFrame(DatedFrame dated) {
-    if (recordings.hear(dated)) {
+  void beforeFrame(DatedFrame dated, List<Event> out) {
+    if (recordings.showsReboot(dated)) {
+      giveUp(out);
       streams.clear();
     }
+    recordings.hear(dated);
     if (latestMs == 0) {
       latestMs = dated.timeMs();
       placedMs = latestMs;
@@ -116,6 +118,23 @@ final class Imagery {
     }
     doubtSinceMs = goesOn ? Math.min(doubtSinceMs, latestMs) : NO_DOUBT;
     placedMs = isFilming() ? placedMs : latestMs;
+  }
+
+  /** The earliest time at which a later frame, or the lack of one, may put imagery in doubt. */
+  long unsettledMs() {
+    return Math.min(Math.min(unansweredMs(), doubtSinceMs), counts.owedSinceMs());
+  }
+
+  /** No answer will tell what the cameras have done since their last one. */
+  void giveUp(List<Event> out) {
+    if (unansweredMs() < latestMs) {
+      out.add(Event.blind(unansweredMs(), 0, 0, latestMs, Concerns.collect(kind)));
+      doubtedMs = latestMs;
+    }
+  }
+
+  private long unansweredMs() {
+    return Math.max(recordings.answeredMs(), doubtedMs);
   }
 
   private boolean isFilming() {

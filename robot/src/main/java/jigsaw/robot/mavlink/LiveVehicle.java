@@ -91,6 +91,7 @@ public final class LiveVehicle {
   }
 
   public void hear(Frame frame, long nowMs) {
+    vehicle.foresee(frame);
     timeline.hear(frame, nowMs);
   }
 
@@ -107,8 +108,12 @@ public final class LiveVehicle {
     long vehicleNowMs = latestMs + quietMs;
     long horizonMs = vehicleNowMs - (watch.isWatching() ? CAPTURE_DELAY_MS : REORDER_MS);
     long stepMs = quietMs > MAX_STALL_MS ? CaptureWatch.MAX_HOLD_MS : STEP_MS;
-    long limitMs =
-        watch.isWatching() ? vehicle.awaitedMs() : Math.min(latestMs, vehicle.awaitedMs());
+    long limitMs = Math.min(vehicle.awaitedMs(), watch.isWatching() ? Long.MAX_VALUE : latestMs);
+    if (quietMs > MAX_STALL_MS) {
+      vehicle.giveUp().forEach(watch::hold);
+    } else if (watch.isWatching()) {
+      limitMs = Math.min(limitMs, vehicle.unsettledMs());
+    }
     return watch.release(
         quietMs > MAX_STALL_MS ? vehicleNowMs : latestMs,
         Math.min(Math.floorDiv(horizonMs, stepMs) * stepMs, limitMs));

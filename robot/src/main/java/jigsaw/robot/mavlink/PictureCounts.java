@@ -123,6 +123,11 @@ final class PictureCounts {
     return gaps;
   }
 
+  /** The earliest time of a picture that is counted and still awaited, or Long.MAX_VALUE. */
+  long owedSinceMs() {
+    return owed.stream().mapToLong(each -> each.span.fromMs).min().orElse(Long.MAX_VALUE);
+  }
+
   private void tally(int component, long takenMs) {
     Tally tally = tallies.get(component);
     if (tally == null || takenMs <= tally.doubtedMs) {
@@ -139,6 +144,10 @@ final class PictureCounts {
         owed.removeIf(any -> any.pictures == 0);
         return;
       }
+    }
+    // A total since may have counted it, and then it must not stand for a picture still to come.
+    if (owed.stream().anyMatch(each -> each.component == component && takenMs < each.span.fromMs)) {
+      return;
     }
     tally.surplus++;
     tally.sinceTotal++;

@@ -118,6 +118,16 @@ final class Recordings {
     return sinceMs;
   }
 
+  /** The oldest last answer of the cameras that answer when asked, or Long.MAX_VALUE. */
+  long answeredMs() {
+    long oldestMs = Long.MAX_VALUE;
+    for (Camera camera : areAsked ? cameras.values() : List.<Camera>of()) {
+      oldestMs = camera.answersRegularly ? Math.min(oldestMs, camera.statusMs) : oldestMs;
+      oldestMs = camera.answersOfStreams ? Math.min(oldestMs, camera.streamRoundMs) : oldestMs;
+    }
+    return oldestMs;
+  }
+
   /** The earliest that the sender can have begun what it now tells of, if it tells when asked. */
   long unseenSinceMs(DatedFrame from) {
     Camera camera = cameras.get(from.frame().component());
@@ -203,12 +213,15 @@ final class Recordings {
     }
   }
 
-  /** Takes each frame, before its reports. Returns whether the vehicle has rebooted. */
-  boolean hear(DatedFrame dated) {
+  boolean showsReboot(DatedFrame dated) {
+    return dated.epoch() != null && dated.epoch().boots > boots;
+  }
+
+  /** Takes each frame, before its reports. */
+  void hear(DatedFrame dated) {
     Frame frame = dated.frame();
     nowMs = Math.max(nowMs, dated.timeMs());
-    boolean rebooted = dated.epoch() != null && dated.epoch().boots > boots;
-    if (rebooted) {
+    if (showsReboot(dated)) {
       boots++;
       cameras.replaceAll((_, _) -> new Camera());
       cameras.values().forEach(camera -> camera.streamUnheard = true);
@@ -225,7 +238,6 @@ final class Recordings {
       }
       heard(dated);
     }
-    return rebooted;
   }
 
   private void lost(Camera camera) {

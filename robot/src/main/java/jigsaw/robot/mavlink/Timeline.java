@@ -40,10 +40,15 @@ final class Timeline {
       return;
     }
     BootClock own = clocks.get(frame.component());
+    if (own != null) {
+      own.follow(frame);
+    }
     BootClock.Reading reading = null;
     if (frame.message() instanceof GlobalPositionInt at) {
       reading = own == null ? BootClock.Reading.FRESH : own.read(at, arrivalMs);
-      own = clocks.computeIfAbsent(frame.component(), _ -> new BootClock(at, arrivalMs));
+      own =
+          clocks.computeIfAbsent(
+              frame.component(), _ -> new BootClock(at, frame.sequence(), arrivalMs));
       latestClock = own;
     }
     BootClock clock = own != null ? own : latestClock;

@@ -21,6 +21,9 @@ final class Vehicle {
   /** A receiver that has spoken within this need not be asked. */
   private static final long STREAMED_MS = 900;
 
+  /** A log's first position may come a stream's period before its receiver's first word. */
+  private static final long FIRST_WORD_MS = 1000;
+
   private record Receiver(int component, int number) {}
 
   private record Quality(long timeMs, int fixType) {}
@@ -35,6 +38,7 @@ final class Vehicle {
   /** The first position that was taken for a fix before any receiver had spoken. */
   private long believedSinceMs = Long.MAX_VALUE;
 
+  private boolean expectsReceiver;
   private long latestMs;
 
   /** Each capture is a collection of this kind. */
@@ -43,12 +47,17 @@ final class Vehicle {
     imagery = new Imagery(kind, counts, namedCameras);
   }
 
+  /** Takes a frame as it arrives, before those that wait to be dated. */
+  void foresee(Frame frame) {
+    expectsReceiver |= frame.message() instanceof GpsRawInt || frame.message() instanceof Gps2Raw;
+  }
+
   List<Event> eventsOf(DatedFrame dated) {
     List<Event> events = new ArrayList<>();
     long timeMs = dated.timeMs();
     int component = dated.frame().component();
     latestMs = Math.max(latestMs, timeMs);
-    imagery.beforeFrame(dated);
+    imagery.beforeFrame(dated, events);
     switch (dated.frame().message()) {
       case GlobalPositionInt at when dated.reading() != BootClock.Reading.OLD -> {
         boolean stale = dated.reading() == BootClock.Reading.STALE;
@@ -86,7 +95,12 @@ final class Vehicle {
   }
 
   private void hear(Receiver receiver, Quality quality, List<Event> out) {
-    if (receivers.isEmpty() && quality.fixType() < FIX_2D && believedSinceMs <= quality.timeMs()) {
+    // A fix may only just have returned, so it says nothing of the estimates before it.
+    boolean vouches =
+        quality.fixType() >= FIX_2D
+            && !expectsReceiver
+            && quality.timeMs() - believedSinceMs <= FIRST_WORD_MS;
+    if (receivers.isEmpty() && !vouches && believedSinceMs <= quality.timeMs()) {
       out.add(Event.blind(believedSinceMs, 0, 0, quality.timeMs() + 1, Concerns.ALL));
     }
     receivers.put(receiver, quality);
@@ -102,7 +116,19 @@ final class Vehicle {
     return imagery.awaitedMs();
   }
 
-  /** Those events, and any doubt so far, when no frame is to be expected. */
+  /** The earliest time at which doubt may still have to begin, or Long.MAX_VALUE. */
+  long unsettledMs() {
+    return imagery.unsettledMs();
+  }
+
+  /** That doubt, when the link is taken for dead. */
+  List<Event> giveUp() {
+    List<Event> events = new ArrayList<>();
+    imagery.giveUp(events);
+    return events;
+  }
+
+  /** The awaited events, and any doubt so far, when no frame is to be expected. */
   List<Event> stopWaiting() {
     List<Event> events = new ArrayList<>();
     imagery.place(Long.MAX_VALUE, events);
@@ -125,7 +151,7 @@ final class Vehicle {
    * An autopilot goes on estimating after it loses its fix, so the receivers have the last word.
    */
   private boolean isFixed(long timeMs) {
-    return receivers.isEmpty() || fixType(timeMs) >= FIX_2D;
+    return (receivers.isEmpty() && !expectsReceiver) || fixType(timeMs) >= FIX_2D;
   }
 
   private int fixType(long timeMs) {

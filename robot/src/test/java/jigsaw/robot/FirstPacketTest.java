@@ -1,0 +1,47 @@
+package jigsaw.robot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import jigsaw.agent.AgentSettings;
+import jigsaw.agent.SimAgent;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.EventType;
+import jigsaw.robot.mavlink.LiveVehicle;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * An agent that runs before its mission has still heard nothing of a vehicle whose link is down.
+ */
+class FirstPacketTest {
+  @ParameterizedTest
+  @ValueSource(longs = {-3000, 2000})
+  void theMissionIsInDoubtUntilTheVehicleIsFirstHeard(long heardAfterMs) {
+    List<String> kinds = List.of(RobotTruth.IMAGERY);
+    SimAgent agent = new SimAgent(1, AgentSettings.DEFAULT, RobotTruth.mission(kinds));
+    LiveVehicle.Cameras cameras =
+        new LiveVehicle.Cameras(RobotTruth.IMAGERY, Set.copyOf(kinds), Set.of(SimVehicle.CAMERA));
+    MavlinkFeed feed =
+        new MavlinkFeed(
+            agent::tellSteady, agent::steadyMs, agent::sleptMs, 1, () -> cameras, _ -> {});
+    SimVehicle vehicle =
+        new SimVehicle(
+            SimVehicle.CAMERA, agent.world()::wallMs, frame -> feed.take(frame, feed.nowMs()));
+    for (; agent.world().wallMs() < RobotTruth.STARTS_MS + 15_000; agent.world().runFor(200)) {
+      if (agent.world().wallMs() >= RobotTruth.STARTS_MS + heardAfterMs) {
+        vehicle.report(RobotTruth.fix(0, 0));
+        feed.questionsDue(feed.nowMs()).forEach(vehicle::answer);
+      }
+      feed.release(feed.nowMs());
+    }
+
+    long shotMs = RobotTruth.STARTS_MS + 1000;
+    assertThat(agent.log())
+        .filteredOn(event -> event.type() == EventType.BLIND)
+        .filteredOn(blind -> Concerns.of(blind).collectionOf(RobotTruth.IMAGERY))
+        .filteredOn(blind -> blind.timeMs() <= shotMs && shotMs < blind.value())
+        .hasSize(heardAfterMs > 0 ? 1 : 0);
+  }
+}

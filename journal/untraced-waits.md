@@ -6,7 +6,7 @@
 | Seed 1701103691 (K44) | [Fixed](bugs/k44-stay-waits-for-no-marker.md) |
 | 2.6 s after a cut that follows another (K41) | [A cause that fits is fixed](bugs/healed-node-stays-suspect.md) |
 | Overload starves a squad (K47) | Not seen in one run of the case that failed; see below |
-| Late Violations after all nodes restart (K42) | Still so. Promise 4 assumes one faulty machine, and the README names the limit. Its cause is [the backlog's work](restart.md) |
+| Late Violations after all nodes restart (K42) | Still so. Promise 4 assumes one faulty machine, and the README names the limit. Its cause is [the backlog's work](bugs/k42-late-after-all-restart.md) |
 | Stalls around orders and moves (K50) | A failure in `JOINT` held acknowledgements for up to 5 s, which is [fixed](bugs/batch-waits-for-its-first-partner.md). The 2.6 s of one drain are **not traced**: they have no logs, and the standard load was not run again. Fenced windows wait only while the control group has lost two members |
 
 ## Seed 1800100048
@@ -27,4 +27,4 @@ Each is one run on four cores of a machine whose other cores were busy. The gene
 
 The judge passed both. In the first, 17% of the events were acknowledged by the end, and 9.6% of the worst squad's. A squad waited at most 7.05 s for an acknowledgement.
 In the second, the worst live wait was 24 s, which includes the outage. The late wait of 32 s was there again, and is still not traced. The double power loss with 30% of each
-core taken was not run: it needs about 20 cores. Neither has a test that is expected to fail, since simulated work takes no time.
+core taken was not run: it needs about 20 cores. Simulated work takes no time, so the restart's test counts work, and the overload has none.

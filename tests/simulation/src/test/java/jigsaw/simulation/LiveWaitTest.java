@@ -47,6 +47,19 @@ class LiveWaitTest {
     }
   }
 
+  /** The cells that were entered meanwhile are the robots' backlog. */
+  @Test
+  void afterAllNodesRestartASmallFleetsViolationsTakeUnderFiveSeconds() {
+    March march = new March(0);
+    long downMs = march.world.wallMs();
+    IntStream.range(0, March.NODES).forEach(node -> march.world.machine(node).crash());
+    march.world.runFor(5000);
+    march.restartNodes();
+
+    assertThat(march.worstWaitMs(3000)).isLessThan(500);
+    assertThat(march.worstWaitMs(downMs, downMs + 5000)).isLessThan(5000 + 5000);
+  }
+
   private static void inflict(Fault fault, World world, int node) {
     IntStream others = IntStream.range(0, March.NODES).filter(other -> other != node);
     switch (fault) {

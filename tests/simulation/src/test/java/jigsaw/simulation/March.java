@@ -70,6 +70,17 @@ final class March implements GroupListener {
     }
     world.runFor(FIRST_STEP_MS - world.wallMs());
     assertThat(cluster.awaited()).isEmpty();
+    followAll();
+  }
+
+  /** Returns once they serve. */
+  void restartNodes() {
+    IntStream.range(0, NODES).forEach(node -> world.machine(node).restart());
+    assertThat(world.runUntil(() -> cluster.awaited().isEmpty(), 10_000)).isTrue();
+    followAll();
+  }
+
+  private void followAll() {
     for (int node = 0; node < NODES; node++) {
       follow(node(node).missionTier().queries().feed(Cursor.start(SimNodes.ID, 1)));
     }
@@ -87,8 +98,13 @@ final class March implements GroupListener {
   long worstWaitMs(long forMs) {
     long fromMs = world.wallMs();
     world.runFor(forMs + 3000);
+    return worstWaitMs(fromMs, fromMs + forMs);
+  }
+
+  /** The longest wait so far for a cell that was entered in that time. */
+  long worstWaitMs(long fromMs, long toMs) {
     return enteredMs.entrySet().stream()
-        .filter(cell -> cell.getValue() >= fromMs && cell.getValue() < fromMs + forMs)
+        .filter(cell -> cell.getValue() >= fromMs && cell.getValue() < toMs)
         .mapToLong(cell -> shownMs.getOrDefault(cell.getKey(), world.wallMs()) - cell.getValue())
         .max()
         .orElseThrow();

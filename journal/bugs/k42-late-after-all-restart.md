@@ -1,0 +1,19 @@
+# After all nodes restart, Violations wait for the fleet's backlog (K42)
+
+**Found by** `jigsaw bench --fault kill:all`, on nodes of two cores. It is open.
+
+**How it showed.** The slowest Violation came 11.6 to 13.7 s after the nodes' start, and later on a busy machine ([the runs](../restart.md)).
+
+**Cause.** Two queues, both of plain work. The agents' handshakes take 10 to 12 s, and until its own is done an agent's pieces have not arrived. Then a small emission, which its agent cannot know
+to matter, waits its turn among the backlogs: with 2,000 links that missed 20 s, behind 800,000 events.
+
+**Test.** `WaitingFramesTest.afterAllNodesRestartUnderFiveSecondsOfLoadAreAheadOfAPieceThatHasArrived` counts the second queue, and is expected to fail. The test after it shows that an urgent piece passes.
+`LiveWaitTest.afterAllNodesRestartASmallFleetsViolationsTakeUnderFiveSeconds` shows that nothing else waits where work takes no time. No test counts the handshakes.
+
+**Not built.**
+
+| idea | why not |
+|---|---|
+| Take frames with emissions first | A quarter of the standard events are emissions, so every backlog has them |
+| Take first the backlogs from zones that are near their budget | Which those are is known only from the totals of that same backlog |
+| Cheaper handshakes | [Those that were found](../restart.md) are built, and the rest would gain little |

@@ -42,6 +42,7 @@ An independent tester (a model) that had not made the change read each of these,
 | `ChangedMissionCheck.isToBlame` | an agent is to blame for a late record of what it did after its service, as `Oracle.isToBlame` has it (seed 1000000694 of `--arrivals 1`) | right: such a record is itself a breach, and it must be in the proof |
 | `WithdrawnFactTest`, `SpeedCheckTest` | the thinned collect's two cases are now three, and name no site; every pair is matched to 0.01% | stricter: the same Violation and Clear, by each of three ways of thinning, and a bound 50 times as tight |
 | `LargeFleetTest`, `RoutineQueueTest` | the pauses are counted among 16,000 places, where a [place's share](bugs/unknowns-pause-at-normal-load.md) is the former 16. Withheld Unknowns must come after 6 s, not with the next window's | stricter: the same counts, and the case that was expected to fail has its old input |
+| `RoutineQueueTest`: Unknowns after an outage | It wanted none for 6 s, which was [the bug](bugs/unknowns-withheld-after-outage.md). It now makes them costly, and wants none beyond the allowance until then, and all at 6 s | none yet |
 | the simulation's `--restores 1` | In a second restore, a node whose backup has orders that the first gave up is emptied, as its message says. A real one exits 2, and seed 77000033 had waited for it | **not yet read.** The run must still raise the doubt and pass every check |
 | five sabotage patches | made to apply again | each breaks the same rule as before. Each is caught, `mix-coverage` only at seed 831 |
 

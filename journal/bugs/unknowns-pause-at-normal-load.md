@@ -16,4 +16,4 @@ Withheld Unknowns come as soon as the fleet has had its time to call in.
 **Cost.** By arithmetic, up to 262,144 names in every window for good, where the standard mission had 55,040. This was not measured.
 
 **What is left.** Longer lists cannot come in every window. With the standard fleet silent they are 20 million entries, or over 1 GB of JSON, for each reader
-every 10 s. And for up to 15 s after an outage a large fleet's Unknowns are still withheld, since they [took 70% of the shard's time](../restart.md) while Violations waited.
+every 10 s. Unknowns after an outage have [their own page](unknowns-withheld-after-outage.md).

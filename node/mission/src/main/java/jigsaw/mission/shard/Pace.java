@@ -18,6 +18,16 @@ final class Pace {
   private static final long LEAST_WORK_UNITS = 100;
 
   private double unitNanos = COLD_UNIT_NANOS;
+  private long announcingNanos;
+
+  /** How long this member has ever spent on routine work that gave Unknowns. */
+  long announcingNanos() {
+    return announcingNanos;
+  }
+
+  void announced(long nanos) {
+    announcingNanos += nanos;
+  }
 
   long leastUnits() {
     return units(0, 0);

@@ -43,6 +43,9 @@ final class RoutineQueue {
   private static final long CALLING_MS_PER_AGENT = 2;
   private static final long MOST_CALLING_MS = 15_000;
 
+  /** What Unknowns may take from the Violations of a fleet that is calling in. */
+  private static final long CALLING_ALLOWANCE_NANOS = 1_000_000_000;
+
   private static final TaskScope BUT_LATEST = new TaskScope(false, true);
 
   /** What one entry takes. */
@@ -62,7 +65,10 @@ final class RoutineQueue {
   private long inputDueMs = NEVER;
   private long coverageMs;
   private long tasksSinceMs = NEVER;
-  private long announcesFromMs;
+  private long callingUntilMs;
+
+  /** The {@link Pace#announcingNanos} at which that allowance is used up. */
+  private long allowanceEndNanos;
 
   RoutineQueue(ShardState state) {
     this.state = state;
@@ -87,13 +93,16 @@ final class RoutineQueue {
   }
 
   /**
-   * After an outage, withholds Unknowns while the fleet calls in. Call it before the time is
-   * proposed. Their cost matters only where windows are short.
+   * After an outage, limits the time spent on Unknowns while the fleet calls in. Call it before the
+   * time is proposed. Their cost matters only where windows are short.
    */
   void noteLateness(long nowMs) {
     long callingMs = Math.min(CALLING_MS_PER_AGENT * mission().agents().size(), MOST_CALLING_MS);
     if (nowMs - OUTAGE_MS > state.decider().nextDueMs() && mission().windowMs() <= 2 * callingMs) {
-      announcesFromMs = nowMs + callingMs;
+      if (nowMs >= callingUntilMs) {
+        allowanceEndNanos = state.pace().announcingNanos() + CALLING_ALLOWANCE_NANOS;
+      }
+      callingUntilMs = nowMs + callingMs;
     }
   }
 
@@ -126,8 +135,9 @@ final class RoutineQueue {
     long workUnits = tasksAreDue ? Math.max(units / 2, units - items) : 0;
     inFlight++;
     workUnitsInFlight += workUnits;
-    return new Slice(
-        taken, workUnits, new TaskScope(nowMs >= markersEndMs(nowMs), nowMs >= announcesFromMs));
+    boolean announces =
+        nowMs >= callingUntilMs || state.pace().announcingNanos() < allowanceEndNanos;
+    return new Slice(taken, workUnits, new TaskScope(nowMs >= markersEndMs(nowMs), announces));
   }
 
   void applied(Slice slice) {

@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
@@ -7,6 +8,8 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.ledger.Ledger;
 import jigsaw.mission.query.Fencing;
 import jigsaw.mission.query.Selector;
@@ -194,9 +197,14 @@ final class ShardState implements ShardView {
         show);
     if (entry.workUnits() > 0) {
       long startNanos = nanos.getAsLong();
-      ledger.append(decider.doTasks(entry.workUnits(), entry.scope()), timeMs, show);
+      List<Verdict> records = decider.doTasks(entry.workUnits(), entry.scope());
+      ledger.append(records, timeMs, show);
+      long tookNanos = nanos.getAsLong() - startNanos;
       if (decider.hasTasksBeyond(0, entry.scope())) {
-        pace.measured(entry.workUnits(), nanos.getAsLong() - startNanos);
+        pace.measured(entry.workUnits(), tookNanos);
+      }
+      if (records.stream().anyMatch(one -> one.answer() == Answer.UNKNOWN && !one.settled())) {
+        pace.announced(tookNanos);
       }
     }
   }

@@ -20,39 +20,39 @@ import jigsaw.mission.ledger.Ledger;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.StreamPosition;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A leader's slices, applied at once. Windows last 10 s, and every agent blocks the near places.
  */
 class RoutineQueueTest {
   @Test
-  void afterAnOutageALargeFleetsUnknownsWaitOnlyWhileItCallsIn() {
+  void afterAnOutageUnknownsBeyondTheirAllowanceWaitOnlyWhileTheFleetCallsIn() {
     Leader leader = new Leader(3000);
     leader.runAt(1000);
+    leader.sliceNanos = 1_000_000_000;
     for (long ms = 13_000; ms < 19_000; ms += 1000) {
       leader.runAt(ms);
-      assertThat(leader.records()).isEmpty();
+      assertThat(leader.records()).hasSize(1);
     }
 
     leader.runAt(19_000);
 
     assertThat(leader.records())
-        .isNotEmpty()
+        .hasSize(3)
         .allMatch(one -> one.answer() == Answer.UNKNOWN)
         .allMatch(one -> one.fromMs() == START_MS && one.toMs() == START_MS + 10_000);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "they are withheld while it calls in",
-      withExceptions = AssertionError.class)
   void afterAnOutageALargeFleetHasItsUnknownsAtOnce() {
     Leader leader = new Leader(3000);
     leader.runAt(1000);
+    leader.sliceNanos = 300_000_000;
     leader.runAt(13_000);
+    assertThat(leader.records()).hasSize(3).allMatch(one -> one.answer() == Answer.UNKNOWN);
 
-    assertThat(leader.records()).isNotEmpty();
+    leader.runAt(33_000);
+    assertThat(leader.records()).as("after a second outage").hasSize(6);
   }
 
   @Test
@@ -93,6 +93,8 @@ class RoutineQueueTest {
   private static final class Leader {
     final ShardState state;
     final RoutineQueue queue;
+    long sliceNanos;
+    private long nanos;
 
     Leader(int agents) {
       Mission mission =
@@ -148,7 +150,10 @@ class RoutineQueueTest {
       queue.dueBy(0);
       while (nowMs >= queue.dueMs(nowMs)) {
         RoutineQueue.Slice slice = queue.take(nowMs, 0);
-        state.apply(slice.toEntry(nowMs, List.of(), List.of()).toBytes(), () -> 0, () -> {});
+        state.apply(
+            slice.toEntry(nowMs, List.of(), List.of()).toBytes(),
+            () -> nanos += sliceNanos,
+            () -> {});
         queue.applied(slice);
       }
     }

@@ -95,7 +95,7 @@ final class SquadView {
     int slot = rulebook.roster().slotOf(coverage.agent());
     agents[slot] =
         mission.history().revokesAfter(coverage.changeNumber(), coverage.agent())
-            ? coverage.beforeTheft(mission)
+            ? coverage.beforeTheft(mission.trustedUntilMs(coverage.agent()))
             : coverage;
     sealedMs[slot] = agents[slot].sealedThroughMs();
     reported.set(slot);

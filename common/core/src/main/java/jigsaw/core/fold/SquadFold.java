@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -100,6 +101,14 @@ public final class SquadFold {
    */
   public void countOnlyMarkedStays() {
     trusted.distrustOffs();
+  }
+
+  /**
+   * From now on a revoked key's marker counts until the given time for it, and not only until its
+   * agent's first theft. For markers that come in order, in a fold that is never saved.
+   */
+  public void trustEachKeyUntil(ToLongFunction<Marker> goodUntilMs) {
+    trusted.trustEachKeyUntil(goodUntilMs);
   }
 
   /** Folds a batch in the form that {@link EventBatch#write} gives. It keeps none of the bytes. */

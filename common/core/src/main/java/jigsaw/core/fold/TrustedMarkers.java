@@ -3,6 +3,7 @@ package jigsaw.core.fold;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Marker;
@@ -28,6 +29,12 @@ final class TrustedMarkers {
   private final Predicate<Marker> signed;
   private final Map<Integer, RangeSet> windows = new TreeMap<>();
   private boolean trustsOffs = true;
+  private ToLongFunction<Marker> keyGoodUntilMs = _ -> 0;
+
+  /** By agent, its latest marker, if a key that was stolen after the first theft signed it. */
+  private final Map<Integer, LaterKey> laterKeys = new TreeMap<>();
+
+  private record LaterKey(long markedMs, long trustedUntilMs) {}
 
   /** {@code signed} says whether a key that has not been revoked signed the marker. */
   TrustedMarkers(Mission mission, Predicate<Marker> signed) {
@@ -39,19 +46,41 @@ final class TrustedMarkers {
     trustsOffs = false;
   }
 
+  /** See {@link SquadFold#trustEachKeyUntil}. */
+  void trustEachKeyUntil(ToLongFunction<Marker> goodUntilMs) {
+    keyGoodUntilMs = goodUntilMs;
+  }
+
   void check(Marker marker) {
-    if (mission.history().revocations().containsKey(marker.agent()) && signed.test(marker)) {
-      windows
-          .computeIfAbsent(marker.agent(), _ -> new RangeSet())
-          .add(marker.window(), marker.window());
+    int agent = marker.agent();
+    if (!mission.history().revocations().containsKey(agent)) {
+      return;
     }
+    if (signed.test(marker)) {
+      windows.computeIfAbsent(agent, _ -> new RangeSet()).add(marker.window(), marker.window());
+      return;
+    }
+    long untilMs = mission.startOf(mission.windowOf(keyGoodUntilMs.applyAsLong(marker)));
+    if (untilMs > mission.trustedUntilMs(agent)) {
+      laterKeys.put(agent, new LaterKey(mission.endOf(marker.window()), untilMs));
+    }
+  }
+
+  /** How far the marker that ends then counts, if a revoked key signed it. */
+  private long trustedUntilMs(int agent, long markedMs) {
+    LaterKey key = laterKeys.get(agent);
+    return key != null && key.markedMs() == markedMs
+        ? key.trustedUntilMs()
+        : mission.trustedUntilMs(agent);
   }
 
   /** What the shards may be told. A digest covers the whole log, so only the last seal matters. */
   Coverage limit(Coverage coverage) {
-    return isTrusted(coverage.agent(), coverage.markedEndMs())
-        ? coverage
-        : coverage.beforeTheft(mission).heldOnlyUntil(mission.trustedUntilMs(coverage.agent()));
+    if (isTrusted(coverage.agent(), coverage.markedEndMs())) {
+      return coverage;
+    }
+    long trustedMs = trustedUntilMs(coverage.agent(), coverage.markedEndMs());
+    return coverage.beforeTheft(trustedMs).heldOnlyUntil(trustedMs);
   }
 
   /** What the marker that ends then proves, with the off that it has sealed, if any. */
@@ -62,9 +91,12 @@ final class TrustedMarkers {
     if (revocation == null || untilMs <= mission.trustedUntilMs(agent)) {
       return whole;
     }
-    return isTrusted(agent, markedMs)
-        ? new Promise(markedMs, untilMs, revocation.changeNumber())
-        : whole.endingBy(mission.trustedUntilMs(agent));
+    Promise vouched = new Promise(markedMs, untilMs, revocation.changeNumber());
+    if (isTrusted(agent, markedMs)) {
+      return vouched;
+    }
+    long trustedMs = trustedUntilMs(agent, markedMs);
+    return (trustedMs > mission.trustedUntilMs(agent) ? vouched : whole).endingBy(trustedMs);
   }
 
   private boolean isTrusted(int agent, long markedMs) {

@@ -109,8 +109,7 @@ public record Coverage(
    * What is left if no marker counts for the time after the theft of the agent's key. Its place at
    * the theft is not kept, so if it has been sealed since, it could be anywhere.
    */
-  public Coverage beforeTheft(Mission mission) {
-    long trustedMs = mission.trustedUntilMs(agent);
+  public Coverage beforeTheft(long trustedMs) {
     if (Math.max(markedEndMs, offUntilMs) <= trustedMs) {
       return this;
     }

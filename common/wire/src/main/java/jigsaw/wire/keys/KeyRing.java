@@ -69,6 +69,16 @@ public record KeyRing(Map<Integer, List<KeyRing.Key>> changed) {
     return signed(mission, marker, _ -> true, decode);
   }
 
+  /** Until when the key that has signed it may sign, or 0 if none that is good for it has. */
+  public long signerGoodUntilMs(
+      Mission mission, Marker marker, Function<String, Optional<VerifyingKey>> decode) {
+    return of(mission, marker.agent()).stream()
+        .filter(key -> signed(mission, marker, key::equals, decode))
+        .mapToLong(Key::markersUntilMs)
+        .findFirst()
+        .orElse(0);
+  }
+
   private boolean signed(
       Mission mission,
       Marker marker,

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.EventBatch;
@@ -30,6 +31,7 @@ final class ProofFold implements EventSource {
   private final Map<Integer, SquadFold> folds = new HashMap<>();
   private final Map<Integer, List<EventBatch>> recent = new HashMap<>();
   private boolean onlyMarkedStays;
+  private ToLongFunction<Marker> keyGoodUntilMs = _ -> 0;
 
   /** {@code requested} has the milliseconds whose events an event request may ask for. */
   ProofFold(
@@ -46,6 +48,11 @@ final class ProofFold implements EventSource {
   /** See {@link SquadFold#countOnlyMarkedStays}. Call it before anything is folded. */
   void countOnlyMarkedStays() {
     onlyMarkedStays = true;
+  }
+
+  /** See {@link SquadFold#trustEachKeyUntil}. Call it before anything is folded. */
+  void trustEachKeyUntil(ToLongFunction<Marker> goodUntilMs) {
+    keyGoodUntilMs = goodUntilMs;
   }
 
   void add(EventBatch batch) {
@@ -92,6 +99,7 @@ final class ProofFold implements EventSource {
         squad,
         _ -> {
           SquadFold fold = new SquadFold(rulebook, squad, this, outbox, unrevoked);
+          fold.trustEachKeyUntil(keyGoodUntilMs);
           if (onlyMarkedStays) {
             fold.countOnlyMarkedStays();
           }

@@ -62,6 +62,11 @@ public record ProofTerms(Mission mission, KeyRing ring, @Nullable Witnesses witn
         ring.signed(mission, marker, key -> keys.computeIfAbsent(key, VerifyingKey::ifUsable));
   }
 
+  /** See {@link KeyRing#signerGoodUntilMs}. */
+  long keyGoodUntilMs(Marker marker) {
+    return ring.signerGoodUntilMs(mission, marker, VerifyingKey::ifUsable);
+  }
+
   /** Whether a key that has not been revoked signed it. */
   boolean isSignedByUnrevoked(Marker marker) {
     return ring.signedByUnrevoked(mission, marker, VerifyingKey::ifUsable);

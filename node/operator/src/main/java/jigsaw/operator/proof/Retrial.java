@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.log.EventBatch;
@@ -36,7 +35,7 @@ final class Retrial {
   private boolean tooClose;
 
   /** The claims are of one place and one answer, in order of time. */
-  Retrial(Rulebook rulebook, Predicate<Marker> unrevoked, List<Verdict> claims) {
+  Retrial(Rulebook rulebook, ProofTerms terms, List<Verdict> claims) {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.claims = claims;
@@ -48,9 +47,10 @@ final class Retrial {
     fold =
         new ProofFold(
             rulebook,
-            unrevoked,
+            terms::isSignedByUnrevoked,
             lookbackMs == 0 ? new RangeSet() : brokenOrBehind(lookbackMs),
             report -> decider.accept(0, withFactsFrom(neededFromMs, report)));
+    fold.trustEachKeyUntil(terms::keyGoodUntilMs);
     if (first.answer() == Answer.VIOLATION) {
       fold.countOnlyMarkedStays();
     }

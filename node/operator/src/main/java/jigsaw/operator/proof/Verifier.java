@@ -134,7 +134,7 @@ public final class Verifier {
 
   private @Nullable Retrial retrialOf(Answer answer) {
     List<Verdict> runs = claims.runs().stream().filter(run -> run.answer() == answer).toList();
-    return runs.isEmpty() ? null : new Retrial(rulebook, terms::isSignedByUnrevoked, runs);
+    return runs.isEmpty() ? null : new Retrial(rulebook, terms, runs);
   }
 
   public static Proved verify(Iterator<String> lines) {

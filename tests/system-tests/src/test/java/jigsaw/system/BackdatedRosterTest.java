@@ -1,6 +1,7 @@
 package jigsaw.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +76,29 @@ class BackdatedRosterTest {
     assertThat(firstWindowOf(sealed.squad()))
         .returns(Answer.CLEAR, Rollup::answer)
         .returns(Evidence.LOST, Rollup::evidence);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClearSquadThatLosesAllItsAgentsStaysClear(boolean theyMove) {
+    sealTheFirstSquad();
+    List<AgentSpec> roster = new ArrayList<>();
+    for (AgentSpec agent : mission.agents()) {
+      if (!agent.squad().equals(sealed.squad())) {
+        roster.add(agent);
+      } else if (theyMove) {
+        roster.add(agent.withGroups("elsewhere", agent.region()));
+      }
+    }
+
+    cluster.order(MissionChanges.apply(mission.withAgents(roster), mission.startsMs()));
+    cluster.world.runFor(3000);
+
+    assertThat(
+            List.of(
+                firstWindowOf(sealed.squad()), firstWindowOf(Rollup.Level.AGENT, sealed.name())))
+        .extracting(Rollup::answer, Rollup::evidence)
+        .containsOnly(tuple(Answer.CLEAR, Evidence.COMPLETE));
   }
 
   private void sealTheFirstSquad() {

@@ -104,9 +104,9 @@ final class RollupSweep {
         && verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.DECLARED_LOST);
   }
 
-  /** It gives the roll-up no window that it would not have had. */
+  /** A roll-up that has no member left stays Clear where a former one is sealed. */
   void addFormerMember(Verdict.Subject about) {
-    mark(about, Count.FORMER);
+    count(about, Count.FORMER, true);
   }
 
   private static boolean isBackdated(Verdict verdict) {
@@ -187,7 +187,7 @@ final class RollupSweep {
       if (toMs == null
           || change.getKey() < firstMs
           || toMs > lastMs
-          || Arrays.stream(counts).sum() == counts[Count.FORMER.ordinal()]) {
+          || Arrays.stream(counts).sum() == 0) {
         run = null;
         continue;
       }

@@ -1,0 +1,13 @@
+# A retirement that was dated in the past made a Clear roll-up vanish
+
+**Found by** a reading of the code, and then shown on simulated nodes.
+
+**How it showed.** An agent and its squad were Clear while no place was decided. A change retired or moved all the squad's agents from an earlier time. Those windows then had no roll-up, which reads as Unknown.
+
+**Cause.** A [former member](reenrol-takes-back-rollup.md) kept a Clear only beside a new one.
+
+**Fix.** A roll-up that has no member left is Clear wherever a former one is sealed.
+
+**Test.** `BackdatedRosterTest.aClearSquadThatLosesAllItsAgentsStaysClear`, seen to fail.
+
+**Cost.** An agent that is sealed beyond its retirement, as by an `off`, has a Clear roll-up there even if nobody had seen one.

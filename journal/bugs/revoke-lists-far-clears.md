@@ -1,11 +1,13 @@
-# `key revoke` lists far Clears for an agent that has left (open)
+# `key revoke` listed far Clears for an agent that had left
 
 **Found by** an independent tester (a model).
 
-**How it shows.** For a lost or retired agent the command lists every Clear since the theft, also those beyond its reach, which the cluster does not mark.
+**How it showed.** For a lost or retired agent the command listed every Clear since the theft, also those beyond its reach or long after its end, which the cluster does not mark.
 
-**Cause.** `DependentClears` asks which agents a Clear waits for, and nobody waits for one that has left. So it lists them all, which errs towards doubt.
+**Cause.** `DependentClears` asks which agents a Clear waits for, and nobody waits for one that has left. So it listed them all.
 
-**Left to try.** Ask the same of the mission as it was before the agent left.
+**Fix.** It asks the same of the mission without that end of service, up to the last window in which a piece from before the end could show. For a log that had ended by the theft, it lists the marked Clears.
 
-**Test.** `KeyChangesTest.aClearDoesNotRestOnAFarAgentThatHasLeft` is expected to fail.
+**Test.** `KeyChangesTest.aClearDoesNotRestOnAFarAgentThatHasLeft` and `itRestsOnANearOneOnlyUntilThatHasLeft`, seen to fail.
+
+**Cost.** None.

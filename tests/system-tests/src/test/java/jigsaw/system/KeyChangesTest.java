@@ -15,7 +15,8 @@ import jigsaw.operator.proof.DependentClears;
 import jigsaw.wire.agent.ToAgent;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyChangesTest {
   private static final SigningKey NEW_KEY = Posts.key(100);
@@ -76,9 +77,6 @@ class KeyChangesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "every Clear is listed for an agent that has left",
-      withExceptions = AssertionError.class)
   void aClearDoesNotRestOnAFarAgentThatHasLeft() {
     Mission before = Posts.mission(2, 0, Mission.NO_END);
     String far = before.agents().get(Posts.CREW).name();
@@ -86,5 +84,29 @@ class KeyChangesTest {
     Verdict run = Verdict.clear(new Verdict.Subject(Posts.CROWDING, 0, 0, 60_000), false);
 
     assertThat(new DependentClears(mission, Posts.CREW, 25_000).of(run)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itRestsOnANearOneOnlyUntilThatHasLeft(boolean lost) {
+    Mission mission =
+        Amendment.end(Posts.mission(2, 0, Mission.NO_END), "a0", 50_000, lost).mission();
+    Verdict run = Verdict.clear(new Verdict.Subject(Posts.CROWDING, 0, 0, 90_000), false);
+
+    assertThat(new DependentClears(mission, 0, 25_000).of(run))
+        .contains(run.over(20_000, 50_000, List.of()));
+    assertThat(new DependentClears(mission, 0, 55_000).of(run)).isEmpty();
+  }
+
+  @Test
+  void andOnALogThatWasReplacedAfterTheTheft() {
+    Mission mission =
+        Amendment.enrolAgain(
+                Posts.mission(2, 0, Mission.NO_END), "a0", NEW_KEY.publicBase64(), null, 50_000)
+            .mission();
+    Verdict run = Verdict.clear(new Verdict.Subject(Posts.CROWDING, 0, 0, 90_000), false);
+
+    assertThat(new DependentClears(mission, 0, 25_000).of(run))
+        .contains(run.over(20_000, 50_000, List.of()));
   }
 }

@@ -43,7 +43,7 @@ final class LateCloseCalls {
     for (int i = 0; i < unbroken.rangeCount(); i++) {
       findings
           .state()
-          .tooClose(
+          .clearsTooClose(
               unbroken.first(i),
               unbroken.last(i) + 1,
               decidesAs,

@@ -85,6 +85,11 @@ public interface PlaceState {
    */
   default void tooClose(long fromWindow, long toWindow, int version, CloseWindows found) {}
 
+  /** The same for windows that are Clear already, and so rest on the ends of agents' services. */
+  default void clearsTooClose(long fromWindow, long toWindow, int version, CloseWindows found) {
+    tooClose(fromWindow, toWindow, version, found);
+  }
+
   /**
    * False only if the suspects, within their limits, cannot break the rule in {@code [fromMs,
    * toMs)}.

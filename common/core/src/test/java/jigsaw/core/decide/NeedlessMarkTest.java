@@ -12,8 +12,8 @@ import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.Tolerance;
+import jigsaw.core.verdict.Missing;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An agent is lost from 20 s. Its spool is found, and shows it in the cell until just before. */
 class NeedlessMarkTest {
@@ -23,14 +23,25 @@ class NeedlessMarkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a late record has the windows around it judged again",
-      withExceptions = AssertionError.class)
   void alsoIfTheSpoolHasALateFixFromBefore() {
     assertThat(staysAllClear(true)).isTrue();
   }
 
-  private static boolean staysAllClear(boolean withLateFix) {
+  @Test
+  void aFixFromAfterItsServiceStillCounts() {
+    ScriptedShard shard = clearWithoutIt();
+    Event beside = Event.position(at(20), lat(0), lon(10.5));
+    shard.record(
+        0,
+        Objects.requireNonNull(
+            LateRecord.holding(beside, Event.position(at(25), lat(0), lon(60)))));
+    shard.decide(44);
+
+    assertThat(shard.verdict(CELLS, 20).missing())
+        .anyMatch(gap -> gap.agent() == 0 && gap.cause() == Missing.Cause.TOO_CLOSE);
+  }
+
+  private static ScriptedShard clearWithoutIt() {
     ScriptedShard shard =
         new ScriptedShard(
             Edits.endless(agent("lost", 0), agent("other", 0))
@@ -39,7 +50,11 @@ class NeedlessMarkTest {
     shard.record(1, Event.position(at(1), lat(0), lon(0)));
     shard.run(10, 40, 1);
     assertThat(shard.verdict(CELLS, 20).isAllClear()).isTrue();
+    return shard;
+  }
 
+  private static boolean staysAllClear(boolean withLateFix) {
+    ScriptedShard shard = clearWithoutIt();
     Event last = Event.position(at(20) - 100, lat(0), lon(0));
     shard.record(0, last);
     if (withLateFix) {

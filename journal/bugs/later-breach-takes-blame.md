@@ -10,7 +10,7 @@
 
 **Test.** `LateRecordTest.aBreachThatFollowsItsAgentsPiecesIsNotBlamedForThat` and the three after it. The tester's script passes on three real nodes.
 
-**Cost.** A shard keeps one number for each agent that has broken a limit. In a cell, two late fixes in a row pass for a timely stay, so an earlier offender among them is still named.
+**Cost.** A shard keeps one number for each agent that has broken a limit.
 
 **Wrong guess.** The first fix asked only whether the agent's newest breach followed its events. An independent tester (a model) then hid an offender that flew
 back as fast as it had come, beside a partner with one late fix. And in seed 1000000466 of `--arrivals 1`, an earlier breach still took the blame for its own agent's late record.

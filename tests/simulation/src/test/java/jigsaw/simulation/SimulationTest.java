@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The seeds that CI runs. {@code tests/simulation/sweep} runs more, and tells one seed's story. */
 class SimulationTest {
@@ -127,9 +126,6 @@ class SimulationTest {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "a later late record takes the blame, needed or not",
-      withExceptions = AssertionError.class)
   void aLateRecordThatAProofDoesNotNeedHidesNoOffender() {
     assertThatCode(() -> ArrivalRun.run(77_002_037)).doesNotThrowAnyException();
   }

@@ -99,7 +99,7 @@ public final class Decider {
       coverage.markAnew(now.nowMs());
       endStolenOffs();
       limits.decideAs(version);
-      placeDeciders.allToChange().forEach(placeDecider -> placeDecider.decideAs(version));
+      placeDeciders.allToChange().forEach(placeDecider -> placeDecider.decideAs(version, now));
       trimStays();
     }
   }
@@ -162,7 +162,7 @@ public final class Decider {
     long clearToMs = Math.max(sealed.throughMs(), sealed.revokedThroughMs());
     // No roll-up waits for an agent that has left.
     boolean left = mission.startOf(breach.window()) >= mission.service(breach.agent()).leavesMs();
-    limits.accept(breach, left ? now.nowMs() : Math.min(now.nowMs(), clearToMs));
+    limits.accept(breach, left ? now.nowMs() : Math.min(now.nowMs(), clearToMs), now.ended());
   }
 
   private AgentSpec limitsDuring(Doubt doubt) {
@@ -330,6 +330,9 @@ public final class Decider {
       }
     }
     limits.decide(now.before(placeDeciders.fenceWindow()), records);
+    if (now.nowMs() / 1000 > before.nowMs() / 1000) {
+      limits.age(now.nowMs(), agent -> coverage.of(agent).markedEndMs());
+    }
     return records;
   }
 

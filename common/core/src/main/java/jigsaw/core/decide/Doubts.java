@@ -18,6 +18,9 @@ import jigsaw.core.verdict.Missing;
 
 /** Finds which of one place's windows a doubt blocks, or a late piece puts in question. */
 final class Doubts {
+  /** No event that a shard has heard of is dated further beyond its time. */
+  private static final long AHEAD_MS = 2000;
+
   private final Rulebook rulebook;
   private final Rule rule;
   private final int place;
@@ -211,20 +214,25 @@ final class Doubts {
               from > settlement.settledTo() && mission.startOf(from) >= leavesMs
                   ? from
                   : mission.windowOf(rule.lastDoubtedMs(leavesMs - 1)) + 1;
-          long laterTo =
-              beginnings.isTold()
-                  ? beginnings.endOfThoseFrom(leavesMs)
-                  : beganBefore(missing, leavesMs) ? 0 : to;
+          long laterTo = beginnings.isTold() ? beginnings.endOfThoseFrom(leavesMs) : to;
           return Math.max(Math.max(end, laterTo), settlement.settledTo());
         },
         mission);
   }
 
-  /** Whether all doubts that an earlier release has joined into this one surely did. */
-  private boolean beganBefore(Missing joined, long timeMs) {
-    Coverage known = coverage.of(joined.agent());
-    return joined.first() == joined.last()
-        || (known.markedEndMs() <= timeMs && known.received().isEmpty());
+  /**
+   * An earlier release did not keep when the doubts began that it joined. Each span gets the latest
+   * time at which any of them can have.
+   */
+  void boundBeginnings(long nowMs) {
+    lost.tellBeginnings(
+        joined -> {
+          Coverage known = coverage.of(joined.agent());
+          if (joined.first() == joined.last()) {
+            return joined.sinceMs();
+          }
+          return joined.last() <= known.sealedSeq() ? known.markedEndMs() - 1 : nowMs + AHEAD_MS;
+        });
   }
 
   /** The first window before {@code to} that would have awaited the agent, however it lagged. */

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -59,6 +60,7 @@ final class LimitsDecider {
   /** By agent, the number of the first event that is known to have broken its limits. */
   private final NavigableMap<Integer, Long> firstOffences = new TreeMap<>();
 
+  private final FreshOffences fresh;
   private boolean blamesByCause = true;
   private final List<Breach> unpublished = new ArrayList<>();
   private final List<Contradiction> unblamed = new ArrayList<>();
@@ -68,6 +70,7 @@ final class LimitsDecider {
   LimitsDecider(Mission mission, Ownership ownership) {
     this.mission = mission;
     this.ownership = ownership;
+    this.fresh = new FreshOffences(mission);
   }
 
   /** See {@link Decider#decideAs}. */
@@ -94,8 +97,11 @@ final class LimitsDecider {
         : windows != null && windows.contains(breach.window());
   }
 
-  /** {@code clearToMs} is how far readers can have seen the agent as Clear. */
-  void accept(Breach reported, long clearToMs) {
+  /**
+   * @param clearToMs how far readers can have seen the agent as Clear
+   * @param endedTo the windows before this have ended
+   */
+  void accept(Breach reported, long clearToMs, long endedTo) {
     Breach breach = judged(reported);
     if (knows(breach) || breach.isOutdatedIn(mission)) {
       return;
@@ -113,12 +119,27 @@ final class LimitsDecider {
           .computeIfAbsent(breach.agent(), _ -> new RangeSet())
           .add(breach.window(), breach.window());
       unpublished.add(breach);
+      if (blamesByCause && mayHidePieces(breach)) {
+        fresh.add(breach.agent(), breach.window(), endedTo);
+      }
       if (blamesByCause && mission.endOf(breach.window()) <= clearToMs) {
         overturned
             .computeIfAbsent(breach.agent(), _ -> new RangeSet())
             .add(breach.window(), breach.window());
       }
     }
+  }
+
+  /** An agent that may emit at all blocks a budget, however much it then emits. */
+  private boolean mayHidePieces(Breach breach) {
+    long fromMs = mission.startOf(breach.window());
+    return breach.limit() != Limit.MAX_EMIT
+        || mission.rosterHistory(breach.agent()).at(fromMs).maxEmit() == 0;
+  }
+
+  /** See {@link FreshOffences#age}. */
+  void age(long nowMs, IntToLongFunction markedEndMs) {
+    fresh.age(nowMs, markedEndMs);
   }
 
   private void noteLate(EventRange record) {
@@ -228,9 +249,7 @@ final class LimitsDecider {
         if (blamesByCause) {
           firstOffences.merge(breach.agent(), offendingSeq(breach.events()), Math::min);
         }
-        if (blamesByCause
-            && (breach.limit() != Limit.MAX_EMIT
-                || mission.rosterHistory(breach.agent()).at(record.fromMs()).maxEmit() == 0)) {
+        if (blamesByCause && mayHidePieces(breach)) {
           excuse(breach, record);
         }
         if (owns(breach.agent())) {
@@ -265,7 +284,7 @@ final class LimitsDecider {
       if (!standsForLateRecord(record)
           || contradiction.events().stream()
               .anyMatch(range -> range.agent() == record.place() && holdsLateRecord(range))) {
-        return record;
+        return standsForLateRecord(record) ? freshOffenceOr(record, contradiction) : record;
       }
     }
     Verdict breach = null;
@@ -279,6 +298,20 @@ final class LimitsDecider {
     }
     breach = breach != null ? breach : earlyFixIn(contradiction);
     return breach != null || suspects.isEmpty() ? breach : suspects.getFirst();
+  }
+
+  /** A late record that came last takes no blame from pieces which the Clear had ruled out. */
+  private Verdict freshOffenceOr(Verdict late, Contradiction contradiction) {
+    return contradiction.events().stream()
+        .filter(range -> hasFreshOffence(range.agent(), contradiction.clear()))
+        .flatMap(range -> Stream.ofNullable(latest.get(range.agent())))
+        .filter(breach -> !isBeside(breach, contradiction))
+        .findFirst()
+        .orElse(late);
+  }
+
+  private boolean hasFreshOffence(int agent, Verdict.Subject clear) {
+    return fresh.reachInto(agent, clear.fromMs(), clear.toMs());
   }
 
   /**
@@ -299,8 +332,13 @@ final class LimitsDecider {
   /** Only a range's ends are sure to be pieces. It is -1 if both are late. */
   private long lastTimelySeq(EventRange range, Verdict.Subject clear) {
     if (mission.rules().get(clear.rule()).withinMs() == 0 && range.first() < range.last()) {
-      // It is a stay. A late record's own fix is timely, and what it holds lasts only an instant.
-      return range.last();
+      // It is a stay, since a late record's own fix is timely. But if all its events are late
+      // records, it may be only the instants that they hold.
+      boolean allLate =
+          lateSeqs
+              .getOrDefault(range.agent(), new RangeSet())
+              .containsAll(range.first(), range.last());
+      return allLate && !hasFreshOffence(range.agent(), clear) ? -1 : range.last();
     }
     return LongStream.of(range.last(), range.first())
         .filter(seq -> !holdsLateRecord(new EventRange(range.agent(), seq, seq)))
@@ -387,6 +425,7 @@ final class LimitsDecider {
     out.list(
         firstOffences.entrySet(),
         (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue()));
+    fresh.write(out);
   }
 
   void restore(ByteReader in, int version) {
@@ -421,6 +460,7 @@ final class LimitsDecider {
       for (int left = in.count(); left > 0; left--) {
         firstOffences.put(in.index(), in.varint());
       }
+      fresh.restore(in);
     }
   }
 }

@@ -3,6 +3,7 @@ package jigsaw.core.decide;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
@@ -67,6 +68,19 @@ final class LostSpans {
                   span.beginnings());
         });
     spans.removeIf(span -> span.to() <= span.from());
+  }
+
+  /** Gives each span that has no beginnings one, at that time. */
+  void tellBeginnings(ToLongFunction<Missing> beganMs) {
+    spans.replaceAll(
+        span ->
+            span.beginnings().isTold()
+                ? span
+                : new Span(
+                    span.from(),
+                    span.to(),
+                    span.missing(),
+                    Beginnings.of(beganMs.applyAsLong(span.missing()), span.to())));
   }
 
   /** Whether all these windows are already blocked for that cause. */

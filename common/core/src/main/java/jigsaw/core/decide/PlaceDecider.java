@@ -64,7 +64,7 @@ final class PlaceDecider {
   }
 
   /** See {@link Decider#decideAs}. */
-  void decideAs(int version) {
+  void decideAs(int version, WindowProgress now) {
     if (version >= 3 && settlement.former() != null) {
       findings.leaveFormerRelease();
     }
@@ -72,6 +72,10 @@ final class PlaceDecider {
       questions.reopen(findings.abandoned());
     }
     resumeAs(version);
+    if (version > 4) {
+      doubts.boundBeginnings(now.nowMs());
+      doubts.endServices();
+    }
   }
 
   /** Like {@link #decideAs}, for a restored state that this version had been deciding. */

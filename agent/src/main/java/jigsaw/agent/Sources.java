@@ -115,6 +115,8 @@ final class Sources {
     stuck.clear();
     quiet.clear();
     connections.clear();
+    inState(State.PRESENT)
+        .forEach(one -> inState(State.PRESENT).forEach(other -> noteTwin(one.key(), other.key())));
     for (LineSource connected : inState(State.QUIET)) {
       staging.remove(connected.key());
       leaveUnheard(connected.program(), connected.shown());
@@ -184,9 +186,7 @@ final class Sources {
     connections.remove(line.client());
     Client gone = leave(line, State.VACANT);
     for (Client other : clients.values()) {
-      if (gone != null
-          && other.firstMs > Math.max(gone.firstMs, gone.lastMs - RobotClock.SLACK_MS)
-          && line.timeMs() - other.firstMs <= OVERLAP_MS) {
+      if (gone != null && mayContinue(other, gone, line)) {
         other.before.add(gone.seat);
       }
     }
@@ -194,6 +194,12 @@ final class Sources {
     logDoubts();
     quiet.remove(line.client());
     noteQuiet();
+  }
+
+  /** Whether the newer client may be the one that goes with that line, connected again. */
+  private static boolean mayContinue(Client newer, Client gone, Line last) {
+    return newer.firstMs > Math.max(gone.firstMs, gone.lastMs - RobotClock.SLACK_MS)
+        && last.timeMs() - newer.firstMs <= OVERLAP_MS;
   }
 
   /**
@@ -437,7 +443,8 @@ final class Sources {
     Client client =
         new Client(LineSource.seatKey(index), line.timeMs(), line.timeMs(), new HashSet<>());
     vacantSeats().stream()
-        .filter(seat -> !restarts || seat.program() == program)
+        .filter(seat ->
+                !restarts || seat.program() == program || (seat.isUnheard() && seat.program() == 0))
         .forEach(seat -> client.before.add(seat.key()));
     for (String unheard : notIts) {
       client.before.remove(unheard);
@@ -499,6 +506,7 @@ final class Sources {
     for (Client client : clients.values()) {
       for (LineSource seat : vacantSeats()) {
         if (client.before.contains(seat.key())
+            && !mayBeTwin(client, seat)
             && Succession.mayHold(
                 source(client.seat), seat, fromEarlierRun.contains(seat.key()), isSole())) {
           pairs.add(new Pair(source(client.seat), seat));
@@ -516,7 +524,7 @@ final class Sources {
     }
     for (LineSource seat : vacantSeats()) {
       LineSource next = seat.heldBy(holders.getOrDefault(seat.key(), ""));
-      staging.put(next);
+      staging.put(next.isHeld() ? next.withoutTwin(source(next.holder()).program()) : next);
       if (next.isHeld() && !seat.isHeld()) {
         long fromMs = vouchesFromMs(clientIn(next.holder()), cause.timeMs());
         doubtGap(seat.throughMs(), fromMs, reportedBy(seat));
@@ -525,13 +533,67 @@ final class Sources {
     }
   }
 
-  /** An operator's client names every action and ends, for one that named none and is gone. */
+  /** Twins that have one command line are both back once two such clients are connected. */
+  private boolean mayBeTwin(Client client, LineSource seat) {
+    long program = source(client.seat).program();
+    return seat.hasTwin(program) && !(program == seat.program() && hasDouble(client));
+  }
+
+  /** Whether another client has the same command line, and names the same concerns. */
+  private boolean hasDouble(Client client) {
+    LineSource own = source(client.seat);
+    return clients.values().stream()
+        .map(other -> source(other.seat))
+        .anyMatch(other -> other.program() == own.program() && Succession.isTwin(other, own));
+  }
+
+  /** A client that goes with that line was none of the programs that ran beside it. */
+  private void noteTwins(Client gone, Line last) {
+    for (Client other : clients.values()) {
+      if (!mayContinue(other, gone, last)) {
+        noteTwin(gone.seat, other.seat);
+        noteTwin(other.seat, gone.seat);
+      }
+    }
+  }
+
+  private void noteTwin(String key, String otherKey) {
+    LineSource seat = source(key);
+    LineSource other = source(otherKey);
+    if (other.program() != seat.program() && Succession.isTwin(other, seat)) {
+      staging.put(seat.withTwins(List.of(other.program())));
+    }
+  }
+
+  /** A program that ends leaves no seat, so its next start would look like a twin that has died. */
+  private void noteEndOfTwin(LineSource ended) {
+    vacantSeats().stream()
+        .filter(seat -> !seat.isHeld() && Succession.isTwin(ended, seat))
+        .forEach(seat -> staging.put(seat.withTwins(List.of(ended.program()))));
+  }
+
+  private boolean isOrder(Client client, Line last) {
+    return last.kind() == Line.Kind.LEAVE
+        && last.timeMs() - client.firstMs <= ORDER_MS
+        && !Succession.hasReported(source(client.seat));
+  }
+
+  /**
+   * An operator's client names every action and ends, for one that named none and is gone. Or it
+   * has the command line of a seat's twin, which is still connected.
+   */
   private void retire(Line end) {
     Client client = clients.get(end.client());
-    if (client != null && heldBy(client) == null && end.timeMs() - client.firstMs <= ORDER_MS) {
+    if (client != null && isOrder(client, end)) {
+      LineSource order = source(client.seat);
+      LineSource held = heldBy(client);
       vacantSeats().stream()
-          .filter(seat -> !seat.isHeld() && client.before.contains(seat.key()))
-          .filter(seat -> Succession.retires(source(client.seat), seat))
+          .filter(seat -> held == null ? !seat.isHeld() : seat.equals(held))
+          .filter(seat -> client.before.contains(seat.key()))
+          .filter(
+              seat ->
+                  Succession.retires(order, seat)
+                      || (Succession.isTwin(order, seat) && hasDouble(client)))
           .findFirst()
           .ifPresent(seat -> takeForGood(seat, end));
     }
@@ -545,6 +607,12 @@ final class Sources {
       return null;
     }
     staging.put(source(client.seat).in(state).through(client.lastMs));
+    if (!isOrder(client, line)) {
+      noteTwins(client, line);
+    }
+    if (state == State.ENDED && line.timeMs() - client.firstMs > ORDER_MS) {
+      noteEndOfTwin(source(client.seat));
+    }
     LineSource held = heldBy(client);
     if (held != null
         && (state == State.VACANT || Succession.ends(source(client.seat), held, isSole()))) {
@@ -571,6 +639,7 @@ final class Sources {
   private void mergeIntoHolder(LineSource held) {
     LineSource holder = source(held.holder()).showing(held.isUnheard() ? List.of() : held.shown());
     unheardBeside(held.key()).forEach(seat -> staging.put(seat.showing(List.of(held.holder()))));
+    holder = holder.withTwins(held.peer().twins());
     holder = holder.program() == 0 ? holder.run(held.program(), false) : holder;
     staging.put(holder.concerns().isAll() ? holder.concerning(held.concerns()) : holder);
     forget(held.key());

@@ -73,7 +73,15 @@ final class Succession {
 
   /** Whether a client that says its end at once has come to retire that seat. */
   static boolean retires(LineSource client, LineSource seat) {
-    return !names(seat) && client.concerns().equals(Sources.ACTIONS) && !hasReported(client);
+    return !names(seat) && client.concerns().equals(Sources.ACTIONS);
+  }
+
+  /** Whether the other's program can be known again, and could take the seat by its concerns. */
+  static boolean isTwin(LineSource other, LineSource seat) {
+    return !other.key().equals(seat.key())
+        && other.program() != 0
+        && other.program() != Line.EXITED_PROGRAM
+        && nameTheSame(other, seat);
   }
 
   static boolean hasReported(LineSource client) {

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vacant seat goes to the client that reports what it reported, and to no other. */
 class SuccessionTest {
@@ -324,9 +323,6 @@ class SuccessionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a program that has ended takes only its own seat back",
-      withExceptions = AssertionError.class)
   void aProgramThatEndedAndThenExitedAsItConnectedComesBack() {
     fly(3);
     connect(2, RADIO_PROGRAM, "is named");
@@ -340,6 +336,125 @@ class SuccessionTest {
     fly(15);
 
     assertThat(doubtsEmission()).isFalse();
+  }
+
+  @Test
+  void aProgramThatWasConnectedDoesNotRestartAsOneThatExitedAsItConnected() {
+    connect(2, RADIO_PROGRAM, "emits");
+    fly(3);
+    connect(3, Line.EXITED_PROGRAM, "is quiet");
+    robot.tell(HANG_UP.from(3));
+    leave(2);
+    connect(4, RADIO_PROGRAM, "emits");
+
+    assertThat(isInDoubt()).isTrue();
+  }
+
+  @Test
+  void aProbeThatExitedAsItConnectedCanBeRetired() {
+    fly(3);
+    connect(2, Line.EXITED_PROGRAM, "is quiet");
+    robot.tell(HANG_UP.from(2));
+    assertThat(isInDoubt()).isTrue();
+    retire(3, RADIO_PROGRAM, Sources.ACTIONS);
+
+    assertThat(isInDoubt()).isFalse();
+  }
+
+  /** The twin is another program that names the same concerns. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "idles",
+        "waits for another program",
+        "ends first",
+        "overlaps itself",
+        "ends again at once",
+        "outlasts the agent",
+        "has the same command line"
+      })
+  void aCameraThatRestartsIsNotItsDeadTwin(String story) {
+    long twin = story.equals("has the same command line") ? CAMERA_PROGRAM : RADIO_PROGRAM;
+    connect(2, CAMERA_PROGRAM, "is a camera");
+    connect(3, twin, "is a camera");
+    fly(15);
+    if (story.equals("waits for another program")) {
+      robot.tell(robot.picture(0).from(2));
+    } else if (story.equals("ends first")) {
+      leave(2);
+    }
+    if (story.equals("outlasts the agent")) {
+      robot.restart(1000, false);
+      connect(2, CAMERA_PROGRAM, "is a camera");
+    } else {
+      robot.tell(HANG_UP.from(3));
+    }
+    fly(12);
+    if (story.equals("overlaps itself")) {
+      connect(4, CAMERA_PROGRAM, "is a camera");
+      assertThat(isInDoubt()).as("while both are connected").isTrue();
+    }
+    if (!story.equals("ends first")) {
+      leave(2);
+    }
+    if (story.equals("waits for another program")) {
+      connect(5, PILOT_PROGRAM, "is named");
+    } else if (story.equals("ends again at once")) {
+      retire(5, CAMERA_PROGRAM, CAMERA);
+    }
+    if (!story.equals("overlaps itself")) {
+      connect(4, CAMERA_PROGRAM, "is a camera");
+    }
+
+    assertThat(isInDoubt()).isTrue();
+    connect(6, twin, "is a camera");
+    assertThat(isInDoubt()).as("once the twin is back").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {PILOT_PROGRAM, CAMERA_PROGRAM, RADIO_PROGRAM})
+  void eachOfTwoTwinsCanBeRetiredThroughOneCommand(long command) {
+    connect(2, CAMERA_PROGRAM, "is a camera");
+    connect(3, RADIO_PROGRAM, "is a camera");
+    fly(15);
+    robot.tell(HANG_UP.from(3));
+    assertThat(isInDoubt()).isTrue();
+    retire(4, command, CAMERA);
+    assertThat(isInDoubt()).isFalse();
+    robot.tell(HANG_UP.from(2));
+    assertThat(isInDoubt()).isTrue();
+    retire(5, command == RADIO_PROGRAM ? PILOT_PROGRAM : command, CAMERA);
+
+    assertThat(isInDoubt()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {CAMERA_PROGRAM, RADIO_PROGRAM})
+  void healthyTwinsComeBackInAnyOrder(long twin) {
+    long[] programs = {CAMERA_PROGRAM, twin};
+    for (int run = 0; run < 6; run++) {
+      connect(2, programs[run % 2], "is a camera");
+      connect(3, programs[1 - run % 2], "is a camera");
+      fly(5);
+      assertThat(isInDoubt()).isFalse();
+      if (run % 3 == 0) {
+        robot.tell(HANG_UP.from(3));
+      }
+      if (run % 3 < 2) {
+        leave(2);
+      }
+      robot.restart(1000, true);
+    }
+  }
+
+  @Test
+  void aCameraMayConnectWithAnotherCommandLineJustBeforeItsHangUpIsHeard() {
+    connect(2, CAMERA_PROGRAM, "is a camera");
+    fly(5);
+    connect(3, RADIO_PROGRAM, "is a camera");
+    robot.tell(HANG_UP.from(2));
+
+    assertThat(isInDoubt()).isFalse();
   }
 
   @Test
@@ -432,12 +547,19 @@ class SuccessionTest {
             case "idles" -> robot.alive();
             case "emits" -> emission();
             case "is named" -> robot.alive().concerning(Concerns.EMIT);
+            case "is a camera" -> camera(true);
             case "names both" -> robot.alive().concerning(CAMERA.and(Concerns.EMIT));
             case "numbers" -> robot.alive().numbered("radio", 0);
             default -> throw new IllegalArgumentException(deed);
           };
       robot.tell(first.from(client));
     }
+  }
+
+  private void retire(int client, long program, Concerns concerns) {
+    robot.tell(Line.opening(client, program));
+    robot.tell(robot.alive().concerning(concerns).from(client));
+    leave(client);
   }
 
   private Line camera(boolean named) {

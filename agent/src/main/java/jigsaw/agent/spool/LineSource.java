@@ -32,9 +32,10 @@ public record LineSource(
    *
    * @param program as its connection told, or 0 if it came on none, or on one of an earlier run
    * @param follows when it came, the only other source was a vacant seat of the same program
+   * @param twins the programs of other clients that have named the same concerns beside it
    */
-  public record Peer(long program, boolean follows) {
-    static final Peer NONE = new Peer(0, false);
+  public record Peer(long program, boolean follows, List<Long> twins) {
+    static final Peer NONE = new Peer(0, false, List.of());
   }
 
   private static final String FEED = "=";
@@ -79,16 +80,27 @@ public record LineSource(
   }
 
   public LineSource run(long program, boolean follows) {
-    return new LineSource(
-        key,
-        state,
-        number,
-        throughMs,
-        concerns,
-        companion,
-        shown,
-        holder,
-        new Peer(program, follows));
+    return with(new Peer(program, follows, peer.twins));
+  }
+
+  /** Of too many twins, the earliest are forgotten. */
+  public LineSource withTwins(List<Long> programs) {
+    List<Long> both =
+        Stream.concat(programs.stream(), peer.twins.stream()).distinct().limit(MOST_SHOWN).toList();
+    return with(new Peer(peer.program, peer.follows, both));
+  }
+
+  public LineSource withoutTwin(long program) {
+    List<Long> rest = peer.twins.stream().filter(twin -> twin != program).toList();
+    return with(new Peer(peer.program, peer.follows, rest));
+  }
+
+  public boolean hasTwin(long program) {
+    return peer.twins.contains(program);
+  }
+
+  private LineSource with(Peer other) {
+    return new LineSource(key, state, number, throughMs, concerns, companion, shown, holder, other);
   }
 
   public long program() {
@@ -155,7 +167,7 @@ public record LineSource(
     out.text(key).choice(state).varint(number).varint(throughMs);
     out.text(concerns.label()).text(companion);
     out.list(shown, (word, to) -> to.text(word)).text(holder);
-    out.varint(peer.program).bool(peer.follows);
+    out.varint(peer.program).bool(peer.follows).list(peer.twins, (twin, to) -> to.varint(twin));
   }
 
   static LineSource read(ByteReader in) {
@@ -168,7 +180,7 @@ public record LineSource(
         in.text(),
         in.list(ByteReader::text),
         in.text(),
-        new Peer(in.varint(), in.bool()));
+        new Peer(in.varint(), in.bool(), in.list(ByteReader::varint)));
   }
 
   /** A feed of version 3. */

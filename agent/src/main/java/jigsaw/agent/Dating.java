@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.EventType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the lines that waited, once the cluster's time is known, and gives each the interval in
@@ -125,10 +126,10 @@ final class Dating {
   }
 
   /** Reads a part of the stream, each line by the first of the datings that covers it. */
-  static void read(List<Dating> datings, byte[] waiting, long position, Listener listener) {
+  static void read(List<Dating> datings, @Nullable Inheritance inheritance, byte[] waiting, long position, Listener listener) {
     ByteReader in = new ByteReader(waiting);
     for (Dating dating : datings) {
-      OptionalLong inheritedMs = dating.shiftOfInherited(waiting);
+      OptionalLong inheritedMs = inheritance == null ? OptionalLong.empty() : dating.shiftOf(inheritance);
       while (in.remaining() > 0 && position + in.position() < dating.until) {
         boolean earlier = position + in.position() < dating.earlierUntil;
         dating.take(Waiting.read(in), earlier, inheritedMs, listener);
@@ -225,27 +226,17 @@ final class Dating {
    * if they all fall between the log's end and the next run's start, in a boot that had never
    * slept, and whose clock has not been set since the first of them.
    */
-  private OptionalLong shiftOfInherited(byte[] waiting) {
-    long firstMs = Long.MAX_VALUE;
-    long lastMs = Long.MIN_VALUE;
-    for (ByteReader in = new ByteReader(waiting); in.remaining() > 0; ) {
-      Waiting next = Waiting.read(in);
-      if (next instanceof Waiting.Inherited(Line line)) {
-        firstMs = Math.min(firstMs, line.timeMs());
-        lastMs = Math.max(lastMs, line.timeMs());
-      } else if (next instanceof Waiting.Started run) {
-        OptionalLong shiftMs = shiftOf(run);
-        boolean fits =
-            shiftMs.isPresent()
-                && Boot.stayedAwake(0, run.origin().sleptMs())
-                && run.origin().unsetSinceMs() != Boot.UNTOLD
-                && firstMs >= run.origin().unsetSinceMs()
-                && firstMs >= terms.floorMs - shiftMs.getAsLong() - terms.offsetMs
-                && lastMs <= run.timeMs();
-        return fits ? shiftMs : OptionalLong.empty();
-      }
-    }
-    return OptionalLong.empty();
+  private OptionalLong shiftOf(Inheritance lines) {
+    Waiting.Started run = lines.heir();
+    OptionalLong shiftMs = shiftOf(run);
+    boolean fits =
+        shiftMs.isPresent()
+            && Boot.stayedAwake(0, run.origin().sleptMs())
+            && run.origin().unsetSinceMs() != Boot.UNTOLD
+            && lines.firstMs() >= run.origin().unsetSinceMs()
+            && lines.firstMs() >= terms.floorMs - shiftMs.getAsLong() - terms.offsetMs
+            && lines.lastMs() <= run.timeMs();
+    return fits ? shiftMs : OptionalLong.empty();
   }
 
   /**

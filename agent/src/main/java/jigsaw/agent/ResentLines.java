@@ -1,10 +1,15 @@
 package jigsaw.agent;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import jigsaw.agent.spool.LineSource;
 import jigsaw.agent.spool.SeenLine;
 import jigsaw.agent.spool.Staging;
+import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Sha256;
 import jigsaw.core.log.Event;
@@ -42,6 +47,7 @@ final class ResentLines {
     this.clock = clock;
     startMs = clock.steadyMs();
     staging.noteUnseen();
+    rememberInherited();
   }
 
   /** The line's times are on the steady clock. */
@@ -85,9 +91,30 @@ final class ResentLines {
     }
   }
 
-  /** A line that 0.4.0 left waiting has a time that is only about the robot's. */
-  void rememberInherited(Line line) {
-    if (line.isNumbered() && line.kind() == Line.Kind.EVENT) {
+  /**
+   * A line that 0.4.0 left waiting has a time that is only about the robot's. Only the first run to
+   * find them remembers them, or they would push out later lines.
+   */
+  private void rememberInherited() {
+    Map<String, Deque<Line>> latest = new LinkedHashMap<>();
+    for (ByteReader in = staging.waiting().readTail(); in.remaining() > 0; ) {
+      Line line =
+          switch (Waiting.read(in)) {
+            case Waiting.Inherited old -> old.line();
+            case Waiting.Said said when said.ageMs() == Waiting.Said.UNTOLD -> said.line();
+            default -> null;
+          };
+      if (line == null) {
+        return;
+      } else if (line.isNumbered() && line.kind() == Line.Kind.EVENT) {
+        Deque<Line> ofFeed = latest.computeIfAbsent(line.feed(), _ -> new ArrayDeque<>());
+        ofFeed.add(line);
+        if (ofFeed.size() > Staging.MOST_SEEN) {
+          ofFeed.removeFirst();
+        }
+      }
+    }
+    for (Line line : latest.values().stream().flatMap(Deque::stream).toList()) {
       staging.addSeen(
           line.feed(), new SeenLine(line.number(), contentOf(line), line.timeMs(), false));
     }

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Set;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
-import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.log.Concerns;
 
 /**
@@ -73,14 +72,6 @@ final class Timekeeper implements ClusterTime {
     room =
         new WaitingRoom(
             group, log, () -> clock.isSure() && recorder.hasRoomForPage(), new Release());
-    for (ByteReader in = new ByteReader(staging.waiting().tail()); in.remaining() > 0; ) {
-      Waiting next = Waiting.read(in);
-      if (next instanceof Waiting.Inherited(Line line)) {
-        repeats.rememberInherited(line);
-      } else if (next instanceof Waiting.Said said && said.ageMs() == Waiting.Said.UNTOLD) {
-        repeats.rememberInherited(said.line());
-      }
-    }
   }
 
   @Override

@@ -21,6 +21,7 @@ final class WaitingRoom {
   private static final int LEAST_PAGE_BYTES = 4 << 10;
   private static final int MOST_PAGE_BYTES = 256 << 10;
   private static final int PAGES_IN_MEMORY = 16;
+  private static final int LONG_PAGES_IN_MEMORY = 4;
   private static final long POLL_MS = 50;
 
   /** Takes what has waited. */
@@ -46,12 +47,16 @@ final class WaitingRoom {
   private final Alarm alarm;
   private final long pageBytes;
 
+  /** A page is logged in one task, so a longer tail is cut into several. */
+  private final long longPageBytes;
+
   /** Earlier runs wrote the stream up to here. */
   private final long earlierUntil;
 
   /** Whether some line has come that no {@link Dating} covers and that needs one. */
   private boolean undated;
 
+  private @Nullable Inheritance inheritance;
   private boolean busy;
   private boolean restarted;
   private long events;
@@ -66,9 +71,15 @@ final class WaitingRoom {
     alarm = new Alarm(group.loop(), this::advance);
     long memoryBytes = group.settings().memoryBytes();
     pageBytes = Math.clamp(memoryBytes / PAGES_IN_MEMORY, LEAST_PAGE_BYTES, MOST_PAGE_BYTES);
+    longPageBytes = memoryBytes / LONG_PAGES_IN_MEMORY;
     earlierUntil = lines.endPosition();
+    ByteReader learnt = new ByteReader(lines.datings());
+    if (learnt.remaining() > 0) {
+      learnt.list(Dating::read);
+      inheritance = learnt.remaining() > 0 ? Inheritance.read(learnt) : null;
+    }
     events =
-        eventsIn(lines.tail()) + lines.pages().stream().mapToLong(WaitingLines.Page::events).sum();
+        eventsIn(lines.readTail(), Long.MAX_VALUE) + lines.pages().stream().mapToLong(WaitingLines.Page::events).sum();
   }
 
   boolean isEmpty() {
@@ -85,7 +96,14 @@ final class WaitingRoom {
   }
 
   void add(Waiting.Written next) {
-    startPosition = next instanceof Waiting.Started ? lines.endPosition() : startPosition;
+    if (next instanceof Waiting.Started run) {
+      startPosition = lines.endPosition();
+      Inheritance found = Inheritance.of(lines.readTail(), run);
+      if (found != null) {
+        inheritance = found;
+        store(datings());
+      }
+    }
     lines.add(next.encode());
     undated |= !(next instanceof Waiting.Timed);
     events += next.takesNumber() ? 1 : 0;
@@ -99,7 +117,7 @@ final class WaitingRoom {
       List<Dating> datings = datings();
       datings.add(new Dating(terms, earlierUntil, lines.endPosition()));
       store(datings);
-      if (!busy && lines.pages().isEmpty()) {
+      if (!busy && isOnePage()) {
         releaseTail();
       }
     }
@@ -115,17 +133,25 @@ final class WaitingRoom {
       return;
     }
     boolean releases = !undated && mayRelease.getAsBoolean();
-    if (releases && lines.pages().isEmpty()) {
+    if (releases && isOnePage()) {
       releaseTail();
     } else if (lines.tailBytes() >= pageBytes) {
       busy = true;
-      spool.pageOut(log, eventsIn(lines.tail()), this::finish);
+      ByteReader tail = lines.readTail();
+      int bytes = tail.remaining();
+      long paged = eventsIn(tail, longPageBytes);
+      spool.pageOut(log, bytes - tail.remaining(), paged, this::finish);
     } else if (releases) {
       busy = true;
       spool.readPage(log, this::releasePage);
     } else if (!undated) {
       alarm.ringWithin(POLL_MS);
     }
+  }
+
+  /** Whether all that waits is in memory, and can be logged at once. */
+  private boolean isOnePage() {
+    return lines.pages().isEmpty() && inheritedTailBytes() <= longPageBytes;
   }
 
   private void finish() {
@@ -172,6 +198,7 @@ final class WaitingRoom {
     List<Dating> datings = datings();
     Dating.read(
         datings,
+        inheritance,
         content,
         position,
         new Dating.Listener() {
@@ -202,6 +229,7 @@ final class WaitingRoom {
     LongStream.Builder each = LongStream.builder();
     Dating.read(
         datings(),
+        inheritance,
         content,
         position,
         (line, _) -> each.add(line.takesNumber() ? line.earliestMs() : Long.MAX_VALUE));
@@ -219,12 +247,17 @@ final class WaitingRoom {
   }
 
   private void store(List<Dating> datings) {
-    lines.setDatings(new ByteWriter().list(datings, Dating::write).toBytes());
+    ByteWriter learnt = new ByteWriter().list(datings, Dating::write);
+    if (inheritance != null) {
+      inheritance.write(learnt);
+    }
+    lines.setDatings(learnt.toBytes());
   }
 
-  private static long eventsIn(byte[] content) {
+  /** Reads whole lines, until it has read so many bytes or all. */
+  private static long eventsIn(ByteReader in, long bytes) {
     long count = 0;
-    for (ByteReader in = new ByteReader(content); in.remaining() > 0; ) {
+    for (int start = in.position(); in.remaining() > 0 && in.position() - start < bytes; ) {
       count += Waiting.read(in).takesNumber() ? 1 : 0;
     }
     return count;

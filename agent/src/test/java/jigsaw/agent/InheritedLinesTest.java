@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventCodec;
@@ -74,10 +75,14 @@ class InheritedLinesTest implements Dating.Listener {
     Event picture = Event.collect(BOOT_MS + sinceBootMs, LineRig.LAT, LineRig.LON, "imagery", "");
     EventCodec.write(picture, EventCodec.ORIGIN, waiting);
     int earlierBytes = waiting.bool(false).bool(false).size();
-    waiting.raw(new Waiting.Started(nowMs, false, clock.origin()).encode());
+    Waiting.Started run = new Waiting.Started(nowMs, false, clock.origin());
+    Inheritance inheritance = Inheritance.of(new ByteReader(waiting.toBytes()), run);
+    waiting.raw(run.encode());
     Dating.Before before = new Dating.Before(false, 0, 0, Long.MAX_VALUE);
     Dating.Terms terms = Dating.Terms.of(clock, before, floorMs, nowMs, 0);
     Dating dating = new Dating(terms, earlierBytes, waiting.size());
-    Dating.read(List.of(dating), waiting.toBytes(), 0, this);
+    ByteReader pages = new ByteReader(waiting.toBytes());
+    Dating.read(List.of(dating), inheritance, pages.raw(earlierBytes), 0, this);
+    Dating.read(List.of(dating), inheritance, pages.raw(pages.remaining()), earlierBytes, this);
   }
 }

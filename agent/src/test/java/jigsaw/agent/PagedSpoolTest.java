@@ -62,9 +62,6 @@ class PagedSpoolTest {
 
   /** An agent of 0.4.0 leaves all its lines so, however many. A page must fit the memory. */
   @Test
-  @ExpectedToFail(
-      value = "all that waits in memory becomes one page",
-      withExceptions = AssertionError.class)
   void linesThatWaitTogetherBecomeSeveralPages() {
     robot.rig.robot.radio().jam();
     robot.reboot(0, 0);
@@ -92,6 +89,28 @@ class PagedSpoolTest {
 
     assertEachPictureOnce();
     robot.assertAllClear();
+  }
+
+  /** Each becomes a blind from the mission's start, a time that its feed has not vouched for. */
+  @Test
+  void linesThatCannotBeDatedAlsoComeBackOnlyAsTheLogIsAcknowledged() {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 0);
+    work(300);
+    robot.reboot(1000, 0);
+    int pages = pages().size();
+    robot.squad.withholding.addAll(List.of(0, 1, 2));
+    robot.rig.robot.radio().up();
+    robot.world.runFor(20_000);
+    assertThat(pages()).hasSizeBetween(pages / 2, pages - 1);
+    robot.squad.withholding.clear();
+    robot.rig.robot.radio().reset();
+    work(60);
+
+    assertThat(pages()).isEmpty();
+    assertThat(picturesMs.subList(2, 300)).allMatch(robot::doubtsPictureAt);
+    assertThat(storedPicturesMs()).hasSize(60);
+    robot.assertNoViolation();
   }
 
   @ParameterizedTest

@@ -160,11 +160,11 @@ public final class Spool {
         });
   }
 
-  /** Moves the lines that now wait in memory to a page, and then runs the task. */
-  public void pageOut(SpooledLog log, long events, Runnable done) {
+  /** Moves the first lines that wait in memory to a page, and then runs the task. */
+  public void pageOut(SpooledLog log, int bytes, long events, Runnable done) {
     WaitingLines lines = log.staging().waiting();
     long position = lines.tailPosition();
-    byte[] tail = lines.tail();
+    byte[] tail = lines.readTail().raw(bytes);
     onCompactor(
         () -> {
           pages.write(position, tail);

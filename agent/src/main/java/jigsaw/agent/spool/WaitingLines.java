@@ -28,6 +28,10 @@ public final class WaitingLines {
   private final Function<Change, ByteWriter> journal;
   private final Deque<Page> pages = new ArrayDeque<>(0);
   private ByteWriter tail = new ByteWriter(0);
+
+  /** So many of the buffer's first bytes have left the tail. */
+  private int cutBytes;
+
   private long tailPosition;
   private byte[] datings = new byte[0];
 
@@ -36,7 +40,7 @@ public final class WaitingLines {
   }
 
   public boolean isEmpty() {
-    return tail.size() == 0 && pages.isEmpty();
+    return tailBytes() == 0 && pages.isEmpty();
   }
 
   /** The oldest first. */
@@ -49,11 +53,16 @@ public final class WaitingLines {
   }
 
   public byte[] tail() {
-    return tail.toBytes();
+    return readTail().raw(tailBytes());
+  }
+
+  /** The same with no copy. Later changes do not affect it. */
+  public ByteReader readTail() {
+    return new ByteReader(tail.array(), cutBytes, tailBytes());
   }
 
   public int tailBytes() {
-    return tail.size();
+    return tail.size() - cutBytes;
   }
 
   public long tailPosition() {
@@ -61,7 +70,7 @@ public final class WaitingLines {
   }
 
   public long endPosition() {
-    return tailPosition + tail.size();
+    return tailPosition + tailBytes();
   }
 
   /** What has been learnt of the lines' times, in a format of the caller's. */
@@ -85,13 +94,13 @@ public final class WaitingLines {
 
   public void dropTail() {
     var _ = journal.apply(Change.DROP_TAIL);
-    cutTail(tail.size());
+    cutTail(tailBytes());
   }
 
   /** The tail's first bytes are durable in a page. */
   void pageOut(int bytes, long events) {
     journal.apply(Change.PAGE_OUT).varint(bytes).varint(events);
-    if (bytes > tail.size()) {
+    if (bytes > tailBytes()) {
       throw new MalformedException("the spool's log pages out more lines than wait");
     }
     pages.add(new Page(tailPosition, bytes, events));
@@ -118,7 +127,11 @@ public final class WaitingLines {
   }
 
   private void cutTail(int bytes) {
-    tail = new ByteWriter(0).raw(tail.array(), bytes, tail.size() - bytes);
+    cutBytes += bytes;
     tailPosition += bytes;
+    if (cutBytes >= tailBytes()) {
+      tail = new ByteWriter(0).raw(tail.array(), cutBytes, tailBytes());
+      cutBytes = 0;
+    }
   }
 }

@@ -126,10 +126,16 @@ final class Dating {
   }
 
   /** Reads a part of the stream, each line by the first of the datings that covers it. */
-  static void read(List<Dating> datings, @Nullable Inheritance inheritance, byte[] waiting, long position, Listener listener) {
+  static void read(
+      List<Dating> datings,
+      @Nullable Inheritance inheritance,
+      byte[] waiting,
+      long position,
+      Listener listener) {
     ByteReader in = new ByteReader(waiting);
     for (Dating dating : datings) {
-      OptionalLong inheritedMs = inheritance == null ? OptionalLong.empty() : dating.shiftOf(inheritance);
+      OptionalLong inheritedMs =
+          inheritance == null ? OptionalLong.empty() : dating.shiftOf(inheritance);
       while (in.remaining() > 0 && position + in.position() < dating.until) {
         boolean earlier = position + in.position() < dating.earlierUntil;
         dating.take(Waiting.read(in), earlier, inheritedMs, listener);

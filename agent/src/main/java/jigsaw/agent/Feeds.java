@@ -206,7 +206,8 @@ final class Feeds {
     }
     long horizonMs = horizonMs();
     // Lines that cannot be dated all wait at one time. Up to this, logging them seals no window.
-    releaseThrough(crowded ? Math.max(horizonMs, Math.max(countsFromMs, log.floorMs())) : horizonMs);
+    releaseThrough(
+        crowded ? Math.max(horizonMs, Math.max(countsFromMs, log.floorMs())) : horizonMs);
     Event next = staging.first();
     long completeMs = Math.min(Math.min(horizonMs, heardMs), clockMs.getAsLong());
     if (completeMs > log.completeMs() && (next == null || next.timeMs() > completeMs)) {

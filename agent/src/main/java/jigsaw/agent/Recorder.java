@@ -2,6 +2,7 @@ package jigsaw.agent;
 
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import jigsaw.agent.spool.LastOff;
 import jigsaw.agent.spool.Spool;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.WaitingLines;
@@ -27,6 +28,9 @@ final class Recorder {
 
   /** A line that waits takes about this many times the room of its event in the log. */
   private static final int PAGED_BYTES_A_BYTE = 4;
+
+  /** A return that is moved to the end of its off is stamped at most this far ahead. */
+  private static final long MOST_EARLY_MS = 1000;
 
   private final Mission mission;
   private final AgentSettings settings;
@@ -65,6 +69,9 @@ final class Recorder {
 
   private long lastNewsMs;
 
+  /** The until of the log's last off, while no event has broken it. */
+  private long offUntilMs;
+
   /**
    * The event before the late records or blinds that end the log, if they lack a fix but deny none.
    */
@@ -83,6 +90,9 @@ final class Recorder {
     this.appended = appended;
     placedMs = log.completeMs();
     lastNewsMs = log.last().timeMs();
+    LastOff off = log.staging().lastOff();
+    offUntilMs =
+        log.last().type() == EventType.OFF ? log.last().value() : off.lasts() ? off.untilMs() : 0;
     follow(mission);
   }
 
@@ -113,10 +123,12 @@ final class Recorder {
 
   /** Records an event for which room was found before. */
   Event admit(Event event) {
-    if (isLate(event.timeMs())) {
-      return appendLate(event);
+    long floorMs = floorFor(event);
+    if (floorMs - event.timeMs() > RobotClock.SLACK_MS) {
+      return appendLate(event, floorMs);
     }
-    long timeMs = stampOf(event);
+    long timeMs = Math.max(stampOf(event), floorMs);
+    offUntilMs = breaksOff(event) ? 0 : offUntilMs;
     declareRefusals(timeMs);
     if (!event.hidesPosition() || timeMs > completeMs()) {
       declareSilence(timeMs);
@@ -132,8 +144,8 @@ final class Recorder {
   void admitStandingOff(Event off) {
     Event last = lastPlace();
     boolean again =
-        isLate(off.timeMs())
-            && (off.value() == Event.NO_UNTIL || off.value() > log.floorMs())
+        floorFor(off) - off.timeMs() > RobotClock.SLACK_MS
+            && (off.value() == Event.NO_UNTIL || off.value() > floorFor(off))
             && (last.timeMs() <= off.timeMs()
                 || !last.hasFix()
                 || !off.hasFix()
@@ -276,10 +288,28 @@ final class Recorder {
     return log.floorMs() - timeMs > RobotClock.SLACK_MS;
   }
 
-  /** Returns the last event that it took. */
-  private Event appendLate(Event event) {
+  /**
+   * The earliest stamp for the event. An off's until and the return were each converted with an
+   * error of up to the tolerance, so a return that seems early by less than both breaks no promise.
+   */
+  private long floorFor(Event event) {
+    long errorMs = Math.max(RobotClock.SLACK_MS, mission.tolerance().clockMs());
+    boolean punctual =
+        ofRobot
+            && breaksOff(event)
+            && refused == null
+            && offUntilMs < retiredMs
+            && offUntilMs - event.timeMs() <= Math.min(2 * errorMs, MOST_EARLY_MS);
+    return Math.max(log.floorMs(), punctual ? offUntilMs : 0);
+  }
+
+  private static boolean breaksOff(Event event) {
+    return event.hasFix() || event.type() != EventType.BLIND;
+  }
+
+  /** Stamps it with the log's end, and returns the last event that it took. */
+  private Event appendLate(Event event, long endMs) {
     Event last = lastPlace();
-    long endMs = log.floorMs();
     Event nowhere = Event.position(endMs, 0, 0);
     Event assumed = isPlaced(last) ? Event.position(endMs, last.latE7(), last.lonE7()) : nowhere;
     boolean displaces =
@@ -322,7 +352,7 @@ final class Recorder {
   private void declareRefusals(long timeMs) {
     if (refused != null) {
       if (isLate(refusedFromMs)) {
-        appendLate(Event.blind(refusedFromMs, 0, 0, log.floorMs(), refused));
+        appendLate(Event.blind(refusedFromMs, 0, 0, log.floorMs(), refused), log.floorMs());
       }
       noteRefusedFrom(Long.MAX_VALUE);
       long fromMs = Math.min(completeMs(), timeMs);
@@ -374,6 +404,7 @@ final class Recorder {
     placedMs = Math.max(placedMs, timeMs);
     lastNewsMs = timeMs;
     if (event.type() == EventType.OFF) {
+      offUntilMs = event.value();
       // A robot often cuts its power right after an off, so this one cannot wait for a batch.
       spool.whenSynced(true, () -> {});
     }

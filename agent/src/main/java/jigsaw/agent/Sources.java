@@ -443,7 +443,8 @@ final class Sources {
     Client client =
         new Client(LineSource.seatKey(index), line.timeMs(), line.timeMs(), new HashSet<>());
     vacantSeats().stream()
-        .filter(seat ->
+        .filter(
+            seat ->
                 !restarts || seat.program() == program || (seat.isUnheard() && seat.program() == 0))
         .forEach(seat -> client.before.add(seat.key()));
     for (String unheard : notIts) {

@@ -79,7 +79,8 @@ final class WaitingRoom {
       inheritance = learnt.remaining() > 0 ? Inheritance.read(learnt) : null;
     }
     events =
-        eventsIn(lines.readTail(), Long.MAX_VALUE) + lines.pages().stream().mapToLong(WaitingLines.Page::events).sum();
+        eventsIn(lines.readTail(), Long.MAX_VALUE)
+            + lines.pages().stream().mapToLong(WaitingLines.Page::events).sum();
   }
 
   boolean isEmpty() {

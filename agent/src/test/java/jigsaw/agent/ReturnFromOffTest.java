@@ -7,8 +7,11 @@ import java.util.List;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
+import jigsaw.core.verdict.Answer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReturnFromOffTest {
@@ -28,6 +31,62 @@ class ReturnFromOffTest {
     robot.work(15);
 
     assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+  }
+
+  /** Each run, and each pong, converts the robot's time a little differently. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, position, false",
+    "1, picture, true",
+    "60, off, false",
+    "300, position, true",
+    "300, picture, false",
+    "300, off, true"
+  })
+  void aReturnThatIsEarlyWithinTheToleranceBreaksNoLimit(long byMs, String type, boolean restarts) {
+    LineRig robot = new LineRig();
+    long returnsMs = comeBackEarly(robot, byMs, restarts);
+    robot.tell(
+        switch (type) {
+          case "off" -> robot.off(returnsMs + 60_000);
+          case "picture" -> robot.picture(0);
+          default -> robot.position(0);
+        });
+    if (type.equals("off")) {
+      robot.world.runFor(20_000);
+      assertThat(robot.stored(EventType.OFF).getLast().value()).isEqualTo(returnsMs + 60_000);
+      robot.world.runFor(40_000);
+    }
+    robot.work(25);
+
+    robot.assertNoViolation();
+    assertThat(robot.verdicts().getLast().answer()).isEqualTo(Answer.CLEAR);
+    assertThat(robot.squad.events.values().stream().map(LateRecord::unwrapped))
+        .filteredOn(event -> event.type() == EventType.COLLECT)
+        .hasSize(type.equals("picture") ? 1 : 0)
+        .allMatch(event -> Math.abs(event.timeMs() - returnsMs) <= RobotClock.SLACK_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEarlierOneDoes(boolean restarts) {
+    LineRig robot = new LineRig();
+    comeBackEarly(robot, 600, restarts);
+    robot.work(25);
+
+    assertThat(robot.verdicts()).anyMatch(record -> record.answer() == Answer.VIOLATION);
+  }
+
+  private static long comeBackEarly(LineRig robot, long byMs, boolean restarts) {
+    robot.work(5);
+    long untilMs = robot.mission.endOf(robot.mission.firstWindow() + 3);
+    robot.tell(robot.off(untilMs));
+    robot.world.runFor(12_000);
+    if (restarts) {
+      robot.restart(1000, true);
+    }
+    robot.world.runFor(untilMs - byMs - robot.world.wallMs());
+    return robot.world.wallMs();
   }
 
   /** The library answers before the sync, so the cut comes at each moment from then until after. */

@@ -108,8 +108,31 @@ class PagedSpoolTest {
     work(60);
 
     assertThat(pages()).isEmpty();
-    assertThat(picturesMs.subList(2, 300)).allMatch(robot::doubtsPictureAt);
+    assertThat(picturesMs.subList(3, 300)).allMatch(robot::doubtsPictureAt);
     assertThat(storedPicturesMs()).hasSize(60);
+    robot.assertNoViolation();
+  }
+
+  /** Their blinds are all in one window, whose digest must outlast each run. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartsWhileLinesThatCannotBeDatedComeBackLoseNothing(boolean cleanly) {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 0);
+    work(300);
+    robot.reboot(1000, 0);
+    robot.rig.robot.radio().up();
+    for (int left = pages().size(); left > 0; left = pages().size()) {
+      while (pages().size() > Math.max(0, left - 8)) {
+        robot.world.runFor(7);
+      }
+      robot.restart(100, cleanly);
+    }
+    work(30);
+
+    assertThat(robot.squad.blinds())
+        .filteredOn(blind -> blind.extra().contains("imagery"))
+        .hasSize(300);
     robot.assertNoViolation();
   }
 

@@ -95,7 +95,7 @@ public final class Spool {
     this.mission = mission;
     this.loop = loop;
     this.onFailure = onFailure;
-    agents.forEach(agent -> logs.add(new SpooledLog(logs.size(), agent, mission)));
+    agents.forEach(agent -> logs.add(new SpooledLog(logs.size(), agent, mission, ofRobot)));
     Disk disk = host.disk(folder);
     files = new SpoolFiles(disk, ofRobot);
     pages = new WaitingPages(disk);

@@ -18,16 +18,20 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
+import jigsaw.wire.keys.ResumableSha256;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One agent's durable state: its unacknowledged events and markers, and where its log stands. It
- * also keeps the open window's events, from which a restart rebuilds the digest. Only {@link Spool}
- * appends to it.
+ * also keeps the open window's events, from which a restart rebuilds the digest, or for a robot's
+ * long window the digest's state. Only {@link Spool} appends to it.
  */
 public final class SpooledLog {
   /** Roughly what a marker takes in memory. */
   private static final int MARKER_BYTES = 256;
+
+  /** Lines that cannot be dated all go into one window, and there may be days of them. */
+  private static final int LONG_WINDOW_BYTES = 64 << 10;
 
   private final int slot;
   private final int agent;
@@ -42,6 +46,10 @@ public final class SpooledLog {
 
   private RangeSet acknowledged = new RangeSet();
   private DigestChain chain;
+
+  /** The chain's, for a robot. */
+  private @Nullable ResumableSha256 sha256;
+
   private @Nullable Event last;
   private @Nullable Marker lastMarker;
 
@@ -53,11 +61,15 @@ public final class SpooledLog {
   /** The chain's last closed digest covers the events through this number. */
   private long closedSeq;
 
-  SpooledLog(int slot, int agent, Mission mission) {
+  /** Of the later events, about so many bytes have been added. */
+  private long openBytes;
+
+  SpooledLog(int slot, int agent, Mission mission, boolean ofRobot) {
     this.slot = slot;
     this.agent = agent;
     this.mission = mission;
-    chain = new DigestChain(mission.windowMs());
+    sha256 = ofRobot ? new ResumableSha256() : null;
+    chain = chainFrom(new byte[DigestChain.BYTES]);
     completeMs = mission.countsFromMs(agent);
   }
 
@@ -246,6 +258,7 @@ public final class SpooledLog {
     }
     held.add(event, record.array(), start, record.size() - start);
     chain.add(event, record.array(), start, record.size() - start);
+    openBytes += record.size() - start;
     last = event;
     boolean hasUntil =
         event.type() == EventType.OFF
@@ -266,6 +279,7 @@ public final class SpooledLog {
   private void closeSegment() {
     long before = closedSeq;
     closedSeq = lastSeq();
+    openBytes = 0;
     held.closeTail();
     release(before + 1, closedSeq);
   }
@@ -279,7 +293,9 @@ public final class SpooledLog {
         (event, out) -> EventCodec.write(event, EventCodec.ORIGIN, out.varint(event.seq())));
     head.list(
         lastMarker == null ? List.<Marker>of() : List.of(lastMarker), SpooledLog::writeAccount);
+    chain.flush();
     head.varint(closedSeq).raw(chain.lastClosed());
+    head.blob(sha256 != null && isWindowLong() ? sha256.state() : new byte[0]);
     List<Marker> accounts = List.copyOf(markers.values());
     List<Chunk> chunks = held.chunks();
     return out ->
@@ -294,23 +310,42 @@ public final class SpooledLog {
     in.list(from -> EventCodec.read(from.varint(), EventCodec.ORIGIN, from)).forEach(e -> last = e);
     for (Marker marker : in.list(this::readAccount)) {
       setLastMarker(marker);
-      chain = new DigestChain(mission.windowMs(), marker.digest());
+      chain = chainFrom(marker.digest());
     }
     closedSeq = markedSeq();
     if (version >= 4) {
       closedSeq = in.varint();
-      chain = new DigestChain(mission.windowMs(), in.raw(DigestChain.BYTES));
+      restoreChain(in.raw(DigestChain.BYTES), in.blob());
     }
     in.list(this::readAccount).forEach(marker -> markers.put(marker.window(), marker));
     for (Chunk chunk : in.list(Chunk::read)) {
       held.add(chunk);
     }
-    long hashedSeq = closedSeq;
+    long hashedSeq = isWindowLong() ? lastSeq() : closedSeq;
     for (Chunk chunk : held.chunks()) {
       if (chunk.lastSeq() > hashedSeq) {
         chunk.events().stream().filter(event -> event.seq() > hashedSeq).forEach(this::rehash);
       }
     }
+  }
+
+  private void restoreChain(byte[] closed, byte[] state) {
+    sha256 = state.length == 0 ? sha256 : ResumableSha256.resuming(state);
+    chain = chainFrom(closed);
+    if (state.length > 0) {
+      chain.resumeAfter(last());
+      openBytes = LONG_WINDOW_BYTES;
+    }
+  }
+
+  private DigestChain chainFrom(byte[] closed) {
+    return sha256 == null
+        ? new DigestChain(mission.windowMs(), closed)
+        : new DigestChain(mission.windowMs(), closed, sha256);
+  }
+
+  private boolean isWindowLong() {
+    return sha256 != null && openBytes >= LONG_WINDOW_BYTES;
   }
 
   /** Earlier releases kept every event since the last marker, which may be many windows. */
@@ -329,7 +364,7 @@ public final class SpooledLog {
   }
 
   private void release(long first, long last) {
-    long through = Math.min(last, closedSeq);
+    long through = isWindowLong() ? last : Math.min(last, closedSeq);
     if (first <= through) {
       held.release(first, through, acknowledged);
     }

@@ -17,7 +17,7 @@ class MovedEndTest {
     Mission mission = SpoolFuzzTest.MISSION;
     long startMs = mission.startsMs();
     long windowMs = mission.windowMs();
-    SpooledLog log = new SpooledLog(0, 0, mission.endingAt(Mission.NO_END));
+    SpooledLog log = new SpooledLog(0, 0, mission.endingAt(Mission.NO_END), true);
     Event off = Event.off(startMs, 1, 1, startMs + 4 * windowMs);
     log.add(off.stamped(1, startMs), new ByteWriter());
     log.mark(mission.firstWindow(), true);
@@ -35,7 +35,7 @@ class MovedEndTest {
     Mission mission = SpoolFuzzTest.MISSION;
     long windowMs = mission.windowMs();
     Mission ended = mission.endingAt(mission.startsMs() + windowMs);
-    SpooledLog log = new SpooledLog(0, 0, ended);
+    SpooledLog log = new SpooledLog(0, 0, ended, true);
     DigestChain expected = new DigestChain(windowMs);
     log.mark(mission.firstWindow(), true);
     long timeMs = ended.endsMs();
@@ -49,7 +49,7 @@ class MovedEndTest {
     assertThat(log.heldBytes()).isLessThan(4000);
     byte[] snapshot = SpoolFormat.snapshot(ended, List.of(log)).get();
 
-    SpooledLog again = new SpooledLog(0, 0, mission.endingAt(Mission.NO_END));
+    SpooledLog again = new SpooledLog(0, 0, mission.endingAt(Mission.NO_END), true);
     SpoolFormat.restore(ended, List.of(again), new ByteReader(snapshot));
 
     assertThat(again.mark(again.nextWindow(), true).digest()).isEqualTo(expected.close());

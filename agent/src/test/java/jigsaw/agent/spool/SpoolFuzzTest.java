@@ -27,7 +27,7 @@ class SpoolFuzzTest {
           List.of(),
           List.of());
 
-  private final SpooledLog log = new SpooledLog(0, 0, MISSION);
+  private final SpooledLog log = new SpooledLog(0, 0, MISSION, true);
   private final byte[] block = fillLog();
 
   private byte[] fillLog() {
@@ -45,7 +45,7 @@ class SpoolFuzzTest {
   }
 
   private static List<SpooledLog> emptyLogs() {
-    return List.of(new SpooledLog(0, 0, MISSION));
+    return List.of(new SpooledLog(0, 0, MISSION, true));
   }
 
   @Test

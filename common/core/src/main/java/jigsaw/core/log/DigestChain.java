@@ -18,7 +18,7 @@ public final class DigestChain {
   private final long windowMs;
   private final MutableEvent previous = new MutableEvent();
   private final ByteWriter unhashed = new ByteWriter(FLUSH_BYTES + 256);
-  private final MessageDigest sha256 = Sha256.newDigest();
+  private final MessageDigest sha256;
   private byte[] closed;
   private boolean open;
   private long segmentStartMs;
@@ -30,8 +30,21 @@ public final class DigestChain {
 
   /** Carries on from the digest at the end of a segment. */
   public DigestChain(long windowMs, byte[] digest) {
+    this(windowMs, digest, Sha256.newDigest());
+  }
+
+  /** The same with the caller's own SHA-256. */
+  public DigestChain(long windowMs, byte[] digest, MessageDigest sha256) {
     this.windowMs = windowMs;
     this.closed = digest;
+    this.sha256 = sha256;
+  }
+
+  /** Its SHA-256 has had the open segment already, through that event. */
+  public void resumeAfter(EventView last) {
+    previous.set(last);
+    segmentStartMs = last.timeMs() - last.timeMs() % windowMs;
+    open = true;
   }
 
   /** Whether the event would extend the open segment rather than start one. */
@@ -122,7 +135,8 @@ public final class DigestChain {
     return closed;
   }
 
-  private void flush() {
+  /** Gives its SHA-256 all that has been added. */
+  public void flush() {
     sha256.update(unhashed.array(), 0, unhashed.size());
     unhashed.clear();
   }

@@ -23,6 +23,7 @@ import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.squad.query.EvidencePage;
 import jigsaw.squad.query.TierStatus;
+import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -233,7 +234,7 @@ class NodeReplacementTest {
     cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));
     Drive disk = cluster.world.machine(3).disk();
     if (trouble == Trouble.HANGS_AS_IT_STARTS) {
-      cluster.boot(3, host -> withHangingStores(host, cluster.world, disk));
+      cluster.boot(3, host -> withHangingStores(host, cluster.world, disk, 1_000_000));
     } else {
       cluster.boot(3);
     }
@@ -264,14 +265,58 @@ class NodeReplacementTest {
     assertThat(known.get().placement().squadReplicas())
         .allSatisfy(members -> assertThat(members).containsExactlyInAnyOrder(1, 2, 4));
     assertThat(cluster.statusAfterWindow(1).blockers()).isEmpty();
+    // Or its Raft members would keep the cluster from being ready, and so the drain from ending.
+    assertThat(cluster.world.runUntil(() -> !known.get().placement().holdsAnything(3), 60_000))
+        .isTrue();
+    cluster.await(
+        () ->
+            cluster.node(1).groupStatuses().stream()
+                .allMatch(group -> group.voters().equals(List.of(1, 2, 4))));
   }
 
-  private static Host withHangingStores(Host host, World world, Drive disk) {
+  @Test
+  void aSpareThatFilledWhileItWasIdleIsPassedOver() {
+    SimulatedOperations cluster = new SimulatedOperations(0);
+    for (int added = 3; added < 5; added++) {
+      cluster.order(0, NodeChanges.add(SimulatedOperations.at(added)));
+      cluster.boot(added);
+    }
+    cluster.world.machine(3).disk().leaveFree(TierStatus.RESERVE_BYTES / 2);
+    cluster.world.runFor(15_000);
+
+    cluster.order(1, NodeChanges.drain("n0"));
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.node(1).control().current().placement().sets())
+        .allSatisfy(members -> assertThat(members).containsExactlyInAnyOrder(1, 2, 4));
+  }
+
+  @Test
+  void aStartThatReadsForLongSaysSoAndKeepsItsWork() {
+    SimulatedOperations cluster = new SimulatedOperations(0);
+    cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));
+    cluster.boot(3);
+    cluster.world.runFor(3000);
+    Placement before = cluster.node(1).control().current().placement();
+    Drive disk = cluster.world.machine(2).disk();
+
+    cluster.world.machine(2).crash();
+    cluster.boot(2, host -> withHangingStores(host, cluster.world, disk, 30_000));
+    cluster.world.machine(2).restart();
+    cluster.world.runFor(20_000);
+    assertThat(cluster.node(2).awaited()).contains("the squad tier is reading its disk");
+    cluster.world.runFor(70_000);
+
+    assertThat(cluster.node(2).awaited()).isEmpty();
+    assertThat(cluster.node(1).control().current().placement()).isEqualTo(before);
+  }
+
+  private static Host withHangingStores(Host host, World world, Drive disk, long forMs) {
     return new Forwarding.ToHost(host) {
       @Override
       public Disk disk(String folder) {
         if (folder.contains("stripe")) {
-          disk.holdSyncs(1_000_000);
+          disk.holdSyncs(forMs);
           // Only this call hangs.
           world.after(0, disk::mend);
           super.disk(folder).syncFolder();

@@ -5,8 +5,8 @@ import java.util.function.Supplier;
 import jigsaw.wire.Placement;
 
 /**
- * Finds out whether this node's disk hangs, or is too full for the squads that move to it. It stays
- * so after the move is cancelled, so that the node is not chosen again before its disk is fit.
+ * Finds out whether this node's disk hangs, or is too full to take more work. It stays so after a
+ * move to it is cancelled, so that the node is not chosen again before its disk is fit.
  */
 final class DiskWatch {
   private static final long PATIENCE_MS = 10_000;
@@ -44,7 +44,7 @@ final class DiskWatch {
     }
     boolean tooSmall =
         !learning && isFull() && fullForMs < RETRY_MS && roomBytes / 2 <= mostRoomBytes;
-    fullForMs = ((learning || isFull()) && roomBytes < 0) || tooSmall ? fullForMs + tickMs : 0;
+    fullForMs = roomBytes < 0 || tooSmall ? fullForMs + tickMs : 0;
     if (!learning && !isFull()) {
       mostRoomBytes = 0;
     }

@@ -51,7 +51,7 @@ final class Liveness {
     }
   }
 
-  /** The nodes that have no room for the squads that they were given. */
+  /** The nodes that have no room for more squads. */
   Set<Integer> full() {
     return Collections.unmodifiableSet(full);
   }

@@ -63,16 +63,25 @@ final class PlacementController {
     List<Integer> drained = NodeChanges.drained(current);
     List<Integer> leaving = new ArrayList<>(liveness.dead(nodes.size()));
     leaving.addAll(drained);
+    // Its Raft members came with squads that did not fit, and would use up what room is left.
+    liveness.full().stream()
+        .filter(node -> liveness.live().contains(node) && !hasSquads(current.placement(), node))
+        .forEach(leaving::add);
     for (int dead : leaving) {
       Optional<Placement> next =
           PlacementPlanner.replace(current, dead, liveness.live(), liveness.full());
       if (next.isPresent()) {
-        String why =
-            nodes.get(dead).name() + (drained.contains(dead) ? " is drained" : " stays silent");
+        String state = liveness.live().contains(dead) ? " has no room" : " stays silent";
+        String why = nodes.get(dead).name() + (drained.contains(dead) ? " is drained" : state);
         return step(movingTo(next.get(), current), "node-replace", why, List.of());
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean hasSquads(Placement placement, int node) {
+    return placement.isLearner(node)
+        || placement.squadReplicas().stream().anyMatch(members -> members.contains(node));
   }
 
   /** It waits while any squad moves, or is short of a live copy. */

@@ -18,6 +18,8 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
@@ -25,6 +27,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import jigsaw.files.text.InputException;
+import jigsaw.host.Disk;
 import jigsaw.mission.control.RestoreMark;
 import jigsaw.net.FileDisk;
 
@@ -131,8 +134,13 @@ public final class NodeBackup {
     throw new IOException("its answer was cut short");
   }
 
-  /** Checks the copy and makes it the node's data. It never overwrites any. */
-  public static void restore(Path backup, NodeFolder node) throws IOException {
+  /**
+   * Checks the copy and makes it the node's data. It never overwrites any.
+   *
+   * @param fit may change the checked copy, whose folders it is given by name
+   */
+  public static void restore(Path backup, NodeFolder node, Consumer<Function<String, Disk>> fit)
+      throws IOException {
     if (!Files.exists(backup.resolve(SUMS))) {
       throw new InputException(backup.toString(), 0, "is not a finished backup: it has no " + SUMS);
     }
@@ -145,11 +153,25 @@ public final class NodeBackup {
         throw new InputException(
             backup.toString(), 0, "differs from its %s; delete %s".formatted(SUMS, draft));
       }
+      try {
+        fit.accept(name -> new FileDisk(draft.resolve(name)));
+      } catch (InputException refused) {
+        delete(draft);
+        throw refused;
+      }
       RestoreMark.put(
           new FileDisk(draft.resolve(RestoreMark.FOLDER)), new SecureRandom().nextLong());
       new FileDisk(draft).syncFolder();
       Files.move(draft, node.data());
       new FileDisk(node.path()).syncFolder();
+    }
+  }
+
+  private static void delete(Path folder) throws IOException {
+    try (Stream<Path> walk = Files.walk(folder)) {
+      for (Path file : walk.toList().reversed()) {
+        Files.delete(file);
+      }
     }
   }
 

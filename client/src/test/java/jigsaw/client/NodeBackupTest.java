@@ -24,20 +24,22 @@ class NodeBackupTest {
     NodeBackup.Archive archive = new NodeBackup.Archive(sent);
     archive.add(Path.of("shard/log"), out -> out.write('x'));
     assertThatThrownBy(() -> unpack(sent, temp.resolve("half"))).isInstanceOf(IOException.class);
-    assertThatThrownBy(() -> NodeBackup.restore(temp.resolve("half"), node))
+    assertThatThrownBy(() -> NodeBackup.restore(temp.resolve("half"), node, _ -> {}))
         .hasMessageContaining("not a finished");
     archive.finish();
     unpack(sent, backup);
     assertThatThrownBy(() -> unpack(sent, backup)).hasMessageContaining("new folder");
-    assertThatThrownBy(() -> NodeBackup.restore(backup, node)).hasMessageContaining("in the way");
+    assertThatThrownBy(() -> NodeBackup.restore(backup, node, _ -> {}))
+        .hasMessageContaining("in the way");
 
     Files.move(node.data(), temp.resolve("aside"));
     Files.writeString(backup.resolve("data/shard/log"), "y");
-    assertThatThrownBy(() -> NodeBackup.restore(backup, node)).hasMessageContaining("differs");
+    assertThatThrownBy(() -> NodeBackup.restore(backup, node, _ -> {}))
+        .hasMessageContaining("differs");
     assertThat(node.data()).doesNotExist();
 
     Files.writeString(backup.resolve("data/shard/log"), "x");
-    NodeBackup.restore(backup, node);
+    NodeBackup.restore(backup, node, _ -> {});
     assertThat(node.data().resolve("shard/log")).hasContent("x");
   }
 

@@ -120,6 +120,11 @@ public record Membership(
     return stable(members, without(givenUp, leaver));
   }
 
+  /** With other members and no move. Only for a backup, from which no replica has started. */
+  public Membership restoredOnto(List<Integer> nextMembers) {
+    return stable(nextMembers, givenUp.stream().filter(n -> !nextMembers.contains(n)).toList());
+  }
+
   private Membership next(State next, List<Integer> nextGivenUp) {
     return new Membership(epoch + 1, next, members, leaver, learner, nextGivenUp);
   }

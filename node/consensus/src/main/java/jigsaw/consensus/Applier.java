@@ -1,5 +1,6 @@
 package jigsaw.consensus;
 
+import io.microraft.model.log.LogEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,21 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   /** The state after the first so many entries and bytes since the capture that is in use. */
   private record Capture(Chunks state, int entries, long bytes) {}
 
+  /** A snapshot's content. */
+  private record Image(TargetMembers goal, byte[] joined, List<Proposal> since, byte[] state) {
+    static Image read(List<?> chunks) {
+      ByteWriter whole = new ByteWriter();
+      chunks.forEach(chunk -> whole.raw((byte[]) chunk));
+      ByteReader in = new ByteReader(whole.array(), 0, whole.size());
+      int format = in.versionUpTo(FORMAT, "a snapshot");
+      return new Image(
+          TargetMembers.read(in),
+          format == 1 ? new byte[0] : in.blob(),
+          in.list(from -> new Proposal(from.varint(), from.blob())),
+          in.blob());
+    }
+  }
+
   private final StateMachine machine;
   private final RaftMember.Parts parts;
   private final RaftTasks tasks;
@@ -65,6 +81,24 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     this.onInstall = onInstall;
     captures = new SnapshotTaker(parts.loop(), parts.slices(), parts.worker());
     captured = Chunks.of(machine.snapshot().toBytes());
+  }
+
+  /** See {@link Group#replay}. */
+  static void replay(RaftSnapshot snapshot, List<LogEntry> entries, StateMachine machine) {
+    ByteWriter joined = new ByteWriter();
+    if (snapshot.index() > 0) {
+      Image image = Image.read(snapshot.chunks());
+      machine.restore(image.state, () -> {});
+      image.since.forEach(entry -> machine.apply(entry.index, entry.data));
+      joined.raw(image.joined);
+    }
+    for (LogEntry entry : entries) {
+      if (entry.getOperation() instanceof byte[] data) {
+        machine.apply(entry.getIndex(), data);
+      } else if (entry.getOperation() instanceof Piece piece && completes(piece, joined)) {
+        machine.apply(entry.getIndex(), joined.toBytes());
+      }
+    }
   }
 
   boolean ready() {
@@ -210,12 +244,9 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     tasks.vital(
         () -> {
           onInstall.run();
-          ByteWriter whole = new ByteWriter();
-          chunks.forEach(chunk -> whole.raw((byte[]) chunk));
-          ByteReader in = new ByteReader(whole.array(), 0, whole.size());
-          int format = in.versionUpTo(FORMAT, "a snapshot");
-          goal = TargetMembers.read(in);
-          joined = new ByteWriter().raw(format == 1 ? new byte[0] : in.blob());
+          Image image = Image.read(chunks);
+          goal = image.goal;
+          joined = new ByteWriter().raw(image.joined);
           captures.abandon();
           unused = null;
           appliedSinceCapture.clear();
@@ -223,22 +254,27 @@ final class Applier implements io.microraft.statemachine.StateMachine {
           bytesSinceSnapshot = 0;
           waiting.clear();
           waitingBytes = 0;
-          in.list(from -> new Proposal(from.varint(), from.blob())).forEach(this::enqueue);
-          restoring = in.blob();
+          image.since.forEach(this::enqueue);
+          restoring = image.state;
           captured = Chunks.of(restoring);
           restoresAsked++;
         });
   }
 
-  /** A leader may fail after some pieces. The next first piece then takes their place. */
   private void join(long index, Piece piece) {
-    if (piece.offset() == 0) {
-      joined = new ByteWriter();
-    }
-    if (piece.offset() == joined.size() && joined.raw(piece.bytes()).size() == piece.wholeBytes()) {
+    if (completes(piece, joined)) {
       enqueue(new Proposal(index, joined.toBytes()));
       joined = new ByteWriter();
     }
+  }
+
+  /** A leader may fail after some pieces. The next first piece then takes their place. */
+  private static boolean completes(Piece piece, ByteWriter joined) {
+    if (piece.offset() == 0) {
+      joined.clear();
+    }
+    return piece.offset() == joined.size()
+        && joined.raw(piece.bytes()).size() == piece.wholeBytes();
   }
 
   private void enqueue(Proposal entry) {

@@ -38,6 +38,18 @@ final class Entries {
     return entry.getOperation() instanceof byte[] || entry.getOperation() instanceof Piece;
   }
 
+  /** A change of members becomes one to these. Any other entry stays as it is. */
+  static LogEntry withMembers(LogEntry entry, RaftMembers members) {
+    return entry.getOperation() instanceof UpdateRaftGroupMembersOp
+        ? MODELS
+            .createLogEntryBuilder()
+            .setIndex(entry.getIndex())
+            .setTerm(entry.getTerm())
+            .setOperation(members.toChange())
+            .build()
+        : entry;
+  }
+
   static void write(LogEntry entry, ByteWriter out) {
     out.varint(entry.getIndex()).varint(entry.getTerm());
     switch (entry.getOperation()) {

@@ -3,6 +3,7 @@ package jigsaw.consensus;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
@@ -51,6 +52,27 @@ public interface Group {
    */
   static void whenSummoned(Peers peers, String name, Loop loop, Runnable open) {
     peers.listen(GatedGroup.labelOf(name), loop, (_, _, _) -> open.run());
+  }
+
+  /**
+   * Gives the machine all that a backup of the group holds, committed or not, in this call. It must
+   * complete a restore at once.
+   *
+   * @param folders the backup's folders by name
+   */
+  static void replay(Function<String, Disk> folders, String name, StateMachine machine) {
+    HistoryStore.replayInto(machine, folders.apply(GatedGroup.labelOf(name)));
+  }
+
+  /**
+   * Rewrites a backup of the group as if these had always been its members. Every entry keeps its
+   * index and term, so the gate still finds the best of several such backups.
+   *
+   * @param folders the backup's folders by name. No member may be running on them
+   */
+  static void restoreOnto(Function<String, Disk> folders, String name, List<Integer> members) {
+    HistoryStore.replaceMembers(
+        folders.apply(GatedGroup.labelOf(name)), members.stream().sorted().toList());
   }
 
   /** The member's thread. Entries are synced on another. */

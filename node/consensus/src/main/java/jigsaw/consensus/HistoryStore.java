@@ -91,7 +91,7 @@ final class HistoryStore {
     int format = LOG_FORMAT;
     if (!records.isEmpty()) {
       format = records.getFirst().versionUpTo(LOG_FORMAT, "the Raft log of " + group);
-      snapshot = readSnapshot(records.getFirst().varint());
+      snapshot = readSnapshot(disk, records.getFirst().varint());
     }
     if (snapshot != null) {
       records.subList(1, records.size()).forEach(this::replay);
@@ -104,6 +104,60 @@ final class HistoryStore {
       LOG.warn("The stored state of group {} is damaged, and counts as an empty disk", group);
     }
     witness.recover(snapshot != null);
+  }
+
+  /** See {@link Group#replay}. */
+  static void replayInto(StateMachine machine, Disk disk) {
+    List<ByteReader> records = RecordFrames.readAll(disk.readAll(LOG_FILE));
+    if (records.isEmpty()) {
+      return;
+    }
+    records.getFirst().versionUpTo(LOG_FORMAT, "a Raft log");
+    RaftSnapshot base = readSnapshot(disk, records.getFirst().varint());
+    if (base == null) {
+      return;
+    }
+    List<LogEntry> held = new ArrayList<>();
+    for (ByteReader record : records.subList(1, records.size())) {
+      switch (record.choice(Kind.values())) {
+        case ENTRY -> held.add(Entries.read(record));
+        case TRUNCATE ->
+            held.subList((int) (record.varint() - base.index() - 1), held.size()).clear();
+        case TERM, COMMITTED, SHUT_OUT -> {}
+      }
+    }
+    Applier.replay(base, held, machine);
+  }
+
+  /** See {@link Group#restoreOnto}. It is not atomic. What counts as an empty disk stays so. */
+  static void replaceMembers(Disk disk, List<Integer> voters) {
+    List<ByteReader> records = RecordFrames.readAll(disk.readAll(LOG_FILE));
+    if (records.isEmpty()) {
+      return;
+    }
+    int format = records.getFirst().versionUpTo(LOG_FORMAT, "a Raft log");
+    RaftSnapshot old = readSnapshot(disk, records.getFirst().varint());
+    if (old == null) {
+      return;
+    }
+    RaftMembers members = new RaftMembers(old.members().index(), voters, voters);
+    writeSnapshot(disk, new RaftSnapshot(old.index(), old.term(), members, old.chunks()));
+    ByteWriter file =
+        RecordFrames.append(new ByteWriter(), out -> out.u8(format).varint(old.index()));
+    for (ByteReader record : records.subList(1, records.size())) {
+      Kind kind = record.choice(Kind.values());
+      RecordFrames.append(
+          file,
+          out -> {
+            out.choice(kind);
+            if (kind == Kind.ENTRY) {
+              Entries.write(Entries.withMembers(Entries.read(record), members), out);
+            } else {
+              out.raw(record.raw(record.remaining()));
+            }
+          });
+    }
+    disk.replace(LOG_FILE, file.toBytes());
   }
 
   /** What it holds, unsynced entries included, or null. Valid until the next change. */
@@ -152,6 +206,10 @@ final class HistoryStore {
 
   /** Stores the file that {@link #compactTo} needs. Any thread may call this. */
   void writeSnapshot(RaftSnapshot written) {
+    writeSnapshot(disk, written);
+  }
+
+  private static void writeSnapshot(Disk disk, RaftSnapshot written) {
     int bytes = written.chunks().stream().mapToInt(chunk -> chunk.length).sum();
     ByteWriter out = new ByteWriter(bytes + 4096);
     RecordFrames.append(out, to -> written.write(to.u8(SNAPSHOT_FORMAT)));
@@ -419,7 +477,7 @@ final class HistoryStore {
     }
   }
 
-  private @Nullable RaftSnapshot readSnapshot(long index) {
+  private static @Nullable RaftSnapshot readSnapshot(Disk disk, long index) {
     List<ByteReader> records = RecordFrames.readAll(disk.readAll(nameOf(index)));
     if (records.isEmpty()) {
       return null;

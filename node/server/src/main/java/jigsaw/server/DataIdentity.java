@@ -8,6 +8,8 @@ import jigsaw.host.Disk;
 
 /** Whose data a folder holds. Another's data would look like this node's own, and be believed. */
 record DataIdentity(long clusterId, String nodeName) {
+  static final String FOLDER = "node";
+
   private static final String FILE = "identity";
   private static final String HEADER = "Swarm Jigsaw Monitor data, format 1: ";
 
@@ -22,10 +24,10 @@ record DataIdentity(long clusterId, String nodeName) {
    * @throws ForeignDataException if it is another's, or of another format
    */
   void claim(Disk disk, boolean isWitness) {
-    String own = HEADER + "node " + nodeName + " of cluster " + Long.toHexString(clusterId);
+    String own = text();
     List<ByteReader> stored = RecordFrames.readAll(disk.readAll(FILE));
     if (stored.isEmpty()) {
-      disk.replace(FILE, RecordFrames.append(new ByteWriter(), out -> out.text(own)).toBytes());
+      mark(disk);
       return;
     }
     String found = stored.getFirst().text();
@@ -35,5 +37,19 @@ record DataIdentity(long clusterId, String nodeName) {
               .formatted(found, own),
           isWitness);
     }
+  }
+
+  boolean owns(Disk disk) {
+    return RecordFrames.readAll(disk.readAll(FILE)).stream()
+        .anyMatch(mark -> mark.text().equals(text()));
+  }
+
+  /** Whosever it was. */
+  void mark(Disk disk) {
+    disk.replace(FILE, RecordFrames.append(new ByteWriter(), out -> out.text(text())).toBytes());
+  }
+
+  private String text() {
+    return HEADER + "node " + nodeName + " of cluster " + Long.toHexString(clusterId);
   }
 }

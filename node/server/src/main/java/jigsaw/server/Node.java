@@ -64,7 +64,7 @@ public final class Node {
         peers.self() < founders.size()
             ? founders.get(peers.self()).name()
             : peers.nameOf(peers.self());
-    Disk data = host.disk("node");
+    Disk data = host.disk(DataIdentity.FOLDER);
     Disk outside = host.disk(Control.WITNESS_FOLDER);
     boolean emptied = !DataIdentity.isClaimed(data) && DataIdentity.isClaimed(outside);
     DataIdentity identity = new DataIdentity(clusterId, name);

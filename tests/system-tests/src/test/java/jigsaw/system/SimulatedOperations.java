@@ -48,7 +48,7 @@ final class SimulatedOperations {
   final Mission mission;
   final Map<Integer, Node> nodes = new TreeMap<>();
   final Machine robots;
-  private final Configuration first;
+  final Configuration first;
   private final Map<Integer, Agent> agents = new TreeMap<>();
   private final Map<Integer, RangeSet> acknowledged = new TreeMap<>();
   private IntFunction<SigningKey> keys = Posts::key;
@@ -111,6 +111,11 @@ final class SimulatedOperations {
       @Override
       public int self() {
         return peers.self();
+      }
+
+      @Override
+      public String nameOf(int node) {
+        return at(node).name();
       }
 
       @Override

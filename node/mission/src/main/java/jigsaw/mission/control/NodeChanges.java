@@ -98,7 +98,7 @@ public final class NodeChanges {
       if (nodes.get(index).isRevoked()) {
         throw new RefusedChangeException(name + " is already revoked");
       }
-      String address = nodes.get(index).host() + " " + nodes.get(index).agentPort();
+      String address = addressOf(nodes.get(index));
       nodes.set(index, nodes.get(index).revoked());
       if (placement
           .sets()
@@ -146,6 +146,24 @@ public final class NodeChanges {
       }
       return new Outcome(next, changes);
     };
+  }
+
+  /** All that {@link #recall} would bring back, at once and whatever work those nodes share. */
+  static Configuration knowing(Configuration current, List<Placement.Node> known) {
+    List<Placement.Node> had = current.placement().nodes();
+    Configuration next = current.withPlacement(current.placement().knowing(known));
+    for (int index : new TreeSet<>(revoked(next.placement()))) {
+      String name = next.placement().nodes().get(index).name();
+      next = next.withSetting(DRAINED + name, "");
+      if (index < had.size() && !had.get(index).isRevoked()) {
+        next = next.withSetting(FORMER_ADDRESS + name, addressOf(had.get(index)));
+      }
+    }
+    return next;
+  }
+
+  private static String addressOf(Placement.Node node) {
+    return node.host() + " " + node.agentPort();
   }
 
   /** Has squads moved until the nodes that are alive have like shares of the agents. */

@@ -65,13 +65,14 @@ public final class Restores {
     return configuration.settings().containsKey(MARK + mark);
   }
 
+  static long lastOrderMs(Configuration last) {
+    return last.audit().isEmpty() ? last.mission().startsMs() : last.audit().getLast().atMs();
+  }
+
   /** The first revision of a new history, after the last that is known of the old one. */
   static Configuration begin(Configuration last, Collection<Long> marks, long nowMs) {
     long revision = Math.max(last.revision() + 1, nowMs);
-    long sinceMs =
-        doubtSinceMs(last)
-            .orElse(
-                last.audit().isEmpty() ? last.mission().startsMs() : last.audit().getLast().atMs());
+    long sinceMs = doubtSinceMs(last).orElse(lastOrderMs(last));
     Configuration next =
         last.withSetting(DOUBT, Long.toString(sinceMs))
             .withSetting(

@@ -21,7 +21,9 @@ import jigsaw.client.StrandedAgents;
 import jigsaw.client.UnreachableException;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
+import jigsaw.mission.control.Configuration;
 import jigsaw.net.Authority;
+import jigsaw.server.RestoredData;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -281,7 +283,15 @@ final class ClusterNodeCommands {
 
     @Override
     public Integer call() throws IOException {
-      NodeBackup.restore(backup, NodeFolder.open(node));
+      NodeFolder folder = NodeFolder.open(node);
+      Configuration first = new Configuration(folder.mission(), folder.placement());
+      NodeBackup.restore(
+          backup,
+          folder,
+          copy ->
+              new RestoredData(copy, folder.trust().clusterId(), first)
+                  .fitTo(folder.latestPlacement(), folder.name())
+                  .forEach(System.err::println));
       System.err.println(
           "Restored. Start all nodes, give the orders since the backup again, and run 'jigsaw cluster"
               + " resume'.");

@@ -119,6 +119,8 @@ public final class Decider {
     for (Doubt doubt : report.doubts()) {
       if (doubt.isOfKnownPiece()) {
         question(doubt);
+      } else if (doubt.isOfLatePiece()) {
+        placeDeciders.noteLatePiece(doubt, now.nowMs());
       } else {
         placeDeciders.accept(doubt, limitsDuring(doubt));
       }

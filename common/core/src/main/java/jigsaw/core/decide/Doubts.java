@@ -21,6 +21,9 @@ final class Doubts {
   /** No event that a shard has heard of is dated further beyond its time. */
   private static final long AHEAD_MS = 2000;
 
+  /** A stream that lags by more has been replaced, and the next one repeats notice and facts. */
+  private static final long FACTS_LAG_MS = 30_000;
+
   private final Rulebook rulebook;
   private final Rule rule;
   private final int place;
@@ -68,12 +71,6 @@ final class Doubts {
       questionStolenSeals(reported);
       return;
     }
-    if (reported.isOfLatePiece()) {
-      long lastMs =
-          rule.lastAffectedMs(reported.throughMs() + 2000 * mission.tolerance().clockSeconds());
-      closeCalls.watch(closed(mission.windowOf(reported.fromMs()), mission.windowOf(lastMs) + 1));
-      return;
-    }
     long leavesMs = mission.service(reported.agent()).leavesMs();
     Doubt doubt =
         settlement.decidesAs() > 4 && endsWithService(reported.cause(), reported.fromMs(), leavesMs)
@@ -117,6 +114,20 @@ final class Doubts {
         questions.raise(closed(from, to), missing);
       }
     }
+  }
+
+  /** Takes the notice of a late piece. Its windows may yet settle before its facts come. */
+  void noteLatePiece(Doubt piece, long nowMs) {
+    long lastMs =
+        rule.lastAffectedMs(piece.throughMs() + 2000 * mission.tolerance().clockSeconds());
+    long from = Math.max(findings.firstWindow(), mission.windowOf(piece.fromMs()));
+    long last = mission.windowOf(Math.min(lastMs, nowMs + FACTS_LAG_MS));
+    closeCalls.watch(RangeSet.of(from, Math.min(last, findings.endWindow() - 1)));
+  }
+
+  /** The windows whose answer is final. */
+  RangeSet closed() {
+    return closed(0, settlement.settledTo());
   }
 
   /** When the agent could first be here. A row allows nothing before it begins. */

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
@@ -19,7 +20,7 @@ final class LateCloseCalls {
     this.questions = questions;
   }
 
-  /** A late record bears on these windows, which are settled. */
+  /** A late record bears on these windows. */
   void watch(RangeSet windows) {
     watched.addAll(windows);
     findings.judgeAgain(windows.within(0, findings.residentFrom() - 1));
@@ -29,8 +30,13 @@ final class LateCloseCalls {
     return !watched.isEmpty() && watched.max() >= findings.residentFrom();
   }
 
-  /** Is called once the windows in memory, and any that are recalled, have been judged. */
-  void question(ArchivedPages.@Nullable Results recalled, int decidesAs) {
+  /**
+   * Is called once the windows in memory, and any that are recalled, have been judged.
+   *
+   * @param closed gives the windows whose answer is final
+   */
+  void question(
+      ArchivedPages.@Nullable Results recalled, Supplier<RangeSet> closed, int decidesAs) {
     if (watched.isEmpty()) {
       return;
     }
@@ -39,7 +45,10 @@ final class LateCloseCalls {
       RangeSet judged = recalled.slice().judged();
       atHand.addAll(judged.minus(judged.minus(watched)));
     }
-    RangeSet unbroken = findings.withoutBroken(atHand);
+    if (atHand.isEmpty()) {
+      return;
+    }
+    RangeSet unbroken = findings.withoutBroken(atHand.minus(atHand.minus(closed.get())));
     for (int i = 0; i < unbroken.rangeCount(); i++) {
       findings
           .state()

@@ -162,6 +162,10 @@ final class PlaceDecider {
     doubts.accept(doubt);
   }
 
+  void noteLatePiece(Doubt piece, long nowMs) {
+    doubts.noteLatePiece(piece, nowMs);
+  }
+
   /** Takes a piece that its agent had ruled out. */
   void question(Doubt piece) {
     LegacyPast former = settlement.former();
@@ -222,7 +226,7 @@ final class PlaceDecider {
           out::add);
     }
     settlement.concludeReviewed(out);
-    doubts.closeCalls().question(recalled, settlement.decidesAs());
+    doubts.closeCalls().question(recalled, doubts::closed, settlement.decidesAs());
     questions.publish(
         settlement.decidesAs() > 3 ? recaller::answeredTo : recaller::atHandTo,
         recaller,

@@ -144,14 +144,6 @@ final class PlaceDeciders {
    * Each action without a fix is a doubt, so the places out of reach must be cheap to pass over.
    */
   void accept(Doubt doubt, AgentSpec limits) {
-    if (doubt.isOfLatePiece()) {
-      if (doubt.place() >= 0
-          && doubt.place() < numberOf[doubt.rule()].length
-          && owns(doubt.rule(), doubt.place())) {
-        touch(numberOf(doubt.rule(), doubt.place())).accept(doubt);
-      }
-      return;
-    }
     Rule rule = rulebook.rules().get(doubt.rule());
     Box reach =
         rule.spec().scope() == RuleSpec.Scope.FLEET
@@ -159,6 +151,14 @@ final class PlaceDeciders {
             : rulebook.reach().box(limits, doubt.anchor(), doubt.throughMs());
     forEachIn(
         reach, rule, number -> (doubt.late() ? touch(number) : toChange(number)).accept(doubt));
+  }
+
+  void noteLatePiece(Doubt piece, long nowMs) {
+    if (piece.place() >= 0
+        && piece.place() < numberOf[piece.rule()].length
+        && owns(piece.rule(), piece.place())) {
+      touch(numberOf(piece.rule(), piece.place())).noteLatePiece(piece, nowMs);
+    }
   }
 
   /** Tells the places near a piece that its agent had ruled out. */

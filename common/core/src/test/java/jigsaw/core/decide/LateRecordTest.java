@@ -20,6 +20,8 @@ import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.Report;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
@@ -170,6 +172,34 @@ class LateRecordTest {
         .contains(tuple(LATE, Missing.Cause.TOO_CLOSE));
     assertThat(List.of(shard.verdict(CELLS, 0), shard.verdict(CELLS, 20)))
         .allMatch(Verdict::isAllClear);
+  }
+
+  /** One replica's report ends after the notice, and another's seals the window before the rest. */
+  @Test
+  void alsoIfItsWindowSettlesBetweenItsNoticeAndItsFacts() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 20), agent("b", 20));
+    shard.record(OTHER, Event.position(at(16), lat(0), lon(0)));
+    shard.record(OTHER, Event.position(at(18), lat(0), lon(-20)));
+    shard.run(10, 20, LATE);
+    List<Fact> facts = new ArrayList<>();
+    shard.reportAs(
+        report -> {
+          facts.addAll(report.facts());
+          return new Report(List.of(), report.doubts(), report.breaches(), List.of(), List.of());
+        });
+    shard.record(LATE, late(Event.position(at(15), lat(0), lon(0)), 23, 20));
+    shard.decide(24);
+    shard.reportAs(report -> report);
+    shard.run(20, 20, OTHER);
+    assertThat(shard.verdict(CELLS, 10).isAllClear()).isTrue();
+    shard.restart();
+
+    shard.decider().accept(1, new Report(facts, List.of(), List.of(), List.of(), List.of()));
+    shard.decide(25);
+
+    assertThat(shard.verdict(CELLS, 10))
+        .returns(Answer.CLEAR, Verdict::answer)
+        .returns(Evidence.LOST, Verdict::evidence);
   }
 
   @Test

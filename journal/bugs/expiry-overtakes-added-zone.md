@@ -19,4 +19,6 @@ the events that remain.
 
 **Options and wrong guesses.** In that last case the Violation is true but cannot be exported as a proof. That stays open:
 `SquadExpiryTest.anAddedZonesViolationNamesNoEventsThatARoundUnderWayLetsExpire` is expected to fail. It takes two active replicas, of which one has not heard of the
-change. The other cannot just refuse the base, since the next one builds on it. A fix needs a majority to agree on a base before it counts, and a lookback to ask a majority first.
+change. The other cannot just refuse the base, since the next one builds on it. A fix needs a majority to agree on a base before it counts, and a lookback to ask a majority first. That was not built. Every change of the mission and every takeover
+would then wait for a peer before it folds, which puts the 5 s at risk. And where the base came first, it would only turn this true Violation into an Unknown. To take all that is older than the retention as expired
+for an added place needs no peer, but loses true Violations whose events are still there.

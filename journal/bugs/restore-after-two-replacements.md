@@ -10,7 +10,7 @@
 A new revision fills each revoked place with a node that has that squad or group today. The members that are left stay, since their backups hold the data. Each Raft log is rewritten as if these had
 always been its members. A revoked node's backup takes the identity of the node that it is given to. The revision is just one above the backup's, so any node that survived still outranks it.
 
-**Test.** `RestoreOntoSuccessorsTest` and `RestoreCommandTest`. On real processes, the script that showed the bug passes. So do a restore of a revoked node's backup onto its successor, and one from a backup of 0.4.0, each
+**Test.** `RestoreOntoSuccessorsTest` and `RestoreCommandTest`. On real processes, the script that showed the bug passes. So do a restore after all three nodes were replaced, and one from a backup of 0.4.0, each
 with all its evidence and its Violation.
 
 **Cost.** The nodes' folders must agree on the successors. A node takes one backup, so a cluster that has shrunk may still need the copy of its folder that was kept with the backup.

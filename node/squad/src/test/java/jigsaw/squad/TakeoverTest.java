@@ -193,15 +193,18 @@ class TakeoverTest {
         .containsExactly(1, 0);
   }
 
-  @Test
-  void aChangeThatIsDatedFarBackHoldsUpNoViolationOfALongBudget() {
+  /** After a backlog has just come in, a snapshot from before it can be used, and is far behind. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeThatIsDatedFarBackHoldsUpNoViolationOfALongBudget(boolean afterBacklog) {
     Rulebook hourly = cluster.addHourlyBudget(100, World.START_MS);
     IntStream.range(0, 3).forEach(node -> cluster.tier(node).apply(hourly, cluster.placement));
+    world.runFor(afterBacklog ? 12 * TestCluster.WINDOW_MS : 0);
     cluster.store(0, TestCluster.positions(0, 1, 30_000));
     cluster.store(
         0, new EventBatch(0, List.of(cluster.emit(0, 60).stamped(30_001, World.START_MS))));
     cluster.store(0, TestCluster.positions(0, 30_002, 32_000));
-    world.runFor(12 * TestCluster.WINDOW_MS);
+    world.runFor(afterBacklog ? SHIPPED_MS : 12 * TestCluster.WINDOW_MS);
     TestLink link = cluster.connect(0, 0);
     long before = cluster.counter(0, Counters.Name.EVENTS_REFOLDED);
 

@@ -300,7 +300,7 @@ public final class SquadFold {
   }
 
   /**
-   * Lets a fold that has folded nothing yet answer event requests by a checkpoint that it cannot go
+   * Lets a fold that has just begun answer event requests by a later checkpoint that it cannot go
    * on from. No change alters what an event adds to a place that the mission had.
    *
    * @throws MalformedException if the checkpoint cannot be read; nothing has then changed
@@ -313,7 +313,7 @@ public final class SquadFold {
       of(agent).lateEmissions().addAll(dropped.of(agent).lateEmissions());
     }
     for (int rule = 0; rule < reducers.size(); rule++) {
-      reducers.get(rule).inherit(dropped.reducers.get(rule), dropped.stored);
+      reducers.get(rule).inherit(dropped.reducers.get(rule), dropped.stored, stored);
     }
   }
 

@@ -45,9 +45,9 @@ public interface Reducer {
 
   /**
    * Takes from the reducer of a fold that was dropped what answers event requests until this one
-   * has come as far. {@code folded} is what that fold had.
+   * has come as far.
    */
-  default void inherit(Reducer dropped, FoldedEvents folded) {}
+  default void inherit(Reducer dropped, FoldedEvents ofDropped, FoldedEvents own) {}
 
   /** Events up to this time have been passed over. Those that are still stored can be read. */
   default void skippedThrough(long timeMs) {}

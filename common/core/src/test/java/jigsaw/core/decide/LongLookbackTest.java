@@ -200,11 +200,14 @@ class LongLookbackTest {
       IntStream.rangeClosed(1, 50)
           .forEach(seq -> shard.recordOnly(0, Event.emit(at(80L * seq), lat(0), lon(0), seq)));
       RangeSet ever = new RangeSet();
+      byte[] earlier = shard.saveFolds();
       for (int step = 0; step < 200; step++) {
         switch (random.nextInt(30)) {
           case 0 -> shard.dropFolds();
           case 1 -> shard.restart();
           case 2 -> shard.foldOf(0).readAhead().step();
+          case 6 -> earlier = shard.saveFolds();
+          case 7 -> shard.dropFoldsFor(earlier);
           case 3, 4, 5 -> assertNamesAll(ever, shard, random.nextInt(1000));
           default -> {
             int seq = 1 + random.nextInt(50);
@@ -214,6 +217,23 @@ class LongLookbackTest {
         }
       }
     }
+  }
+
+  @Test
+  void aFoldThatHasWhatTheDroppedOneLackedKeepsItsOwnSums() {
+    ScriptedShard shard = new ScriptedShard(budget(1_000_000, 3600));
+    IntStream.rangeClosed(1, 50)
+        .forEach(seq -> shard.recordOnly(0, Event.emit(at(80L * seq), lat(0), lon(0), seq)));
+    IntStream.rangeClosed(1, 30).forEach(seq -> shard.deliver(0, seq));
+    byte[] ofOtherReplica = shard.saveFolds();
+    shard.refoldFromNothing();
+    IntStream.rangeClosed(20, 50).forEach(seq -> shard.deliver(0, seq));
+    assertNamesAll(RangeSet.of(20, 50), shard, 0);
+
+    shard.dropFoldsFor(ofOtherReplica);
+    IntStream.rangeClosed(31, 50).forEach(seq -> shard.deliver(0, seq));
+
+    assertNamesAll(RangeSet.of(1, 50), shard, 0);
   }
 
   /** Event n is an emission of n at second 80 n. */

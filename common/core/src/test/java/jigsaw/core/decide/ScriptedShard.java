@@ -138,11 +138,28 @@ public final class ScriptedShard implements EventSource {
 
   /** The squads begin anew, as when their checkpoints have gone past a change. */
   void dropFolds() {
+    ByteReader in = new ByteReader(saveFolds());
+    folds = newFolds();
+    folds.forEach(fold -> fold.inherit(in));
+  }
+
+  /** The same, but they go on from an earlier state. */
+  void dropFoldsFor(byte[] earlier) {
+    ByteReader dropped = new ByteReader(saveFolds());
+    folds = newFolds();
+    ByteReader in = new ByteReader(earlier);
+    folds.forEach(fold -> fold.restore(in));
+    folds.forEach(fold -> fold.inherit(dropped));
+  }
+
+  void refoldFromNothing() {
+    folds = newFolds();
+  }
+
+  byte[] saveFolds() {
     ByteWriter saved = new ByteWriter();
     folds.forEach(fold -> fold.write(saved));
-    folds = newFolds();
-    ByteReader in = new ByteReader(saved.toBytes());
-    folds.forEach(fold -> fold.inherit(in));
+    return saved.toBytes();
   }
 
   /** Goes on from the saved state of the shard and the squads, and returns its size. */

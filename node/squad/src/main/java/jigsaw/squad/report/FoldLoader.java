@@ -34,9 +34,9 @@ record FoldLoader(StripeContext stripe, StoredLogs logs, Reports reports, Signat
     if (fold == null) {
       fold = newFold(squad);
       basesOf(squad).forEach(fold::skipTo);
-      if (latest != null) {
-        inherit(fold, latest);
-      }
+    }
+    if (latest != null && !latest.equals(squad.snapshot)) {
+      inherit(fold, latest);
     }
     for (AgentReplica agent : squad.agents) {
       if (!agent.disputes.isEmpty()) {

@@ -191,9 +191,9 @@ final class EmissionReducer implements Reducer {
 
   /** A shorter lookback is among the first events that a new fold takes. */
   @Override
-  public void inherit(Reducer dropped, FoldedEvents folded) {
+  public void inherit(Reducer dropped, FoldedEvents ofDropped, FoldedEvents own) {
     if (rule.lookbackSeconds() > MOST_LOOKBACK_SECONDS) {
-      subtotals.inherit(((EmissionReducer) dropped).subtotals, folded);
+      subtotals.inherit(((EmissionReducer) dropped).subtotals, ofDropped, own);
     }
   }
 

@@ -80,16 +80,25 @@ final class Subtotals {
     mostSpans = 3 * (lookback / longSpan + Math.min(lookback, 2 * longSpan) / MINUTE + 2);
   }
 
-  /** Takes over the sums of a dropped fold, for the agents whose events are all stored here. */
-  void inherit(Subtotals dropped, Reducer.FoldedEvents folded) {
-    for (int agent : folded.members()) {
-      RangeSet counted = folded.with(dropped.inherited).of(agent);
-      if (folded.holds(agent, counted)) {
-        inherited.put(agent, counted);
+  /**
+   * Takes over a dropped fold's sums, for each agent of which it counted all that these do, and
+   * only events that are stored here.
+   */
+  void inherit(Subtotals dropped, Reducer.FoldedEvents ofDropped, Reducer.FoldedEvents own) {
+    for (int agent : own.members()) {
+      RangeSet more = ofDropped.with(dropped.inherited).of(agent);
+      if (own.holds(agent, more) && own.with(inherited).of(agent).minus(more).isEmpty()) {
+        inherited.put(agent, more);
+        spans.values().forEach(sums -> sums.byAgent().remove(agent));
+        dropped.spans.forEach(
+            (span, sums) -> {
+              long[] theirs = sums.byAgent().get(agent);
+              if (theirs != null) {
+                knownOf(span, NOTHING_EXPIRED).put(agent, theirs);
+              }
+            });
       }
     }
-    dropped.spans.values().forEach(sums -> sums.byAgent().keySet().retainAll(inherited.keySet()));
-    spans.putAll(dropped.spans);
   }
 
   /** Whether some sums still count events that are not folded here. */

@@ -59,3 +59,4 @@ The scripts are in `tests/known/replaced/`. A tester who had not written them re
 | `k14_late_capture`, `k15_late_action` | the rig looks for the action's type at the top of the event | `event.get("record", event)["type"]`: both pass, and the second fails on 0.4.0 |
 | `upgrade_voids_proofs` | it wants 0.3.0's own proof of a Clear to verify, and such a proof cannot be told from a forgery | only its second half: the Clear is proved again. `ProverTest` holds both the refusal and the new proof |
 | `ProofForgeryTest`, `ProverTest` | their bundles had no node's statement, and one case had a Clear on a cluster with no witnesses | the same cases with a node that signs any Clear, so the logs alone must still tell. `ofAnEarlierReleasesProofsOnlyViolationsStillCount` has the case with no witnesses |
+| `InheritedLinesTest` | it gave `Dating` 0.4.0's lines and the next run's start as one page | the same cases and assertions, with those in two pages and their `Inheritance` |

@@ -1,13 +1,19 @@
-# A long backlog of 0.4.0 runs a small heap out of memory (open)
+# A long backlog that could not be dated ran a small heap out of memory
 
 **Found by** running a tester's script again, with the package's Java options.
 
-**How it showed.** 0.4.0 left three hours of lines, 6 MB. With a heap of 60 MiB and the serial collector, the upgraded agent died. Nothing is lost: the lines stay in the spool for a run with a larger heap.
+**How it showed.** 0.4.0 left three hours of lines, 6 MB. With a heap of 60 MiB, the upgraded agent died as it delivered them. Nothing was lost.
+The second and third cause need no upgrade: a reboot out of range also leaves lines that cannot be dated.
 
-**Cause.** All those lines become one page, and a page is logged in one task.
+| cause | fix |
+|---|---|
+| All of 0.4.0's lines became one page, and a page is logged in one task | A page has at most a quarter of the spool's memory. `Inheritance` stores the span by which those lines are judged together |
+| Each undated line becomes a blind at the log's end or the mission's start. If a feed had not vouched that far, they all queued in memory | A long queue is logged up to that time, which seals no window |
+| Those blinds all lie in one window. Its events stayed in memory after their acknowledgement, since a restart rebuilt the digest from them | Once a robot's window has 64 KiB, the snapshot stores the digest's state, and acknowledged events go |
 
-**Tried.** With fewer copies of the page it now records on out of range, but still dies as it delivers.
+**Test.** In `PagedSpoolTest`, `linesThatWaitTogetherBecomeSeveralPages` was seen to fail for the first cause, and `linesThatCannotBeDatedAlsoComeBackOnlyAsTheLogIsAcknowledged` for each of the others.
+`restartsWhileLinesThatCannotBeDatedComeBackLoseNothing` holds the digest.
 
-**Left to try.** Cut the lines into pages of the usual size. `Dating` would have to judge 0.4.0's lines across pages, since it now needs them and the next run's start in one.
+**Cost.** A robot hashes with Bouncy Castle, since the JDK's SHA-256 does not give its state. The first start after an upgrade still reads all that 0.4.0 left into memory.
 
-**Test.** `PagedSpoolTest.linesThatWaitTogetherBecomeSeveralPages`, expected to fail. It shows the one page, and not the lack of memory.
+**Rejected.** One blind for many undated fixes would drop what lines that were answered as recorded had said.

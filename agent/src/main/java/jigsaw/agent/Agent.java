@@ -59,6 +59,7 @@ public final class Agent {
   private final int squad;
   private boolean refusing;
   private boolean restored;
+  private boolean inputEnded;
 
   /** Its roster has another key. That may be a rotation, or the key of a new log. */
   private final boolean keyIsUnknown;
@@ -186,9 +187,19 @@ public final class Agent {
     syncedAnswers.stop(stored);
   }
 
+  /** No more lines will come in this run. */
+  void endInput() {
+    inputEnded = true;
+    stagedAlarm.ringWithin(0);
+  }
+
   private void tendStaged() {
     if (time.isSure()) {
-      feeds.release();
+      if (inputEnded) {
+        feeds.stopWaiting();
+      } else {
+        feeds.release();
+      }
       if (hasStagedLines()) {
         stagedAlarm.ringWithin(STAGED_SYNC_MS);
       }

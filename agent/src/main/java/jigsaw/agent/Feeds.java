@@ -220,6 +220,15 @@ final class Feeds {
     }
   }
 
+  /** No feed will speak again in this run, so those that hold up an event are given up on now. */
+  void stopWaiting() {
+    release();
+    if (!waits.isEmpty() && recorder.hasRoomInLog()) {
+      sources.giveUpBefore(waits.getLast().timeMs);
+      release();
+    }
+  }
+
   static boolean isStill(Event event) {
     return event.type() == EventType.OTHER && event.label().equals(STILL) && !event.hasFix();
   }

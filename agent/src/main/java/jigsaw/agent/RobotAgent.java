@@ -217,6 +217,11 @@ public final class RobotAgent implements AutoCloseable {
     return take(line, true);
   }
 
+  /** No feed will speak again in this run. One that holds up the others is blind at once. */
+  public void endInput() {
+    loop.execute(agent::endInput);
+  }
+
   /** A clock that never steps, for a feed that holds events back for a while. */
   public long steadyMs() {
     return clock.steadyMs();

@@ -89,6 +89,30 @@ class LongBacklogTest {
     assertThat(robot.squad.blinds()).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"at once", "out of range", "in the next run"})
+  void atTheEndOfInputNoEventWaitsForAFeed(String when) {
+    LineRig robot = new LineRig();
+    if (when.equals("out of range")) {
+      robot.rig.robot.radio().jam();
+      robot.reboot(0, 0);
+    }
+    robot.tell(robot.alive().numbered("camera", 0));
+    robot.work(5, robot::numbered);
+    robot.tell(robot.picture(0).numbered("camera", 1));
+    long actedMs = robot.world.wallMs();
+    if (when.equals("in the next run")) {
+      robot.restart(1000, true);
+    }
+    robot.rig.onLoop(() -> robot.rig.agent().endInput());
+    robot.rig.robot.radio().up();
+    robot.world.runFor(4000);
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    assertThat(robot.doubtsPictureAt(actedMs - 500)).isTrue();
+    assertThat(robot.doubtsPictureAt(actedMs - 1500)).as("before a feed's last word").isFalse();
+  }
+
   @Test
   void aBriefLackOfRoomOutOfRangeEndsWhenThereIsRoomAgain() {
     LineRig robot = new LineRig(1, 10_000, -1000, new AgentSettings(4 << 20, 3000, 16 << 10));

@@ -161,6 +161,7 @@ final class AgentRunCommand implements Callable<Integer> {
       RobotAgent agent, Mission mission, Path home, CompletableFuture<Boolean> healthy) {
     try {
       follow(agent, mission);
+      agent.endInput();
       if (!agent.awaitAcknowledged(PATIENCE)) {
         throw new UnreachableException(
             "not all is acknowledged; " + home + " keeps the rest for the next run");

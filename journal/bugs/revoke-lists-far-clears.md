@@ -8,6 +8,6 @@
 
 **Fix.** It asks the same of the mission without that end of service, up to the last window in which a piece from before the end could show. For a log that had ended by the theft, it lists the marked Clears.
 
-**Test.** `KeyChangesTest.aClearDoesNotRestOnAFarAgentThatHasLeft` and `itRestsOnANearOneOnlyUntilThatHasLeft`, seen to fail.
+**Test.** `KeyChangesTest.aClearDoesNotRestOnAFarAgentThatHasLeft` and `itRestsOnANearOneOnlyUntilThatHasLeft`, seen to fail. On three real nodes, the list for a retired agent equalled the marked Clears.
 
 **Cost.** None.

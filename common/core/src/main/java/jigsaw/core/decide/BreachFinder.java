@@ -354,7 +354,7 @@ final class BreachFinder {
         }
       }
     }
-    return Proofs.joined(proved.values(), decidesAs > 4);
+    return Proofs.joined(proved.values(), decidesAs > 4, settledTo);
   }
 
   private long alikeTo(long window, long end) {

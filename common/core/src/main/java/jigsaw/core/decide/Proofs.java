@@ -14,8 +14,9 @@ final class Proofs {
 
   /**
    * @param bounded whether a run ends at {@link Proof#MOST_JOINED_RANGES}
+   * @param settledTo if so, one of settled windows also ends here. Its events decide who is blamed
    */
-  static List<Proof> joined(Collection<Proof> inOrder, boolean bounded) {
+  static List<Proof> joined(Collection<Proof> inOrder, boolean bounded, long settledTo) {
     List<Proof> parts = List.copyOf(inOrder);
     List<Proof> runs = new ArrayList<>();
     Set<EventRange> events = new HashSet<>();
@@ -24,6 +25,7 @@ final class Proofs {
       events.addAll(part.events());
       if (i + 1 == parts.size()
           || parts.get(i + 1).from() != part.to()
+          || (bounded && part.from() < settledTo && settledTo <= part.to())
           || (bounded && events.size() > Proof.MOST_JOINED_RANGES + 2 * part.events().size())) {
         runs.add(new Proof(parts.get(first).from(), part.to(), EventRange.joined(events)));
         events.clear();

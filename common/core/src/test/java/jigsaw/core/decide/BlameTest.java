@@ -1,6 +1,7 @@
 package jigsaw.core.decide;
 
 import static jigsaw.core.decide.ScriptedShard.CELLS;
+import static jigsaw.core.decide.ScriptedShard.SITES;
 import static jigsaw.core.decide.ScriptedShard.ZONES;
 import static jigsaw.core.decide.ScriptedShard.at;
 import static jigsaw.core.sample.Field.agent;
@@ -12,10 +13,12 @@ import java.util.List;
 import java.util.Objects;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.LateRecord;
+import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is named for a contradiction whose proof holds both an offender's events and a late one. */
 class BlameTest {
@@ -70,6 +73,39 @@ class BlameTest {
 
     assertThat(shard.verdict(CELLS, 10).contradicted()).isTrue();
     assertThat(blamedFor(CELLS)).isEmpty();
+  }
+
+  @Test
+  void aPieceThatOnlyTheNextWindowNeedsTakesNoBlame() {
+    shard.record(OTHER, Event.collect(at(12), lat(0), lon(0), "a", "near"));
+    shard.run(10, 20, OTHER);
+    assertThat(shard.verdict(SITES, 10).isAllClear()).isTrue();
+
+    shard.record(OTHER, late(Event.collect(at(13), lat(0), lon(0), "b", "near"), 20, 0));
+    shard.record(OFFENDER, Event.collect(at(20), lat(0), lon(0), "a", "near"));
+    shard.decide(24);
+
+    assertThat(shard.verdict(SITES, 10).events()).extracting(EventRange::agent).containsOnly(OTHER);
+    assertThat(blamedFor(SITES)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a range's ends are known to be pieces",
+      withExceptions = AssertionError.class)
+  void anOffenceBetweenAnHonestPieceAndALateOneIsNamed() {
+    shard.record(OTHER, Event.emit(at(11), lat(0), lon(0), 1));
+    shard.record(OTHER, Event.off(at(11), lat(0), lon(0), at(33)));
+    shard.run(20, 30, OTHER);
+
+    shard.record(OTHER, Event.emit(at(12), lat(0), lon(0), 100));
+    shard.decideOnce(34);
+    shard.record(OTHER, late(Event.emit(at(11), lat(0), lon(0), 1), 34, 0));
+    shard.decideOnce(35);
+    shard.decide(35);
+
+    assertThat(shard.verdict(ZONES, 10).contradicted()).isTrue();
+    assertThat(blamedFor(ZONES)).containsExactly(OTHER);
   }
 
   private List<Integer> blamedFor(int rule) {

@@ -8,6 +8,6 @@
 
 **Fix.** A roll-up that has no member left is Clear wherever a former one is sealed.
 
-**Test.** `BackdatedRosterTest.aClearSquadThatLosesAllItsAgentsStaysClear`, seen to fail.
+**Test.** `BackdatedRosterTest.aClearSquadThatLosesAllItsAgentsStaysClear`, seen to fail. It holds on three real nodes too.
 
 **Cost.** An agent that is sealed beyond its retirement, as by an `off`, has a Clear roll-up there even if nobody had seen one.

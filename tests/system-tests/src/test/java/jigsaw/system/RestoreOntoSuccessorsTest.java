@@ -29,11 +29,13 @@ import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.VerdictScan;
 import jigsaw.server.RestoredData;
 import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups from before most of the nodes were replaced, in virtual time. Node n + 3 succeeds n. */
+@Tag("slow")
 @ParameterizedClass
 @ValueSource(longs = {1, 2})
 class RestoreOntoSuccessorsTest {
@@ -101,6 +103,40 @@ class RestoreOntoSuccessorsTest {
   }
 
   @Test
+  void aBackupFromTheMiddleOfAMoveIsRestoredToo() {
+    cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));
+    cluster.boot(3);
+    cluster.world.network().dropIf((_, to, topic, _) -> to == 3 && topic.startsWith("squad"));
+    cluster.order(0, NodeChanges.drain("n0"));
+    cluster.world.runFor(3000);
+    assertThat(known(2).placement().hasMoves()).isTrue();
+    backUp(2, 3);
+    cluster.world.network().dropIf((_, _, _, _) -> false);
+    revokeOnceMoved(0);
+    replace(1);
+    restore(Map.of(2, 2, 3, 3), 2, 3, 4);
+
+    assertServesTheBackupAndGoesOn(2, 3, 4);
+  }
+
+  @Test
+  void aRevokedNodeWhoseSuccessorTheFolderHasNotHeardOfIsReplacedAfterwards() {
+    backUp(2);
+    replace(0);
+    cluster.order(2, NodeChanges.add(SimulatedOperations.at(4)));
+    cluster.world.machine(1).crash();
+    cluster.order(2, NodeChanges.revoke("n1"));
+    Placement atTheOrder = known(2).placement();
+    assertThat(atTheOrder.controlMembers()).contains(1);
+    cluster.boot(4);
+    restore(atTheOrder, Map.of(2, 2), 2, 3, 4);
+
+    cluster.await(() -> !known(2).placement().holdsAnything(1));
+    cluster.world.runFor(3000);
+    assertServesTheBackupAndGoesOn(2, 3, 4);
+  }
+
+  @Test
   void aSuccessorThatSurvivedStillBringsBackTheOrdersThatItKnows() {
     backUp(2);
     replace(0, 1);
@@ -150,19 +186,26 @@ class RestoreOntoSuccessorsTest {
       cluster.order(old, NodeChanges.add(SimulatedOperations.at(successor)));
       cluster.boot(successor);
       cluster.order(old, NodeChanges.drain(name));
-      cluster.await(() -> !known(old).placement().holdsAnything(old));
-      cluster.world.runFor(2000);
-      cluster.order(successor, NodeChanges.revoke(name));
-      cluster.world.machine(old).crash();
-      cluster.world.runFor(2000);
+      revokeOnceMoved(old);
     }
+  }
+
+  private void revokeOnceMoved(int old) {
+    cluster.await(() -> !known(old).placement().holdsAnything(old));
+    cluster.world.runFor(2000);
+    cluster.order(old + 3, NodeChanges.revoke(SimulatedOperations.at(old).name()));
+    cluster.world.machine(old).crash();
+    cluster.world.runFor(2000);
   }
 
   /**
    * The agents are jammed, so that all evidence is the backup's. Nodes with no backup start empty.
    */
   private void restore(Map<Integer, Integer> backupOf, int... nodes) {
-    Placement latest = known(nodes[0]).placement();
+    restore(known(nodes[0]).placement(), backupOf, nodes);
+  }
+
+  private void restore(Placement latest, Map<Integer, Integer> backupOf, int... nodes) {
     cluster.robots.radio().jam();
     IntStream.of(nodes).forEach(node -> cluster.world.machine(node).crash());
     for (int node : nodes) {

@@ -60,3 +60,5 @@ The scripts are in `tests/known/replaced/`. A tester who had not written them re
 | `upgrade_voids_proofs` | it wants 0.3.0's own proof of a Clear to verify, and such a proof cannot be told from a forgery | only its second half: the Clear is proved again. `ProverTest` holds both the refusal and the new proof |
 | `ProofForgeryTest`, `ProverTest` | their bundles had no node's statement, and one case had a Clear on a cluster with no witnesses | the same cases with a node that signs any Clear, so the logs alone must still tell. `ofAnEarlierReleasesProofsOnlyViolationsStillCount` has the case with no witnesses |
 | `InheritedLinesTest` | it gave `Dating` 0.4.0's lines and the next run's start as one page | the same cases and assertions, with those in two pages and their `Inheritance` |
+| `WholeAgentPropertyTest`, its excuse for a late line | it missed a line that had been stuck in a connected client for over 8 s (seed 562805) | the same excuse covers that line. No second reading yet |
+| `WholeAgentPropertyTest`, its robots | one with no numbers could hold its own return from an `off` for 40 s, and then hang up and drop it (seed 633581). Every byte is as from a robot that stays off, which the contract excuses | such a program no longer stalls before its return is read. No second reading yet |

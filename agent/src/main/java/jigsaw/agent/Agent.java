@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.SquadRoute;
 import jigsaw.agent.link.Uplink;
+import jigsaw.agent.spool.LastOff;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.AgentMonitor;
@@ -40,6 +41,9 @@ public final class Agent {
 
   /** A line that is not in the log yet is synced within this. */
   private static final long STAGED_SYNC_MS = 230;
+
+  /** A marker is acknowledged this soon after its window's end, if the link is up. */
+  private static final long SEAL_MS = 2000;
 
   private final GroupParts group;
   private final SpooledLog log;
@@ -250,6 +254,21 @@ public final class Agent {
       recorder.markEndedWindows();
       markerSigner.sign();
     }
+  }
+
+  /**
+   * How long it may yet take to seal an off with an until, which excuses nothing before its window
+   * is marked. It is 0 if there is none to wait for.
+   */
+  long offSealedWithinMs() {
+    LastOff off = log.staging().lastOff();
+    boolean unmarked = hasStagedLines() || (log.last().type() == EventType.OFF && !log.allMarked());
+    long window = Math.max(log.nextWindow(), known.windowOf(off.atMs()));
+    if (!off.lasts() || !unmarked || window > log.lastWindow()) {
+      return 0;
+    }
+    long endMs = known.endOf(window);
+    return off.untilMs() <= endMs ? 0 : Math.max(0, endMs + SEAL_MS - group.presentMs());
   }
 
   /** Sends what has gathered without waiting for more. */

@@ -113,6 +113,7 @@ final class Feeds {
     // A numbered feed may send the line again, and its next number shows if it has not, but only
     // as far back as its last word. Any other line is lost now.
     boolean unread = line.kind() == Line.Kind.LOST;
+    undatedFix = unread || line.hasEvent() ? null : undatedFix;
     boolean gapShows =
         line.isNumbered() && line.kind() == Line.Kind.EVENT && !sources.isBehindItsFeed(line);
     if (unread || (line.hasEvent() && !gapShows)) {
@@ -306,6 +307,20 @@ final class Feeds {
 
   /** Records a blind as soon as its turn comes. */
   private void doubt(Event blind) {
+    long returnsMs = Math.max(off.beganMs(), off.coversMs());
+    // An off that still waits would follow the blind in the log, and hold beyond it.
+    boolean endsOff =
+        staging.first() != null
+            && log.floorMs() <= off.beganMs()
+            && blind.timeMs() < off.beganMs()
+            && returnsMs < blind.value();
+    doubtInTurn(blind);
+    if (endsOff) {
+      doubtInTurn(blind.stamped(0, returnsMs));
+    }
+  }
+
+  private void doubtInTurn(Event blind) {
     if (recorder.putsOff(blind)) {
       return;
     }

@@ -15,9 +15,17 @@ final class OffPromise {
   private final SpooledLog log;
   private final Recorder recorder;
 
+  /**
+   * The earliest time at which a line, or the loss of one, has shown that the robot may be back.
+   */
+  private long returnMs;
+
+  private boolean returnIsNews;
+
   OffPromise(SpooledLog log, Recorder recorder) {
     this.recorder = recorder;
     this.log = log;
+    returnMs = lasts() ? Long.MAX_VALUE : coversMs();
   }
 
   /** Whether the robot's latest event is an off. */
@@ -59,6 +67,7 @@ final class OffPromise {
       // One off after another leaves no time between them.
       boolean goesOn = off.lasts() && off.coversMs() >= earliestMs;
       set(LastOff.begun(goesOn ? off.atMs() : earliestMs, event));
+      returnMs = Long.MAX_VALUE;
       endIfOvertaken(earliestMs);
     } else {
       end(earliestMs);
@@ -93,11 +102,20 @@ final class OffPromise {
   /** A line of that time or later may have ended it. */
   void end(long timeMs) {
     LastOff off = last();
+    returnIsNews |= timeMs < returnMs;
+    returnMs = Math.min(returnMs, timeMs);
     // The first line to end it need not be the earliest.
     if (off.lasts() || timeMs < off.coversMs()) {
       set(off.covering(Math.min(off.coversMs(), timeMs), false));
       log.retract(Math.max(timeMs, log.floorMs()));
     }
+  }
+
+  /** Once for each return that is earlier than was known, its time. Otherwise Long.MAX_VALUE. */
+  long takeReturnMs() {
+    boolean news = returnIsNews;
+    returnIsNews = false;
+    return news ? Math.max(returnMs, beganMs()) : Long.MAX_VALUE;
   }
 
   private LastOff last() {

@@ -124,7 +124,7 @@ final class Recorder {
   /** Records an event for which room was found before. */
   Event admit(Event event) {
     long floorMs = floorFor(event);
-    if (floorMs - event.timeMs() > RobotClock.SLACK_MS) {
+    if (floorMs - event.timeMs() > RobotClock.SLACK_MS || precedesOff(event)) {
       return appendLate(event, floorMs);
     }
     long timeMs = Math.max(stampOf(event), floorMs);
@@ -286,6 +286,15 @@ final class Recorder {
   /** Whether an event of that time is too far behind the log's end to be moved up to it. */
   boolean isLate(long timeMs) {
     return log.floorMs() - timeMs > RobotClock.SLACK_MS;
+  }
+
+  /** Moved up to the log's end, however slightly, it would break the off there. */
+  private boolean precedesOff(Event event) {
+    Event last = lastPlace();
+    return last.type() == EventType.OFF
+        && event.type() != EventType.BLIND
+        && event.type() != EventType.OFF
+        && event.timeMs() < Math.min(last.timeMs(), log.staging().lastOff().atMs());
   }
 
   /**

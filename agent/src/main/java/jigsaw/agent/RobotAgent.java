@@ -250,9 +250,38 @@ public final class RobotAgent implements AutoCloseable {
     join(take(Line.SOLE_CLIENT, () -> checked(Line.of(Line.Kind.VOUCH, throughMs)), false));
   }
 
-  /** Sends what has gathered, and returns whether everything was acknowledged within the time. */
+  /**
+   * If the robot has said off with an until, waits for the marker without which that excuses
+   * nothing. It returns at once if the window does not end well within the time.
+   */
+  public void awaitOffSealed(Duration patience) throws InterruptedException {
+    long withinMs = ask(agent::offSealedWithinMs);
+    if (withinMs > 0 && withinMs <= patience.toMillis()) {
+      long deadlineNanos = System.nanoTime() + Duration.ofMillis(withinMs).toNanos();
+      while (!ask(() -> flushAndCheck() && agent.offSealedWithinMs() == 0)
+          && System.nanoTime() - deadlineNanos < 0) {
+        Thread.sleep(POLL);
+      }
+    }
+  }
+
+  /**
+   * Sends what has gathered, and returns whether everything was acknowledged within the time. What
+   * is left of that goes to {@link #awaitOffSealed}.
+   */
   public boolean awaitAcknowledged(Duration patience) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + patience.toNanos();
+    if (!awaitAcknowledgedBy(deadlineNanos)) {
+      return false;
+    }
+    if (ask(agent::offSealedWithinMs) == 0) {
+      return true;
+    }
+    awaitOffSealed(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    return awaitAcknowledgedBy(deadlineNanos);
+  }
+
+  private boolean awaitAcknowledgedBy(long deadlineNanos) throws InterruptedException {
     while (!ask(this::flushAndCheck)) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         return false;

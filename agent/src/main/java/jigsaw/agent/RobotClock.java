@@ -43,6 +43,9 @@ public final class RobotClock {
   /** A sleep is timed by a clock of whole seconds, which may drift by one part in a thousand. */
   private static final long SLEEP_ERROR_MS = 2000;
 
+  /** A container may show the kernel's count in whole seconds. */
+  private static final long COARSEST_UPTIME_MS = 1000 + SLACK_MS;
+
   private static final long NEVER = Long.MIN_VALUE;
 
   /** The offset lay in this range, as one round trip showed. */
@@ -151,6 +154,7 @@ public final class RobotClock {
   private long leapSeenMs = NEVER;
   private long leaptMs;
   private long sleptSeenMs;
+  private long asksKernelMs = NEVER;
   private long hostLeadSeenMs;
   private long disputedSinceMs = NEVER;
 
@@ -222,8 +226,19 @@ public final class RobotClock {
     if (Math.abs(gapMs - systemGapMs) > SLACK_MS) {
       leap(Math.max(longestSleepMs(systemGapMs - gapMs), newPauseMs()));
       systemGapMs = gapMs;
+    } else if (everSure && hasSleptUnseen()) {
+      leap(longestSleepMs(0));
     }
     return sure && steadyMs() < staleFromMs;
+  }
+
+  /** A system clock that is set back just before a sleep, and by as much, shows neither. */
+  private boolean hasSleptUnseen() {
+    if (steadyMs() < asksKernelMs || sleptSeenMs == Boot.UNTOLD) {
+      return false;
+    }
+    asksKernelMs = steadyMs() + READING_MS;
+    return boot.sleptMs().getAsLong() > sleptSeenMs + COARSEST_UPTIME_MS;
   }
 
   /** Comes before a sample, which would take a leap or a pause along unseen. */

@@ -148,6 +148,7 @@ final class Sources {
         placedMs = Math.max(placedMs, line.timeMs());
       }
     }
+    doubtAbsencesSince(off.takeReturnMs(), line);
     for (LineSource source : all()) {
       if (source.state() == State.VACANT && !source.isHeld()) {
         doubtThrough(source, line.timeMs(), AHEAD_MS);
@@ -451,10 +452,16 @@ final class Sources {
       client.before.remove(unheard);
       staging.put(source(unheard).showing(List.of(client.seat)));
     }
+    // A line that has waited through a restart comes with no program, from a client that has a
+    // seat.
+    boolean waited = program == 0 && ended.isEmpty() && !connections.containsKey(line.client());
     boolean follows =
         sourcesBesides(client.seat) == 1
             && vacantSeats().stream()
-                .anyMatch(seat -> Succession.isSameProgram(program, seat.program()));
+                .anyMatch(
+                    seat ->
+                        Succession.isSameProgram(program, seat.program())
+                            || (waited && fromEarlierRun.contains(seat.key())));
     staging.put(LineSource.of(client.seat, 0).run(program, follows));
     note(line, client);
     match(line);
@@ -630,7 +637,8 @@ final class Sources {
   private void mergeIfItFollows(LineSource gone) {
     if (gone.peer().follows() && isSole()) {
       vacantSeats().stream()
-          .filter(seat -> !seat.key().equals(gone.key()) && seat.program() == gone.program())
+          .filter(seat -> !seat.key().equals(gone.key()))
+          .filter(seat -> gone.program() == 0 || seat.program() == gone.program())
           .filter(seat -> gone.concerns().isAll() || gone.concerns().equals(seat.concerns()))
           .forEach(seat -> mergeIntoHolder(seat.heldBy(gone.key())));
     }
@@ -766,6 +774,25 @@ final class Sources {
     if (blind != null) {
       raised.add(blind);
     }
+  }
+
+  /** An off has excused the clients that were away, and the robot turns out to have been back. */
+  private void doubtAbsencesSince(long returnMs, Line cause) {
+    if (returnMs == Long.MAX_VALUE) {
+      return;
+    }
+    for (LineSource seat : vacantSeats()) {
+      if (!seat.isHeld() && returnMs < seat.throughMs()) {
+        raised.add(Event.blind(returnMs, 0, 0, seat.throughMs(), reportedBy(seat)));
+      }
+    }
+    clients.forEach(
+        (id, client) -> {
+          long backMs = vouchesFromMs(id, client.firstMs);
+          if (returnMs < backMs && (id != cause.client() || cause.isNumbered())) {
+            raised.add(Event.blind(returnMs, 0, 0, backMs, reportedBy(source(client.seat))));
+          }
+        });
   }
 
   /** Nobody vouches for the time before a client's first word. */

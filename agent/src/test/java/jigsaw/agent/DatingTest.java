@@ -254,4 +254,20 @@ class DatingTest {
         .singleElement()
         .satisfies(picture -> assertThat(picture.timeMs()).isCloseTo(actedMs, offset(100L)));
   }
+
+  @Test
+  void aSleepThatUndoesASettingOfTheClockMovesNothing() {
+    LineRig robot = new LineRig();
+    robot.work(13);
+    robot.world.runFor(350);
+    robot.rig.robot.stepClock(-1500);
+    robot.sleep(1500);
+    long takenMs = robot.world.wallMs();
+    robot.tell(robot.picture(0));
+    robot.work(45);
+
+    assertThat(robot.stored(EventType.COLLECT))
+        .singleElement()
+        .matches(picture -> Math.abs(picture.timeMs() - takenMs) <= 250);
+  }
 }

@@ -114,6 +114,30 @@ class FullDiskTest {
                     && takenMs < event.value());
   }
 
+  @Test
+  void anUndatedFixDoesNotHoldOnceALaterOneHasFoundNoRoom() {
+    leaveRange(true);
+    robot.rig.robot.disk().leaveFree(1 << 20);
+    robot.work(5);
+    robot.world.runFor(5000);
+    long nowMs = robot.rig.steadyMs();
+    List<Receipt> answers = new ArrayList<>();
+    for (int i = 0; i < 2000; i++) {
+      Line fix = Line.of(Event.position(0, LineRig.LAT + 1 + i, LineRig.LON));
+      robot.rig.post(fix.writtenBetween(nowMs - 4000, nowMs), answers);
+    }
+    robot.world.runFor(100);
+    robot.rig.robot.disk().mend();
+    robot.squad.refusing.clear();
+    for (int i = 0; i < 60; i++) {
+      robot.world.runFor(1000);
+      robot.tell(robot.alive());
+    }
+
+    assertThat(answers.getLast()).isEqualTo(Receipt.FULL);
+    assertThat(robot.stored(EventType.POSITION)).noneMatch(fix -> fix.latE7() > LineRig.LAT);
+  }
+
   private void leaveRange(boolean hadTheTime) {
     robot.work(5);
     robot.squad.refusing.addAll(List.of(0, 1, 2));

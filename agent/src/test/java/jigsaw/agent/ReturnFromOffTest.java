@@ -130,4 +130,59 @@ class ReturnFromOffTest {
         .filteredOn(blind -> Concerns.of(blind).emissions())
         .anyMatch(blind -> blind.timeMs() <= emittedMs && emittedMs < blind.value());
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 40, 100})
+  void anActionFromJustBeforeAnOffIsNoReturn(long beforeMs) {
+    LineRig robot = new LineRig();
+    robot.work(5);
+    Line picture = robot.picture(beforeMs);
+    robot.tell(robot.off(robot.rig.systemMs() + 60_000));
+    robot.tell(picture);
+    robot.world.runFor(61_000);
+    robot.work(25);
+
+    assertThat(robot.squad.events.values())
+        .map(LateRecord::unwrapped)
+        .filteredOn(event -> event.type() == EventType.COLLECT)
+        .extracting(Event::timeMs)
+        .containsExactly(picture.timeMs());
+    robot.assertNoViolation();
+  }
+
+  @Test
+  void aLostReturnEndsAnOffThatStillWaitsForAFeed() {
+    LineRig robot = new LineRig();
+    robot.tell(robot.alive().numbered("camera", 0).concerning(Concerns.COLLECT).from(1));
+    robot.work(5, line -> line.from(2));
+    robot.tell(robot.off(Event.NO_UNTIL).from(2));
+    robot.world.runFor(1000);
+    robot.restart(10_000, false);
+    robot.world.runFor(1000);
+    for (int i = 0; i < 25; i++) {
+      robot.tell(robot.alive().from(4));
+      robot.tell(robot.alive().numbered("camera", 0).from(3));
+      robot.world.runFor(1000);
+    }
+
+    long offSeq = robot.stored(EventType.OFF).getFirst().seq();
+    assertThat(robot.squad.events.tailMap(offSeq).values()).anyMatch(Event::hidesPosition);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientsAbsenceIsDoubtOnceAFeedShowsThatTheRobotWasBack(boolean wasBack) {
+    LineRig robot = new LineRig();
+    robot.tell(robot.alive().concerning(Sources.ACTIONS).from(1));
+    robot.work(5, line -> robot.numbered(line).concerning(Concerns.POSITION).from(2));
+    robot.tell(robot.numbered(robot.off(Event.NO_UNTIL)).from(2));
+    robot.restart(10_000, true);
+    long takenMs = robot.world.wallMs() - 2000;
+    robot.world.runFor(1000);
+    robot.tell(robot.alive().concerning(Sources.ACTIONS).from(3));
+    robot.tell(robot.numbered(robot.position(wasBack ? 5000 : 0)).from(4));
+    robot.work(15, line -> robot.numbered(line).from(4));
+
+    assertThat(robot.doubtsPictureAt(takenMs)).isEqualTo(wasBack);
+  }
 }

@@ -4,6 +4,7 @@ import static jigsaw.agent.LineRig.LAT;
 import static jigsaw.agent.LineRig.LON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import org.junit.jupiter.api.Test;
@@ -535,6 +536,23 @@ class SuccessionTest {
       }
     }
     connect(1, PILOT_PROGRAM, "idles");
+
+    assertThat(isInDoubt()).isFalse();
+  }
+
+  @Test
+  void aLineThatWaitsThroughARestartIsNoSecondProgram() {
+    connect(2, PILOT_PROGRAM, "emits");
+    robot.work(3, line -> line.from(2));
+    robot.squad.refusing.addAll(List.of(0, 1, 2));
+    robot.rig.robot.radio().reset();
+    robot.rig.robot.stepClock(20_000);
+    robot.tell(robot.picture(0).from(2));
+    robot.world.runFor(1000);
+    robot.restart(1000, false);
+    robot.squad.refusing.clear();
+    connect(1, PILOT_PROGRAM, "idles");
+    fly(20);
 
     assertThat(isInDoubt()).isFalse();
   }

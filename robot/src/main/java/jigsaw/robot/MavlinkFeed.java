@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -60,6 +61,8 @@ public final class MavlinkFeed {
   private long askedMs = Long.MIN_VALUE;
   private Concerns reported = Concerns.ALL;
   private boolean begun;
+  private boolean ended;
+  private long latestMs;
   private long recorded;
   private long refused;
 
@@ -132,7 +135,7 @@ public final class MavlinkFeed {
     }
   }
 
-  List<Question> questionsDue(long nowMs) {
+  synchronized List<Question> questionsDue(long nowMs) {
     LiveVehicle followed = vehicles.get(system);
     if (followed == null || askedMs > nowMs - ASK_EVERY_MS) {
       return List.of();
@@ -158,19 +161,30 @@ public final class MavlinkFeed {
         }
         take(entry.frame(), logMs);
       }
-      LiveVehicle followed = vehicles.get(system);
-      if (followed != null) {
-        followed.finish(logMs).forEach(this::record);
-      }
+      end(LiveVehicle::finish, logMs);
     }
     notes.accept(recorded + " events recorded, " + refused + " refused.");
+  }
+
+  /** Records what is held back, and nothing more after that. Any thread may call it. */
+  public synchronized void stop() {
+    end(LiveVehicle::abandon, latestMs);
+  }
+
+  private synchronized void end(BiFunction<LiveVehicle, Long, List<Event>> rest, long nowMs) {
+    LiveVehicle followed = vehicles.get(system);
+    if (followed != null && !ended) {
+      record(rest.apply(followed, nowMs));
+    }
+    ended = true;
   }
 
   long nowMs() {
     return clock.getAsLong();
   }
 
-  void take(Frame frame, long nowMs) {
+  synchronized void take(Frame frame, long nowMs) {
+    latestMs = nowMs;
     if (system == ANY_SYSTEM && frame.isOfVehicle()) {
       system = frame.system();
       vehicles.keySet().retainAll(Set.of(system));
@@ -185,7 +199,8 @@ public final class MavlinkFeed {
     }
   }
 
-  void release(long nowMs) {
+  synchronized void release(long nowMs) {
+    latestMs = nowMs;
     LiveVehicle.Cameras carried = cameras.get();
     tellOfDoubt(carried);
     reported = carried.reported();
@@ -193,19 +208,22 @@ public final class MavlinkFeed {
         (id, vehicle) -> {
           vehicle.carry(carried);
           List<Event> events = vehicle.release(nowMs);
-          if (id == system && !events.isEmpty()) {
-            doubtTheUnheard(carried, events.getFirst().timeMs());
-            events.forEach(this::record);
+          if (id == system && !ended) {
+            record(events);
           }
         });
   }
 
-  /** A pipe keeps what is written before it is read, but a link loses it. */
-  private void doubtTheUnheard(LiveVehicle.Cameras carried, long firstMs) {
-    if (!begun && !carried.carried().isEmpty()) {
-      tell(Line.of(Line.Kind.LOST, toClock.applyAsLong(firstMs) - sleptMs.getAsLong()));
+  private void record(List<Event> events) {
+    if (!begun && !events.isEmpty()) {
+      begun = true;
+      // A pipe keeps what is written before it is read, but a link loses it.
+      if (!cameras.get().carried().isEmpty()) {
+        long firstMs = toClock.applyAsLong(events.getFirst().timeMs());
+        tell(Line.of(Line.Kind.LOST, firstMs - sleptMs.getAsLong()));
+      }
     }
-    begun = true;
+    events.forEach(this::record);
   }
 
   private void tellOfDoubt(LiveVehicle.Cameras carried) {

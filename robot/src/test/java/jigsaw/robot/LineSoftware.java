@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import jigsaw.agent.Line;
 import jigsaw.agent.SimAgent;
 import jigsaw.core.log.Concerns;
@@ -123,6 +124,7 @@ final class LineSoftware implements Software {
     if (resting && nowMs() >= restsUntilMs && (mayReturn || pilot.numbered)) {
       story.note("returns");
       resting = false;
+      pilot.returning = !pilot.numbered;
       pilot.reported = null;
       pilot.dueMs = 0;
     }
@@ -167,7 +169,7 @@ final class LineSoftware implements Software {
       program.connectsMs = nowMs() + random.nextLong(random.nextBoolean() ? 1000 : 20_000);
     } else if (random.nextInt(4) == 0) {
       program.garbles = way != Way.LIBRARY;
-    } else if (program.timed && !resting) {
+    } else if (program.timed && !resting && !program.returning) {
       program.stallsUntilMs = nowMs() + random.nextLong(random.nextInt(4) == 0 ? 40_000 : 8000);
       program.pipe.forEach(said -> said.late |= !program.numbered && programs.size() > 1);
       story.note("%s stalls for %d", program.name, program.stallsUntilMs - nowMs());
@@ -286,6 +288,9 @@ final class LineSoftware implements Software {
 
     boolean garbles;
 
+    /** Its return from an off is unread. If it lost that, nothing could show that it was back. */
+    boolean returning;
+
     /** The agent has confirmed one of its events. */
     boolean known;
 
@@ -344,7 +349,8 @@ final class LineSoftware implements Software {
 
     /** Its connection is gone. */
     void lose(boolean keepsWhatWasRead) {
-      for (Said said : recent) {
+      // What has been stuck in the program for long is no longer among the recent.
+      for (Said said : Stream.concat(recent.stream(), pipe.stream()).toList()) {
         boolean unsynced = !keepsWhatWasRead && said.writtenMs > nowMs() - SYNCED_MS;
         boolean lost = !said.answered || ((way == Way.LIBRARY || !said.stored) && unsynced);
         said.stored &= !lost;
@@ -396,6 +402,7 @@ final class LineSoftware implements Software {
       boolean taken = story.isAwake() || way == Way.LIBRARY;
       while (taken && !pipe.isEmpty() && nowMs() >= stallsUntilMs) {
         Said said = pipe.remove();
+        returning &= !said.line.event().hasFix() || said.line.event().type() == EventType.OFF;
         said.writtenMs = said.late ? nowMs() : said.writtenMs;
         var _ = deliver(said).thenAccept(recorded -> hear(said, recorded));
       }

@@ -85,6 +85,9 @@ final class MavlinkSoftware implements Software {
 
   @Override
   public void disconnect(boolean cleanly) {
+    if (feed != null && cleanly) {
+      feed.stop();
+    }
     feed = null;
     queued.clear();
   }

@@ -282,6 +282,43 @@ class UnannouncedStateTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLossInAStallIsDoubtSinceThePositionBeforeTheCamerasLastPacket(boolean renumbered) {
+    Trip trip = new Trip(CAMERA);
+    trip.vehicle.renumbered = renumbered;
+    trip.fly(14_500);
+    trip.stalls = true;
+    trip.fly(600);
+    trip.hearNothing(100);
+    trip.vehicle.losses = 1;
+    trip.vehicle.shoot(trip.place()).run();
+    trip.hearNothing(200);
+    trip.fly(2000);
+    trip.stalls = false;
+    trip.fly(15_000);
+
+    trip.assertImageryShows(15_200, 15_200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000})
+  void aStopRecordsWhatIsHeldAndDoubtsWhatIsStillToBeReported(int stopsAfterMs) {
+    Trip trip = new Trip(CAMERA);
+    trip.fly(15_100);
+    var _ = trip.vehicle.shoot(trip.place());
+    trip.fly(200);
+    trip.vehicle.shoot(trip.place()).run();
+    trip.fly(stopsAfterMs);
+    trip.feed.stop();
+
+    assertThat(trip.events)
+        .filteredOn(one -> one.type() == EventType.COLLECT)
+        .extracting(Event::timeMs)
+        .containsExactly(START_MS + 15_300);
+    trip.assertImageryShows(12_000, 15_300);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {AUTOPILOT, CAMERA})
   void aHealthyVehicleIsInNoDoubtThoughItsPicturesAreReportedLate(int camera) {
     Trip trip = new Trip(camera);
@@ -309,7 +346,7 @@ class UnannouncedStateTest {
     boolean asks = true;
     boolean stalls;
     private final Deque<Frame> stalled = new ArrayDeque<>();
-    private final MavlinkFeed feed;
+    final MavlinkFeed feed;
     private long nowMs = START_MS;
 
     Trip(int camera) {

@@ -5,8 +5,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -41,6 +43,12 @@ final class CaptureWatch {
       new PriorityQueue<>(
           Comparator.comparingLong((Held each) -> each.event.timeMs())
               .thenComparingLong(Held::order));
+
+  /**
+   * For the times that were given to frames which had waited, how early they may have been sent.
+   */
+  private final NavigableMap<Long, Long> earliestMs = new TreeMap<>();
+
   private Concerns unreported = Concerns.COLLECT;
   private long count;
   private long releasedMs;
@@ -70,7 +78,16 @@ final class CaptureWatch {
     return watchesAny || !senders.isEmpty();
   }
 
-  /** Takes each of the vehicle's frames, with the time at which it was sent. */
+  /** Takes each of the vehicle's frames. */
+  void hear(DatedFrame dated) {
+    long sentMs = dated.timeMs();
+    if (dated.earliestMs() < sentMs) {
+      earliestMs.merge(sentMs, dated.earliestMs(), Math::min);
+      earliestMs.headMap(sentMs - RecentTrack.LENGTH_MS).clear();
+    }
+    hear(dated.frame(), sentMs);
+  }
+
   void hear(Frame frame, long sentMs) {
     Sender last = senders.get(frame.component());
     if (last == null && (frame.isOfCamera() || (watchesAny && frame.couldReportCaptures()))) {
@@ -91,6 +108,13 @@ final class CaptureWatch {
 
   /** Takes an event. One from before those already released goes next, as a late record. */
   void hold(Event event) {
+    // Doubt since a frame begins as early as that can have been sent.
+    boolean sinceFrame = event.type() == EventType.BLIND && !event.hasFix();
+    Long fromMs = sinceFrame ? earliestMs.get(event.timeMs()) : null;
+    keep(fromMs == null ? event : event.stamped(0, fromMs));
+  }
+
+  private void keep(Event event) {
     held.add(new Held(event, count++));
   }
 
@@ -111,6 +135,14 @@ final class CaptureWatch {
     giveUpOnSendersBefore(nowMs, nowMs);
     senders.clear();
     return accountedFor(Long.MAX_VALUE);
+  }
+
+  /** The same when the vehicle goes on unheard, and may yet report a capture of that time. */
+  List<Event> abandon(long nowMs) {
+    if (isWatching()) {
+      keep(Imagery.doubt(Math.min(releasedMs, nowMs), nowMs));
+    }
+    return finish(nowMs);
   }
 
   private void giveUpOnSendersBefore(long limitMs, long nowMs) {
@@ -143,7 +175,7 @@ final class CaptureWatch {
         events.add(event);
       }
     }
-    remainders.forEach(this::hold);
+    remainders.forEach(this::keep);
     return events;
   }
 

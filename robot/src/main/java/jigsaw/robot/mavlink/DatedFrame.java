@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A frame with the time, on the receiver's clock, at which the vehicle sent it.
  *
+ * @param earliestMs earlier than its time if it has waited in the link, and only the positions on
+ *     either side date it
  * @param reading for a position, what its own time says about it
  * @param epoch of its sender's clock, or else of the autopilot's, or null if none is known
  * @param ownClock whether the epoch is its sender's
@@ -12,10 +14,11 @@ import org.jspecify.annotations.Nullable;
 record DatedFrame(
     Frame frame,
     long timeMs,
+    long earliestMs,
     BootClock.@Nullable Reading reading,
     BootClock.@Nullable Epoch epoch,
     boolean ownClock) {
-  DatedFrame at(long newTimeMs) {
-    return new DatedFrame(frame, newTimeMs, reading, epoch, ownClock);
+  DatedFrame between(long fromMs, long untilMs) {
+    return new DatedFrame(frame, untilMs, fromMs, reading, epoch, ownClock);
   }
 }

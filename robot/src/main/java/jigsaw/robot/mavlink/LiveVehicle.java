@@ -143,6 +143,16 @@ public final class LiveVehicle {
     return watch.finish(latestMs);
   }
 
+  /** The same when the agent stops listening to a vehicle that goes on. */
+  public List<Event> abandon(long nowMs) {
+    timeline.takeLast(nowMs).forEach(dated -> take(dated, nowMs));
+    if (watch == null) {
+      return List.of();
+    }
+    vehicle.stopWaiting().forEach(watch::hold);
+    return watch.abandon(latestMs);
+  }
+
   private void take(DatedFrame dated, long nowMs) {
     if (watch == null) {
       watch = new CaptureWatch(cameras.components(), false, dated.timeMs());
@@ -150,7 +160,7 @@ public final class LiveVehicle {
     }
     latestMs = Math.max(latestMs, dated.timeMs());
     latestTakenMs = nowMs;
-    watch.hear(dated.frame(), dated.timeMs());
+    watch.hear(dated);
     vehicle.eventsOf(dated).forEach(watch::hold);
   }
 }

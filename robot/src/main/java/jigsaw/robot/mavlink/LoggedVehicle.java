@@ -44,7 +44,7 @@ final class LoggedVehicle {
 
   private void take(DatedFrame dated) {
     events.addAll(vehicle.eventsOf(dated));
-    watch.hear(dated.frame(), dated.timeMs());
+    watch.hear(dated);
     doubts.addAll(watch.release(dated.timeMs(), dated.timeMs()));
   }
 }

@@ -26,6 +26,7 @@ final class Timeline {
   private final Deque<DatedFrame> waiting = new ArrayDeque<>();
 
   private @Nullable BootClock latestClock;
+  private long lastSentMs = Long.MAX_VALUE;
 
   /**
    * @param settleMs for how long to watch a new clock before going by it, since its first packets
@@ -54,7 +55,12 @@ final class Timeline {
     BootClock clock = own != null ? own : latestClock;
     waiting.add(
         new DatedFrame(
-            frame, arrivalMs, reading, clock == null ? null : clock.epoch(), own != null));
+            frame,
+            arrivalMs,
+            arrivalMs,
+            reading,
+            clock == null ? null : clock.epoch(),
+            own != null));
   }
 
   /** The frames that can be dated by now, in the order of their arrival. */
@@ -77,15 +83,24 @@ final class Timeline {
           // It came before the first position, whose clock can still date a picture that it tells
           // of.
           boolean own = next.frame().component() == position.frame().component();
-          next = new DatedFrame(next.frame(), next.timeMs(), null, position.epoch(), own);
+          next =
+              new DatedFrame(
+                  next.frame(), next.timeMs(), next.timeMs(), null, position.epoch(), own);
         }
-        dated.add(next.at(Math.min(next.timeMs(), sentMs)));
+        long earliestMs = isNewPosition(next) ? sentMs : Math.min(lastSentMs, sentMs);
+        dated.add(next.timeMs() > sentMs ? next.between(earliestMs, sentMs) : next);
       } while (!isNewPosition(next));
+      lastSentMs = sentMs;
     }
     while (!waiting.isEmpty() && waiting.element().timeMs() < nowMs - POSITION_WAIT_MS) {
       dated.add(waiting.remove());
     }
     return dated;
+  }
+
+  /** The same when no more will be heard. A clock that is not settled dates nothing. */
+  List<DatedFrame> takeLast(long nowMs) {
+    return take(nowMs + POSITION_WAIT_MS + 1);
   }
 
   /** All that still waits when the feed ends. */

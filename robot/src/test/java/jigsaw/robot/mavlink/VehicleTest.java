@@ -153,7 +153,7 @@ class VehicleTest {
 
   private List<Event> hear(long timeMs, Object message) throws IOException {
     Frame frame = Frame.decode(packet(message), true).orElseThrow();
-    return vehicle.eventsOf(new DatedFrame(frame, timeMs, null, null, false));
+    return vehicle.eventsOf(new DatedFrame(frame, timeMs, timeMs, null, null, false));
   }
 
   private static byte[] packet(Object message) throws IOException {

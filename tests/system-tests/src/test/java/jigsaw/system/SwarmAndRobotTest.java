@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import jigsaw.agent.AgentSettings;
 import jigsaw.agent.NotRecordedException;
@@ -132,6 +134,41 @@ class SwarmAndRobotTest {
       assertThat(cluster.verdictsOnce(lines -> !lines.contains("\"incomplete\"")))
           .contains("\"crowding\"")
           .doesNotContain("\"incomplete\"");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void aRobotThatStopsOnceItsOffIsAcknowledgedBlocksNothing() throws Exception {
+    Path mission = mission();
+    Files.writeString(mission, Files.readString(mission) + "window: 3s");
+    try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission)) {
+      cluster.up();
+      ClusterFolder folder = ClusterFolder.open(cluster.dir());
+      String name = folder.mission().agents().getFirst().name();
+      SigningKey key = SigningKey.fromBase64(folder.agentSecrets().getFirst());
+      try (RobotAgent robot =
+          new RobotAgent(
+              new RobotAgent.Enrolment(
+                  folder.mission(), folder.placement(), folder.trust(), name, key),
+              temp.resolve(name),
+              AgentSettings.DEFAULT,
+              _ -> {})) {
+        robot.position(50, 10);
+        assertThat(robot.awaitAcknowledged(Duration.ofSeconds(60))).isTrue();
+        Thread.sleep(3100 - System.currentTimeMillis() % 3000);
+        robot.off(50, 10, Instant.now().plusSeconds(600));
+        assertThat(robot.awaitAcknowledged(Duration.ofSeconds(60))).isTrue();
+      }
+
+      String blocker = "\"agent\":\"" + name + "\"";
+      Predicate<String> othersBlock =
+          lines ->
+              lines
+                  .lines()
+                  .reduce("", (_, last) -> last)
+                  .matches("(?!.*" + blocker + ").*missing.*");
+      assertThat(cluster.verdictsOnce(othersBlock)).matches(othersBlock);
     }
   }
 

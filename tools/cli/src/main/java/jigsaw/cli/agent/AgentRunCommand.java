@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import jigsaw.agent.AgentSettings;
+import jigsaw.agent.NotRecordedException;
 import jigsaw.agent.RobotAgent;
 import jigsaw.agent.Trouble;
 import jigsaw.cli.cluster.NodeCommand;
@@ -53,6 +54,10 @@ import picocli.CommandLine.Parameters;
         "Runs one agent beside a robot's software. By default it records JSON lines from standard input.")
 final class AgentRunCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** What a vehicle's feed has held back gets this long to reach the cluster at a signal. */
+  private static final Duration LAST_WORDS = Duration.ofSeconds(1);
+
   private static final long LONGEST_START_MS = 600_000;
   private static final String LOOPBACK = "127.0.0.1";
 
@@ -143,9 +148,10 @@ final class AgentRunCommand implements Callable<Integer> {
       return NodeCommand.TRY_AGAIN;
     }
     try (RobotAgent agent = opened) {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(agent)));
+      MavlinkFeed mavlink = mavlinkFeed(agent, enrolment.mission());
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(agent, mavlink)));
       // A feed may block in a read for ever, so a failed disk must not have to wait for it.
-      Thread.ofPlatform().daemon().start(() -> deliver(agent, enrolment.mission(), home, healthy));
+      Thread.ofPlatform().daemon().start(() -> deliver(agent, mavlink, home, healthy));
       if (!healthy.get()) {
         say("Stopping, because it can record nothing more until it is started again.");
         return NodeCommand.TRY_AGAIN;
@@ -158,9 +164,9 @@ final class AgentRunCommand implements Callable<Integer> {
   }
 
   private void deliver(
-      RobotAgent agent, Mission mission, Path home, CompletableFuture<Boolean> healthy) {
+      RobotAgent agent, MavlinkFeed mavlink, Path home, CompletableFuture<Boolean> healthy) {
     try {
-      follow(agent, mission);
+      follow(agent, mavlink);
       agent.endInput();
       if (!agent.awaitAcknowledged(PATIENCE)) {
         throw new UnreachableException(
@@ -172,15 +178,18 @@ final class AgentRunCommand implements Callable<Integer> {
     }
   }
 
-  private void follow(RobotAgent agent, Mission mission) throws IOException, InterruptedException {
-    MavlinkFeed mavlink =
-        new MavlinkFeed(
-            agent::tellSteady,
-            agent::steadyMs,
-            agent::sleptMs,
-            system,
-            cameras(agent, mission),
-            AgentRunCommand::say);
+  private MavlinkFeed mavlinkFeed(RobotAgent agent, Mission mission) {
+    return new MavlinkFeed(
+        agent::tellSteady,
+        agent::steadyMs,
+        agent::sleptMs,
+        system,
+        cameras(agent, mission),
+        AgentRunCommand::say);
+  }
+
+  private void follow(RobotAgent agent, MavlinkFeed mavlink)
+      throws IOException, InterruptedException {
     LineFeed lines = new LineFeed(name, agent::mission, agent::steadyMs, agent::submit);
     if (feed.tlog != null) {
       mavlink.play(feed.tlog, speed);
@@ -315,11 +324,24 @@ final class AgentRunCommand implements Callable<Integer> {
     }
   }
 
-  private static void stop(RobotAgent agent) {
-    try {
-      agent.close();
-    } catch (IOException e) {
+  private void stop(RobotAgent agent, MavlinkFeed mavlink) {
+    try (agent) {
+      // An agent that hangs must still be closed.
+      var _ = Thread.ofPlatform().daemon().start(() -> windUp(agent, mavlink)).join(PATIENCE);
+    } catch (IOException | InterruptedException e) {
       say(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void windUp(RobotAgent agent, MavlinkFeed mavlink) {
+    try {
+      if (feed.udp != null || feed.tlog != null) {
+        mavlink.stop();
+        var _ = agent.awaitAcknowledged(LAST_WORDS);
+      }
+      agent.awaitOffSealed(PATIENCE);
+    } catch (NotRecordedException | InterruptedException _) {
+      // It is closed already, or has failed and said so.
     }
   }
 

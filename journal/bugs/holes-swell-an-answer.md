@@ -15,4 +15,4 @@ it could not prove a breach that a sound agent of that squad had made alone.
 
 **What is left.** A breach that needs emissions from over about 150,000 separate ranges of one squad stays Unknown until some holes are filled
 (`soIsOneThatNeedsAnEmissionFromBetweenEveryTwoHoles`, expected to fail). A larger answer was considered and not built. Every open window's record repeats its ranges, holes keep
-windows open, and a record must fit a message of 8 MiB. So two squads' larger answers could make a record that no member can send, which is worse than the wait.
+windows open, and a record must fit a message of 8 MiB. So larger answers would crowd each other out of [a proof](large-proof-halts-shard.md), and multiply what the shard holds for each window.

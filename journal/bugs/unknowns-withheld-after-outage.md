@@ -11,7 +11,8 @@
 With the whole standard fleet silent, a cold decider on an idle core took 384, 215 and 285 ms for the first three windows' Unknowns (60,000, 102,000 and 146,000 blockers). So the allowance holds
 the two windows that can fall due in those 12 s.
 
-**Test.** `RoutineQueueTest.afterAnOutageALargeFleetHasItsUnknownsAtOnce`, seen to fail. The test before it holds the allowance.
+**Test.** `RoutineQueueTest.afterAnOutageALargeFleetHasItsUnknownsAtOnce`, seen to fail. The test before it holds the allowance. Three real nodes with 6,000 silent agents and 100 zones were paused
+for 8 s: all 100 Unknowns came within 1.1 s of their going on, and with 0.4.0 none came in 16 s.
 
 **Cost.** Up to a second of the shard's thread, on each member, while the fleet calls in. Its effect on a restart of all at the standard load was not measured.
 

@@ -41,6 +41,11 @@ public final class PostedFleet implements EventSource {
   private final List<DigestChain> chains = new ArrayList<>();
 
   public PostedFleet(long startsMs, int windows) {
+    this(startsMs, windows, List.of("x", "y"));
+  }
+
+  /** Each post has one agent of each of these squads. */
+  PostedFleet(long startsMs, int windows, List<String> squads) {
     GeometryFactory shapes = new GeometryFactory();
     List<AgentSpec> agents = new ArrayList<>();
     List<PlaceSpec> sites = new ArrayList<>();
@@ -51,7 +56,7 @@ public final class PostedFleet implements EventSource {
       box.expandBy(10_000);
       sites.add(new PlaceSpec("site-" + post, point, 0));
       zones.add(new PlaceSpec("zone-" + post, shapes.toGeometry(box), 100));
-      for (String kind : List.of("x", "y")) {
+      for (String kind : squads) {
         agents.add(
             new AgentSpec(
                 kind + post,
@@ -104,7 +109,7 @@ public final class PostedFleet implements EventSource {
   }
 
   void emit(int agent, long amount, long timeMs) {
-    record(agent, Event.emit(timeMs, latE7(agent / 2), LON_E7, amount));
+    record(agent, Event.emit(timeMs, latE7(agent / rules.roster().squadCount()), LON_E7, amount));
   }
 
   /** Marks every window that has ended. */

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -12,6 +13,7 @@ import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.HotPlaces;
@@ -36,6 +38,7 @@ final class Reporter implements FoldSink {
   private final int[] foldedMarkers;
   private long steps;
   HotPlaces everHot = HotPlaces.NONE;
+  UnaryOperator<EventResponse> asSent = response -> response;
 
   private static final class Stream {
     final ReportOutbox outbox = new ReportOutbox();
@@ -154,7 +157,7 @@ final class Reporter implements FoldSink {
         EventRequest eventRequest = EventRequest.read(new ByteReader(ask.eventRequest()));
         for (int squad : eventRequest.squads()) {
           ByteWriter out = new ByteWriter();
-          folds.get(squad).respondTo(eventRequest).answering(eventRequest).write(out);
+          asSent.apply(folds.get(squad).respondTo(eventRequest)).answering(eventRequest).write(out);
           peers.send(
               node,
               ToShard.topic(ask.shard()),

@@ -3,6 +3,7 @@ package jigsaw.mission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,8 +31,12 @@ final class ShardCluster {
   Placement placement;
 
   ShardCluster(long seed, int shards, int windows) {
+    this(seed, shards, new PostedFleet(World.START_MS, windows));
+  }
+
+  ShardCluster(long seed, int shards, PostedFleet fleet) {
     world = new World(seed);
-    fleet = new PostedFleet(World.START_MS, windows);
+    this.fleet = fleet;
     outsider = 3 * shards;
     List<Integer> replicas = List.of(outsider, outsider + 1);
     List<Integer> shardOfPost =
@@ -43,7 +48,7 @@ final class ShardCluster {
                 .mapToObj(node -> new Placement.Node("n" + node, "", "", 0, 0, 0))
                 .toList(),
             1,
-            List.of(replicas, replicas),
+            Collections.nCopies(fleet.rules.roster().squadCount(), replicas),
             IntStream.range(0, shards)
                 .mapToObj(shard -> List.of(3 * shard, 3 * shard + 1, 3 * shard + 2))
                 .toList(),

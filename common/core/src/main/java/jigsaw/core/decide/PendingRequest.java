@@ -1,6 +1,7 @@
 package jigsaw.core.decide;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An event request, and the best event response from each squad so far. */
 public final class PendingRequest {
+  private static final int MOST_RANGE_BYTES = 25;
+
   private final EventRequest eventRequest;
   private final NavigableMap<Integer, EventResponse> bySquad = new TreeMap<>();
 
@@ -81,6 +84,29 @@ public final class PendingRequest {
         || endOf(eventResponse) != toMs
         || eventResponse.amount() > held.amount()
         || (eventResponse.amount() == held.amount() && eventResponse.expired() && !held.expired());
+  }
+
+  /** If its events would take more bytes, drops the responses that prove least for their size. */
+  public void shrinkTo(long bytes) {
+    long ranges = bySquad.values().stream().mapToLong(one -> one.events().size() + 1).sum();
+    if (ranges * MOST_RANGE_BYTES <= bytes) {
+      return;
+    }
+    record Sized(EventResponse response, int bytes) {}
+    List<Sized> bestFirst =
+        bySquad.values().stream()
+            .map(one -> new Sized(one, one.eventBytes()))
+            .sorted(Comparator.comparingDouble(one -> -(double) one.response.amount() / one.bytes))
+            .toList();
+    bySquad.clear();
+    amount = 0;
+    long room = bytes;
+    for (Sized one : bestFirst) {
+      if (one.bytes <= room) {
+        room -= one.bytes;
+        accept(one.response);
+      }
+    }
   }
 
   public List<Integer> unheard() {

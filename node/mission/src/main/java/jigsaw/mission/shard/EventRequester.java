@@ -11,6 +11,7 @@ import jigsaw.core.decide.PendingRequest;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.host.Loop;
+import jigsaw.host.Peers;
 import jigsaw.wire.report.FromShard;
 
 /**
@@ -28,6 +29,9 @@ final class EventRequester {
 
   /** How long a request that is asked by turns has for its answers. */
   private static final long TURN_NANOS = 4_000_000_000L;
+
+  /** A record reaches its readers in one message, with its blockers and the rest of a page. */
+  private static final int MOST_PROOF_BYTES = Peers.MAX_MESSAGE_BYTES / 4 * 3;
 
   private record Key(int rule, int place, long window) {}
 
@@ -111,6 +115,10 @@ final class EventRequester {
   private void offerProof(Open one) {
     long limit = limitOf(one.pending.eventRequest());
     if (one.uncommitted > 0 || !one.pending.suffices(limit, true)) {
+      return;
+    }
+    one.pending.shrinkTo(MOST_PROOF_BYTES);
+    if (!one.pending.suffices(limit, true)) {
       return;
     }
     for (EventResponse eventResponse : one.pending.eventResponses()) {

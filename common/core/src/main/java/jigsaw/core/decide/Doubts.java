@@ -233,7 +233,8 @@ final class Doubts {
 
   /**
    * An earlier release did not keep when the doubts began that it joined. Each span gets the latest
-   * time at which any of them can have.
+   * time at which any of them can have. For sealed blinds that is the agent's last fix: with none
+   * after an end of service, nothing speaks against the operator's word.
    */
   void boundBeginnings(long nowMs) {
     lost.tellBeginnings(
@@ -242,7 +243,14 @@ final class Doubts {
           if (joined.first() == joined.last()) {
             return joined.sinceMs();
           }
-          return joined.last() <= known.sealedSeq() ? known.markedEndMs() - 1 : nowMs + AHEAD_MS;
+          if (joined.last() > known.sealedSeq()) {
+            return nowMs + AHEAD_MS;
+          }
+          Fix lastFix = known.anchor();
+          long markedMs = known.markedEndMs() - 1;
+          return joined.cause() == Missing.Cause.BLIND && lastFix != null
+              ? Math.max(joined.sinceMs(), Math.min(lastFix.timeMs(), markedMs))
+              : markedMs;
         });
   }
 

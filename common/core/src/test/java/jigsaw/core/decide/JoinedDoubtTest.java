@@ -73,6 +73,20 @@ class JoinedDoubtTest {
     assertThat(shard.verdict(SITES, 900).answer()).isEqualTo(Answer.CLEAR);
   }
 
+  @Test
+  void andIfItsEndIsDatedBeforeItsLastMarker() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0));
+    shard.decider().decideAs(4);
+    shard.record(0, Event.blind(at(2), lat(0), lon(0), at(20)));
+    shard.record(0, Event.blind(at(10), 0, 0, at(86_400)));
+    shard.run(20, 40, 0);
+    shard.decider().decideAs(Decider.VERSION);
+    shard.follow(Amendment.end(shard.mission(), "a", at(30), true));
+    shard.decide(1003);
+
+    assertThat(shard.verdict(SITES, 900).answer()).isEqualTo(Answer.CLEAR);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {4, Decider.VERSION})
   void oneThatBeganAfterTheServiceKeepsItsOwnEnd(int joinedBy) {

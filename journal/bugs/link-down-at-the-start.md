@@ -6,7 +6,7 @@
 
 **Cause.** A source that is connected before the start, and speaks within 3 s, has lost nothing. That holds for a pipe and not for UDP.
 
-**Fix.** If the vehicle has any kinds, its feed begins by saying that all before its first event is lost.
+**Fix.** If the vehicle has any kinds, its feed begins by saying that all before its first packet is lost. Its first event was tried, but that may be a late picture from long before (seed 739299).
 
 **Test.** `FirstPacketTest`.
 

@@ -7,6 +7,7 @@ import jigsaw.agent.link.SquadRoute;
 import jigsaw.agent.link.Uplink;
 import jigsaw.agent.spool.LastOff;
 import jigsaw.agent.spool.SpooledLog;
+import jigsaw.agent.spool.Staging;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.AgentMonitor;
 import jigsaw.core.log.EntryRanges;
@@ -209,6 +210,10 @@ public final class Agent {
       }
     }
     group.spool().whenSynced(false, () -> {});
+  }
+
+  Staging staging() {
+    return log.staging();
   }
 
   /** Whether lines wait for the cluster's time or for another feed. */

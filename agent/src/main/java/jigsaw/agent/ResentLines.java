@@ -46,7 +46,6 @@ final class ResentLines {
     this.staging = staging;
     this.clock = clock;
     startMs = clock.steadyMs();
-    staging.noteUnseen();
     rememberInherited();
   }
 

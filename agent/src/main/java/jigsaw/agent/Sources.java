@@ -181,7 +181,9 @@ final class Sources {
 
   void hangUp(Line line) {
     boolean known = spoken.remove(line.client()) || feedOfClient.containsKey(line.client());
-    if (!known && line.client() != Line.SOLE_CLIENT) {
+    // A hang-up that has waited through a restart is that of a seat which the restart has left.
+    boolean waited = !connections.containsKey(line.client()) && !fromEarlierRun.isEmpty();
+    if (!known && !waited && line.client() != Line.SOLE_CLIENT) {
       leaveUnheard(programOf(line.client()), connectedKeys());
     }
     connections.remove(line.client());

@@ -32,12 +32,10 @@ class ResentLinesTest {
     robot.assertAllClear();
   }
 
-  /** Signs of life alone leave what a spool of 0.4.0 has: the feed's last number and time. */
   @Test
   void withAFastClockAndNoLinesKeptAnActionIsNotCountedAgain() {
     robot.reboot(0, 5000);
-    robot.number = 5;
-    robot.work(5, _ -> robot.numbered(robot.alive()));
+    keepNoLinesThrough(5);
     Line last = robot.picture(1000).numbered("main", 5);
     robot.rig.robot.radio().jam();
     robot.restart(1000, true);
@@ -54,8 +52,7 @@ class ResentLinesTest {
   @ValueSource(booleans = {false, true})
   void linesThatWereNotKeptAreKnownAfterNewerOnesAndAnotherRestart(boolean fastClock) {
     robot.reboot(0, fastClock ? 5000 : 0);
-    robot.number = 5;
-    robot.work(5, _ -> robot.numbered(robot.alive()));
+    keepNoLinesThrough(5);
     Line fourth = robot.picture(1500).numbered("main", 4);
     Line fifth = robot.picture(1200).numbered("main", 5);
     if (fastClock) {
@@ -75,6 +72,18 @@ class ResentLinesTest {
     assertThat(robot.squad.events.values())
         .map(LateRecord::unwrapped)
         .noneMatch(StandIns::isAction);
+  }
+
+  @Test
+  void aLineThatWasSkippedIsStoredWhenItComesAfterARestart() {
+    robot.number = 1;
+    robot.work(5, _ -> robot.numbered(robot.alive()));
+    Line skipped = robot.picture(4500).numbered("main", 1);
+    robot.restart(1000, true);
+
+    assertThat(robot.tell(skipped).repeat()).isFalse();
+    robot.work(15, robot::numbered);
+    assertThat(robot.squad.events.values()).map(LateRecord::unwrapped).anyMatch(StandIns::isAction);
   }
 
   @Test
@@ -183,5 +192,12 @@ class ResentLinesTest {
     robot.world.runFor(31_000);
 
     assertThat(receipts).singleElement().extracting(Receipt::refusal).isNotNull();
+  }
+
+  /** Leaves what an upgraded spool of 0.4.0 has: the feed's last number and time. */
+  private void keepNoLinesThrough(long number) {
+    robot.number = number;
+    robot.work(5, _ -> robot.numbered(robot.alive()));
+    robot.rig.onLoop(() -> robot.rig.agent().staging().noteUnseen());
   }
 }

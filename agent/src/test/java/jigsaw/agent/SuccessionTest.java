@@ -540,14 +540,15 @@ class SuccessionTest {
     assertThat(isInDoubt()).isFalse();
   }
 
-  @Test
-  void aLineThatWaitsThroughARestartIsNoSecondProgram() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLineThatWaitsThroughARestartIsNoSecondProgram(boolean hangsUp) {
     connect(2, PILOT_PROGRAM, "emits");
     robot.work(3, line -> line.from(2));
     robot.squad.refusing.addAll(List.of(0, 1, 2));
     robot.rig.robot.radio().reset();
     robot.rig.robot.stepClock(20_000);
-    robot.tell(robot.picture(0).from(2));
+    robot.tell((hangsUp ? HANG_UP : robot.picture(0)).from(2));
     robot.world.runFor(1000);
     robot.restart(1000, false);
     robot.squad.refusing.clear();

@@ -174,7 +174,7 @@ public final class MavlinkFeed {
   private synchronized void end(BiFunction<LiveVehicle, Long, List<Event>> rest, long nowMs) {
     LiveVehicle followed = vehicles.get(system);
     if (followed != null && !ended) {
-      record(rest.apply(followed, nowMs));
+      record(followed, rest.apply(followed, nowMs));
     }
     ended = true;
   }
@@ -209,17 +209,17 @@ public final class MavlinkFeed {
           vehicle.carry(carried);
           List<Event> events = vehicle.release(nowMs);
           if (id == system && !ended) {
-            record(events);
+            record(vehicle, events);
           }
         });
   }
 
-  private void record(List<Event> events) {
+  private void record(LiveVehicle vehicle, List<Event> events) {
     if (!begun && !events.isEmpty()) {
       begun = true;
       // A pipe keeps what is written before it is read, but a link loses it.
       if (!cameras.get().carried().isEmpty()) {
-        long firstMs = toClock.applyAsLong(events.getFirst().timeMs());
+        long firstMs = toClock.applyAsLong(vehicle.firstSentMs());
         tell(Line.of(Line.Kind.LOST, firstMs - sleptMs.getAsLong()));
       }
     }

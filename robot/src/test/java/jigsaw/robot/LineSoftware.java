@@ -37,6 +37,9 @@ final class LineSoftware implements Software {
     final @Nullable Action action;
     long writtenMs;
 
+    /** When it last went to an agent that did not have it, which may be long after. */
+    long takenMs;
+
     /** The agent's steady clock when it was written. */
     long steadyMs;
 
@@ -351,7 +354,8 @@ final class LineSoftware implements Software {
     void lose(boolean keepsWhatWasRead) {
       // What has been stuck in the program for long is no longer among the recent.
       for (Said said : Stream.concat(recent.stream(), pipe.stream()).toList()) {
-        boolean unsynced = !keepsWhatWasRead && said.writtenMs > nowMs() - SYNCED_MS;
+        boolean unsynced =
+            !keepsWhatWasRead && Math.max(said.writtenMs, said.takenMs) > nowMs() - SYNCED_MS;
         boolean lost = !said.answered || ((way == Way.LIBRARY || !said.stored) && unsynced);
         said.stored &= !lost;
         if (lost && said.late && said.action != null) {
@@ -404,6 +408,7 @@ final class LineSoftware implements Software {
         Said said = pipe.remove();
         returning &= !said.line.event().hasFix() || said.line.event().type() == EventType.OFF;
         said.writtenMs = said.late ? nowMs() : said.writtenMs;
+        said.takenMs = said.stored ? said.takenMs : nowMs();
         var _ = deliver(said).thenAccept(recorded -> hear(said, recorded));
       }
     }

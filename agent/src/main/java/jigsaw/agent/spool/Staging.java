@@ -209,7 +209,10 @@ public final class Staging {
       lines.pollFirstEntry();
     }
     if (seen.size() > MOST_FEEDS_SEEN) {
-      seen.pollFirstEntry();
+      LineSource forgotten = sources.get(LineSource.feedKey(seen.pollFirstEntry().getKey()));
+      if (forgotten != null) {
+        unseen.put(forgotten.key(), forgotten);
+      }
     }
   }
 
@@ -258,6 +261,7 @@ public final class Staging {
 
   /** Derives from the log what versions before 4 did not store. */
   void upgrade(SpooledLog log) {
+    noteUnseen();
     if (sources.isEmpty() && log.floorMs() > 0) {
       setUnnumbered(true);
     }

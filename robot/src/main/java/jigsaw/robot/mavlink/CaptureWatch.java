@@ -74,6 +74,10 @@ final class CaptureWatch {
     }
   }
 
+  long startedMs() {
+    return startedMs;
+  }
+
   boolean isWatching() {
     return watchesAny || !senders.isEmpty();
   }

@@ -2,6 +2,7 @@ package jigsaw.robot.mavlink;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
@@ -126,6 +127,11 @@ public final class LiveVehicle {
       watch.doubtAlways(
           cameras.unreported().stream().map(Concerns::collect).reduce(Concerns::and).orElse(null));
     }
+  }
+
+  /** When its first packet was sent. Call it once it has given an event. */
+  public long firstSentMs() {
+    return Objects.requireNonNull(watch).startedMs();
   }
 
   /** What to ask it each second. */

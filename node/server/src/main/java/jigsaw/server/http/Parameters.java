@@ -1,6 +1,8 @@
 package jigsaw.server.http;
 
 import io.javalin.http.Context;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +20,7 @@ final class Parameters {
 
   Parameters(Context request, String... known) {
     this.request = request;
+    requireReadableNames(Objects.requireNonNullElse(request.queryString(), ""));
     request
         .queryParamMap()
         .forEach(
@@ -30,6 +33,18 @@ final class Parameters {
                 throw ApiException.badRequest("'" + name + "' must have one readable value");
               }
             });
+  }
+
+  /** Javalin leaves the others out of its map. */
+  private static void requireReadableNames(String query) {
+    for (String pair : query.split("&", -1)) {
+      String name = pair.split("=", -1)[0];
+      try {
+        String _ = URLDecoder.decode(name, StandardCharsets.UTF_8);
+      } catch (IllegalArgumentException e) {
+        throw ApiException.badRequest("'" + name + "' is not a readable name of a parameter");
+      }
+    }
   }
 
   /** The endpoint, for a route that takes no parameters. */

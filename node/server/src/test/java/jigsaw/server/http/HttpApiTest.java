@@ -3,6 +3,8 @@ package jigsaw.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocketFactory;
 import jigsaw.client.ControlLine;
 import jigsaw.client.FeedRecord;
 import jigsaw.client.FeedSubscription;
@@ -91,6 +94,25 @@ class HttpApiTest {
       }
       assertThat(paths.size()).isGreaterThan(30);
       assertThat(lenient).isEmpty();
+    }
+  }
+
+  @Test
+  void aParameterWhoseNameCannotBeDecodedIsRefused(@TempDir Path temp) throws IOException {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      Placement.Node node = cluster.folder.placement().nodes().getFirst();
+      SSLSocketFactory sockets = cluster.folder.trust().sslContext().getSocketFactory();
+      // Java's own client would not send it.
+      try (Socket socket = sockets.createSocket(node.host(), node.httpPort())) {
+        String request =
+            "GET /v1/verdicts?%zz=1 HTTP/1.0\r\nAuthorization: Bearer "
+                + cluster.folder.readToken()
+                + "\r\n\r\n";
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+
+        assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+            .contains(" 400 ", "'%zz'");
+      }
     }
   }
 

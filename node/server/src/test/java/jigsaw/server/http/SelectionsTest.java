@@ -36,7 +36,7 @@ class SelectionsTest {
             (_, method, arguments) ->
                 method.getName().equals("queryParamMap")
                     ? Map.of(name, List.of(TYPED))
-                    : name.equals(arguments[0]) ? TYPED : null);
+                    : arguments != null && name.equals(arguments[0]) ? TYPED : null);
     return new Parameters((Context) request, name);
   }
 }

@@ -43,6 +43,9 @@ final class Sources {
   /** A client that stays for longer is a program, and gives no order. */
   private static final long ORDER_MS = 10_000;
 
+  /** The spool notes a client's last word to within this. */
+  private static final long HEARD_STEP_MS = 500;
+
   private static final int MAX_FEEDS = 64;
   private static final Connection NO_CONNECTION = new Connection(0, 0);
   static final Concerns ACTIONS = Concerns.COLLECT.and(Concerns.EMIT);
@@ -109,6 +112,7 @@ final class Sources {
   /** A run began at that time, and no client of the one before is connected. */
   void restart(long timeMs) {
     startMs = timeMs;
+    inState(State.PRESENT).forEach(seat -> doubtLastSilence(seat, timeMs));
     clients.clear();
     feedOfClient.clear();
     spoken.clear();
@@ -129,6 +133,7 @@ final class Sources {
         fromEarlierRun.add(source.key());
       }
     }
+    logDoubts();
   }
 
   /**
@@ -187,6 +192,10 @@ final class Sources {
       leaveUnheard(programOf(line.client()), connectedKeys());
     }
     connections.remove(line.client());
+    Client seated = clients.get(line.client());
+    if (seated != null) {
+      doubtLastSilence(source(seated.seat), line.timeMs());
+    }
     Client gone = leave(line, State.VACANT);
     for (Client other : clients.values()) {
       if (gone != null && mayContinue(other, gone, line)) {
@@ -197,6 +206,45 @@ final class Sources {
     logDoubts();
     quiet.remove(line.client());
     noteQuiet();
+  }
+
+  /**
+   * A client that spoke all the time, fell silent and then went may have hung. The others' words
+   * have moved the log on meanwhile, and what it held will never come.
+   */
+  private void doubtLastSilence(LineSource seat, long goneMs) {
+    long fromMs = seat.peer().heardMs();
+    long untilMs = Math.min(recorder.completeMs(), goneMs);
+    if (fromMs > 0 && off.beganMs() - fromMs <= silenceMs) {
+      fromMs = Math.max(fromMs, off.coversMs());
+    } else if (off.coversMs() >= untilMs) {
+      untilMs = Math.min(untilMs, off.beganMs());
+    }
+    if (fromMs > 0 && untilMs - fromMs > silenceMs) {
+      raised.add(Event.blind(fromMs, 0, 0, untilMs, reportedBy(seat)));
+    }
+  }
+
+  private void noteHeard(Line line, LineSource seat) {
+    long heardMs = seat.peer().heardMs();
+    boolean acts = line.hasEvent() && StandIns.isAction(line.event());
+    if ((heardMs > 0 || !acts) && line.timeMs() - heardMs >= HEARD_STEP_MS) {
+      staging.put(seat.heardAt(line.timeMs()));
+    }
+  }
+
+  /**
+   * How far another client's word at that time may move the log. Fixes that lag would come behind
+   * the marker, so it waits for their client, unless that has paused.
+   */
+  long placedThroughMs(long heardMs) {
+    long throughMs = heardMs;
+    for (Client client : clients.values()) {
+      if (client.seat.equals(staging.locator()) && heardMs - client.lastMs <= silenceMs) {
+        throughMs = Math.min(heardMs, client.lastMs);
+      }
+    }
+    return throughMs;
   }
 
   /** Whether the newer client may be the one that goes with that line, connected again. */
@@ -381,6 +429,7 @@ final class Sources {
       feedOfClient.put(line.client(), keyOf(line));
     }
     if (client != null) {
+      noteHeard(line, source(client.seat));
       if (note(line, client)) {
         match(line);
       }

@@ -33,9 +33,10 @@ public record LineSource(
    * @param program as its connection told, or 0 if it came on none, or on one of an earlier run
    * @param follows when it came, the only other source was a vacant seat of the same program
    * @param twins the programs of other clients that have named the same concerns beside it
+   * @param heardMs about when it last spoke, if it also speaks with no action to report; else 0
    */
-  public record Peer(long program, boolean follows, List<Long> twins) {
-    static final Peer NONE = new Peer(0, false, List.of());
+  public record Peer(long program, boolean follows, List<Long> twins, long heardMs) {
+    static final Peer NONE = new Peer(0, false, List.of(), 0);
   }
 
   private static final String FEED = "=";
@@ -80,19 +81,23 @@ public record LineSource(
   }
 
   public LineSource run(long program, boolean follows) {
-    return with(new Peer(program, follows, peer.twins));
+    return with(new Peer(program, follows, peer.twins, peer.heardMs));
   }
 
   /** Of too many twins, the earliest are forgotten. */
   public LineSource withTwins(List<Long> programs) {
     List<Long> both =
         Stream.concat(programs.stream(), peer.twins.stream()).distinct().limit(MOST_SHOWN).toList();
-    return with(new Peer(peer.program, peer.follows, both));
+    return with(new Peer(peer.program, peer.follows, both, peer.heardMs));
   }
 
   public LineSource withoutTwin(long program) {
     List<Long> rest = peer.twins.stream().filter(twin -> twin != program).toList();
-    return with(new Peer(peer.program, peer.follows, rest));
+    return with(new Peer(peer.program, peer.follows, rest, peer.heardMs));
+  }
+
+  public LineSource heardAt(long timeMs) {
+    return with(new Peer(peer.program, peer.follows, peer.twins, timeMs));
   }
 
   public boolean hasTwin(long program) {
@@ -168,6 +173,7 @@ public record LineSource(
     out.text(concerns.label()).text(companion);
     out.list(shown, (word, to) -> to.text(word)).text(holder);
     out.varint(peer.program).bool(peer.follows).list(peer.twins, (twin, to) -> to.varint(twin));
+    out.varint(peer.heardMs);
   }
 
   static LineSource read(ByteReader in) {
@@ -180,7 +186,7 @@ public record LineSource(
         in.text(),
         in.list(ByteReader::text),
         in.text(),
-        new Peer(in.varint(), in.bool(), in.list(ByteReader::varint)));
+        new Peer(in.varint(), in.bool(), in.list(ByteReader::varint), in.varint()));
   }
 
   /** A feed of version 3. */

@@ -210,7 +210,8 @@ final class Feeds {
     releaseThrough(
         crowded ? Math.max(horizonMs, Math.max(countsFromMs, log.floorMs())) : horizonMs);
     Event next = staging.first();
-    long completeMs = Math.min(Math.min(horizonMs, sources.placedThroughMs(heardMs)), clockMs.getAsLong());
+    long completeMs =
+        Math.min(Math.min(horizonMs, sources.placedThroughMs(heardMs)), clockMs.getAsLong());
     if (completeMs > log.completeMs() && (next == null || next.timeMs() > completeMs)) {
       requireReporters(completeMs);
       recorder.markComplete(completeMs, false);

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.OptionalLong;
@@ -35,6 +36,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Records trace lines, whose agent and time may be left out, and answers each with one line. */
 public final class LineFeed {
+  /** After its last line, a client that takes no reply for so long does not read them. */
+  private static final Duration UNREAD_AFTER = Duration.ofSeconds(15);
+
   private static final String DEFAULT_FEED = "main";
 
   /** The doubt for a refused line covers its own time too, if that is no longer ago than this. */
@@ -90,7 +94,7 @@ public final class LineFeed {
         // If the agent has stopped, its next start records the gap.
         var _ = agent.apply(Line.of(Line.Kind.END, 0).from(client).onArrival());
       }
-      replies.finish();
+      replies.finish(UNREAD_AFTER);
     }
   }
 

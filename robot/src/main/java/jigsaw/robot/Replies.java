@@ -3,6 +3,7 @@ package jigsaw.robot;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -35,6 +36,7 @@ final class Replies {
   private int shortened;
   private int shortenedTaken;
   private boolean stuck;
+  private volatile @Nullable CompletableFuture<String> writing;
 
   Replies(OutputStream out) {
     this.out = out;
@@ -49,10 +51,13 @@ final class Replies {
     }
   }
 
-  /** Returns once all are written, or cannot be. */
-  void finish() throws InterruptedException {
+  /** Returns once all are written, or cannot be, or the client has taken none for so long. */
+  void finish(Duration patience) throws InterruptedException {
     add(CompletableFuture.completedFuture(END));
-    writer.join();
+    CompletableFuture<String> before;
+    do {
+      before = writing;
+    } while (!writer.join(patience) && (before == null || !before.equals(writing)));
   }
 
   /** If there is no room, it returns the oldest. */
@@ -94,10 +99,10 @@ final class Replies {
   private void run() {
     boolean read = true;
     try {
-      String reply = take().join();
-      while (!reply.equals(END)) {
-        read = read && write(reply);
-        reply = take().join();
+      for (CompletableFuture<String> reply; !(reply = take()).join().equals(END); ) {
+        writing = reply;
+        read = read && write(reply.join());
+        writing = null;
       }
     } catch (InterruptedException _) {
       // The process is ending.

@@ -11,6 +11,6 @@ the room of events.
 Cutting the whole spool to that twelfth was tried first, and held seven hours. Paging the log's own events would not have helped, since a long jam's lines have no stamp yet.
 
 **Test.** `PagedSpoolTest`. On real processes, an agent with a heap of 60 MiB took three days at 20 lines a second in 185 MiB of disk. It was killed while it delivered them, and every window was
-then Clear but for the planted Violation. With the package's Java options, one day's lines in 81 s took at most 150 MiB resident, of which 25 were mapped files. It was not run under a hard limit.
+then Clear but for the planted Violation. With the package's Java options, one day's lines in 81 s took at most 150 MiB resident, of which 25 were mapped files. Sized for a machine of 120 MiB, ten hours' lines peaked at 129 MiB, of which 24 were mapped files; other runs reached 135. The manual gives that figure. It was not run under a hard limit.
 
 **Cost.** What is beyond the memory goes in order, so new lines wait until the backlog before them is nearly acknowledged.

@@ -14,6 +14,11 @@ The second and third cause need no upgrade: a reboot out of range also leaves li
 **Test.** In `PagedSpoolTest`, `linesThatWaitTogetherBecomeSeveralPages` was seen to fail for the first cause, and `linesThatCannotBeDatedAlsoComeBackOnlyAsTheLogIsAcknowledged` for each of the others.
 `restartsWhileLinesThatCannotBeDatedComeBackLoseNothing` holds the digest.
 
-**Cost.** A robot hashes with Bouncy Castle, since the JDK's SHA-256 does not give its state. The first start after an upgrade still reads all that 0.4.0 left into memory.
+**Cost.** A robot hashes with Bouncy Castle, since the JDK's SHA-256 does not give its state.
+
+**On real processes** all 216,000 lines were delivered with that heap, also after a kill while the pages were cut.
+
+**Still open.** The first start holds several copies of all that 0.4.0 left, since it stores a snapshot before it cuts any page. With five hours of lines, 10 MB, it exits on that heap, and so does 0.4.0 itself.
+Nothing is lost. A fix must read the old snapshot and log as streams. `LongTailTest` is expected to fail.
 
 **Rejected.** One blind for many undated fixes would drop what lines that were answered as recorded had said.

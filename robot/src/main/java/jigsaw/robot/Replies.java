@@ -36,7 +36,9 @@ final class Replies {
   private int shortened;
   private int shortenedTaken;
   private boolean stuck;
-  private volatile @Nullable CompletableFuture<String> writing;
+
+  /** The number of the reply that is being written, or 0. */
+  private volatile long writing;
 
   Replies(OutputStream out) {
     this.out = out;
@@ -54,10 +56,10 @@ final class Replies {
   /** Returns once all are written, or cannot be, or the client has taken none for so long. */
   void finish(Duration patience) throws InterruptedException {
     add(CompletableFuture.completedFuture(END));
-    CompletableFuture<String> before;
+    long before;
     do {
       before = writing;
-    } while (!writer.join(patience) && (before == null || !before.equals(writing)));
+    } while (!writer.join(patience) && (before == 0 || before != writing));
   }
 
   /** If there is no room, it returns the oldest. */
@@ -99,10 +101,12 @@ final class Replies {
   private void run() {
     boolean read = true;
     try {
-      for (CompletableFuture<String> reply; !(reply = take()).join().equals(END); ) {
-        writing = reply;
-        read = read && write(reply.join());
-        writing = null;
+      String reply = take().join();
+      for (long number = 1; !reply.equals(END); number++) {
+        writing = number;
+        read = read && write(reply);
+        writing = 0;
+        reply = take().join();
       }
     } catch (InterruptedException _) {
       // The process is ending.

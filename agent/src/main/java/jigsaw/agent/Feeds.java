@@ -364,6 +364,11 @@ final class Feeds {
   }
 
   private void record(Event event) {
+    if (isStill(event) && recorder.isFixOutdated()) {
+      recordOwn(
+          Event.blind(
+              log.floorMs(), 0, 0, Math.max(log.floorMs(), event.timeMs()), Concerns.POSITION));
+    }
     if (isStill(event)) {
       recorder.stayedUntil(event.timeMs());
     }

@@ -270,4 +270,24 @@ class DatingTest {
         .singleElement()
         .matches(picture -> Math.abs(picture.timeMs() - takenMs) <= 250);
   }
+
+  @Test
+  void aDatedFixIsNotRepeatedIfAnUndatedOneMayBeNewer() {
+    LineRig robot = new LineRig();
+    robot.work(5);
+    robot.world.runFor(10_000);
+    long nowMs = robot.rig.steadyMs();
+    robot.tell(Line.of(Event.position(0, LAT + FAR_E7, LON)).writtenBetween(nowMs - 9000, nowMs));
+    robot.tell(robot.picture(8000));
+    long toldMs = robot.world.wallMs();
+    robot.work(15, _ -> Line.of(Line.Kind.ALIVE, robot.rig.systemMs()));
+
+    assertThat(robot.stored(EventType.POSITION))
+        .noneMatch(fix -> fix.timeMs() >= toldMs && fix.latE7() == LAT);
+    robot.work(1);
+    robot.work(10, _ -> robot.alive());
+    assertThat(robot.stored(EventType.POSITION))
+        .filteredOn(fix -> fix.timeMs() >= toldMs)
+        .hasSizeGreaterThan(8);
+  }
 }

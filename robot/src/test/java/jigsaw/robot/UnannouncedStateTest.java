@@ -318,6 +318,22 @@ class UnannouncedStateTest {
     trip.assertImageryShows(12_000, 15_300);
   }
 
+  @Test
+  void aStatusThatHasWaitedThroughAnOutageCollectsNothingAfterIt() {
+    Trip trip = new Trip(CAMERA);
+    trip.vehicle.recording = true;
+    trip.fly(14_500);
+    trip.stalls = true;
+    trip.fly(600);
+    trip.vehicle.recording = false;
+    trip.hearNothing(20_000);
+    trip.stalls = false;
+    trip.fly(15_000);
+
+    assertThat(trip.after(16_000)).isNotEmpty().noneMatch(one -> one.type() == EventType.COLLECT);
+    trip.assertImageryShows(15_000, 35_000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {AUTOPILOT, CAMERA})
   void aHealthyVehicleIsInNoDoubtThoughItsPicturesAreReportedLate(int camera) {

@@ -164,6 +164,13 @@ final class Imagery {
   void hear(DatedFrame dated, boolean fixed, List<Event> out) {
     long nowMs = dated.timeMs();
     for (CameraReport report : CameraMessages.reportsIn(dated.frame())) {
+      boolean datedByPacket =
+          report instanceof Status || report instanceof Obeyed || report instanceof Shutter;
+      if (datedByPacket && nowMs - dated.earliestMs() > RecentTrack.MAX_STEP_MS) {
+        // It has waited in the link, and may be from any time of an outage.
+        out.add(doubt(dated.earliestMs(), nowMs));
+        continue;
+      }
       switch (report) {
         case Picture picture -> picture(picture, dated, fixed, out);
         case Shutter _ -> shutter(nowMs);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 
@@ -38,8 +39,33 @@ final class LoggedVehicle {
       doubts.removeIf(doubt -> vehicle.counts().wouldShowALossIn(doubt.timeMs(), doubt.value()));
       events.addAll(doubts);
     }
+    events.sort(
+        Comparator.comparingLong(Event::timeMs)
+            .thenComparing(event -> event.type() == EventType.BLIND));
+    Event last = Event.position(0, 0, 0);
+    for (int i = 0; i < events.size(); i++) {
+      Event event = events.get(i);
+      last = event.type() == EventType.POSITION ? event : last;
+      events.set(i, placed(event, last));
+    }
     events.sort(Comparator.comparingLong(Event::timeMs));
     return events;
+  }
+
+  /**
+   * Doubt about a camera with no fix would put the position in doubt too. So it begins at the last
+   * position, as it does in an agent's log.
+   */
+  private static Event placed(Event event, Event last) {
+    boolean moves =
+        event.type() == EventType.BLIND
+            && !event.hasFix()
+            && !event.hidesPosition()
+            && last.hasFix()
+            && event.timeMs() - last.timeMs() <= RecentTrack.MAX_STEP_MS;
+    return moves
+        ? Event.blind(last.timeMs(), last.latE7(), last.lonE7(), event.value(), Concerns.of(event))
+        : event;
   }
 
   private void take(DatedFrame dated) {

@@ -26,6 +26,7 @@ final class Timeline {
   private final Deque<DatedFrame> waiting = new ArrayDeque<>();
 
   private @Nullable BootClock latestClock;
+  private long lastArrivalMs;
   private long lastSentMs = Long.MAX_VALUE;
 
   /**
@@ -88,14 +89,23 @@ final class Timeline {
                   next.frame(), next.timeMs(), next.timeMs(), null, position.epoch(), own);
         }
         long earliestMs = isNewPosition(next) ? sentMs : Math.min(lastSentMs, sentMs);
-        dated.add(next.timeMs() > sentMs ? next.between(earliestMs, sentMs) : next);
+        dated.add(next.timeMs() > sentMs ? next.between(earliestMs, sentMs) : byArrival(next));
       } while (!isNewPosition(next));
       lastSentMs = sentMs;
+      lastArrivalMs = position.timeMs();
     }
     while (!waiting.isEmpty() && waiting.element().timeMs() < nowMs - POSITION_WAIT_MS) {
-      dated.add(waiting.remove());
+      dated.add(byArrival(waiting.remove()));
     }
     return dated;
+  }
+
+  /** A frame that comes just behind a position which has waited may have waited as long. */
+  private DatedFrame byArrival(DatedFrame frame) {
+    long behindMs = frame.timeMs() - lastArrivalMs;
+    boolean waited =
+        !isNewPosition(frame) && lastSentMs < lastArrivalMs && behindMs <= POSITION_WAIT_MS;
+    return waited ? frame.between(lastSentMs + behindMs, frame.timeMs()) : frame;
   }
 
   /** The same when no more will be heard. A clock that is not settled dates nothing. */

@@ -26,6 +26,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -148,6 +149,16 @@ class RealLinksTest {
         .heartbeats(CAMERA, 20_000)
         .send(13_000, sender, image(0, 10_000).timeBootMs(bootMs).timeUtc(usec(unixMs)).build());
     assertThat(collects()).containsExactly(10_000L);
+  }
+
+  @Test
+  void aLogsDoubtAboutACameraLeavesThePositionKnown() throws IOException {
+    flight.positions(0, 20_000).heartbeats(CAMERA, 19_000);
+
+    assertThat(Flight.logged(flight.over(List::of)))
+        .anyMatch(RealLinksTest::isBlind)
+        .allMatch(Event::hasFix)
+        .isSortedAccordingTo(Comparator.comparingLong(Event::timeMs));
   }
 
   @Test

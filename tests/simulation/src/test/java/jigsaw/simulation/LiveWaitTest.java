@@ -7,6 +7,7 @@ import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The live wait after a fault of one node that closes no link. All times are simulated. */
 class LiveWaitTest {
@@ -58,6 +59,27 @@ class LiveWaitTest {
 
     assertThat(march.worstWaitMs(3000)).isLessThan(500);
     assertThat(march.worstWaitMs(downMs, downMs + 5000)).isLessThan(5000 + 5000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its echoes stay prompt, so it keeps the lead",
+      withExceptions = AssertionError.class)
+  void aLeaderWhoseInwardLinksAreTooNarrowCostsUnderFiveSeconds() {
+    assertThat(Math.max(waitBehindNarrowLinks(0, 0), waitBehindNarrowLinks(1, 0))).isLessThan(5000);
+  }
+
+  @Test
+  void soDoesSuchAFollower() {
+    assertThat(waitBehindNarrowLinks(0, 1)).isLessThan(5000);
+  }
+
+  /** These robots' Raft acknowledgements and reports each need more than 1 kB a second. */
+  private static long waitBehindNarrowLinks(long seed, int afterLeader) {
+    March march = new March(seed);
+    march.world.runFor(1000);
+    march.world.network().throttle((march.leader() + afterLeader) % March.NODES, 1000);
+    return march.worstWaitMs(15_000);
   }
 
   private static void inflict(Fault fault, World world, int node) {

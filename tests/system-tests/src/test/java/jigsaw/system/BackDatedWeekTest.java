@@ -91,7 +91,7 @@ class BackDatedWeekTest {
     // Day 3 is the first after the lost agent's hours, which stay for its spool's sake.
     Footprint early = days.get(2);
     assertThat(days.getLast().segmentBytes).isLessThan(early.segmentBytes * 3 / 2);
-    assertThat(days.getLast().heapBesideLogBytes()).isLessThan(early.heapBesideLogBytes() * 6 / 5);
+    assertThat(days.getLast().heapBesideLogBytes()).isLessThan(early.heapBesideLogBytes() * 10 / 9);
   }
 
   private void giveOrdersFor(int day, RunningCluster cluster) throws Exception {

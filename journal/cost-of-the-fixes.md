@@ -49,5 +49,26 @@ The median is higher in every run, by about 0.8 ms, and CPU by about 8%. The ran
 
 The median is again higher in every run, by about 0.9 ms, and so is memory, by about 150 MiB.
 
+## On `field`
+
+`1f4ec863` ran alternately with 0.4.0, on the same idle machine. The judge passed all six runs.
+
+```sh
+./jigsaw bench --node-cpus 0-3/4-7/8-11 --swarm-cpus 12-31 --preset field --duration 120s --seed 2712
+```
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| decided within 2 s, % of the ideal monitor's 16,748 | 97.8, 97.7, 98.0 | 97.7, 98.0, 97.6 |
+| live wait, median, ms | 4.86, 5.04, 5.11 | 7.72, 8.32, 6.92 |
+| live wait, p99, ms | 11.9, 50.1, 42.9 | 18.9, 13.3, 13.3 |
+| worst late wait after any jam, ms | 18,689, 18,701, 18,698 | 543, 751, 766 |
+| CPU of the cluster, cores | 2.99, 3.04, 3.06 | 3.23, 3.05, 3.07 |
+| peak memory of a node, MiB | 1,349, 1,252, 1,327 | 1,567, 1,596, 1,442 |
+
+The decided share is unchanged. The median is about 2.6 ms higher, and memory about 225 MiB; neither was traced, nor which fix ended the wait of 18.7 s.
+
+## What these runs leave out
+
 This is all fixes together; none was timed alone. The load has no `agent run` process, so it does not show a robot's new syncs. Each bug's page in `bugs/` has
 its cost in availability or format.

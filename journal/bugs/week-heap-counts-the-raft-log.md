@@ -7,14 +7,16 @@ So the whole log is in the heap. It is 1.3 to 1.9 MB on day 3 and 3.3 to about 6
 squad's backlog runs ahead of another's, and each slice of the slower one recalls a day's totals, about 65 KB. How many slices there are
 depends on the machine, and an idle one makes more. The log is bounded, so this is no growth with age.
 
-**Change.** The check now leaves the log out, and its bound is 6/5, which allows 6.3 MB. When it was written, all data grew by 0.8 MB and the
-bound left 7 MB for the rest. In the other runs the rest grew by at most 2.1 MB. The product is unchanged.
+**Change.** The check now leaves the log out, and its bound is 10/9, which allows 3.5 MB. The old bound left the rest from 3.6 to 6.3 MB, by how the log fell.
+In nine runs with the new bound the rest grew by 1.1 to 2.3 MB. The product is unchanged. A first bound of 6/5 was withdrawn, since a second reader found it eased.
 
 **A second copy.** One later reading of the last day was 5 MB high, and a heap dump seconds afterwards was not. That was the log's size, and fits `GateResponder`,
 which keeps what the emptied node has fetched for 30 s. So the last reading now waits that out.
 
 **Not traced.** In the run that failed, the rest grew by about 5 MB, and had done so by the day on which the rule ended, when no node fetched a log. That run kept no histogram.
-The removed rule's totals take 2.9 MB, and were gone in every run that did. The new bound would pass that run, so a second reader counts the check as eased, and the README lists this as open. The test now prints the largest classes of each day.
+The removed rule's totals take 2.9 MB, and were gone in every run that did. That run's last reading may have had the second copy in it. Its reading of day 5 is unexplained, and the README lists it. The test now prints the largest classes of each day.
+
+**A race in the test.** One run of ten failed since the node deleted a segment while the test listed its files. A file that has gone now counts for nothing.
 
 **Wrong guesses.** That the two parts of CI shared a port. That a capture for a snapshot held the 4 MB: forcing one in the middle of the recalls changed nothing.
 That being the leader did: it adds about 1 MB.

@@ -2,6 +2,7 @@ package jigsaw.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -169,18 +170,17 @@ class BackDatedWeekTest {
       Thread.sleep(30_000);
     }
     Path data = cluster.node("n3").resolve("data");
-    try (Stream<Path> files = Files.walk(data)) {
-      long segmentBytes =
-          files
-              .filter(file -> data.relativize(file).toString().matches("stripe-\\d+/segment-.*"))
-              .mapToLong(file -> file.toFile().length())
-              .sum();
-      return new Footprint(
-          segmentBytes,
-          Folders.bytes(data),
-          Files.size(data.resolve("raft-shard-0/log")),
-          liveHeapBytes(cluster.pid("n3")));
-    }
+    long segmentBytes =
+        Stream.of(data.toFile().listFiles((_, name) -> name.matches("stripe-\\d+")))
+            .flatMap(
+                stripe -> Stream.of(stripe.listFiles((_, name) -> name.startsWith("segment-"))))
+            .mapToLong(File::length)
+            .sum();
+    return new Footprint(
+        segmentBytes,
+        Folders.bytes(data),
+        Files.size(data.resolve("raft-shard-0/log")),
+        liveHeapBytes(cluster.pid("n3")));
   }
 
   private static long liveHeapBytes(long pid) throws IOException {

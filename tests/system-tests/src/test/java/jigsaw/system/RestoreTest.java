@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whole nodes that start from backups, in virtual time. No agent of the first roster can reach the
@@ -323,6 +324,32 @@ class RestoreTest {
 
     Cursor end = cluster.await(cluster.node(0).missionTier().queries().now());
     assertThat(feed(lost, end)).isNotEmpty().isEqualTo(feed(atBackup, end));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cursor does not say where its history left the newer backup's",
+      withExceptions = AssertionError.class)
+  void aReaderWhoFollowedOneRestoreLearnsWhatANewerBackupBringsBack() {
+    backUp(0, 1, 2);
+    Map<Integer, Drive.Image> older = Map.copyOf(backups);
+    long betweenMs = cluster.world.wallMs() + 10_000;
+    cluster.world.runFor(30_000);
+    backUp(0, 1, 2);
+    Map<Integer, Drive.Image> newer = Map.copyOf(backups);
+    backups.putAll(older);
+    restoreAndStart(0, 1, 2);
+    Cursor followed = cluster.await(cluster.node(0).missionTier().queries().now());
+    backups.putAll(newer);
+    restoreAndStart(0, 1, 2);
+    cluster.order(0, Restores.resume());
+    cluster.world.runFor(20_000);
+
+    Cursor end = cluster.await(cluster.node(0).missionTier().queries().now());
+    assertThat(feed(followed, end))
+        .anyMatch(
+            record ->
+                record.settled() && record.fromMs() <= betweenMs && betweenMs < record.toMs());
   }
 
   private List<Verdict> feed(Cursor after, Cursor end) {

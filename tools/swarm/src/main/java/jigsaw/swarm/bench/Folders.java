@@ -1,5 +1,6 @@
 package jigsaw.swarm.bench;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -46,11 +47,12 @@ public final class Folders {
     }
   }
 
-  public static long bytes(Path folder) {
-    return walk(folder).stream()
-        .filter(Files::isRegularFile)
-        .mapToLong(file -> file.toFile().length())
-        .sum();
+  /** A running node may delete a file meanwhile, which then counts for nothing. */
+  public static long bytes(Path path) {
+    File[] children = path.toFile().listFiles();
+    return children == null
+        ? path.toFile().length()
+        : Stream.of(children).mapToLong(child -> bytes(child.toPath())).sum();
   }
 
   private static List<Path> walk(Path folder) {

@@ -62,5 +62,5 @@ The scripts are in `tests/known/replaced/`. A tester who had not written them re
 | `InheritedLinesTest` | it gave `Dating` 0.4.0's lines and the next run's start as one page | the same cases and assertions, with those in two pages and their `Inheritance` |
 | `WholeAgentPropertyTest`, its excuse for a late line | it missed a line that had been stuck in a connected client for over 8 s (seed 562805) | the same excuse covers that line. No second reading yet |
 | `WholeAgentPropertyTest`, its robots | one with no numbers could hold its own return from an `off` for 40 s, and then hang up and drop it (seed 633581). Every byte is as from a robot that stays off, which the contract excuses | such a program no longer stalls before its return is read. No second reading yet |
-| `WholeAgentPropertyTest`, its resent lines | it took a resent line for synced by its first writing, and so sent it again with a `t` from before a step of the clock (seed 764734) | the sync counts from when an agent took it. No second reading yet |
+| `WholeAgentPropertyTest`, its resent lines | it took a resent line for synced by its first writing, and so sent it again with a `t` from before a step of the clock (seed 764734). So it did with one that the library had answered and a power cut then took (seed 1000638). Such a line reads as an honest late one | the sync counts from when an agent took it, and no unsynced line is sent again after a step. No second reading yet |
 | `ResentLinesTest` | two cases stood in for a spool of 0.4.0 by skipped numbers, which [must not count as stored](bugs/skipped-line-taken-for-a-repeat.md) | the same assertions, after the upgrade's own step. No second reading yet |

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReturnFromOffTest {
   @ParameterizedTest
@@ -184,5 +185,35 @@ class ReturnFromOffTest {
     robot.work(15, line -> robot.numbered(line).from(4));
 
     assertThat(robot.doubtsPictureAt(takenMs)).isEqualTo(wasBack);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the gap gets no blind", withExceptions = AssertionError.class)
+  void anOffsUntilDoesNotPlaceARobotThatHasGoneOn() {
+    assertAGapAfterARestartIsBlind(true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the gap gets no blind", withExceptions = AssertionError.class)
+  void aBlindsUntilDoesNotPlaceARobotThatHasGoneOn() {
+    assertAGapAfterARestartIsBlind(false);
+  }
+
+  private static void assertAGapAfterARestartIsBlind(boolean off) {
+    LineRig robot = new LineRig();
+    robot.work(5, robot::numbered);
+    long nowMs = robot.rig.systemMs();
+    long untilMs = nowMs + 60_000;
+    robot.tell(
+        robot.numbered(off ? robot.off(untilMs) : Line.of(Event.blind(nowMs, 0, 0, untilMs))));
+    robot.restart(1000, true);
+    robot.work(2, robot::numbered);
+    robot.world.runFor(10_000);
+    long unseenMs = robot.world.wallMs() - 5000;
+    robot.work(5, robot::numbered);
+
+    assertThat(robot.squad.blinds())
+        .filteredOn(blind -> blind.timeMs() > nowMs + 1000 && blind.hidesPosition())
+        .anyMatch(blind -> blind.timeMs() <= unseenMs && unseenMs < blind.value());
   }
 }

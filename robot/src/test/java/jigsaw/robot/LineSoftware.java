@@ -216,7 +216,10 @@ final class LineSoftware implements Software {
 
   @Override
   public void clockChanged() {
-    programs.forEach(program -> program.recent.removeIf(said -> !said.stored));
+    // A line that a power cut may still take would come again with a time by the old clock.
+    long syncedMs = way == Way.LIBRARY ? nowMs() - SYNCED_MS : nowMs();
+    programs.forEach(
+        program -> program.recent.removeIf(said -> !said.stored || said.takenMs > syncedMs));
   }
 
   private long nowMs() {

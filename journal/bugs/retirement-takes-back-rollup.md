@@ -10,4 +10,7 @@
 
 **Test.** `BackdatedRosterTest.aClearSquadThatLosesAllItsAgentsStaysClear`, seen to fail. It holds on three real nodes too.
 
+**Wrong guess.** The first fix made such a Clear complete even where only a revoked key had sealed the agent, as an independent tester (a model) showed with `key revoke` and then `agent lose`.
+It now stays marked (`oneThatRestsOnAStolenKeyStaysMarkedWhenItsAgentIsLost`, seen to fail).
+
 **Cost.** An agent that is sealed beyond its retirement, as by an `off`, has a Clear roll-up there even if nobody had seen one.

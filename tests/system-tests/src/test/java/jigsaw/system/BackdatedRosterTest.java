@@ -10,6 +10,8 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.mission.control.KeyChanges;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.query.Rollup;
 import jigsaw.mission.query.Selection;
@@ -99,6 +101,22 @@ class BackdatedRosterTest {
                 firstWindowOf(sealed.squad()), firstWindowOf(Rollup.Level.AGENT, sealed.name())))
         .extracting(Rollup::answer, Rollup::evidence)
         .containsOnly(tuple(Answer.CLEAR, Evidence.COMPLETE));
+  }
+
+  @Test
+  void oneThatRestsOnAStolenKeyStaysMarkedWhenItsAgentIsLost() {
+    sealTheFirstSquad();
+    cluster.order(
+        KeyChanges.revoke(sealed.name(), Posts.key(100).publicBase64(), mission.startsMs()));
+    cluster.order(MissionChanges.end(sealed.name(), mission.startsMs(), true));
+    cluster.world.runFor(3000);
+
+    Rollup own = firstWindowOf(Rollup.Level.AGENT, sealed.name());
+    assertThat(own).returns(Answer.CLEAR, Rollup::answer).returns(Evidence.LOST, Rollup::evidence);
+    assertThat(own.missing()).extracting(Missing::cause).containsExactly(Missing.Cause.REVOKED_KEY);
+    assertThat(firstWindowOf(sealed.squad()))
+        .returns(Evidence.COMPLETE, Rollup::evidence)
+        .returns(List.of(), Rollup::missing);
   }
 
   private void sealTheFirstSquad() {

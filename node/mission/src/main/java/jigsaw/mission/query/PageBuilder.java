@@ -219,11 +219,15 @@ final class PageBuilder {
         records.add(
             RollupSweep.backdated(agent.over(Math.max(markedToMs, firstMs), lastMs), coverage));
         if (!service.earlierRows().isEmpty()) {
-          records.add(RollupSweep.formerMember(agent.over(firstMs, Math.min(markedToMs, lastMs))));
+          records.addAll(
+              RollupSweep.formerMember(
+                  agent.over(firstMs, Math.min(markedToMs, lastMs)), clearToMs, coverage));
         }
       }
       if (service.leaves()) {
-        records.add(RollupSweep.formerMember(agent.over(service.leavesMs(), markedToMs)));
+        records.addAll(
+            RollupSweep.formerMember(
+                agent.over(service.leavesMs(), markedToMs), clearToMs, coverage));
       }
     }
     return records;

@@ -34,6 +34,7 @@ final class RollupSweep {
     CONTRADICTED,
     BACKDATED,
     FORMER,
+    FORMER_REVOKED,
     UNAVAILABLE
   }
 
@@ -63,6 +64,7 @@ final class RollupSweep {
 
   private final NavigableMap<Long, int[]> changes = new TreeMap<>();
   private final List<Verdict> withDetail = new ArrayList<>();
+  private final List<Verdict> revokedSeals = new ArrayList<>();
   private long firstMs = Long.MAX_VALUE;
   private long lastMs;
   private final RangeAllowance allowance;
@@ -89,13 +91,19 @@ final class RollupSweep {
   /**
    * Says that the agent is sealed in windows for which a change took it out of service, or out of
    * its squad or region. It may have been all that their Clear rested on.
+   *
+   * @param trustedToMs from then on, only a revoked key has sealed it
    */
-  static Verdict formerMember(Verdict.Subject about) {
-    return Verdict.questionedClear(
-        about,
-        List.of(
-            new Missing(
-                about.place(), 1, Missing.OPEN, about.fromMs(), Missing.Cause.DECLARED_LOST)));
+  static List<Verdict> formerMember(Verdict.Subject about, long trustedToMs, Coverage agent) {
+    Selector.Place place = new Selector.Place(about.rule(), about.place());
+    Missing former =
+        new Missing(about.place(), 1, Missing.OPEN, about.fromMs(), Missing.Cause.DECLARED_LOST);
+    return List.of(
+        Verdict.questionedClear(
+            place.over(about.fromMs(), Math.min(about.toMs(), trustedToMs)), List.of(former)),
+        Verdict.questionedClear(
+            place.over(Math.max(about.fromMs(), trustedToMs), about.toMs()),
+            List.of(former, agent.missingAs(Missing.Cause.REVOKED_KEY))));
   }
 
   static boolean isOfFormerMember(Verdict verdict) {
@@ -104,9 +112,18 @@ final class RollupSweep {
         && verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.DECLARED_LOST);
   }
 
-  /** A roll-up that has no member left stays Clear where a former one is sealed. */
-  void addFormerMember(Verdict.Subject about) {
+  /**
+   * A roll-up that has no member left stays Clear where a former one is sealed, and marked where a
+   * revoked key has sealed that.
+   */
+  void addFormerMember(Verdict.Subject about, List<Missing> gaps) {
     count(about, Count.FORMER, true);
+    for (Missing gap : gaps) {
+      if (gap.cause() == Missing.Cause.REVOKED_KEY) {
+        count(about, Count.FORMER_REVOKED, true);
+        revokedSeals.add(Verdict.questionedClear(about, List.of(gap)));
+      }
+    }
   }
 
   private static boolean isBackdated(Verdict verdict) {
@@ -153,6 +170,14 @@ final class RollupSweep {
         run.events.addAll(verdict.events());
         if (run.toMs <= verdict.toMs()) {
           run.missing.addAll(Runs.missingBefore(verdict, run.toMs));
+        }
+      }
+    }
+    for (Verdict seal : revokedSeals) {
+      long fromMs = Objects.requireNonNull(runs.floorKey(seal.fromMs()));
+      for (Run run : runs.subMap(fromMs, seal.toMs()).values()) {
+        if (run.outcome.answer == Answer.CLEAR && run.outcome.evidence == Evidence.LOST) {
+          run.missing.addAll(seal.missing());
         }
       }
     }
@@ -217,7 +242,9 @@ final class RollupSweep {
         && counts[Count.CLEAR.ordinal()] + counts[Count.BACKDATED.ordinal()] == places) {
       return new Outcome(Answer.CLEAR, Evidence.LOST, false, any.test(Count.CONTRADICTED), false);
     }
-    Evidence settled = any.test(Count.LOST) ? Evidence.LOST : Evidence.COMPLETE;
+    boolean onlyByRevokedKey =
+        answer == Answer.CLEAR && places == 0 && any.test(Count.FORMER_REVOKED);
+    Evidence settled = any.test(Count.LOST) || onlyByRevokedKey ? Evidence.LOST : Evidence.COMPLETE;
     boolean contradicted = any.test(Count.CONTRADICTED);
     boolean unaccounted = counts[Count.SETTLED.ordinal()] + counts[Count.OPEN.ordinal()] < places;
     boolean atRisk =

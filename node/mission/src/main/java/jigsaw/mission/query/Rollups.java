@@ -59,7 +59,9 @@ final class Rollups implements ScanReducer<List<Rollup>> {
             verdict.subject(),
             (sweep, part) -> sweep.add(verdict.over(part.fromMs(), part.toMs(), verdict.events())));
       } else if (isOfAgents(level)) {
-        split(verdict.subject(), (_, part) -> formerSweepOf(part).addFormerMember(part));
+        split(
+            verdict.subject(),
+            (_, part) -> formerSweepOf(part).addFormerMember(part, verdict.missing()));
       }
     }
     page.unavailable().forEach(about -> split(about, RollupSweep::addUnavailable));

@@ -59,6 +59,8 @@ final class Sources {
 
   private record Connection(long program, long openedMs) {}
 
+  private record Streak(long firstMs, long lastMs) {}
+
   private record Pair(LineSource client, LineSource seat) {}
 
   private final SpooledLog log;
@@ -72,6 +74,7 @@ final class Sources {
   private final Map<Integer, Client> clients = new LinkedHashMap<>();
   private final Map<Integer, String> feedOfClient = new HashMap<>();
   private final Map<Integer, Connection> connections = new HashMap<>();
+  private final Map<Integer, Streak> streaks = new HashMap<>();
   private final Set<Integer> spoken = new HashSet<>();
   private final Set<Integer> quiet = new HashSet<>();
   private final Set<String> fromEarlierRun = new HashSet<>();
@@ -119,6 +122,7 @@ final class Sources {
     stuck.clear();
     quiet.clear();
     connections.clear();
+    streaks.clear();
     inState(State.PRESENT)
         .forEach(one -> inState(State.PRESENT).forEach(other -> noteTwin(one.key(), other.key())));
     for (LineSource connected : inState(State.QUIET)) {
@@ -225,11 +229,19 @@ final class Sources {
     }
   }
 
+  /** It counts once the client has sent signs of life or fixes for longer than any silence. */
   private void noteHeard(Line line, LineSource seat) {
     long heardMs = seat.peer().heardMs();
-    boolean acts = line.hasEvent() && StandIns.isAction(line.event());
-    if ((heardMs > 0 || !acts) && line.timeMs() - heardMs >= HEARD_STEP_MS) {
-      staging.put(seat.heardAt(line.timeMs()));
+    long timeMs = line.timeMs();
+    boolean habit = heardMs > 0;
+    if (!habit && (!line.hasEvent() || line.event().type() == EventType.POSITION)) {
+      Streak was = streaks.get(line.client());
+      long firstMs = was == null || timeMs - was.lastMs > silenceMs ? timeMs : was.firstMs;
+      streaks.put(line.client(), new Streak(firstMs, timeMs));
+      habit = timeMs - firstMs > silenceMs;
+    }
+    if (habit && timeMs - heardMs >= HEARD_STEP_MS) {
+      staging.put(seat.heardAt(timeMs));
     }
   }
 
@@ -661,6 +673,7 @@ final class Sources {
   /** A client that ends before it has shown itself the seat's program leaves that seat vacant. */
   private @Nullable Client leave(Line line, State state) {
     feedOfClient.remove(line.client());
+    streaks.remove(line.client());
     Client client = clients.remove(line.client());
     if (client == null) {
       return null;

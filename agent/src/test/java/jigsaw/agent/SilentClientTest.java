@@ -8,6 +8,7 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One client's words move the log on, while another with no numbers is silent or slow. */
@@ -49,6 +50,30 @@ class SilentClientTest {
     } else if (story.equals("ends")) {
       robot.tell(Line.of(Line.Kind.LEAVE, 0).onArrival().from(2));
     }
+    robot.tell(HANG_UP.from(2));
+    fly(15);
+
+    assertThat(doubtsPictureAt(silentMs + 20_000)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"alive, 2, 1", "alive, 4, 10", "position, 1, 1", "radio_ready, 8, 1"})
+  void norDoesThatOfAClientWithNoHabitOfSpeaking(String type, int lines, int everySeconds) {
+    flyWithCamera(1);
+    for (int line = 0; line < lines; line++) {
+      Event own =
+          new Event(
+              0, robot.rig.systemMs(), EventType.OTHER, LineRig.LAT, LineRig.LON, 0, type, "", "");
+      robot.tell(
+          switch (type) {
+            case "alive" -> camera;
+            case "position" -> robot.position(0).from(2);
+            default -> Line.of(own).from(2);
+          });
+      fly(everySeconds);
+    }
+    long silentMs = robot.world.wallMs();
+    fly(40);
     robot.tell(HANG_UP.from(2));
     fly(15);
 

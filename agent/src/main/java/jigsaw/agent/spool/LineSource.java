@@ -33,7 +33,7 @@ public record LineSource(
    * @param program as its connection told, or 0 if it came on none, or on one of an earlier run
    * @param follows when it came, the only other source was a vacant seat of the same program
    * @param twins the programs of other clients that have named the same concerns beside it
-   * @param heardMs about when it last spoke, if it also speaks with no action to report; else 0
+   * @param heardMs about when it last spoke, if it has a habit of speaking when idle; else 0
    */
   public record Peer(long program, boolean follows, List<Long> twins, long heardMs) {
     static final Peer NONE = new Peer(0, false, List.of(), 0);

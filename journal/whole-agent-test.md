@@ -15,6 +15,19 @@ log to the real `Checker`, and compares both with the `RobotTruth`.
 It fails 194 of the seeds 0 to 399 there, with false Clears and false Violations by every way in, and with actions that are lost, misdated or counted twice. For that run all lines went
 to the agent as the library's do, the vehicle was asked nothing, and no kind was added.
 
+## On release 0.5.0
+
+| run | seeds | failed |
+|---|---|---|
+| while its finds were fixed, on nine builds, from 500000 | 359,000, each run rounded down to a thousand | 33 |
+| after them, 1100000 to 1129999 | 30,000 | 0 |
+
+Of the 33, four were faults of [the test itself](checks-changed-with-the-fixes.md), and one is [still open](bugs/until-places-a-robot.md). The other 28 pass since the fixes whose pages in `bugs/` name this test.
+Seeds 852695 and 941016 passed with a fix for another seed, and were not traced.
+
+The last four builds before the clean run still failed one seed in about 20,000. So that run does not show that no bug is left, and a longer one would probably find more.
+Eight threads play about 130 seeds a second.
+
 ## What it excuses
 
 | case | why no agent can do better |
@@ -25,4 +38,5 @@ to the agent as the library's do, the vehicle was asked nothing, and no kind was
 | a confirmed action that ends as a blind, after a power cut, a sleep or a step of the clock | its time may be lost |
 
 The robot never changes its clock or sleeps while a line is on its way, and never returns from an `off` with no numbers to an agent that was stopped cleanly.
+With no numbers, it does not lose its own report of that return either.
 A vehicle does not reboot before the agent has had one position without delay, and its recordings last at least 3 s.

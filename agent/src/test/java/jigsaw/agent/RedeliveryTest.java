@@ -66,6 +66,29 @@ class RedeliveryTest {
     robot.squad.assertSealed();
   }
 
+  /** The stop's snapshot has the open window's acknowledged events, and the next log its marker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesAfterAKillThatFollowsASnapshotInMidWindow(boolean losesPower) {
+    robot.work(35, robot::numbered);
+    robot.restart(100, true);
+    robot.work(12, robot::numbered);
+    if (losesPower) {
+      robot.reboot(100, 0);
+    } else {
+      robot.restart(100, false);
+    }
+    work(15);
+    Map<Long, Event> before = Map.copyOf(robot.squad.events);
+
+    robot.squad.restore(BACKUP_MS, robot.mission);
+    work(30);
+
+    assertThat(robot.rig.troubles).isEmpty();
+    assertThat(robot.squad.events).containsAllEntriesOf(before);
+    robot.squad.assertSealed();
+  }
+
   @Test
   void anOldNodesRefusalDoesNotEndItForGood() {
     robot.squad.refusesInquiries = true;

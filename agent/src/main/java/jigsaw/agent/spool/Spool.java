@@ -99,6 +99,9 @@ public final class Spool {
     Disk disk = host.disk(folder);
     files = new SpoolFiles(disk, ofRobot);
     pages = new WaitingPages(disk);
+    if (ofRobot) {
+      logs.getFirst().keepReleased();
+    }
     generation =
         1
             + files.recover(
@@ -112,6 +115,12 @@ public final class Spool {
       logs.forEach(log -> log.staging().noteUncleanStop());
     }
     logs.forEach(log -> log.staging().journalTo(() -> SpoolFormat.beginStaging(log, unwritten)));
+    delivered =
+        ofRobot ? new DeliveredEvents(host.disk(folder + "-delivered"), DELIVERED_BYTES) : null;
+    if (delivered != null) {
+      // A marker in the log has freed the events that the snapshot held for its window.
+      delivered.add(logs.getFirst().takeReleased());
+    }
     room = ofRobot ? new DiskRoom(disk) : null;
     // What was just read may never have been synced, and is about to be sent.
     byte[] snapshot = SpoolFormat.snapshot(mission, logs).get();
@@ -124,10 +133,7 @@ public final class Spool {
     }
     files.startLog(generation);
     nextCompactionCheckNanos = loop.monotonicNanos();
-    delivered =
-        ofRobot ? new DeliveredEvents(host.disk(folder + "-delivered"), DELIVERED_BYTES) : null;
     if (ofRobot) {
-      logs.getFirst().keepReleased();
       pages.keepOnly(logs.getFirst().staging().waiting().pages());
     }
     restoreReserve();

@@ -13,6 +13,9 @@ always been its members. A revoked node's backup takes the identity of the node 
 **Test.** `RestoreOntoSuccessorsTest` and `RestoreCommandTest`. On real processes, the script that showed the bug passes. So do a restore after all three nodes were replaced, and one from a backup of 0.4.0, each
 with all its evidence and its Violation.
 
+An independent tester (a model) then gave a successor the backup of the only revoked node. The command said "Restored", and the node refused the data. The command now refuses any other node's backup that it cannot
+hand over, and says what to do (`aBackupThatTheNodeCouldNotStartFromIsRefused`).
+
 **Cost.** The nodes' folders must agree on the successors. A node takes one backup, so a cluster that has shrunk may still need the copy of its folder that was kept with the backup.
 
 **Tried.** The new revision first followed the node's own copy of the configuration. That can lag behind the log, as `cluster backup` itself gives orders, and the log's later revision then undid it.

@@ -29,11 +29,12 @@ public record RestoredData(Function<String, Disk> folders, long clusterId, Confi
    *
    * @param latest the last placement that the node knows
    * @return what a person should know of it
-   * @throws InputException if the node would hold nothing of that backup. Discard the copy then
+   * @throws InputException if the node could not use that backup. Discard the copy then
    */
   public List<String> fitTo(Placement latest, String nodeName) {
     Optional<Substitutes> plan = Substitutes.plan(folders, first, latest);
     if (plan.isEmpty()) {
+      requireOwn(nodeName, latest);
       return List.of();
     }
     Placement next = plan.get().next().placement();
@@ -52,7 +53,24 @@ public record RestoredData(Function<String, Disk> folders, long clusterId, Confi
         new DataIdentity(clusterId, nodeName).mark(identity);
       }
     }
+    requireOwn(nodeName, latest);
     return describe(old, next, revoked);
+  }
+
+  private void requireOwn(String nodeName, Placement latest) {
+    Disk identity = folders.apply(DataIdentity.FOLDER);
+    for (Placement.Node other : latest.nodes()) {
+      if (!other.name().equals(nodeName)
+          && new DataIdentity(clusterId, other.name()).owns(identity)) {
+        String advice =
+            other.isRevoked()
+                ? "Restore the nodes that are left from their own backups. If they have none, deploy"
+                    + " all nodes from the copy of the cluster's folder that was kept with this one"
+                : "Restore it to " + other.name();
+        throw new InputException(
+            nodeName, 0, "cannot take the backup of %s. %s".formatted(other.name(), advice));
+      }
+    }
   }
 
   /** Any other node would erase the evidence, as that of squads which have moved away. */

@@ -172,6 +172,16 @@ class RestoreOntoSuccessorsTest {
         .hasMessageContaining("restore it to one of n2, n3, n4");
   }
 
+  @Test
+  void aBackupThatTheNodeCouldNotStartFromIsRefused() {
+    backUp(0);
+    replace(0);
+
+    assertThatThrownBy(() -> restore(Map.of(3, 0), 2, 3))
+        .rootCause()
+        .hasMessageContaining("cannot take the backup of n0");
+  }
+
   private void backUp(int... nodes) {
     backedUpSeq = cluster.stored(nodes[0], 0).max();
     assertThat(backedUpSeq).isGreaterThan(50);

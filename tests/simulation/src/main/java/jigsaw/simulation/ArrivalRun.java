@@ -343,7 +343,7 @@ final class ArrivalRun {
         (cell, verdict) -> {
           Verdict second = other.verdicts.get(cell);
           if (second == null
-              || !(one.check.agrees(cell, verdict, second)
+              || !(other.check.agrees(cell, verdict, second)
                   && one.check.agrees(cell, second, verdict))) {
             stage
                 .invariantChecker()

@@ -141,7 +141,7 @@ final class ChangedMissionCheck {
   }
 
   /**
-   * Whether one order of arrival may end with {@code one} and another with {@code other}. A
+   * Whether another order of arrival may end with {@code one} and this one with {@code other}. A
    * Violation may come before what undoes its proof, and a Clear before doubt beyond the limits.
    */
   boolean agrees(Cell cell, Verdict one, Verdict other) {

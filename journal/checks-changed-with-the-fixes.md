@@ -39,6 +39,7 @@ An independent tester (a model) that had not made the change read each of these,
 | `LineFeedTest` | one refused line has a time of its own | stricter: it demands doubt at that time too. Two refused lines still have none |
 | `QuotaTest`'s helper | gives the mission's age, 58 days | as strict: that is the backlog's own span, and the counts are unchanged. A young mission has two cases of its own |
 | the simulation's `ARRIVAL_DECIDES_NOTHING` | a cell may be `too_close` in one order by an agent that [had left](bugs/found-spool-too-close-to-clear.md) | right, but it had no end in time. It now holds only just after the service, or if the agent records more |
+| `ArrivalRun.compare` | A doubt that outlasts a service is excused if its window settled before the shards heard of the order. The check took that time from the schedule with the Clear; it now takes it from the one with the doubt (seeds 910007133, 930000892). So it also stops excusing a doubt because the other schedule heard late | none yet |
 | `ChangedMissionCheck.isToBlame` | an agent is to blame for a late record of what it did after its service, as `Oracle.isToBlame` has it (seed 1000000694 of `--arrivals 1`) | right: such a record is itself a breach, and it must be in the proof |
 | `WithdrawnFactTest`, `SpeedCheckTest` | the thinned collect's two cases are now three, and name no site; every pair is matched to 0.01% | stricter: the same Violation and Clear, by each of three ways of thinning, and a bound 50 times as tight |
 | `LargeFleetTest`, `RoutineQueueTest` | the pauses are counted among 16,000 places, where a [place's share](bugs/unknowns-pause-at-normal-load.md) is the former 16. Withheld Unknowns must come after 6 s, not with the next window's | stricter: the same counts, and the case that was expected to fail has its old input |

@@ -22,7 +22,7 @@ to the agent as the library's do, the vehicle was asked nothing, and no kind was
 | while its finds were fixed, on nine builds, from 500000 | 359,000, each run rounded down to a thousand | 33 |
 | after them, 1100000 to 1129999 | 30,000 | 0 |
 
-Of the 33, four were faults of [the test itself](checks-changed-with-the-fixes.md), and one is [still open](bugs/until-places-a-robot.md). The other 28 pass since the fixes whose pages in `bugs/` name this test.
+Of the 33, four were faults of [the test itself](checks-changed-with-the-fixes.md). The other 29 pass since the fixes whose pages in `bugs/` name this test.
 Seeds 852695 and 941016 passed with a fix for another seed, and were not traced.
 
 The last four builds before the clean run still failed one seed in about 20,000. So that run does not show that no bug is left, and a longer one would probably find more.

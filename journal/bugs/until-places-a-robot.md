@@ -1,4 +1,4 @@
-# After a restart, an until hides a gap between fixes (open)
+# After a restart, an until hid a gap between fixes
 
 **Found by** [the agent's property test](../whole-agent-test.md), seed 1002370.
 
@@ -7,6 +7,8 @@
 **Cause.** A silence of over 3 s gets a blind, so that no stay is proved across it. A start counted the silence from the moment until which the log was complete.
 That is the `until` of a last `blind` or `off`, and an event that still waited for a feed was earlier.
 
-**A fix** would start `Recorder`'s `placedMs` at the log's end after such an event. The bug was found too late for a tester to try that.
+**Fix.** After such an event, the silence counts from the log's end.
 
-**Test.** `ReturnFromOffTest.anOffsUntilDoesNotPlaceARobotThatHasGoneOn` and the same for a blind, which are expected to fail.
+**Test.** `ReturnFromOffTest.anOffsUntilDoesNotPlaceARobotThatHasGoneOn` and the same for a blind.
+
+**Cost.** None.

@@ -91,7 +91,9 @@ final class Recorder {
     this.log = log;
     this.monitor = monitor;
     this.appended = appended;
-    placedMs = log.completeMs();
+    // An until makes the log complete so far, but says nothing of an event that comes before it.
+    boolean promised = log.last().type() == EventType.OFF || log.last().hidesPosition();
+    placedMs = promised ? log.floorMs() : log.completeMs();
     lastNewsMs = log.last().timeMs();
     LastOff off = log.staging().lastOff();
     offUntilMs =

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReturnFromOffTest {
   @ParameterizedTest
@@ -188,13 +187,11 @@ class ReturnFromOffTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the gap gets no blind", withExceptions = AssertionError.class)
   void anOffsUntilDoesNotPlaceARobotThatHasGoneOn() {
     assertAGapAfterARestartIsBlind(true);
   }
 
   @Test
-  @ExpectedToFail(value = "the gap gets no blind", withExceptions = AssertionError.class)
   void aBlindsUntilDoesNotPlaceARobotThatHasGoneOn() {
     assertAGapAfterARestartIsBlind(false);
   }

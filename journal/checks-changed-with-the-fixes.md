@@ -45,6 +45,7 @@ An independent tester (a model) that had not made the change read each of these,
 | `LargeFleetTest`, `RoutineQueueTest` | the pauses are counted among 16,000 places, where a [place's share](bugs/unknowns-pause-at-normal-load.md) is the former 16. Withheld Unknowns must come after 6 s, not with the next window's | stricter: the same counts, and the case that was expected to fail has its old input |
 | `RoutineQueueTest`: Unknowns after an outage | It wanted none for 6 s, which was [the bug](bugs/unknowns-withheld-after-outage.md). It now makes them costly, and wants none beyond the allowance until then, and all at 6 s | none yet |
 | the simulation's `--restores 1` | In a second restore, a node whose backup has orders that the first gave up is emptied, as its message says. A real one exits 2, and seed 77000033 had waited for it | **not yet read.** The run must still raise the doubt and pass every check |
+| `RehearsalTest` | Its reader waits until a node answers. It had asked once, before any listened, and died | **not yet read** |
 | five sabotage patches | made to apply again | each breaks the same rule as before. Each is caught, `mix-coverage` only at seed 831 |
 
 ## Testers' scripts that cannot pass on a right product

@@ -41,6 +41,11 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
   public abstract void tooClose(long fromWindow, long toWindow, int version, CloseWindows found);
 
   @Override
+  public void clearsTooClose(long fromWindow, long toWindow, int version, CloseWindows found) {
+    tooClose(fromWindow, toWindow, version, found);
+  }
+
+  @Override
   public abstract boolean mayComeClose(long fromMs, long toMs, List<Suspect> suspects);
 
   /**

@@ -14,6 +14,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.FeedSubscription;
 import jigsaw.client.Polling;
+import jigsaw.client.UnreachableException;
 import jigsaw.core.verdict.Answer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,7 @@ class RehearsalTest {
   private static void noteBrokenRules(Path folder, Set<Integer> broken) {
     Polling.until(Duration.ofSeconds(10), () -> ClusterFolder.exists(folder));
     ClusterClient client = new ClusterClient(ClusterFolder.open(folder));
+    Polling.until(Duration.ofSeconds(10), () -> answers(client));
     try (FeedSubscription _ =
         client.watch(
             client.start(),
@@ -72,6 +74,16 @@ class RehearsalTest {
       Thread.sleep(Long.MAX_VALUE);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The folder is there before any node listens. */
+  private static boolean answers(ClusterClient client) {
+    try {
+      client.start();
+      return true;
+    } catch (UnreachableException notYet) {
+      return false;
     }
   }
 

@@ -49,6 +49,20 @@ The median is higher in every run, by about 0.8 ms, and CPU by about 8%. The ran
 
 The median is again higher in every run, by about 0.9 ms, and so is memory, by about 150 MiB.
 
+`15b85e6c` has all the fixes. The judge passed all six runs.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| live wait, median, ms | 4.24, 5.07, 4.34 | 4.99, 5.19, 4.37 |
+| live wait, p99, ms | 13.2, 15.3, 14.0 | 14.0, 11.3, 13.4 |
+| worst wait after the kill, ms | 198, 149, 260 | 235, 194, 175 |
+| worst late wait after the replay, ms | 272, 586, 641 | 528, 510, 598 |
+| CPU of the cluster, cores | 2.38, 2.54, 2.46 | 2.60, 2.60, 2.48 |
+| peak memory of a node, MiB | 1,374, 1,398, 1,274 | 1,631, 1,543, 1,556 |
+| decided within 2 s, % | 98.9, 99.0, 99.0 | 99.0, 98.9, 99.0 |
+
+Memory is higher in every run, by about 230 MiB, and was not traced. The other ranges overlap.
+
 ## On `field`
 
 `1f4ec863` ran alternately with 0.4.0, on the same idle machine. The judge passed all six runs.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartingMissionTest {
   private static final long START_MS = 1_800_000_000_000L;
@@ -63,6 +64,17 @@ class StartingMissionTest {
             track(i -> Event.position(START_MS + i * 20_000L, 470_000_000 + i * 1000, 1000)),
             folder);
     assertThat(mission.tolerance()).isEqualTo(new Tolerance(1000, 12, 60_000));
+  }
+
+  /** It has five fixes to a stamp, 10 m apart. */
+  @Test
+  @ExpectedToFail(value = "position_error is always 30 m", withExceptions = AssertionError.class)
+  void fixesThatShareAStampAreAllowedForOrNamed(@TempDir Path folder) throws IOException {
+    Mission mission =
+        write(
+            track(i -> Event.position(START_MS + i / 5 * 1000L, 470_000_001 + i * 900, 1)), folder);
+
+    assertThat(mission.positionErrorM() >= 40 || !notes.isEmpty()).isTrue();
   }
 
   @Test

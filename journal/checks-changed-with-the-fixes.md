@@ -5,7 +5,7 @@ An independent tester (a model) that had not made the change read each of these,
 | check | change | second reading |
 |---|---|---|
 | `FencedMoveTest` | Its bound is [3.5 s, and was 5](bugs/batch-waits-for-its-first-partner.md) | not needed, since it is stricter |
-| `BackDatedWeekTest` | The heap is measured [without the Raft log](bugs/week-heap-counts-the-raft-log.md), and may grow by a fifth, not a quarter. The last reading waits 30 s longer, which no second reader has seen | right to leave out a bounded log. But the old bound left the rest from 3.6 to 6.3 MB, by how the log fell, and the new one always leaves 6.3. So it is **as loose as the old at its loosest**, and would pass the run that failed, whose 5 MB are not traced |
+| `BackDatedWeekTest` | The heap is measured [without the Raft log](bugs/week-heap-counts-the-raft-log.md), and may grow by a ninth. The last reading waits 30 s longer | right to leave out a bounded log. The old bound left the rest from 3.6 to 6.3 MB, and a bound of a fifth was **as loose as that at its loosest**. The ninth leaves 3.5 MB. **Not yet read:** that bound and the wait |
 | the oracle's anchors | An event without a fix [ends an `off`](bugs/blind-in-off-has-no-reach.md), so reach grows from it | strict enough; the contract still says that reach grows from `until` |
 | the oracle's `FixGaps` | A silence before a broken `off`'s `until` is late doubt, as any other is. Seed 214 of `EnginePropertyTest` under a tolerance had called its mark wrong | right, since a Clear may rest on the `off` until the return is heard of. The slack was in the `off`'s seal, and is [gone](stricter-judge.md) |
 | the oracle's `Closeness` | Under `tolerance: none`, in a trace with late records, a cell may be too close if a [late fix](bugs/late-fix-completes-crowd.md) could overfill it | stricter about breaches. It never demanded that doubt, and [now does](stricter-judge.md) |
@@ -39,11 +39,11 @@ An independent tester (a model) that had not made the change read each of these,
 | `LineFeedTest` | one refused line has a time of its own | stricter: it demands doubt at that time too. Two refused lines still have none |
 | `QuotaTest`'s helper | gives the mission's age, 58 days | as strict: that is the backlog's own span, and the counts are unchanged. A young mission has two cases of its own |
 | the simulation's `ARRIVAL_DECIDES_NOTHING` | a cell may be `too_close` in one order by an agent that [had left](bugs/found-spool-too-close-to-clear.md) | right, but it had no end in time. It now holds only just after the service, or if the agent records more |
-| `ArrivalRun.compare` | A doubt that outlasts a service is excused if its window settled before the shards heard of the order. The check took that time from the schedule with the Clear; it now takes it from the one with the doubt (seeds 910007133, 930000892). So it also stops excusing a doubt because the other schedule heard late | none yet |
+| `ArrivalRun.compare` | A doubt that outlasts a service is excused if its window settled before the shards heard of the order. The check took that time from the schedule with the Clear; it now takes it from the one with the doubt (seeds 910007133, 930000892). So it also stops excusing a doubt because the other schedule heard late | right: the excuse is about the doubt's own schedule, and the other direction already used that. It is neither wider nor narrower |
 | `ChangedMissionCheck.isToBlame` | an agent is to blame for a late record of what it did after its service, as `Oracle.isToBlame` has it (seed 1000000694 of `--arrivals 1`) | right: such a record is itself a breach, and it must be in the proof |
 | `WithdrawnFactTest`, `SpeedCheckTest` | the thinned collect's two cases are now three, and name no site; every pair is matched to 0.01% | stricter: the same Violation and Clear, by each of three ways of thinning, and a bound 50 times as tight |
 | `LargeFleetTest`, `RoutineQueueTest` | the pauses are counted among 16,000 places, where a [place's share](bugs/unknowns-pause-at-normal-load.md) is the former 16. Withheld Unknowns must come after 6 s, not with the next window's | stricter: the same counts, and the case that was expected to fail has its old input |
-| `RoutineQueueTest`: Unknowns after an outage | It wanted none for 6 s, which was [the bug](bugs/unknowns-withheld-after-outage.md). It now makes them costly, and wants none beyond the allowance until then, and all at 6 s | none yet |
+| `RoutineQueueTest`: Unknowns after an outage | It wanted none for 6 s, which was [the bug](bugs/unknowns-withheld-after-outage.md). It now makes them costly, and wants none beyond the allowance until then, and all at 6 s | right: the old case demanded the bug, and the new one counts exactly. Costly Unknowns may still wait, and the README says so |
 | the simulation's `--restores 1` | In a second restore, a node whose backup has orders that the first gave up is emptied, as its message says. A real one exits 2, and seed 77000033 had waited for it | **not yet read.** The run must still raise the doubt and pass every check |
 | `RehearsalTest` | Its reader waits until a node answers. It had asked once, before any listened, and died | **not yet read** |
 | five sabotage patches | made to apply again | each breaks the same rule as before. Each is caught, `mix-coverage` only at seed 831 |
@@ -61,8 +61,8 @@ The scripts are in `tests/known/replaced/`. A tester who had not written them re
 | `k14_late_capture`, `k15_late_action` | the rig looks for the action's type at the top of the event | `event.get("record", event)["type"]`: both pass, and the second fails on 0.4.0 |
 | `upgrade_voids_proofs` | it wants 0.3.0's own proof of a Clear to verify, and such a proof cannot be told from a forgery | only its second half: the Clear is proved again. `ProverTest` holds both the refusal and the new proof |
 | `ProofForgeryTest`, `ProverTest` | their bundles had no node's statement, and one case had a Clear on a cluster with no witnesses | the same cases with a node that signs any Clear, so the logs alone must still tell. `ofAnEarlierReleasesProofsOnlyViolationsStillCount` has the case with no witnesses |
-| `InheritedLinesTest` | it gave `Dating` 0.4.0's lines and the next run's start as one page | the same cases and assertions, with those in two pages and their `Inheritance` |
-| `WholeAgentPropertyTest`, its excuse for a late line | it missed a line that had been stuck in a connected client for over 8 s (seed 562805) | the same excuse covers that line. No second reading yet |
-| `WholeAgentPropertyTest`, its robots | one with no numbers could hold its own return from an `off` for 40 s, and then hang up and drop it (seed 633581). Every byte is as from a robot that stays off, which the contract excuses | such a program no longer stalls before its return is read. No second reading yet |
-| `WholeAgentPropertyTest`, its resent lines | it took a resent line for synced by its first writing, and so sent it again with a `t` from before a step of the clock (seed 764734). So it did with one that the library had answered and a power cut then took (seed 1000638). Such a line reads as an honest late one | the sync counts from when an agent took it, and no unsynced line is sent again after a step. No second reading yet |
-| `ResentLinesTest` | two cases stood in for a spool of 0.4.0 by skipped numbers, which [must not count as stored](bugs/skipped-line-taken-for-a-repeat.md) | the same assertions, after the upgrade's own step. No second reading yet |
+| `InheritedLinesTest` | it gave `Dating` 0.4.0's lines and the next run's start as one page | the same cases and assertions, with those in two pages and their `Inheritance`. Second reading: as strict |
+| `WholeAgentPropertyTest`, its excuse for a late line | it missed a line that had been stuck in a connected client for over 8 s (seed 562805) | the same excuse covers that line. Second reading: right, since no agent saw that line, but the excuse is wider |
+| `WholeAgentPropertyTest`, its robots | one with no numbers could hold its own return from an `off` for 40 s, and then hang up and drop it (seed 633581). Every byte is as from a robot that stays off, which the contract excuses | such a program no longer stalls before its return is read. Second reading: right, but the workload is **easier** by that one fault |
+| `WholeAgentPropertyTest`, its resent lines | it took a resent line for synced by its first writing, and so sent it again with a `t` from before a step of the clock (seed 764734). So it did with one that the library had answered and a power cut then took (seed 1000638). Such a line reads as an honest late one | the sync counts from when an agent took it, and no unsynced line is sent again after a step. Second reading: right about the sync. The workload is **easier** by a resend across a step of the clock, which no test now covers |
+| `ResentLinesTest` | two cases stood in for a spool of 0.4.0 by skipped numbers, which [must not count as stored](bugs/skipped-line-taken-for-a-repeat.md) | the same assertions, after the upgrade's own step. Second reading: as strict |

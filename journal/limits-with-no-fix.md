@@ -37,6 +37,23 @@ check and its note, and an order with `--accept-loss`.
 It exists for the case above, when A is gone for good. It is refused while an awaited node answers, needs `--accept-loss`, and says after which entry commits may be lost.
 In the second history nothing that still exists knows the lost verdict, so it cannot be kept.
 
+## A mark that burns with its region and its robot
+
+A region is cut off, and then burns with one of its robots. Its partner holds a Clear. Every surviving disk is the same in these two histories:
+
+1. During the cut the robot delivered a late record for that Clear's window, and the region showed the mark.
+2. It delivered none.
+
+So the partner must give one answer for both. That leaves three designs, and none was built:
+
+| design | what it breaks |
+|---|---|
+| The region shows no mark until it is mirrored | A region that is cut off would show all-clear, for days, where it knows better |
+| The partner marks the Clear in both | A late record may be of any age, and one that breaks its limits may be for any place. So one burnt robot would mark every Clear of the mission, and the mirror would save no Clear at all |
+| The partner marks it in neither (as built) | The first history's mark. The Clear is then as good as one whose robot burnt just before it could deliver the record |
+
+Holding a mark back for a second or two would only leave a plain fire out, and not one that follows a cut. The mark's page, if one went out, is its only trace.
+
 ## Smaller limits
 
 These come from reasoning, and no fix was built.

@@ -46,8 +46,7 @@ With the lost nodes stopped by `SIGSTOP`, four agents followed within 17 s of th
 
 ## Limits
 
-- A late record marks a Clear as in question. If the region and that robot both burn before it is mirrored, the Clear comes back unmarked.
-- At a neighbour's place, `unavailable` covers windows up to the take-over. An old region that runs on behind a cut may show later ones, which read Unknown there until it hands over.
+- A late record marks a Clear as in question. If the region and that robot both burn before it is mirrored, the Clear comes back unmarked. [No design avoids that](limits-with-no-fix.md#a-mark-that-burns-with-its-region-and-its-robot).
 - An old region can page once before it hears of the new epoch.
 - News of a take-over is believed from any node with a certificate.
 - Repair and moves do not use the shipping of sealed files.

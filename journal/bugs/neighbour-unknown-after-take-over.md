@@ -11,3 +11,6 @@
 **Test.** `TakeOverTest`.
 
 **Cost.** Some windows that nobody showed read `unavailable` too.
+
+**Again, behind a cut.** That time was the take-over's. An old epoch that ran on showed later Violations, which read Unknown from its return until it had handed over. The atlas now carries
+the time of `resume` and of that return, and the old epoch keeps its readers until the neighbours have it, for up to 3 s.

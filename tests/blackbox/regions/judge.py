@@ -13,7 +13,6 @@ from .place import SharedPlace, Truth
 from .weather import Weather
 
 WARM_UP_MS = 10_000
-FOLLOWED_MS = 30_000  # Agents have this long to follow a take-over, with what the mirror lacked.
 CHECKS = {
     "run": "the run was whole, and every fault came under load",
     "stored": "acknowledged events are stored once and unaltered",
@@ -78,9 +77,8 @@ class RegionsJudge(Tally):
             is_true = all(0 < seq <= len(log) for seq in seqs) and stored == log.only(seqs)
             self.expect("stored", is_true, name, "has altered events", cases=len(seqs))
             self.expect("stored", seqs == sorted(set(seqs)), name, "has repeated events")
-            began, home = lookup["began"], self._truth.fleet.agents[name].region
-            is_resending = self._truth.weather.loses(home, began, FOLLOWED_MS)
-            if lookup["last"] or (lookup["whole"] and not is_resending):
+            began = lookup["began"]
+            if lookup["last"] or lookup["whole"]:
                 owed = {seq for seq, at in enumerate(self._truth.acked[name], 1) if at < began}
                 absent = sorted(owed - set(seqs))
                 self.expect("stored", not absent, name, lookup["node"], began, "lacks", absent)

@@ -35,10 +35,10 @@ class Weather:
                 t = max(t, fault["to"] + GRACE_MS.get(kind, HEALING_MS))
         return t
 
-    def loses(self, region: str, t: int, resent_within_ms: int = 0) -> bool:
+    def loses(self, region: str, t: int) -> bool:
         """Whether the region's machines were lost so soon after `t` that its mirror may lack it."""
         return any(
-            fault["from"] - DEADLINE_MS <= t <= fault["to"] + resent_within_ms
+            fault["from"] - DEADLINE_MS <= t <= fault["to"]
             for fault in self.faults
             if fault["kind"] == "loss" and region == fault["region"]
         )

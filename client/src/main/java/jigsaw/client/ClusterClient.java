@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -42,6 +44,10 @@ public final class ClusterClient {
 
   /** On a regional cluster, the regions that gave no part of a document. */
   public static final String UNAVAILABLE_REGIONS = "unavailable_regions";
+
+  /** The error that follows all the stored events of a log which may have had more. */
+  public static final String LOG_AWAITED =
+      "its region was taken over, and it has not yet sent again what the mirror may lack";
 
   public static final String SIGN_OUT = "/console/sign-out";
 
@@ -310,27 +316,30 @@ public final class ClusterClient {
   /**
    * Gives the consumer an agent's durable events in order, each once, as trace lines or an {@link
    * ExpiredLine}.
+   *
+   * @return false if they ended with {@link #LOG_AWAITED}
    */
-  public void evidence(int agent, Consumer<String> lines) {
-    evidence(agent, 1, Long.MAX_VALUE, lines);
+  public boolean evidence(int agent, Consumer<String> lines) {
+    return evidence(agent, 1, Long.MAX_VALUE, lines);
   }
 
   /** The same for the numbers from one to another, both included. */
-  public void evidence(int agent, long fromSeq, long toSeq, Consumer<String> lines) {
-    evidence(agent, fromSeq, toSeq, Period.ALL, lines);
+  public boolean evidence(int agent, long fromSeq, long toSeq, Consumer<String> lines) {
+    return evidence(agent, fromSeq, toSeq, Period.ALL, lines);
   }
 
   /** The same, of the events that are stamped in a period. */
-  public void evidence(int agent, long fromSeq, long toSeq, Period period, Consumer<String> lines) {
+  public boolean evidence(
+      int agent, long fromSeq, long toSeq, Period period, Consumer<String> lines) {
     String name = mission.agents().get(agent).name();
     String[] lastLine = {"{\"seq\":" + (fromSeq - 1) + "}"};
-    failover.ask(
+    return failover.ask(
         replicasOf(agent),
         node -> {
           JsonNode last = Json.MAPPER.readTree(lastLine[0]);
           long next =
               (ExpiredLine.matches(last) ? ExpiredLine.last(last) : last.path("seq").asLong()) + 1;
-          return requests.stream(
+          return isStreamedWhole(
               node,
               requests.scoped(
                   "evidence",
@@ -355,15 +364,31 @@ public final class ClusterClient {
         });
   }
 
+  private boolean isStreamedWhole(int node, String target, Consumer<String> lines)
+      throws IOException {
+    try {
+      requests.stream(node, target, lines);
+      return true;
+    } catch (IOException e) {
+      if (String.valueOf(e.getMessage()).contains(LOG_AWAITED)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
   /**
    * The same for every agent in turn. Each log's end costs a round between its replicas, so a few
    * are fetched at once.
+   *
+   * @return the agents whose logs ended with {@link #LOG_AWAITED}
    */
-  public void evidence(Consumer<String> lines) {
-    evidence(Period.ALL, lines);
+  public SortedSet<String> evidence(Consumer<String> lines) {
+    return evidence(Period.ALL, lines);
   }
 
-  public void evidence(Period period, Consumer<String> lines) {
+  public SortedSet<String> evidence(Period period, Consumer<String> lines) {
+    SortedSet<String> awaited = new ConcurrentSkipListSet<>();
     List<String> scope = regionsInScope();
     Deque<PrefetchedAnswer> fetching = new ArrayDeque<>();
     try {
@@ -372,7 +397,12 @@ public final class ClusterClient {
           int agent = next++;
           if (isIn(scope, agent)) {
             fetching.add(
-                new PrefetchedAnswer(own -> evidence(agent, 1, Long.MAX_VALUE, period, own)));
+                new PrefetchedAnswer(
+                    own -> {
+                      if (!evidence(agent, 1, Long.MAX_VALUE, period, own)) {
+                        awaited.add(mission.agents().get(agent).name());
+                      }
+                    }));
           }
         } else {
           fetching.getFirst().drain(lines);
@@ -382,6 +412,7 @@ public final class ClusterClient {
     } finally {
       fetching.forEach(PrefetchedAnswer::close);
     }
+    return awaited;
   }
 
   /** The document that {@code jigsaw status --json} prints. */

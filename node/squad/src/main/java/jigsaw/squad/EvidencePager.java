@@ -60,6 +60,11 @@ final class EvidencePager {
     return agent == null ? held : held.minus(held.minus(agent.durable().events()));
   }
 
+  RangeSet durable(int index) {
+    AgentReplica agent = replicas.agent(index);
+    return agent == null ? new RangeSet() : agent.durable().events().copy();
+  }
+
   /** Gives the next durable markers here; none says only that this replica has no later one. */
   void markers(int index, long fromWindow, Consumer<List<Marker>> answer) {
     AgentReplica agent = replicas.agent(index);

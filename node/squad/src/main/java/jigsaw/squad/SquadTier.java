@@ -290,6 +290,11 @@ public final class SquadTier {
     return new HungLoopWatch(statusWorker, slot.loop).guard(outside, new RangeSet());
   }
 
+  /** The numbers of the agent's events that are durable on this node. */
+  public CompletableFuture<RangeSet> durableEvents(int agent) {
+    return slotOf(agent).get(new RangeSet(), stripe -> stripe.evidence.durable(agent));
+  }
+
   /** The agent's next durable markers on this node, if it has any. */
   public CompletableFuture<List<Marker>> markers(int agent, long fromWindow) {
     return slotOf(agent)

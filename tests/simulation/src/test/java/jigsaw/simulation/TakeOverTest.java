@@ -417,6 +417,66 @@ class TakeOverTest {
         .matches(lost -> lost.isUnavailable() && lost.evidence() == Evidence.LOST);
   }
 
+  @Test
+  void soIsOneThatItShowedThereAsItRanOnBehindACut() {
+    ThreeRegions border =
+        new ThreeRegions(
+            2,
+            Borderland.agent("e-2", "east", Borderland.BORDER_M + 30, 300),
+            Borderland.agent("w-2", "west", Borderland.BORDER_M - 40, 300));
+    border.cutOff(WEST);
+    border.takeOver("west", border.node("n4"));
+    border.order(border.any("west"), Restores.resume());
+    border.intoNextWindow(12_000);
+    long brokenMs = border.intoNextWindow(2000);
+    List.of("a", "b").forEach(kind -> border.robot("w-2").collect(kind, "border"));
+    border.world.runFor(1000);
+    assertThat(border.site(border.node("n1"), "border").get(brokenMs))
+        .extracting(Verdict::answer)
+        .isEqualTo(Answer.VIOLATION);
+    border.burn("w-2");
+
+    border.world.network().heal();
+    border.await(border.node("n1").guard().orElseThrow().superseded());
+
+    assertThat(border.site(border.node("n5"), "border").get(brokenMs))
+        .matches(Verdict::isUnavailable);
+    border.intoNextWindow(23_000);
+    assertThat(border.site(border.node("n5"), "border").get(brokenMs))
+        .extracting(Verdict::answer)
+        .isEqualTo(Answer.VIOLATION);
+  }
+
+  @Test
+  void aLogIsNotWholeUntilItHasAllThatTheOldEpochAcknowledged() {
+    long mirroredMs = regions.intoNextWindow(3000);
+    regions.cutOff(WEST);
+    regions.takeOver("west", regions.node("n4"));
+    regions.order(regions.any("west"), Restores.resume());
+    regions.intoNextWindow(14_000);
+    assertThat(isWhole("w-1", mirroredMs)).isTrue();
+    assertThat(isWhole("w-1", Mission.NO_END)).isFalse();
+
+    regions.burn("n1", "n2", "n3", "w-3");
+    RangeSet acknowledged = regions.robot("w-1").acknowledged.copy();
+    regions.await("the log", 30_000, () -> isWhole("w-1", Mission.NO_END));
+
+    assertThat(acknowledged.minus(regions.robot("w-1").storedAt(regions.any("west"))))
+        .matches(RangeSet::isEmpty);
+    assertThat(isWhole("w-3", Mission.NO_END)).isFalse();
+    regions.order(regions.any("west"), MissionChanges.end("w-3", MissionChanges.SOON, true));
+    assertThat(isWhole("w-3", Mission.NO_END)).isTrue();
+  }
+
+  private boolean isWhole(String robot, long toMs) {
+    return regions.await(
+        regions
+            .any("west")
+            .guard()
+            .orElseThrow()
+            .holdsAll(regions.robot(robot).index, 1, Long.MAX_VALUE, toMs));
+  }
+
   private Verdict westAt(long windowMs) {
     return Objects.requireNonNull(regions.site(regions.any("west"), "west").get(windowMs));
   }

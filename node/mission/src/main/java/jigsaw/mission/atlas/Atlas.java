@@ -29,6 +29,7 @@ public record Atlas(List<Region> regions, Ground ground) {
    * @param partner the region that mirrors it, or empty
    * @param epoch 0 until it is first taken over
    * @param host the region whose processes run it: itself, unless it has been taken over
+   * @param shownUntilMs the latest time until which an earlier epoch is known to have run, or 0
    */
   public record Region(
       String name,
@@ -36,9 +37,30 @@ public record Atlas(List<Region> regions, Ground ground) {
       long placementVersion,
       String partner,
       long epoch,
-      String host) {
+      String host,
+      long shownUntilMs) {
+    public Region(
+        String name,
+        List<Placement.Node> nodes,
+        long placementVersion,
+        String partner,
+        long epoch,
+        String host) {
+      this(name, nodes, placementVersion, partner, epoch, host, 0);
+    }
+
     public Region placedBy(Placement placement) {
-      return new Region(name, placement.nodes(), placement.version(), partner, epoch, host);
+      return new Region(
+          name, placement.nodes(), placement.version(), partner, epoch, host, shownUntilMs);
+    }
+
+    public Region atVersion(long version) {
+      return new Region(name, nodes, version, partner, epoch, host, shownUntilMs);
+    }
+
+    public Region shownUntil(long untilMs) {
+      return new Region(
+          name, nodes, placementVersion, partner, epoch, host, Math.max(shownUntilMs, untilMs));
     }
 
     public boolean isAfter(Region other) {
@@ -88,7 +110,8 @@ public record Atlas(List<Region> regions, Ground ground) {
               .setPlacementVersion(region.placementVersion)
               .setPartner(region.partner)
               .setEpoch(region.epoch)
-              .setHost(region.host);
+              .setHost(region.host)
+              .setShownUntilMs(region.shownUntilMs);
       for (Placement.Node node : region.nodes) {
         one.addNodes(
             StoredAddress.newBuilder()
@@ -119,7 +142,8 @@ public record Atlas(List<Region> regions, Ground ground) {
               one.getPlacementVersion(),
               one.getPartner(),
               one.getEpoch(),
-              one.getHost()));
+              one.getHost(),
+              one.getShownUntilMs()));
       posts.put(
           one.getName(),
           one.getPostsList().stream()

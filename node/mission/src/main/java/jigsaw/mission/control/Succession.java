@@ -78,7 +78,7 @@ public final class Succession {
           && IntStream.range(0, mission.agents().size())
               .mapToObj(mission::homeOfAgent)
               .anyMatch(region.name()::equals)) {
-        times.put(region.name(), mission.edgeFrom(region.epoch()));
+        times.put(region.name(), Math.max(mission.edgeFrom(region.epoch()), region.shownUntilMs()));
       }
     }
     return times;
@@ -86,13 +86,24 @@ public final class Succession {
 
   /** An earlier epoch turns out to have run on until that window's end. */
   public static Configuration mayHaveShownUntil(Configuration current, long untilMs) {
-    return shownUntil(current, Math.max(shownUntilMs(current), untilMs));
+    return shownUntil(
+        tellingNeighbours(current, untilMs), Math.max(shownUntilMs(current), untilMs));
   }
 
   static Configuration resumed(Configuration current, long nowMs) {
+    long edgeMs = current.mission().edgeFrom(nowMs);
     return shownUntilMs(current) == Mission.NO_END
-        ? shownUntil(current, current.mission().edgeFrom(nowMs))
+        ? shownUntil(tellingNeighbours(current, edgeMs), edgeMs)
         : current;
+  }
+
+  /** The placement's version rises too, since other regions take the entry with the higher one. */
+  private static Configuration tellingNeighbours(Configuration current, long untilMs) {
+    Placement next = current.placement().withNodes(current.placement().nodes());
+    Atlas.Region own = current.atlas().region(current.region()).orElseThrow();
+    return current
+        .withPlacement(next)
+        .withAtlas(current.atlas().with(own.placedBy(next).shownUntil(untilMs)));
   }
 
   /** The last order of an epoch that has heard of a later one. */

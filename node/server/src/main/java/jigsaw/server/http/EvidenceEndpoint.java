@@ -27,6 +27,7 @@ import jigsaw.files.trace.LogLines;
 import jigsaw.files.trace.TraceWriter;
 import jigsaw.net.NodeIdentity;
 import jigsaw.operator.proof.Witnesses;
+import jigsaw.server.takeover.RegionGuard;
 import jigsaw.squad.query.EvidencePage;
 
 /** One agent's durable events, as trace lines. A node that holds no replica asks those that do. */
@@ -38,6 +39,7 @@ final class EvidenceEndpoint {
   private final Selections selections;
   private final Supplier<ClusterClient> cluster;
   private final int self;
+  private final Optional<RegionGuard> guard;
   private final NodeServices.TimeIndex times;
   private final LongSupplier expiredThroughMs;
   private final NodeServices.EvidencePages pages;
@@ -52,6 +54,7 @@ final class EvidenceEndpoint {
       Supplier<ClusterClient> cluster,
       int self) {
     this.self = self;
+    this.guard = services.guard();
     this.cluster = cluster;
     this.identity = identity;
     this.mission = mission;
@@ -81,9 +84,14 @@ final class EvidenceEndpoint {
     }
     if (isRelayed(agent, parameters)) {
       Period period = new Period(fromMs, toMs);
-      relay(lines -> cluster.get().evidence(agent, fromSeq, toSeq, period, lines), reply);
+      relay(
+          lines -> requireWhole(cluster.get().evidence(agent, fromSeq, toSeq, period, lines)),
+          reply);
       return;
     }
+    // Asked first, since the log may become whole behind the reader.
+    boolean whole =
+        guard.isEmpty() || reply.await(guard.get().holdsAll(agent, fromSeq, toSeq, toMs));
     long records = 0;
     RangeSet skipped =
         fromMs > 0 || toMs < Mission.NO_END
@@ -112,6 +120,7 @@ final class EvidenceEndpoint {
       page =
           lastSeq == toSeq ? NO_MORE : page(agent, skipped.nextAbsent(lastSeq + 1), toSeq, reply);
     }
+    requireWhole(whole);
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
   }
 
@@ -189,6 +198,12 @@ final class EvidenceEndpoint {
       case "false" -> false;
       default -> throw ApiException.badRequest("relay must be true or false");
     };
+  }
+
+  private static void requireWhole(boolean whole) {
+    if (!whole) {
+      throw ApiException.unavailable(ClusterClient.LOG_AWAITED);
+    }
   }
 
   private static void relay(Consumer<Consumer<String>> replica, Reply reply) throws IOException {

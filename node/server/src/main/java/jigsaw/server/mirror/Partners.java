@@ -40,7 +40,8 @@ public final class Partners {
         own.placementVersion(),
         fitFor(own, configuration.atlas()),
         own.epoch(),
-        host);
+        host,
+        own.shownUntilMs());
   }
 
   public static Atlas.Region own(Configuration configuration) {

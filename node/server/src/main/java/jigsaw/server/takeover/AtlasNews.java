@@ -53,6 +53,18 @@ final class AtlasNews {
     control.subscribe(worker, _ -> tell());
   }
 
+  /** Completes once every other region has this node's atlas, or has had its time. */
+  CompletableFuture<?> spread(long patienceMs) {
+    return CompletableFuture.allOf(
+        regions.links().others().stream()
+            .map(
+                other ->
+                    regions
+                        .call(other, SERVICE, encode(known()), patienceMs)
+                        .handle((_, _) -> true))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   private void tick() {
     worker.schedule(TICK_MICROS, this::tick);
     List<String> others = regions.links().others();
@@ -129,12 +141,7 @@ final class AtlasNews {
   }
 
   private static List<Atlas.Region> gist(List<Atlas.Region> entries) {
-    return entries.stream()
-        .map(
-            one ->
-                new Atlas.Region(
-                    one.name(), one.nodes(), 0, one.partner(), one.epoch(), one.host()))
-        .toList();
+    return entries.stream().map(one -> one.atVersion(0)).toList();
   }
 
   private List<Atlas.Region> known() {

@@ -36,13 +36,17 @@ final class HandoverDesk {
   static final String LOG = "log";
   static final String DONE = "done";
 
+  private static final long NEWS_PATIENCE_MS = 2000;
+
   private final Control control;
+  private final AtlasNews news;
   private final SquadTier squads;
   private final RegionCalls former;
   private final VerdictComparison comparison;
   private final Loop worker;
 
-  HandoverDesk(RegionGuard.Parts parts, RegionCalls nodes, Loop worker) {
+  HandoverDesk(RegionGuard.Parts parts, RegionCalls nodes, AtlasNews news, Loop worker) {
+    this.news = news;
     control = parts.control();
     squads = parts.squads();
     this.worker = worker;
@@ -105,6 +109,8 @@ final class HandoverDesk {
                 new Outcome(
                     Succession.mayHaveShownUntil(current, edgeMs),
                     List.of("they may have shown verdicts until " + Instant.ofEpochMilli(edgeMs))))
+        // The answer sends the old epoch's readers away, perhaps to a neighbour.
+        .thenCompose(_ -> news.spread(NEWS_PATIENCE_MS))
         .thenApply(_ -> HandoverAnswer.newBuilder());
   }
 

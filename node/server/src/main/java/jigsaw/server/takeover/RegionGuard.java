@@ -37,6 +37,7 @@ public final class RegionGuard implements Mirroring {
   private final EpochWatch watch;
   private final AtlasNews news;
   private final HandoverDesk desk;
+  private final AwaitedLogs logs;
   private final CompletableFuture<?> withdrawn;
   private volatile ToAgent.@Nullable Partner partner;
 
@@ -78,7 +79,8 @@ public final class RegionGuard implements Mirroring {
             control::current,
             parts.peers.self());
     news = new AtlasNews(control, parts.regions, worker);
-    desk = new HandoverDesk(parts, nodes, worker);
+    desk = new HandoverDesk(parts, nodes, news, worker);
+    logs = new AwaitedLogs(control::current, parts.squads);
     withdrawn =
         watch
             .superseded()
@@ -115,6 +117,11 @@ public final class RegionGuard implements Mirroring {
 
   public TakeOverPlanner planner() {
     return planner;
+  }
+
+  /** See {@link AwaitedLogs}. */
+  public CompletableFuture<Boolean> holdsAll(int agent, long fromSeq, long toSeq, long toMs) {
+    return logs.holdsAll(agent, fromSeq, toSeq, toMs);
   }
 
   /** Completes once the node's region has been taken over without it, and its readers should go. */

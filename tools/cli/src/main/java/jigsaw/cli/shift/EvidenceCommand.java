@@ -2,6 +2,8 @@ package jigsaw.cli.shift;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -9,6 +11,7 @@ import jigsaw.cli.io.Output;
 import jigsaw.cli.io.ReadOptions;
 import jigsaw.cli.io.TimeOption;
 import jigsaw.client.ClusterClient;
+import jigsaw.client.UnreachableException;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.InputException;
@@ -56,13 +59,23 @@ public final class EvidenceCommand implements Callable<Integer> {
         new ClusterClient.Period(
             TimeOption.parse("--from", from, client, 0),
             TimeOption.parse("--to", to, client, Mission.NO_END));
+    SortedSet<String> awaited = new TreeSet<>();
     try (Output out = new Output()) {
       Consumer<String> print = json ? out::data : line -> out.text(describe(line));
       if (agent == null) {
-        client.evidence(period, print);
-      } else {
-        client.evidence(indexOf(agent, client.mission()), 1, Long.MAX_VALUE, period, print);
+        awaited.addAll(client.evidence(period, print));
+      } else if (!client.evidence(
+          indexOf(agent, client.mission()), 1, Long.MAX_VALUE, period, print)) {
+        awaited.add(agent);
       }
+    }
+    if (!awaited.isEmpty()) {
+      throw new UnreachableException(
+          "UNAVAILABLE: %s%s may have had more events: %s"
+              .formatted(
+                  awaited.getFirst(),
+                  awaited.size() == 1 ? "" : ", like " + (awaited.size() - 1) + " other agents,",
+                  ClusterClient.LOG_AWAITED));
     }
     return 0;
   }

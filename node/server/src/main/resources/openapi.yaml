@@ -527,7 +527,7 @@ components:
         last: {type: [integer, "null"]}
         since: {type: string, format: date-time}
         until: {type: string, format: date-time, description: When the doubt recorded so far stops blocking the place}
-        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired, revoked_key, too_close, unknown_action, abroad, region_clock]}
+        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired, revoked_key, too_close, unknown_action, region_clock]}
     Expired:
       type: object
       required: [agent, expired, first, last]

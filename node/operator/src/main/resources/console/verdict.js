@@ -28,7 +28,6 @@ const FOR_GOOD = [
   "expired",
   "too_close",
   "unknown_action",
-  "abroad",
   "region_clock",
 ];
 

@@ -22,7 +22,6 @@ const CAUSES = {
   revoked_key: "awaits its new key",
   too_close: "too close to call",
   unknown_action: "sent an action of an unknown type",
-  abroad: "outside its bounds, in another region",
   region_clock: "its region's time was off",
   future_dated: "clock ahead",
   other_mission: "another mission",

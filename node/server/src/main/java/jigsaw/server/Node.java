@@ -10,7 +10,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
-import jigsaw.core.change.MissionItem;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Disk;
 import jigsaw.host.FarPeers;
@@ -173,13 +172,7 @@ public final class Node {
                 control, fenced, regionCalls, host.newWorker("neighbours"), host.newRandom())
             : null;
     administration = neighbours == null ? fenced : neighbours;
-    Optional.ofNullable(neighbours)
-        .ifPresent(
-            others ->
-                missionTier
-                    .post()
-                    .onGuestWanted(
-                        (home, log) -> others.want(home, MissionItem.ofAgent(log.agent()))));
+
     guard =
         host instanceof TrackedHost tracked
             ? new RegionGuard(
@@ -196,13 +189,7 @@ public final class Node {
                     () -> checkCopies().thenApply(copies -> copies.lacks().isEmpty())))
             : null;
     guard().ifPresent(squads::mirrorBy);
-    neighbours()
-        .ifPresent(
-            all ->
-                missionTier
-                    .post()
-                    .onGuestWanted(
-                        (region, log) -> all.want(region, MissionItem.ofAgent(log.agent()))));
+    neighbours().ifPresent(all -> missionTier.post().onWant(all::want));
     control.subscribe(follower, this::follow);
     control.whenConfirmed(follower, squads::confirm);
     control.probeDiskWith(squads::probeDisk);

@@ -234,6 +234,21 @@ class BorderOrdersTest {
   }
 
   @Test
+  void aStraysPiecesProveTheirViolationAndItsRegionIsFencedFromThenOn() {
+    long atMs = world.wallMs();
+    regions.collect("w-1", "a", "far");
+    regions.collect("f-1", "b", "far");
+    world.runFor(2000);
+
+    assertThat(regions.verdicts("far", "far", atMs))
+        .extracting(Verdict::answer)
+        .contains(Answer.VIOLATION);
+    regions.cutOff("west");
+    assertThatThrownBy(() -> regions.order("far", place("jigsaw", "far", Borderland.FAR_M + 50, 0)))
+        .hasMessageContaining("west is away");
+  }
+
+  @Test
   void staysAtACellCountThoughItsNewTermsArriveLate() {
     regions.order("east", row(Borderland.agent("e-3", "east", Borderland.BORDER_M, 50)));
     regions.startRobot("east", "e-3");

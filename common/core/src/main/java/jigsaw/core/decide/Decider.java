@@ -18,6 +18,7 @@ import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Hindsight;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Outline;
 import jigsaw.core.report.ProvedViolation;
 import jigsaw.core.report.Report;
@@ -176,8 +177,14 @@ public final class Decider {
       // It may take the place of an event request, for which settling has waited.
       workQueue.add(number, WorkQueue.SETTLE);
     }
+    part.visits().forEach(coverage.folded()::add);
     if (inTurn) {
       imports.takeCoverage(part, this::accept);
+      for (long place : imports.endVisits(part)) {
+        int number = placeDeciders.numberOf(HotPlaces.ruleOf(place), HotPlaces.placeOf(place));
+        placeDeciders.touch(number);
+        workQueue.add(number, WorkQueue.SETTLE);
+      }
     }
     placeDeciders.admitLifts(part.report().doubts(), revision);
   }
@@ -197,6 +204,11 @@ public final class Decider {
    */
   public Set<Long> foldedBy(String region) {
     return coverage.folded().placesOf(region);
+  }
+
+  /** Where that region's agents have been outside their bounds, and it has yet to fold. */
+  public List<Visit> awaitedVisitsFrom(String region) {
+    return coverage.folded().awaitedVisits(visit -> visit.home().equals(region));
   }
 
   /** From the first call on, it keeps {@link #exports}. See {@link ExportPosition#history}. */

@@ -11,7 +11,9 @@ import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.geo.Box;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Outline;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
@@ -196,7 +198,15 @@ final class FleetCoverage {
         blocking = owed.squad();
       }
     }
+    for (Visit visit : visitsTo(rule, place)) {
+      cap = Math.min(cap, visit.windows().nextPresent(from));
+    }
     return new Block(Math.max(from, cap), blocking);
+  }
+
+  private List<Visit> visitsTo(Rule rule, int place) {
+    long key = HotPlaces.key(rule.index(), place);
+    return folded.awaitedVisits(visit -> visit.place() == key);
   }
 
   List<Coverage> blockers(int squad, Rule rule, int place, long window) {
@@ -303,7 +313,20 @@ final class FleetCoverage {
         return List.of(new Missing(owed.agent(), 1, Missing.OPEN, sinceMs, Missing.Cause.FOLDING));
       }
     }
-    return List.of();
+    // One that is no guest yet cannot be named. Its row is on its way.
+    return visitsTo(rule, place).stream()
+        .filter(
+            visit ->
+                visit.windows().first(0) <= window && folded.agentOf(visit) != BorderNames.UNKNOWN)
+        .map(
+            visit ->
+                new Missing(
+                    folded.agentOf(visit),
+                    1,
+                    Missing.OPEN,
+                    mission.startOf(visit.windows().first(0)),
+                    Missing.Cause.FOLDING))
+        .toList();
   }
 
   Coverage of(int agent) {

@@ -8,10 +8,12 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
@@ -19,7 +21,8 @@ import jigsaw.core.spec.Mission;
 
 /**
  * For which of a shard's places and windows each other region has folded its agents' events. A
- * guest's seal says nothing of the others, so there it blocks wherever its bound allows.
+ * guest's seal says nothing of the others, so there it blocks wherever its bound allows, and
+ * wherever it has paid a {@link Visit}.
  */
 final class FoldedPlaces {
   /** The guest could change these windows of a place, and its home does not speak for them. */
@@ -30,6 +33,7 @@ final class FoldedPlaces {
   /** By {@link HotPlaces#key}, for the places that have been asked about. It only saves work. */
   private final Map<Long, List<Owed>> owed = new HashMap<>();
 
+  private final List<Visit> visits = new ArrayList<>(0);
   private Rulebook rulebook;
 
   FoldedPlaces(Rulebook rulebook) {
@@ -55,6 +59,51 @@ final class FoldedPlaces {
     return !before.equals(windows);
   }
 
+  void add(Visit visit) {
+    visits.stream()
+        .filter(visit::isOfSame)
+        .findAny()
+        .ifPresentOrElse(
+            held -> held.windows().addAll(visit.windows()),
+            () -> visits.add(visit.during(visit.windows().copy())));
+  }
+
+  /** Each with the windows that still wait for it. */
+  List<Visit> awaitedVisits(Predicate<Visit> wanted) {
+    return visits.isEmpty()
+        ? List.of()
+        : visits.stream()
+            .filter(wanted)
+            .map(this::awaited)
+            .filter(visit -> !visit.windows().isEmpty())
+            .toList();
+  }
+
+  /**
+   * Call it once the region's latest word has come. Returns the places that its agents had visited.
+   */
+  List<Long> endVisitsFrom(String region) {
+    List<Long> places =
+        visits.stream().filter(visit -> visit.home().equals(region)).map(Visit::place).toList();
+    visits.replaceAll(visit -> visit.home().equals(region) ? awaited(visit) : visit);
+    visits.removeIf(visit -> visit.windows().isEmpty());
+    return places;
+  }
+
+  private Visit awaited(Visit visit) {
+    return agentOf(visit) == BorderNames.UNKNOWN
+        ? visit
+        : visit.during(visit.windows().minus(foldedBy(visit.home(), visit.place())));
+  }
+
+  int agentOf(Visit visit) {
+    return rulebook.borderNames().agentOf(visit.log());
+  }
+
+  private RangeSet foldedBy(String region, long place) {
+    return byRegion.getOrDefault(region, Map.of()).getOrDefault(place, new RangeSet());
+  }
+
   /** One guest stands for all those of its squad that owe no more. */
   List<Owed> owedAt(Rule rule, int place) {
     Mission mission = rulebook.mission();
@@ -74,9 +123,7 @@ final class FoldedPlaces {
       }
       RangeSet unfolded =
           inForce.minus(
-              byRegion
-                  .getOrDefault(mission.homes().homeOfSquad(name), Map.of())
-                  .getOrDefault(HotPlaces.key(rule.index(), place), new RangeSet()));
+              foldedBy(mission.homes().homeOfSquad(name), HotPlaces.key(rule.index(), place)));
       for (int agent : unfolded.isEmpty() ? List.<Integer>of() : rulebook.roster().members(squad)) {
         RangeSet windows = Bounds.windowsOf(rulebook, agent, rule, place).sharedWith(unfolded);
         if (!windows.isEmpty()) {
@@ -89,12 +136,14 @@ final class FoldedPlaces {
   }
 
   void write(ByteWriter out) {
+    out.list(visits, Visit::write);
     out.list(
         byRegion.entrySet(),
         (entry, to) -> Import.writeWindows(entry.getValue(), to.text(entry.getKey())));
   }
 
   void restore(ByteReader in) {
+    visits.addAll(in.list(Visit::read));
     for (int left = in.count(); left > 0; left--) {
       byRegion.put(in.text(), Import.readWindows(in));
     }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A part of another region's export, in this region's numbers.
  *
- * <p>Facts, breaches and proofs count once and in any order, so they are always taken. The rest is
- * taken only by a shard that has had all that came before.
+ * <p>Facts, breaches, proofs and visits count once and in any order, so they are always taken. The
+ * rest is taken only by a shard that has had all that came before.
  *
  * @param changeNumber the version of this region's mission by which it was translated
  * @param lagMs the most that the region's time is behind this one's, or if negative ahead; 0 if
@@ -36,6 +36,7 @@ public record Import(
     @Nullable Step step,
     Report report,
     List<ProvedViolation> proofs,
+    List<Visit> visits,
     List<Long> strangers,
     @Nullable Map<Long, RangeSet> folded,
     Map<Integer, List<List<Coverage>>> views) {
@@ -57,7 +58,9 @@ public record Import(
       step.through.write(out);
     }
     report.write(out);
-    out.list(proofs, ProvedViolation::write).list(strangers, (name, to) -> to.int64(name));
+    out.list(proofs, ProvedViolation::write)
+        .list(visits, Visit::write)
+        .list(strangers, (name, to) -> to.int64(name));
     out.bool(folded != null);
     if (folded != null) {
       writeWindows(folded, out);
@@ -79,6 +82,7 @@ public record Import(
         in.bool() ? new Step(ExportPosition.read(in), ExportPosition.read(in)) : null,
         Report.read(rules, in),
         in.list(ProvedViolation::read),
+        in.list(Visit::read),
         in.list(ByteReader::int64),
         in.bool() ? readWindows(in) : null,
         readViews(rules, in));

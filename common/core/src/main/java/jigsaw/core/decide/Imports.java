@@ -99,6 +99,13 @@ final class Imports {
             });
   }
 
+  /** The places at which a visit may have stopped blocking. Only the log's end has coverage. */
+  List<Long> endVisits(Import part) {
+    return part.folded() == null && part.views().isEmpty()
+        ? List.of()
+        : coverage.folded().endVisitsFrom(part.region());
+  }
+
   private static List<Set<Integer>> agentsOf(List<List<Coverage>> views) {
     return views.stream()
         .map(view -> view.stream().map(Coverage::agent).collect(Collectors.toSet()))
@@ -149,10 +156,12 @@ final class Imports {
     boolean fromStart = false;
     for (Stale stale : changes) {
       switch (stale) {
-        case Stale.PlaceAdded(int rule, int place, long _) -> {
+        case Stale.PlaceAdded(int rule, int place, long fromMs) -> {
           if (places.owns(rule, place) && !rulebook.mission().isForeign(rule, place)) {
             long name = rulebook.borderNames().ofPlace(rule, place);
             changed.add(name);
+            BorderNames.ofExcursionsSince(fromMs - rulebook.rules().get(rule).lookbackMs())
+                .forEach(changed::add);
             // A place that comes back under the same terms was no stranger, yet has no facts.
             fromStart |= rulebook.borderNames().placesNamed(name).size() > 1;
           }

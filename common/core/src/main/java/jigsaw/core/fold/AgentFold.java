@@ -221,16 +221,16 @@ final class AgentFold {
     long markedMs =
         Math.max(sealer.markedEndMs(), windows.isEmpty() ? 0 : mission.endOf(windows.max()));
     long agreedUntilMs = mission.history().agreesWithUntilMs(changeNumber);
-    // No lookback finds past stays, and a copy of another region's cell may begin before its
-    // change.
-    long keepsUntilMs = Math.min(agreedUntilMs, rulebook.startMsOfCellsAfter(changeNumber));
-    if (tail != null && (checks.times.latestMs() >= keepsUntilMs || markedMs > keepsUntilMs)) {
+    if (tail != null && (checks.times.latestMs() >= agreedUntilMs || markedMs > agreedUntilMs)) {
       throw new MalformedException("it went on past a change of the mission that it did not know");
     }
     long leavesMs = mission.service(agent).leavesMs();
     boolean amended = mission.rosterHistory(agent).amendedMs() >= agreedUntilMs;
     boolean blind = amended && checks.positionTracker.isBlindAt(agreedUntilMs);
-    long sinceMs = rulebook.sinceMsOfPlacesAfter(changeNumber);
+    long sinceMs =
+        isFarFromAllPlacesAfter(changeNumber)
+            ? Mission.NO_END
+            : rulebook.sinceMsOfPlacesAfter(changeNumber);
     if (blind) {
       sinceMs = Math.min(sinceMs, agreedUntilMs);
     }
@@ -251,6 +251,15 @@ final class AgentFold {
       // An agent that is off sends nothing more that would tell a new cell of it.
       reportSealedStay();
     }
+  }
+
+  /**
+   * A region fetches each place that one stray visits, for which no other log need be read again.
+   */
+  private boolean isFarFromAllPlacesAfter(int changeNumber) {
+    return !checks.mayHaveBeenAbroad()
+        && log.numbers().max() < sealer.nextSeq()
+        && CopiedPlaces.areAllBeyond(rulebook, changeNumber, agent);
   }
 
   /** A blind has yet to be held against new limits. A seal would let Clears overtake that. */

@@ -7,6 +7,7 @@ import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
+import jigsaw.core.report.Breach;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.FoldSink;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reports one agent's pieces for places that its region may not know. A slice has only the places
  * that its agents' bounds touch. So a piece outside the bound, or one that names an unknown site,
- * leaves no fact. Each becomes a doubt, which the owners of such places hold against them.
+ * leaves no fact. Each becomes a notice, and the owner of such a place waits until this region has
+ * fetched and folded it.
  */
 final class Excursions {
   /**
@@ -39,6 +41,8 @@ final class Excursions {
   /** By rule, the last notice. Forgetting one only costs a report. */
   private final @Nullable Doubt[] notices;
 
+  private boolean anyReported;
+
   private Excursions(Rulebook rulebook, int agent, FoldSink sink) {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
@@ -52,47 +56,58 @@ final class Excursions {
     return rulebook.mission().homes().isSlice() ? new Excursions(rulebook, agent, sink) : null;
   }
 
+  boolean hasReportedAny() {
+    return anyReported;
+  }
+
+  /** For a fold that goes on from one which had. */
+  void assumeReported() {
+    anyReported = true;
+  }
+
   /** Takes events that count, for those of them that need break no limit to be such a piece. */
   void inspect(DecodedRun run) {
     for (int i = 0; i < run.actionCount(); i++) {
       if (run.action(i).type() == EventType.COLLECT && !run.action(i).site().isEmpty()) {
-        report(run.action(i), run.action(i).timeMs(), false);
+        report(run.action(i), run.action(i).timeMs(), false, null);
       }
     }
     Event held = run.late();
     if (held != null && held.timeMs() >= mission.countsFromMs(agent)) {
       // Only with no tolerance can a late fix begin a stay that lasts up to its record.
-      note(held, mission.tolerance().isNone() ? run.first().timeMs() : held.timeMs());
+      note(held, mission.tolerance().isNone() ? run.first().timeMs() : held.timeMs(), null);
     }
   }
 
   /** Takes an event that may be beyond its agent's limits, where it stayed through that time. */
-  void note(EventView event, long stayedThroughMs) {
+  void note(EventView event, long stayedThroughMs, @Nullable Breach origin) {
     AgentSpec row = mission.rosterHistory(agent).at(event.timeMs());
     boolean beyond =
         event.hasFix()
             && (rulebook.reach().isOutsideBound(row, event.latE7(), event.lonE7())
                 || (event.type() == EventType.COLLECT
                     && !Unicode.contains(row.kinds(), event.label())));
-    report(event, stayedThroughMs, beyond);
+    report(event, stayedThroughMs, beyond, origin == null ? null : origin.ofAgent(0));
   }
 
-  private void report(EventView event, long stayedThroughMs, boolean beyond) {
+  private void report(
+      EventView event, long stayedThroughMs, boolean beyond, @Nullable Breach origin) {
     for (Rule rule : rulebook.rules()) {
       Filter filter = rule.filter();
       if (filter.takes(event)) {
         if (beyond) {
-          report(rule, event, filter.lastsThroughMs(event, stayedThroughMs), "");
+          report(rule, event, filter.lastsThroughMs(event, stayedThroughMs), "", origin);
         }
         if (filter.namesUnknownPlace(event)) {
-          report(rule, event, event.timeMs(), event.site());
+          report(rule, event, event.timeMs(), event.site(), origin);
         }
       }
     }
   }
 
   /** It is about the site of that name, or with none about the places at the event's fix. */
-  private void report(Rule rule, EventView event, long throughMs, String site) {
+  private void report(
+      Rule rule, EventView event, long throughMs, String site, @Nullable Breach origin) {
     AgentSpec row = mission.rosterHistory(agent).at(event.timeMs());
     // Up to its next fix, it may have been anywhere that its speed allows.
     boolean stays = rule.filter().reads().position();
@@ -103,7 +118,7 @@ final class Excursions {
             rule.index(),
             agent,
             event.seq(),
-            Missing.Cause.ABROAD,
+            Missing.Cause.FOLDING,
             event.timeMs(),
             stays
                 ? mission.endOf(mission.windowOf(throughMs + unseenMs)) - 1
@@ -112,16 +127,34 @@ final class Excursions {
             List.of(),
             Doubt.ANY_PLACE,
             true,
-            new DoubtTerms.Abroad(!site.isEmpty() ? 0 : (int) Math.ceil(radiusM), site));
-    if (!standsFor(notices[rule.index()], notice)) {
-      notices[rule.index()] = notice;
-      sink.doubt(notice);
+            new DoubtTerms.Abroad(
+                !site.isEmpty() ? 0 : (int) Math.ceil(radiusM), site, event.seq(), origin));
+    Doubt last = notices[rule.index()];
+    if (last != null && standsFor(last, notice)) {
+      DoubtTerms.Abroad terms = termsOf(last);
+      // Only the naming of an offender needs to know each event.
+      if (origin == null || event.seq() <= terms.lastSeq()) {
+        return;
+      }
+      notice =
+          last.through(
+              last.throughMs(),
+              new DoubtTerms.Abroad(terms.radiusM(), site, event.seq(), terms.origin()));
     }
+    notices[rule.index()] = notice;
+    anyReported = true;
+    sink.doubt(notice);
   }
 
-  private static boolean standsFor(@Nullable Doubt last, Doubt next) {
-    if (last == null
-        || !last.terms().equals(next.terms())
+  private static DoubtTerms.Abroad termsOf(Doubt notice) {
+    return (DoubtTerms.Abroad) notice.terms();
+  }
+
+  private static boolean standsFor(Doubt last, Doubt next) {
+    if (termsOf(last).radiusM() != termsOf(next).radiusM()
+        || !termsOf(last).site().equals(termsOf(next).site())
+        || (termsOf(next).origin() != null
+            && (termsOf(last).origin() == null || last.seq() > next.seq()))
         || last.fromMs() > next.fromMs()
         || last.throughMs() < next.throughMs()) {
       return false;

@@ -95,8 +95,14 @@ final class LatePieces {
     }
     noteRuledOut(held, held.timeMs());
     noteUncounted(held, run);
-    if (!mission.tolerance().isNone()) {
-      factsOf(run).stream()
+    announce(rulebook, agent, held, stampMs, tracks, sink);
+  }
+
+  /** Tells each place for which a late event is a piece, or nearly one. */
+  static void announce(
+      Rulebook rulebook, int agent, Event held, long stampMs, Track[] tracks, FoldSink sink) {
+    if (!rulebook.mission().tolerance().isNone()) {
+      factsOf(rulebook, agent, held).stream()
           .map(
               fact ->
                   Doubt.ofLatePiece(
@@ -146,7 +152,7 @@ final class LatePieces {
    */
   void noteRuledOut(Event event, long staysUntilMs) {
     List<List<Integer>> places =
-        factsOf(DecodedRun.of(agent, event)).stream()
+        factsOf(rulebook, agent, event).stream()
             .filter(fact -> !(fact instanceof Near))
             .map(fact -> List.of(fact.rule(), fact.place()))
             .distinct()
@@ -161,7 +167,8 @@ final class LatePieces {
   }
 
   /** What the one event gives by itself. */
-  private List<Fact> factsOf(DecodedRun run) {
+  private static List<Fact> factsOf(Rulebook rulebook, int agent, Event event) {
+    DecodedRun run = DecodedRun.of(agent, event);
     List<Fact> facts = new ArrayList<>();
     for (Rule rule : rulebook.rules()) {
       rule.summary()

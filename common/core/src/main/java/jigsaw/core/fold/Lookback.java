@@ -36,7 +36,12 @@ final class Lookback {
    * @param sinceMs the earliest time that matters
    * @param ofBlind whether a blind lasts into the agent's new limits
    */
-  record Task(int afterChangeNumber, int throughChangeNumber, long sinceMs, boolean ofBlind) {}
+  record Task(int afterChangeNumber, int throughChangeNumber, long sinceMs, boolean ofBlind) {
+    boolean adds(Rule rule, int place) {
+      int changeNumber = rule.span(place).changeNumber();
+      return changeNumber > afterChangeNumber && changeNumber <= throughChangeNumber;
+    }
+  }
 
   private final Rulebook rulebook;
   private final int agent;
@@ -48,6 +53,7 @@ final class Lookback {
 
   private final PositionTracker positionTracker;
   private final FoldSink sink;
+  private final @Nullable CopiedPlaces copies;
   private long firstSeq = UNLOCATED;
 
   // The search for that number goes on where a read was not at hand. A checkpoint begins it anew.
@@ -65,6 +71,7 @@ final class Lookback {
     this.task = task;
     this.owed = owed;
     this.sink = sink;
+    this.copies = CopiedPlaces.of(rulebook, agent, task, sink);
     this.wholeThroughSeq = wholeThroughSeq;
     this.positionTracker = new PositionTracker(rulebook, agent, sink);
   }
@@ -94,23 +101,39 @@ final class Lookback {
     if (batch == null) {
       return 0;
     }
+    long nextSeq = batch.lastSeq() + 1;
+    boolean needsNext = copies != null && owed.contains(nextSeq);
+    EventBatch next = needsNext ? source.readAtHand(agent, nextSeq, nextSeq) : null;
+    if (needsNext && next == null) {
+      return 0;
+    }
     owed.remove(from, batch.lastSeq());
     long countsFromMs = rulebook.mission().countsFromMs(agent);
     List<Event> counted = new ArrayList<>(batch.events());
     counted.replaceAll(LateRecord::unwrapped);
     counted.removeIf(event -> event.timeMs() < countsFromMs);
-    for (Event event : batch.events()) {
-      if (event.seq() > skippedSeq && event.seq() <= wholeThroughSeq) {
-        positionTracker.accept(event);
-      }
+    List<Event> events = batch.events();
+    for (int i = 1; i < events.size(); i++) {
+      follow(events.get(i - 1), events.get(i));
     }
+    follow(events.getLast(), next == null ? null : next.first());
     reportAfterService(counted);
     for (Rule rule : rulebook.rules()) {
       if (rule.sinceMsOfPlacesAfter(task.afterChangeNumber) != Mission.NO_END) {
-        reducers.get(rule.index()).foldPast(agent, counted, place -> isAdded(rule, place));
+        reducers.get(rule.index()).foldPast(agent, counted, place -> task.adds(rule, place));
       }
     }
     return batch.events().size();
+  }
+
+  private void follow(Event event, @Nullable Event next) {
+    boolean inOrder = event.seq() > skippedSeq && event.seq() <= wholeThroughSeq;
+    if (copies != null) {
+      copies.fold(inOrder ? positionTracker.fixCarriedThrough(event.seq() - 1) : null, event, next);
+    }
+    if (inOrder) {
+      positionTracker.accept(event);
+    }
   }
 
   private void reportAfterService(List<Event> events) {
@@ -146,11 +169,6 @@ final class Lookback {
     }
     owed.removeAll(base.expiredEvents());
     skippedSeq = base.lastSeq();
-  }
-
-  private boolean isAdded(Rule rule, int place) {
-    int changeNumber = rule.span(place).changeNumber();
-    return changeNumber > task.afterChangeNumber && changeNumber <= task.throughChangeNumber;
   }
 
   /** Skips to the last fix before anything that can matter; false if it has to wait for a read. */

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * reports what they find.
  */
 final class OrderedChecks {
+  // Flags in a checkpoint.
+  private static final int FAULTY = 1;
+  private static final int BEEN_ABROAD = 2;
+
   final PositionTracker positionTracker;
   final Sealer sealer;
   final StrayCheck strayCheck;
@@ -68,6 +72,14 @@ final class OrderedChecks {
         + limits.prefetch()
         + positionTracker.prefetch()
         + strayCheck.lastSeq();
+  }
+
+  /** Whether the events that it has had in order may hold a piece outside the agent's bound. */
+  boolean mayHaveBeenAbroad() {
+    return excursions == null
+        || excursions.hasReportedAny()
+        || strayCheck.lastSeq() > 0
+        || positionTracker.deniedEarlySeq() > 0;
   }
 
   /** Why the log does not seal, or null. */
@@ -180,7 +192,7 @@ final class OrderedChecks {
     if (excursions != null
         && (strayCheck.lastSeq() > 0 || positionTracker.deniedEarlySeq() > 0)
         && positionTracker.hasHadFix()) {
-      excursions.note(positionTracker.lastFix(), throughMs);
+      excursions.note(positionTracker.lastFix(), throughMs, null);
     }
   }
 
@@ -215,9 +227,6 @@ final class OrderedChecks {
       sink.breach(breach.under(mission));
       noteOrigin(breach.under(mission), event);
       strayCheck.breached(breach.limit(), event);
-      if (excursions != null) {
-        excursions.note(event, event.timeMs());
-      }
     }
   }
 
@@ -239,6 +248,12 @@ final class OrderedChecks {
    * Tells the places for which that event is a piece that the event {@code seq} is an offender's.
    */
   private void noteOrigin(Breach breach, EventView piece, long seq) {
+    if (excursions != null) {
+      excursions.note(
+          piece.seq() == seq ? piece : piece.toEvent().stamped(seq, piece.timeMs()),
+          piece.timeMs(),
+          breach);
+    }
     for (Rule rule : rulebook.rules()) {
       for (int place : rule.filter().placesOf(agent, piece)) {
         sink.breach(breach.with(new Breach.Pieces(rule.index(), place, piece.timeMs(), seq, seq)));
@@ -249,7 +264,9 @@ final class OrderedChecks {
   /** {@code tail} is the last folded event, which need not be written again. */
   void write(@Nullable EventView tail, ByteWriter out) {
     strayCheck.write(out);
-    out.bool(fault != null);
+    out.u8(
+        (fault != null ? FAULTY : 0)
+            | (excursions != null && excursions.hasReportedAny() ? BEEN_ABROAD : 0));
     if (fault != null) {
       out.choice(fault);
     }
@@ -260,7 +277,11 @@ final class OrderedChecks {
 
   void restore(@Nullable EventView tail, ByteReader in) {
     strayCheck.restore(in);
-    fault = in.bool() ? in.choice(Missing.Cause.values()) : null;
+    int flags = in.u8();
+    if (excursions != null && (flags & BEEN_ABROAD) != 0) {
+      excursions.assumeReported();
+    }
+    fault = (flags & FAULTY) != 0 ? in.choice(Missing.Cause.values()) : null;
     limits.restore(in);
     positionTracker.restore(tail, in);
     sealer.restore(tail, in);

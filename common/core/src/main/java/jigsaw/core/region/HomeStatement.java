@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import jigsaw.core.change.Amendment;
+import jigsaw.core.change.MissionItem;
 import jigsaw.core.spec.FarSite;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
@@ -41,11 +42,17 @@ public record HomeStatement(
    * @throws IllegalArgumentException if two regions have given out one name
    */
   public Amendment copyInto(Mission slice, OptionalInt heardChange, long fromMs) {
+    return copyInto(slice, heardChange, fromMs, Map.of());
+  }
+
+  /** The same, with the times from which the slice's strays may have been at some of the places. */
+  public Amendment copyInto(
+      Mission slice, OptionalInt heardChange, long fromMs, Map<MissionItem, Long> visitedMs) {
     List<String> changes = new ArrayList<>();
     GuestCopies guests = new GuestCopies(slice, this, changes);
     guests.update(heardChange);
     List<RuleSpec> rules =
-        new PlaceCopies(slice, this, changes).updated(heardChange.isPresent(), fromMs);
+        new PlaceCopies(slice, this, visitedMs, changes).updated(heardChange.isPresent(), fromMs);
     Map<String, String> ofRegion = new HashMap<>(settled.homes().ofRegion());
     ofRegion.putAll(slice.homes().ofRegion());
     List<FarSite> farSites = slice.homes().farSites();

@@ -37,6 +37,7 @@ final class PlaceCopies {
 
   private final Mission slice;
   private final HomeStatement statement;
+  private final Map<MissionItem, Long> visitedMs;
   private final List<String> changes;
   private final List<RuleSpec> rules;
   private final List<List<PlaceSpec>> places = new ArrayList<>();
@@ -46,7 +47,12 @@ final class PlaceCopies {
   /** The bounds of this region's agents, each with the time since which one has had it. */
   private final Map<AgentBound, Long> bounds = new HashMap<>();
 
-  PlaceCopies(Mission slice, HomeStatement statement, List<String> changes) {
+  PlaceCopies(
+      Mission slice,
+      HomeStatement statement,
+      Map<MissionItem, Long> visitedMs,
+      List<String> changes) {
+    this.visitedMs = visitedMs;
     this.slice = slice;
     this.statement = statement;
     this.changes = changes;
@@ -202,7 +208,7 @@ final class PlaceCopies {
                 terms.rule.scope() == RuleSpec.Scope.FLEET
                     || bound.getKey().touches(terms.rule, shape))
         .mapToLong(Map.Entry::getValue)
-        .reduce(Mission.NO_END, Math::min);
+        .reduce(visitedMs.getOrDefault(terms.name(), Mission.NO_END), Math::min);
   }
 
   private void findBounds() {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Sha256;
@@ -77,6 +78,16 @@ public final class BorderNames {
 
   public static long ofSquad(String squad) {
     return hashOf(new ByteWriter().u8('s').text(squad));
+  }
+
+  /** Stands for the notices of pieces abroad that end in that hour. A new place may need them. */
+  public static long ofExcursionsAt(long timeMs) {
+    return timeMs / 3_600_000;
+  }
+
+  /** The same for each hour of the month from that time on. */
+  public static LongStream ofExcursionsSince(long timeMs) {
+    return LongStream.range(0, 31 * 24).map(hours -> ofExcursionsAt(timeMs) + hours);
   }
 
   public List<Integer> rulesNamed(long name) {

@@ -45,6 +45,15 @@ public record Breach(
     return new Breach(agent, window, limit, events, changeNumber, its);
   }
 
+  /** The same, with no pieces and no version, for an agent that has that number. */
+  public Breach ofAgent(int number) {
+    return new Breach(
+        number,
+        window,
+        limit,
+        events.stream().map(range -> new EventRange(number, range.first(), range.last())).toList());
+  }
+
   /** The same breach, which also has the pieces that another has for the same place. */
   public Breach joined(Breach other) {
     Pieces theirs = other.pieces;

@@ -1,10 +1,12 @@
 package jigsaw.core.report;
 
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.spec.Fix;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much a {@link Doubt} leaves open, or what it takes back from earlier ones. It holds no number
@@ -34,8 +36,21 @@ public sealed interface DoubtTerms {
    *
    * @param radiusM it may count for places this near the doubt's anchor, if that has one
    * @param site it also counts for a place of this name, unless that is empty
+   * @param lastSeq the last event that it stands for
+   * @param origin the breach that those events come from, if any, as that of agent 0
    */
-  record Abroad(int radiusM, String site) implements DoubtTerms {}
+  record Abroad(int radiusM, String site, long lastSeq, @Nullable Breach origin)
+      implements DoubtTerms {
+    @Override
+    public DoubtTerms identity() {
+      return new Abroad(radiusM, site, 0, origin);
+    }
+
+    @Override
+    public long amount() {
+      return lastSeq;
+    }
+  }
 
   /** The event narrows or ends earlier doubts, once it is sealed. */
   sealed interface Lifting extends DoubtTerms {
@@ -69,7 +84,12 @@ public sealed interface DoubtTerms {
   default void write(ByteWriter out) {
     switch (this) {
       case Lasting() -> out.u8(0);
-      case Abroad(int radiusM, String site) -> out.u8(16).varint(radiusM).text(site);
+      case Abroad(int radiusM, String site, long lastSeq, Breach origin) ->
+          out.u8(16)
+              .varint(radiusM)
+              .text(site)
+              .varint(lastSeq)
+              .list(Stream.ofNullable(origin).toList(), Breach::write);
       case Hidden(Concerns concerns) -> out.u8(1).text(concerns.label());
       case Unplaced(int kind, long amount) -> out.u8(2).varint(kind).varint(amount);
       case Recovered(Concerns concerns, long stampMs) ->
@@ -87,7 +107,12 @@ public sealed interface DoubtTerms {
       case 2 -> new Unplaced(in.index(), in.varint());
       case 3 -> new Recovered(new Concerns(in.text()), in.varint());
       case 4 -> new LaterFix(in.varint(), in.varint(), Fix.readFields(in));
-      case 16 -> new Abroad(in.index(), in.text());
+      case 16 ->
+          new Abroad(
+              in.index(),
+              in.text(),
+              in.varint(),
+              Breach.readAll(in).stream().findFirst().orElse(null));
       default -> throw new MalformedException("a doubt has the unknown form " + form);
     };
   }

@@ -1,6 +1,7 @@
 package jigsaw.core.rule;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.geo.Places;
@@ -23,6 +24,7 @@ public final class Rule {
   private final RuleType type;
   private final Places places;
   private final Span[] spans;
+  private final int[] addedPlaces;
   private final long withinMs;
   private final long[] sinceMsAfterChangeNumber;
   private final Filter filter;
@@ -44,6 +46,8 @@ public final class Rule {
     }
     this.places = new Places(spec.places());
     this.spans = spec.places().stream().map(PlaceSpec::span).toArray(Span[]::new);
+    this.addedPlaces =
+        IntStream.range(0, spans.length).filter(place -> spans[place].changeNumber() > 0).toArray();
     this.withinMs = spec.withinMs();
     this.sinceMsAfterChangeNumber = new long[mission.changeNumber() + 1];
     Arrays.fill(sinceMsAfterChangeNumber, Mission.NO_END);
@@ -106,6 +110,11 @@ public final class Rule {
    */
   public long sinceMsOfPlacesAfter(int changeNumber) {
     return sinceMsAfterChangeNumber[changeNumber];
+  }
+
+  /** The places that were added after that version. */
+  public IntStream placesAfter(int changeNumber) {
+    return Arrays.stream(addedPlaces).filter(place -> spans[place].changeNumber() > changeNumber);
   }
 
   /** The lookback as stated, or 0 if it has none. */

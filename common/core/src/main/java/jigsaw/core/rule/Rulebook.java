@@ -121,17 +121,6 @@ public final class Rulebook implements Fact.Reader {
     return false;
   }
 
-  /**
-   * When the first place begins that was added after the version and reads positions, or {@link
-   * Mission#NO_END}.
-   */
-  public long startMsOfCellsAfter(int changeNumber) {
-    return rules.stream()
-        .filter(rule -> rule.filter().reads().position())
-        .mapToLong(rule -> rule.sinceMsOfPlacesAfter(changeNumber) + rule.lookbackMs())
-        .reduce(Mission.NO_END, Math::min);
-  }
-
   public Shape shape(int rule, int place) {
     return rules.get(rule).places().shape(place);
   }

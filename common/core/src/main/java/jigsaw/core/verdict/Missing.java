@@ -45,8 +45,8 @@ public record Missing(
     NO_FIX,
     DECLARED_LOST,
     /**
-     * Its squad is still reading the past for the place: after a change, or for the events behind a
-     * total.
+     * Its squad is still reading the past for the place: after a change, after it has strayed to
+     * another region's, or for the events behind a total.
      */
     FOLDING,
     /** It was received and has since been deleted, and this place never saw it. */
@@ -57,10 +57,7 @@ public record Missing(
     TOO_CLOSE,
     /** The event looks like an action, and its type is none. */
     UNKNOWN_ACTION,
-    /**
-     * It made a piece for another region's place that lies outside its bound, which nobody folds.
-     */
-    ABROAD,
+
     /**
      * The time of the agent's region was too far from that of the place's to tell when it acted.
      */

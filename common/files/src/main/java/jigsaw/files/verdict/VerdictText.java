@@ -104,8 +104,7 @@ public final class VerdictText {
       case TOO_CLOSE ->
           "too close: " + agent + " " + numbers(missing.first(), missing.last()) + " from " + since;
       case NO_FIX -> "lost: " + agent + " had no fix from " + since + lasting(missing);
-      case ABROAD ->
-          "lost: " + agent + " was here, or named this site, from outside its bounds at " + since;
+
       case REGION_CLOCK -> "lost: the time of the region of " + agent + " was far off at " + since;
       case UNKNOWN_ACTION ->
           "lost: "

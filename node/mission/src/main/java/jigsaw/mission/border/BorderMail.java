@@ -1,7 +1,7 @@
 package jigsaw.mission.border;
 
 import java.util.List;
-import jigsaw.core.report.BorderNames;
+import jigsaw.core.change.MissionItem;
 import jigsaw.schema.border.BorderLetter;
 
 /**
@@ -16,6 +16,11 @@ public interface BorderMail {
   /** Never blocks. A {@code backlog} keeps out of the way of other letters. */
   void send(String region, int node, BorderLetter letter, boolean backlog);
 
-  /** An agent of that region, which is no guest here, has been at one of this region's places. */
-  void wantGuest(String region, BorderNames.Log log);
+  /**
+   * An agent has been outside its bound, so this region must hold an agent or a place of that one.
+   * Call it again for as long as the name has not come.
+   *
+   * @param fromMs for a place, from when it must be folded
+   */
+  void want(String region, MissionItem name, long fromMs);
 }

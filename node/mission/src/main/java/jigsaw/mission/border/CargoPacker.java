@@ -5,19 +5,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.ExportItems;
-import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
-import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
@@ -44,7 +40,7 @@ final class CargoPacker implements Renumbering {
 
   private static final class Parcel {
     final ReportOutbox report = new ReportOutbox();
-    final Set<Integer> judged = new TreeSet<>();
+
     final BorderParcel.Builder rest = BorderParcel.newBuilder();
   }
 
@@ -71,7 +67,7 @@ final class CargoPacker implements Renumbering {
             .filter(fact -> concerns.test(fact.rule(), fact.place()))
             .forEach(fact -> parcelOf(fact.rule(), fact.place()).report.fact(fact));
         doubts.forEach(doubt -> parcel.apply(doubt.rule(), doubt.place()).report.doubt(doubt));
-        doubts.forEach(this::nameJudgedPlaces);
+
         for (Breach breach : breaches) {
           Breach.Pieces pieces = Objects.requireNonNull(breach.pieces());
           parcel.apply(pieces.rule(), pieces.place()).report.breach(breach);
@@ -88,14 +84,6 @@ final class CargoPacker implements Renumbering {
       var _ = parcel.apply(HotPlaces.ruleOf(place), HotPlaces.placeOf(place));
     }
     return this;
-  }
-
-  private void nameJudgedPlaces(Doubt doubt) {
-    if (doubt.terms() instanceof DoubtTerms.Abroad terms) {
-      new Trespass(rules.rules().get(doubt.rule()), doubt, terms)
-          .places()
-          .forEach(parcelOf(doubt.rule(), doubt.place()).judged::add);
-    }
   }
 
   void add(Fact fact) {
@@ -137,14 +125,7 @@ final class CargoPacker implements Renumbering {
           if (to.place != Doubt.ANY_PLACE) {
             parcel.rest.setPlace(rules.borderNames().ofPlace(to.rule, to.place));
           }
-          for (int place : parcel.judged) {
-            RangeSet windows = rules.rules().get(to.rule).windowsOf(place);
-            parcel
-                .rest
-                .getJudgedBuilder()
-                .addPlaces(rules.borderNames().ofPlace(to.rule, place))
-                .addWindows(bytesOf(windows::write));
-          }
+
           cargo.addParcels(parcel.rest.setReport(bytesOf(of(parcel.report.peek())::write)));
         });
     agents.keySet().forEach(agent -> cargo.addLogs(logOf(mission, agent)));

@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.decide.Bounds;
 import jigsaw.core.decide.Ownership;
+import jigsaw.core.decide.Visit;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Breach;
@@ -55,6 +55,7 @@ final class CargoUnpacker {
   final List<Doubt> doubts = new ArrayList<>();
   final List<Breach> breaches = new ArrayList<>();
   final List<ProvedViolation> proofs = new ArrayList<>();
+  final List<Visit> visits = new ArrayList<>();
   final List<EventRequest> eventRequests = new ArrayList<>();
   final List<EventResponse> eventResponses = new ArrayList<>();
 
@@ -111,8 +112,7 @@ final class CargoUnpacker {
         itsFacts.forEach(fact -> add(facts, () -> fact.renumbered(to)));
         for (Doubt doubt : itsDoubts) {
           if (doubt.terms() instanceof DoubtTerms.Abroad terms) {
-            take(
-                new Trespass(rules.rules().get(to.rule), doubt, terms), unpack(parcel.getJudged()));
+            take(new Trespass(rules.rules().get(to.rule), doubt, terms));
           } else {
             add(doubts, () -> to.of(doubt));
           }
@@ -131,20 +131,20 @@ final class CargoUnpacker {
     }
   }
 
-  private void take(Trespass trespass, Map<Long, RangeSet> judged) {
+  private void take(Trespass trespass) {
     int rule = trespass.rule().index();
     Doubt notice = trespass.notice();
     BorderLog log = logAt(notice.agent());
     int agent = agentOf(log);
-    long window = mission.windowOf(notice.fromMs());
+    strangers.add(BorderNames.ofExcursionsAt(notice.throughMs()));
     for (int place : trespass.places().filter(place -> ownership.owns(rule, place)).toArray()) {
-      RangeSet byFacts = judged.getOrDefault(HotPlaces.key(rule, place), new RangeSet());
-      // A place within the agent's bound waits until its region has folded it.
-      boolean awaited =
-          agent != BorderNames.UNKNOWN
-              && Bounds.windowsOf(rules, agent, trespass.rule(), place).contains(window);
-      if (!byFacts.contains(window) && !awaited) {
-        add(doubts, () -> new To(rule, place).of(trespass.at(place)));
+      visits.add(
+          new Visit(home, nameOf(log), HotPlaces.key(rule, place), trespass.windowsAt(place)));
+      if (agent == BorderNames.UNKNOWN) {
+        strangers.add(nameOf(log).name());
+        intruders.add(nameOf(log));
+      } else {
+        trespass.originAt(place, agent).ifPresent(breaches::add);
       }
     }
     if (agent == BorderNames.UNKNOWN

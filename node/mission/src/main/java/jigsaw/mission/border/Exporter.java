@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.change.MissionItem;
 import jigsaw.core.decide.Exports;
 import jigsaw.core.decide.Ownership;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.HotPlaces;
@@ -16,6 +18,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.schema.border.BorderLetter;
 import jigsaw.schema.border.BorderReceipt;
+import jigsaw.schema.border.VisitedPlace;
 
 /**
  * The border shard's side of a {@link Crossing}. It has a lane to each shard of each region that
@@ -78,6 +81,7 @@ final class Exporter {
       HotPlaces hot = proxiesNamed(receipt.getHotList(), name);
       hot.minus(reader.hot).keys().stream().sorted().forEach(shard::heat);
       reader.hot = hot;
+      receipt.getVisitedList().forEach(visited -> fetch(name, visited));
     }
     Mission mission = shard.rules().mission();
     Ownership theirs = (rule, place) -> mission.homeOfPlace(rule, place).equals(name);
@@ -86,6 +90,24 @@ final class Exporter {
             .eventRequests) {
       reader.askedMs.put(HotPlaces.key(request.rule(), request.place()), self.steadyMs());
       shard.askSquads(request);
+    }
+  }
+
+  /** Has this region copy the place, for those of the windows that have begun and that it lacks. */
+  private void fetch(String owner, VisitedPlace visited) {
+    Rulebook rules = shard.rules();
+    RangeSet lacking =
+        RangeSet.read(CargoUnpacker.readerOf(visited.getWindows()))
+            .within(0, rules.mission().windowOf(self.timeMs()));
+    for (long copy : rules.borderNames().placesNamed(visited.getPlace())) {
+      lacking.removeAll(
+          rules.rules().get(HotPlaces.ruleOf(copy)).windowsOf(HotPlaces.placeOf(copy)));
+    }
+    if (!lacking.isEmpty()) {
+      mail.want(
+          owner,
+          MissionItem.ofPlace(visited.getRule(), visited.getName()),
+          rules.mission().startOf(lacking.first(0)));
     }
   }
 

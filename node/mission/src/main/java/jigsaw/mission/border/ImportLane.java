@@ -4,18 +4,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import jigsaw.core.change.MissionItem;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.ExportPosition;
 import jigsaw.core.decide.Import;
+import jigsaw.core.decide.Visit;
+import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.schema.border.BorderExport;
 import jigsaw.schema.border.BorderLetter;
 import jigsaw.schema.border.BorderReceipt;
+import jigsaw.schema.border.VisitedPlace;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +52,7 @@ final class ImportLane {
   // What the last receipt said, and whether the next should not wait.
   private ExportPosition told = ExportPosition.START;
   private List<Long> toldHot = List.of();
+  private List<Long> toldVisited = List.of();
   private boolean asked;
   private boolean pressing;
 
@@ -70,7 +77,7 @@ final class ImportLane {
     }
     Rulebook rules = shard.rules();
     CargoUnpacker cargo = new CargoUnpacker(rules, export.getCargo(), home.region, this::owns);
-    cargo.intruders.forEach(log -> mail.wantGuest(home.region, log));
+    cargo.intruders.forEach(this::wantGuest);
     cargo.eventResponses.forEach(shard::take);
     Import.Step step =
         export.hasThrough()
@@ -83,7 +90,7 @@ final class ImportLane {
         covers ? cargo.unpack(export.getCoverageList()) : Map.of();
     Report report =
         new Report(cargo.facts, step == null ? List.of() : cargo.doubts, cargo.breaches, List.of());
-    if ((step != null || !report.isEmpty() || !cargo.proofs.isEmpty())
+    if ((step != null || !report.isEmpty() || !cargo.proofs.isEmpty() || !cargo.visits.isEmpty())
         && waitingItems < MOST_WAITING_ITEMS) {
       Import part =
           new Import(
@@ -93,6 +100,7 @@ final class ImportLane {
               step,
               report,
               cargo.proofs,
+              cargo.visits,
               List.copyOf(cargo.strangers),
               covers && export.hasFolded() ? cargo.unpack(export.getFolded()) : null,
               views);
@@ -117,6 +125,10 @@ final class ImportLane {
     lagMs = measuredMs;
   }
 
+  private void wantGuest(BorderNames.Log log) {
+    mail.want(home.region, MissionItem.ofAgent(log.agent()), Mission.NO_END);
+  }
+
   void committed(Import part) {
     waitingItems -= part.size();
   }
@@ -135,9 +147,16 @@ final class ImportLane {
     ExportPosition held = committed.importedFrom(home.region);
     Set<Long> shared = committed.foldedBy(home.region);
     List<Long> hotNames = namesOf(hot, shared);
+    List<Visit> visits = committed.awaitedVisitsFrom(home.region);
+    List<Long> visited = visits.stream().map(Visit::place).toList();
     boolean news =
-        pressing || !questions.isEmpty() || !held.equals(told) || !toldHot.containsAll(hotNames);
-    if (!news && !(home.isOwedALetter() && (asked || !guestSquads.isEmpty()))) {
+        pressing
+            || !toldVisited.containsAll(visited)
+            || !questions.isEmpty()
+            || !held.equals(told)
+            || !toldHot.containsAll(hotNames);
+    if (!news
+        && !(home.isOwedALetter() && (asked || !guestSquads.isEmpty() || !visits.isEmpty()))) {
       return;
     }
     CargoPacker cargo = new CargoPacker(shard.rules());
@@ -149,6 +168,7 @@ final class ImportLane {
             .setEdition(edition())
             .setCargo(cargo.finish())
             .addAllHot(hotNames);
+    visits.forEach(visit -> receipt.addVisited(askFor(visit)));
     if (homeHasEdition != edition()) {
       receipt.getGuestsBuilder().addAllNames(guestSquads);
     }
@@ -156,8 +176,24 @@ final class ImportLane {
     questions.clear();
     told = held;
     toldHot = hotNames;
+    toldVisited = visited;
     asked = false;
     pressing = false;
+  }
+
+  /** This region needs the agent's row, and its home the place. */
+  private VisitedPlace askFor(Visit visit) {
+    Rulebook rules = shard.rules();
+    if (rules.borderNames().agentOf(visit.log()) == BorderNames.UNKNOWN) {
+      wantGuest(visit.log());
+    }
+    RuleSpec rule = rules.mission().rules().get(HotPlaces.ruleOf(visit.place()));
+    return VisitedPlace.newBuilder()
+        .setRule(rule.name())
+        .setName(rule.places().get(HotPlaces.placeOf(visit.place())).name())
+        .setPlace(rules.borderNames().ofPlace(visit.place()))
+        .setWindows(CargoPacker.bytesOf(visit.windows()::write))
+        .build();
   }
 
   private List<Long> namesOf(HotPlaces places, Set<Long> shared) {

@@ -2,11 +2,10 @@ package jigsaw.mission.border;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.report.BorderNames;
+import jigsaw.core.change.MissionItem;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.mission.atlas.RegionLinks;
@@ -24,7 +23,12 @@ public final class PostOffice implements BorderMail {
   private final RegionLinks links;
   private final Peers peers;
   private final IntFunction<List<Integer>> mayLead;
-  private volatile BiConsumer<String, BorderNames.Log> guestWanted = (_, _) -> {};
+  private volatile Wishes wishes = (_, _, _) -> {};
+
+  /** Takes each {@link BorderMail#want}. */
+  public interface Wishes {
+    void want(String region, MissionItem name, long fromMs);
+  }
 
   /** {@code mayLead} gives the nodes that may lead a shard: only one, if this node knows which. */
   public PostOffice(RegionLinks links, Peers peers, Loop loop, IntFunction<List<Integer>> mayLead) {
@@ -40,9 +44,8 @@ public final class PostOffice implements BorderMail {
     return "border-in/" + shard;
   }
 
-  /** See {@link #wantGuest}. It is called again for as long as the agent is no guest. */
-  public void onGuestWanted(BiConsumer<String, BorderNames.Log> listener) {
-    guestWanted = listener;
+  public void onWant(Wishes listener) {
+    wishes = listener;
   }
 
   private void passOn(RegionLinks.Sender from, byte[] message) {
@@ -80,7 +83,7 @@ public final class PostOffice implements BorderMail {
   }
 
   @Override
-  public void wantGuest(String region, BorderNames.Log log) {
-    guestWanted.accept(region, log);
+  public void want(String region, MissionItem name, long fromMs) {
+    wishes.want(region, name, fromMs);
   }
 }

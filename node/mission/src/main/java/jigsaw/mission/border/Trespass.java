@@ -1,14 +1,16 @@
 package jigsaw.mission.border;
 
 import java.util.Arrays;
-import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import jigsaw.core.geo.Box;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Breach;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Fix;
-import org.locationtech.jts.geom.Coordinate;
+import jigsaw.core.spec.Mission;
 
 /** What a doubt with {@link DoubtTerms.Abroad} terms means for the places of one rule. */
 record Trespass(Rule rule, Doubt notice, DoubtTerms.Abroad terms) {
@@ -31,22 +33,26 @@ record Trespass(Rule rule, Doubt notice, DoubtTerms.Abroad terms) {
     return within(terms.radiusM() + WATCHED_M);
   }
 
-  /** The doubt of one of its places, still with the sender's number for the agent. */
-  Doubt at(int place) {
-    // The agent counts as having been at the place itself, which no limit of its own can rule out.
-    Coordinate there = rule.spec().places().get(place).shape().getCoordinate();
-    return new Doubt(
-        notice.rule(),
-        notice.agent(),
-        notice.seq(),
-        notice.cause(),
-        notice.fromMs(),
-        notice.throughMs(),
-        new Fix(notice.fromMs(), (int) there.y, (int) there.x),
-        List.of(),
-        place,
-        true,
-        new DoubtTerms.Lasting());
+  /** The windows of one of its places that the piece may bear on, with the way to its fix. */
+  RangeSet windowsAt(int place) {
+    Mission mission = rule.mission();
+    long earlierMs =
+        1000 * mission.tolerance().clockSeconds()
+            + (rule.filter().reads().position() ? mission.tolerance().silenceMs() : 0);
+    return rule.windowsOf(place)
+        .within(
+            Math.max(mission.firstWindow(), mission.windowOf(notice.fromMs() - earlierMs)),
+            Math.min(
+                mission.lastWindow(),
+                mission.windowOf(
+                    rule.lastCloseMs(notice.throughMs() + mission.tolerance().clockMs()))));
+  }
+
+  /** What names the agent, which has that number here, if the piece contradicts a Clear. */
+  Optional<Breach> originAt(int place, int agent) {
+    Breach.Pieces pieces =
+        new Breach.Pieces(rule.index(), place, notice.fromMs(), notice.seq(), terms.lastSeq());
+    return Optional.ofNullable(terms.origin()).map(origin -> origin.ofAgent(agent).with(pieces));
   }
 
   private IntStream within(double radiusM) {

@@ -3,6 +3,7 @@ package jigsaw.mission.neighbour;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,8 @@ import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Plan;
 import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.Restores;
+import jigsaw.mission.control.StoredItems;
+import jigsaw.schema.orders.StatementRequest;
 import jigsaw.schema.orders.StoredHearsay;
 import jigsaw.schema.orders.StoredIntent;
 
@@ -40,6 +43,7 @@ import jigsaw.schema.orders.StoredIntent;
 record BorderState(Configuration configuration) {
   private static final String PENDING = "pending/";
   private static final String HEARD = "heard/";
+  private static final String SHARED = "shared/";
   private static final String PLANS = "plans";
 
   /** A statement from before one that has been taken in. Whoever asked for it asks again. */
@@ -87,7 +91,42 @@ record BorderState(Configuration configuration) {
     List<Intent> intents =
         Stream.concat(ownIntents(), namesUnder(HEARD).flatMap(region -> listedBy(region).stream()))
             .toList();
-    return Holders.of(home, configuration.mission(), intents, configuration.atlas().ground());
+    SortedMap<String, Set<MissionItem>> holders =
+        Holders.of(home, configuration.mission(), intents, configuration.atlas().ground());
+    if (home.equals(configuration.region())) {
+      namesUnder(SHARED)
+          .forEach(
+              region ->
+                  holders
+                      .computeIfAbsent(region, _ -> new LinkedHashSet<>())
+                      .addAll(sharedWith(region)));
+    }
+    return holders;
+  }
+
+  /**
+   * Notes that a region is about to hold places which no bound gives it. It can then prove
+   * Violations there, so no order may change them without its fence.
+   */
+  Outcome share(String region, List<MissionItem> asked) {
+    Set<MissionItem> places = new LinkedHashSet<>(asked);
+    places.removeIf(name -> name.kind() != MissionItem.Kind.PLACE);
+    places.retainAll(MissionParts.namesOf(configuration.mission(), configuration.region()));
+    places.removeAll(holdersOf(configuration.region()).getOrDefault(region, Set.of()));
+    if (places.isEmpty()) {
+      return new Outcome(configuration, List.of());
+    }
+    String change = "~ %s also holds %s".formatted(region, MissionItem.listed(places));
+    places.addAll(sharedWith(region));
+    return new Outcome(
+        with(
+            SHARED + region,
+            StatementRequest.newBuilder().addAllNames(StoredItems.write(places)).build()),
+        List.of(change));
+  }
+
+  private List<MissionItem> sharedWith(String region) {
+    return StoredItems.read(read(SHARED + region, StatementRequest.parser()).getNamesList());
   }
 
   /** The agents and places of another region that this one holds, or has been told to expect. */
@@ -166,7 +205,11 @@ record BorderState(Configuration configuration) {
   }
 
   /** Takes in what a region has answered when it was asked for those names. */
-  Outcome follow(HomeStatement statement, Set<MissionItem> asked, long nowMs) {
+  Outcome follow(
+      HomeStatement statement,
+      Set<MissionItem> asked,
+      Map<MissionItem, Long> visitedMs,
+      long nowMs) {
     if (!asked.containsAll(heldOf(statement.home()))) {
       throw new OldStatementException();
     }
@@ -180,7 +223,7 @@ record BorderState(Configuration configuration) {
             .reduce(soonMs(nowMs), Math::min);
     Amendment copied =
         statement.copyInto(
-            configuration.mission(), OptionalInt.of(heard.getChangeNumber()), fromMs);
+            configuration.mission(), OptionalInt.of(heard.getChangeNumber()), fromMs, visitedMs);
     List<StoredIntent> listed = listing(statement.intents());
     if (copied.changes().isEmpty() && listed.equals(heard.getIntentsList())) {
       return new Outcome(configuration, List.of());

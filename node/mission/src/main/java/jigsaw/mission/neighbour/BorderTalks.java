@@ -3,6 +3,7 @@ package jigsaw.mission.neighbour;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -90,23 +91,25 @@ final class BorderTalks {
   /**
    * Brings this region's copies up to all that the other had committed at this call.
    *
-   * @param also names to hold from now on, even if no bound says so
+   * @param also names to hold from now on, even if no bound says so, and from when each place must
+   *     be folded
    * @return the other's stamp
    */
-  CompletableFuture<String> follow(String region, Set<MissionItem> also) {
+  CompletableFuture<String> follow(String region, Map<MissionItem, Long> also) {
     return follow(region, also, MOST_TRIES);
   }
 
-  private CompletableFuture<String> follow(String region, Set<MissionItem> also, int tries) {
+  private CompletableFuture<String> follow(String region, Map<MissionItem, Long> also, int tries) {
     Set<MissionItem> asked = state().heldOf(region);
-    asked.addAll(also);
+    asked.addAll(also.keySet());
     return call(region, STATE, requestFor(asked).toByteArray())
         // Whether there is nothing to do can only be told from the latest configuration.
         .thenCombine(
             onLoop(local.confirm(CONFIRM_PATIENCE_MS)),
             (answer, _) -> RegionMessages.parse(StoredStatement.parser(), answer))
         .thenCompose(
-            answer -> takeIn(StatementCodec.read(answer), asked).thenApply(_ -> answer.getStamp()))
+            answer ->
+                takeIn(StatementCodec.read(answer), asked, also).thenApply(_ -> answer.getStamp()))
         .exceptionallyCompose(
             failure ->
                 causeOf(failure) instanceof BorderState.OldStatementException && tries > 1
@@ -114,15 +117,21 @@ final class BorderTalks {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<?> takeIn(HomeStatement statement, Set<MissionItem> asked) {
+  private CompletableFuture<?> takeIn(
+      HomeStatement statement, Set<MissionItem> asked, Map<MissionItem, Long> visitedMs) {
     Administration.Change change =
-        (current, nowMs) -> new BorderState(current).follow(statement, asked, nowMs);
+        (current, nowMs) -> new BorderState(current).follow(statement, asked, visitedMs, nowMs);
+    return commitIfNews("border-follow", "region " + statement.home() + " states so", change);
+  }
+
+  private CompletableFuture<?> commitIfNews(
+      String action, String reason, Administration.Change change) {
     return MissionChanges.refusing(change)
             .applyTo(local.current(), loop.wallMs())
             .changes()
             .isEmpty()
-        ? CompletableFuture.completedFuture(statement)
-        : commit("border-follow", "region " + statement.home() + " states so", change);
+        ? CompletableFuture.completedFuture(action)
+        : commit(action, reason, change);
   }
 
   /**
@@ -166,11 +175,18 @@ final class BorderTalks {
   }
 
   private CompletableFuture<byte[]> answer(String asker, StatementRequest request) {
+    List<MissionItem> asked = StoredItems.read(request.getNamesList());
     return onLoop(local.confirm(CONFIRM_PATIENCE_MS))
+        .thenCompose(
+            _ ->
+                commitIfNews(
+                    "border-share",
+                    "region " + asker + " asks for it",
+                    (current, _) -> new BorderState(current).share(asker, asked)))
         .thenApply(
             _ -> {
               BorderState state = state();
-              Set<MissionItem> names = new HashSet<>(StoredItems.read(request.getNamesList()));
+              Set<MissionItem> names = new HashSet<>(asked);
               names.addAll(state.holdersOf(calls.links().own()).getOrDefault(asker, Set.of()));
               return StatementCodec.write(state.statementOf(names))
                   .setStamp(state.stamp())

@@ -2,7 +2,7 @@ package jigsaw.mission.neighbour;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,7 +45,10 @@ public final class Neighbours implements Administration {
   /** By region, its stamp when it was last followed, in this history of this region. */
   private final Map<String, String> followed = new HashMap<>();
 
-  private final Map<String, Set<MissionItem>> wanted = new TreeMap<>();
+  /** By region and name, the time that {@link #want} gave. */
+  private final Map<String, Map<MissionItem, Long>> wanted = new TreeMap<>();
+
+  private final Set<MissionItem> hurried = new HashSet<>();
   private final Set<String> asking = new HashSet<>();
   private final Map<String, Integer> watchesPending = new HashMap<>();
 
@@ -68,7 +71,7 @@ public final class Neighbours implements Administration {
     this.calls = calls;
     talks = new BorderTalks(local, calls, loop, random);
     calls.serve(
-        NEWS, loop, (from, _) -> talks.follow(from.region(), Set.of()).thenApply(_ -> new byte[0]));
+        NEWS, loop, (from, _) -> talks.follow(from.region(), Map.of()).thenApply(_ -> new byte[0]));
     loop.execute(this::watch);
   }
 
@@ -105,8 +108,15 @@ public final class Neighbours implements Administration {
    * agent has strayed. Any thread may call this, and should again if the name has not come after a
    * restart.
    */
-  public void want(String region, MissionItem name) {
-    loop.execute(() -> wanted.computeIfAbsent(region, _ -> new LinkedHashSet<>()).add(name));
+  public void want(String region, MissionItem name, long fromMs) {
+    loop.execute(
+        () -> {
+          wanted.computeIfAbsent(region, _ -> new LinkedHashMap<>()).merge(name, fromMs, Math::min);
+          // A Violation may wait for it. One that cannot be had is tried only with each watch.
+          if (hurried.add(name)) {
+            ask(region);
+          }
+        });
   }
 
   private void watch() {
@@ -123,6 +133,7 @@ public final class Neighbours implements Administration {
       followed.clear();
       told.clear();
     }
+    hurried.clear();
     List.copyOf(wanted.keySet()).forEach(this::ask);
     if (leads) {
       regions.forEach(this::ask);
@@ -156,7 +167,7 @@ public final class Neighbours implements Administration {
     if (!asking.add(region)) {
       return;
     }
-    Set<MissionItem> also = new LinkedHashSet<>(wanted.getOrDefault(region, Set.of()));
+    Map<MissionItem, Long> also = new LinkedHashMap<>(wanted.getOrDefault(region, Map.of()));
     var _ =
         talks
             .stampOf(region)
@@ -171,6 +182,9 @@ public final class Neighbours implements Administration {
                   if (failure == null) {
                     followed.put(region, stamp);
                     wanted.remove(region, also);
+                    if (wanted.containsKey(region)) {
+                      ask(region);
+                    }
                   }
                 });
   }

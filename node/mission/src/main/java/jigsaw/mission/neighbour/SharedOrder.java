@@ -131,7 +131,7 @@ final class SharedOrder {
     if (mustHearAll(state, outcome)) {
       List<String> others =
           known.atlas().names().stream().filter(name -> !name.equals(known.region())).toList();
-      return each(others, region -> talks.follow(region, Set.of()))
+      return each(others, region -> talks.follow(region, Map.of()))
           .thenCompose(
               _ -> {
                 hasHeardAll = true;
@@ -200,7 +200,7 @@ final class SharedOrder {
                                                 .computeIfAbsent(third, _ -> new HashSet<>())
                                                 .add(name)));
                         // It may have places for the order's agents, or agents for its places.
-                        return talks.follow(region, Set.of());
+                        return talks.follow(region, Map.of());
                       });
             })
         .thenCompose(_ -> prepare(intent, wanted, asked));

@@ -59,7 +59,16 @@ public record Recollection(int changeNumber, List<Verdict> records) implements S
             .toList();
     Report nothing = new Report(List.of(), List.of(), List.of(), List.of());
     return new Import(
-        mission.homes().own(), changeNumber, 0, null, nothing, proofs, List.of(), null, Map.of());
+        mission.homes().own(),
+        changeNumber,
+        0,
+        null,
+        nothing,
+        proofs,
+        List.of(),
+        List.of(),
+        null,
+        Map.of());
   }
 
   /** An open one that has settled meanwhile was marked then. */

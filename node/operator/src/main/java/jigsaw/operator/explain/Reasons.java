@@ -32,10 +32,6 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
               + (rulebook.mission().tolerance().isNone()
                   ? ""
                   : "; the rule may be broken if it was here");
-      case ABROAD ->
-          "at "
-              + since
-              + " it was here, or named this site, beyond its range or area; its region does not judge this place";
       case REGION_CLOCK ->
           "at " + since + " its region's time was too far off to tell when it acted";
       case UNKNOWN_ACTION ->

@@ -32,15 +32,7 @@ public enum Remedy {
           case REVOKED_KEY -> NEW_KEY;
           case BLIND -> FETCH_RECORD;
           case DECLARED_LOST -> FETCH_SPOOL;
-          case REPLAYING,
-              FOLDING,
-              NO_FIX,
-              UNKNOWN_ACTION,
-              ABROAD,
-              REGION_CLOCK,
-              EXPIRED,
-              TOO_CLOSE ->
-              null;
+          case REPLAYING, FOLDING, NO_FIX, UNKNOWN_ACTION, REGION_CLOCK, EXPIRED, TOO_CLOSE -> null;
         });
   }
 

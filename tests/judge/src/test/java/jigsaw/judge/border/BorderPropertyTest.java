@@ -196,12 +196,11 @@ class BorderPropertyTest {
                     seen -> seen.verdict().settled() || seen.verdict().answer() == Answer.VIOLATION)
                 .toList();
     Run run = new Run(arrivals, arrivals, Arrivals.NEVER, 0, List.of(feed), List.of(), verdicts);
-    // A piece at a place that its agent's region does not know leaves doubt, where the oracle
-    // decides.
+
     boolean abroad =
         world.regions.values().stream().anyMatch(region -> region.hasReportedExcursions);
     Findings findings = Judge.judgeVerdicts(oracle, run).findings();
-    if (!abroad && !findings.passed()) {
+    if (!findings.passed()) {
       throw new AssertionError(findings);
     }
     requireNoFalseClear(oracle, verdicts);

@@ -89,6 +89,7 @@ class BorderSchedulesTest {
   @Test
   void sealsSayNothingOfAPlaceUntilTheirRegionHasFoldedIt() {
     scene = new BorderScene(BorderScene.mission(), slice -> withoutBorderIn("east", slice));
+    scene.world.holdsCopies = true;
     scene.runTo(5);
     collectOnBothSides();
     scene.runTo(25);
@@ -121,11 +122,12 @@ class BorderSchedulesTest {
 
   /** 6 and 12. */
   @Test
-  void aCollectThatNamesAFarSitePutsThatInDoubt() {
+  void aCollectThatNamesAFarSiteCountsThere() {
     scene.runTo(15);
+    scene.robot("w-1").collect("b", "west");
     scene.robot("f-1").collect("a", "west");
     scene.runTo(45);
-    assertThat(scene.owners(SITE, "west", 15)).isEqualTo("unknown lost f-1 abroad");
+    assertThat(scene.owners(SITE, "west", 15)).isEqualTo("violation complete w-1 f-1");
     assertThat(scene.owners(SITE, "west", 35)).isEqualTo(CLEAR);
     assertThat(scene.owners(SITE, "east", 15)).isEqualTo(CLEAR);
   }
@@ -137,17 +139,24 @@ class BorderSchedulesTest {
     assertThat(scene.owners(ZONE, "west", 2)).isEqualTo(CLEAR);
     scene.robot("e-1").recordLate(Event.emit(at(2), Field.lat(0), Field.lon(0), 500));
     scene.runTo(35);
-    assertThat(scene.owners(ZONE, "west", 2)).isEqualTo("clear lost e-1 abroad");
+    assertThat(scene.owners(ZONE, "west", 2)).isEqualTo("clear contradicted");
     assertThat(scene.owners(ZONE, "west", 25)).isEqualTo(CLEAR);
   }
 
   /** 6. */
   @Test
-  void aStrayCostsOnlyThePlacesAndWindowsWhereItWas() {
+  void aStrayBlocksThePlacesWhereItWasUntilItsRegionHasFoldedThem() {
     scene.runTo(12);
-    scene.robot("e-2").moveTo(0).moveTo(BORDER_M + 30);
+    scene.robot("e-2").moveTo(0).emit(100).moveTo(BORDER_M + 30);
+    scene.world.holdsCopies = true;
+    scene.runTo(25);
+    assertThat(scene.owners(ZONE, "west", 12))
+        .startsWith("unknown incomplete")
+        .contains("e-2 folding");
+    scene.world.holdsCopies = false;
     scene.runTo(45);
-    assertThat(scene.owners(CELL, "west", 12)).isEqualTo("unknown lost e-2 abroad");
+    assertThat(scene.owners(ZONE, "west", 12)).isEqualTo("violation complete e-2");
+    assertThat(scene.owners(CELL, "west", 12)).isEqualTo(CLEAR);
     assertThat(scene.owners(SITE, "west", 12)).isEqualTo(CLEAR);
     assertThat(scene.owners(CELL, "west", 35)).isEqualTo(CLEAR);
     assertThat(scene.owners(CELL, "far", 12)).isEqualTo(CLEAR);

@@ -1,23 +1,27 @@
 package jigsaw.judge.border;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
+import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.change.MissionItem;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.Marker;
-import jigsaw.core.report.BorderNames;
+import jigsaw.core.region.HomeStatement;
+import jigsaw.core.region.MissionParts;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
@@ -25,8 +29,6 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.verdict.Verdict;
@@ -40,7 +42,7 @@ final class StagedRegion implements BorderMail, EventSource {
   final String name;
   final int shardCount;
   final List<StagedShard> shards;
-  private final Set<String> wantedGuests = new TreeSet<>();
+  private final Map<String, Map<MissionItem, Long>> wanted = new TreeMap<>();
 
   /** How far its time is ahead of the world's. */
   long aheadMs;
@@ -127,7 +129,9 @@ final class StagedRegion implements BorderMail, EventSource {
   /** Running the result takes the shards back to now. The evidence stays. */
   Runnable backUp() {
     List<StagedShard.Backup> backups = shards.stream().map(StagedShard::backUp).toList();
+    Rulebook then = rules;
     return () -> {
+      rules = then;
       IntStream.range(0, shardCount).forEach(i -> shards.get(i).restore(backups.get(i)));
       refold();
     };
@@ -152,7 +156,7 @@ final class StagedRegion implements BorderMail, EventSource {
   }
 
   void step() {
-    admitGuests();
+    fetchWanted();
     for (SquadFold fold : folds.values()) {
       fold.catchUp(Integer.MAX_VALUE);
       fold.reportOverdue(timeMs());
@@ -163,7 +167,7 @@ final class StagedRegion implements BorderMail, EventSource {
         report.doubts().stream()
             .anyMatch(
                 doubt ->
-                    doubt.terms() instanceof DoubtTerms.Abroad(int _, String site)
+                    doubt.terms() instanceof DoubtTerms.Abroad(int _, String site, long _, _)
                         && (site.isEmpty() || world.placeNamed(doubt.rule(), site) >= 0));
     lastFacts = report.facts().isEmpty() ? lastFacts : Report.of(report.facts());
     for (StagedShard shard : shards) {
@@ -173,30 +177,34 @@ final class StagedRegion implements BorderMail, EventSource {
     }
   }
 
-  /**
-   * As the control group would: the row counts from the start, and nothing that is folded changes.
-   */
-  private void admitGuests() {
-    for (String wanted : wantedGuests) {
-      if (rules.roster().agentNamed(wanted) < 0) {
-        int agent = world.agentNamed(wanted);
-        amend(
-            withGuest(
-                mission().withAreas(world.whole.areas()),
-                world.whole.agents().get(agent),
-                world.whole.homeOfAgent(agent)));
+  /** As the control group would, after a while. The folds go on from their checkpoints. */
+  private void fetchWanted() {
+    for (String home : List.copyOf(wanted.keySet())) {
+      if (world.holdsCopies
+          || world.cuts.contains(List.of(name, home))
+          || world.random.nextInt(3) > 0) {
+        continue;
+      }
+      Map<MissionItem, Long> names = Objects.requireNonNull(wanted.remove(home));
+      Mission stated = MissionParts.named(world.region(home).mission(), names.keySet());
+      Amendment copied =
+          new HomeStatement(0, false, stated, List.of(), List.of())
+              .copyInto(mission(), OptionalInt.empty(), Mission.NO_END, names);
+      if (!copied.changes().isEmpty()) {
+        rules = new Rulebook(copied.mission());
+        shards.forEach(shard -> shard.amend(rules));
+        folds.replaceAll(this::carriedOver);
       }
     }
   }
 
-  private static Mission withGuest(Mission slice, AgentSpec row, String home) {
-    Map<String, String> homes = new HashMap<>(slice.homes().ofSquad());
-    homes.put(row.squad(), home);
-    return nextVersion(
-        slice
-            .withAgents(Stream.concat(slice.agents().stream(), Stream.of(row)).toList())
-            .withHomes(new Homes(slice.homes().own(), slice.homes().ofRegion(), homes)),
-        Mission.NO_END);
+  private SquadFold carriedOver(int squad, SquadFold former) {
+    ByteWriter checkpoint = new ByteWriter();
+    former.write(checkpoint);
+    SquadFold fold = new SquadFold(rules, squad, this, outbox);
+    fold.restore(new ByteReader(checkpoint.toBytes()));
+    fold.reportAllCoverage();
+    return fold;
   }
 
   static Mission nextVersion(Mission slice, long fromMs) {
@@ -264,7 +272,7 @@ final class StagedRegion implements BorderMail, EventSource {
   }
 
   @Override
-  public void wantGuest(String region, BorderNames.Log log) {
-    wantedGuests.add(log.agent());
+  public void want(String region, MissionItem item, long fromMs) {
+    wanted.computeIfAbsent(region, _ -> new LinkedHashMap<>()).merge(item, fromMs, Math::min);
   }
 }

@@ -44,6 +44,7 @@ final class StagedRegions {
   long slowestMs = 1;
   int lossPercent;
   boolean holdsBacklogs;
+  boolean holdsCopies;
   boolean dropsKnownFacts = true;
   int pagesRead;
 

@@ -26,7 +26,9 @@ final class Applier implements io.microraft.statemachine.StateMachine {
 
   private static final int SLICE_ENTRIES = 64;
 
-  /** A snapshot copies the entries since the capture, so large ones bring the next forward. */
+  // A restart replays the entries since the capture, in cold code, so many bytes of them bring the
+  // next forward. Between these bounds it waits until they outweigh its own cost.
+  private static final long MIN_BYTES_BETWEEN_CAPTURES = 1 << 20;
   private static final long MAX_BYTES_BETWEEN_CAPTURES = 8 << 20;
 
   private record Proposal(long index, byte[] data) {}
@@ -60,6 +62,10 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   private @Nullable Capture unused;
   private long bytesSinceCapture;
   private long bytesSinceSnapshot;
+
+  /** Of the entries that the next snapshot will spare a restart. */
+  private long sparedBytes;
+
   private long waitingBytes;
   private boolean sliceScheduled;
   private TargetMembers goal = TargetMembers.NONE;
@@ -133,6 +139,10 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     return bytesSinceSnapshot;
   }
 
+  boolean wouldShortenReplay() {
+    return sparedBytes > MIN_BYTES_BETWEEN_CAPTURES;
+  }
+
   /** Passes on what has been committed or installed: all of it, or a slice and the rest later. */
   void deliver(boolean all) {
     if (restoring != null && restoresBegun < restoresAsked) {
@@ -165,7 +175,11 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     boolean due =
         (entriesUntilSnapshot <= period / 4 && entries > period / 2)
             || entries >= period
-            || bytes > MAX_BYTES_BETWEEN_CAPTURES;
+            || bytes
+                > Math.clamp(
+                    2L * captured.sizeBytes(),
+                    MIN_BYTES_BETWEEN_CAPTURES,
+                    MAX_BYTES_BETWEEN_CAPTURES);
     if (!due || !ready() || captures.isBusy() || unused != null) {
       return;
     }
@@ -189,6 +203,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     captured = unused.state;
     appliedSinceCapture.subList(0, unused.entries).clear();
     bytesSinceCapture -= unused.bytes;
+    sparedBytes += unused.bytes;
     unused = null;
   }
 
@@ -226,6 +241,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   @Override
   public void takeSnapshot(long index, Consumer<Object> chunks) {
     bytesSinceSnapshot = 0;
+    sparedBytes = 0;
     tasks.vital(
         () -> {
           ByteWriter head = new ByteWriter().u8(FORMAT);
@@ -252,6 +268,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
           appliedSinceCapture.clear();
           bytesSinceCapture = 0;
           bytesSinceSnapshot = 0;
+          sparedBytes = 0;
           waiting.clear();
           waitingBytes = 0;
           image.since.forEach(this::enqueue);

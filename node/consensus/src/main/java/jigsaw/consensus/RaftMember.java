@@ -223,7 +223,8 @@ final class RaftMember {
     } else if (queues.holdUp(voters)) {
       stepDown();
     }
-    if (applier.bytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS && isFarFromSnapshots()) {
+    if ((applier.wouldShortenReplay() || applier.bytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS)
+        && isFarFromSnapshots()) {
       tasks.runNow(() -> whenDone(node.takeSnapshot(), tasks, index -> {}, () -> {}));
     }
     if (++beats % LEDGER_SYNC_BEATS == 0) {

@@ -19,6 +19,7 @@ final class LedgerMachine implements StateMachine {
 
   final Group group;
   int count;
+  int appliedSinceStart;
   int restores;
   int stepsLeft;
 
@@ -54,6 +55,7 @@ final class LedgerMachine implements StateMachine {
     int wholeBytes = 8 + cluster.entryPaddingBytes;
     cluster.check(
         wholeBytes <= Group.MAX_ENTRY_BYTES || entry.length == wholeBytes, "an entry lost bytes");
+    appliedSinceStart++;
     cluster.applied(count, new ByteReader(entry).int64());
     ledger.write(8L * count++, ByteBuffer.wrap(entry, 0, 8));
     validCount = Math.max(validCount, count);

@@ -118,6 +118,7 @@ public final class Decider {
 
   private void merge(long stream, Report report) {
     report.breaches().forEach(this::accept);
+    List<Doubt> spreading = new ArrayList<>(0);
     for (Doubt doubt : report.doubts()) {
       if (doubt.terms() instanceof DoubtTerms.Abroad) {
         continue;
@@ -127,9 +128,10 @@ public final class Decider {
       } else if (doubt.isOfLatePiece()) {
         placeDeciders.noteLatePiece(doubt, now.nowMs());
       } else {
-        placeDeciders.accept(doubt);
+        spreading.add(doubt);
       }
     }
+    placeDeciders.accept(spreading);
     report.facts().forEach(fact -> placeDeciders.accept(fact, hindsight, shownTo));
     report.coverage().forEach(entry -> accept(stream, entry));
     for (Outline outline : report.outlines()) {

@@ -181,20 +181,40 @@ final class PlaceDeciders {
 
   /**
    * Each action without a fix is a doubt, so the places out of reach must be cheap to pass over.
+   * And a fleet's doubts come together, so each place takes them all while its state is in the
+   * cache.
    */
-  void accept(Doubt doubt) {
+  void accept(List<Doubt> doubts) {
+    if (doubts.isEmpty()) {
+      return;
+    }
+    for (Rule rule : rulebook.rules()) {
+      List<Doubt> own = doubts.stream().filter(doubt -> doubt.rule() == rule.index()).toList();
+      List<Box> reaches = own.stream().map(doubt -> reachOf(doubt, rule)).toList();
+      int[] ofPlace = numberOf[rule.index()];
+      for (int place = 0; place < ofPlace.length && !own.isEmpty(); place++) {
+        for (int i = 0; i < own.size() && ofPlace[place] != NOT_OWNED; i++) {
+          if (reaches.get(i).intersects(rule.places().shape(place).box())) {
+            accept(own.get(i), ofPlace[place]);
+          }
+        }
+      }
+    }
+  }
+
+  private Box reachOf(Doubt doubt, Rule rule) {
     AgentSpec limits =
         mission.rosterHistory(doubt.agent()).loosestSince(doubt.fromMs(), doubt.anchor());
-    Rule rule = rulebook.rules().get(doubt.rule());
-    Box reach =
-        rule.spec().scope() == RuleSpec.Scope.FLEET
-            ? Box.EVERYWHERE
-            : rulebook.reach().box(limits, doubt.anchor(), doubt.throughMs());
+    return rule.spec().scope() == RuleSpec.Scope.FLEET
+        ? Box.EVERYWHERE
+        : rulebook.reach().box(limits, doubt.anchor(), doubt.throughMs());
+  }
+
+  private void accept(Doubt doubt, int number) {
     if (doubt.terms() instanceof DoubtTerms.Lifting terms) {
-      forEachIn(reach, rule, number -> await(number, get(number).liftOf(doubt, terms)));
+      await(number, get(number).liftOf(doubt, terms));
     } else {
-      forEachIn(
-          reach, rule, number -> (doubt.late() ? touch(number) : toChange(number)).accept(doubt));
+      (doubt.late() ? touch(number) : toChange(number)).accept(doubt);
     }
   }
 

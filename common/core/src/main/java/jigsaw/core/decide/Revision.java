@@ -116,7 +116,7 @@ final class Revision {
               Doubt.ANY_PLACE,
               true,
               new DoubtTerms.Lasting());
-      places.accept(doubt);
+      places.accept(List.of(doubt));
     }
   }
 }

@@ -9,8 +9,10 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.Unicode;
 import jigsaw.files.text.InputException;
 import jigsaw.wire.Placement;
 
@@ -36,6 +38,17 @@ public final class HomeFinder {
         client -> homes(client.mission()));
   }
 
+  public static ClusterFolder ofSquad(ClusterFolder folder, String name) {
+    return find(
+            folder,
+            List.of(name),
+            "the roster has no squad of that name",
+            part -> homesSquad(part.latestMission()),
+            client -> homesSquad(client.mission()))
+        .firstEntry()
+        .getKey();
+  }
+
   public static ClusterFolder ofNode(ClusterFolder folder, String name) {
     return ofNodes(folder, List.of(name)).firstEntry().getKey();
   }
@@ -53,6 +66,14 @@ public final class HomeFinder {
   private static Predicate<String> homes(Mission slice) {
     Roster roster = new Roster(slice);
     return name -> roster.agentNamed(name) >= 0 && !slice.isGuest(roster.agentNamed(name));
+  }
+
+  private static Predicate<String> homesSquad(Mission slice) {
+    return name ->
+        IntStream.range(0, slice.agents().size())
+            .anyMatch(
+                agent ->
+                    Unicode.same(slice.agents().get(agent).squad(), name) && !slice.isGuest(agent));
   }
 
   private static Predicate<String> places(Placement placement) {

@@ -108,7 +108,7 @@ final class OutcomeCheck {
             ? subject.oracle().closenessInTheEnd(subject.rule())
             : subject.oracle().closeness(subject.rule());
     mayDoubt.addAll(setOf(closeness.suspects(place, window)));
-    Evidence evidence = verdict.evidence();
+    Evidence evidence = verdict.shownEvidence();
     if (evidence == Evidence.INCOMPLETE
         ? mayAwait.isEmpty()
         : evidence == Evidence.LOST && mayDoubt.isEmpty()) {

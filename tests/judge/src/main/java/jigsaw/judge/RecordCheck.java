@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Closeness;
@@ -133,7 +135,7 @@ final class RecordCheck {
     List<Integer> close = closeness.suspects(subject.place(), window).boxed().toList();
     // A late record has the windows around it judged again, with what an offender has added since.
     if (closeness.hasLatePiece(subject.place(), window, held)
-        || (oracle.anyLateRecord(held)
+        || ((oracle.anyLateRecord(held) || anyActedWhileStoodDown(held))
             && close.stream().anyMatch(agent -> !oracle.breaches(agent).isEmpty()))) {
       may.addAll(close);
     }
@@ -142,6 +144,17 @@ final class RecordCheck {
         || (last && !clear.missing().stream().allMatch(gap -> may.contains(gap.agent())))) {
       subject.report(Fault.WRONG_BLOCKERS, window, "only " + may + " may mark " + clear);
     }
+  }
+
+  private boolean anyActedWhileStoodDown(Held held) {
+    return IntStream.range(0, oracle.mission().agents().size())
+        .anyMatch(
+            agent ->
+                oracle.breaches(agent).stream()
+                    .anyMatch(
+                        breach ->
+                            breach.limit() == Limit.STOOD_DOWN
+                                && held.event(agent, (int) breach.seq())));
   }
 
   private BitSet proves(long fromWindow, long throughWindow, Held held) {

@@ -117,7 +117,8 @@ public record Amendment(Mission mission, List<String> changes) {
     if (!service.lost() || service.leavesMs() > edgeMs) {
       end(draft, earlier, Math.min(edgeMs, service.leavesMs()), true);
     }
-    AgentSpec row = current.agents().get(earlier);
+    AgentSpec row =
+        start == null ? current.rosterHistory(earlier).at(edgeMs) : current.agents().get(earlier);
     if (start != null && row.tether() != null) {
       row = row.withTether(new Tether(start.latE7(), start.lonE7(), row.tether().rangeM()));
     }
@@ -154,7 +155,7 @@ public record Amendment(Mission mission, List<String> changes) {
     return agent;
   }
 
-  private static long changeEdge(Mission mission, long fromMs) {
+  static long changeEdge(Mission mission, long fromMs) {
     long edgeMs = mission.edgeFrom(fromMs);
     long latestMs = mission.latestOrderedFromMs();
     if (edgeMs < latestMs) {

@@ -3,6 +3,7 @@ package jigsaw.core.change;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -48,14 +49,17 @@ public final class MissionItems {
         values.put(MissionItem.ofPlace(rule.name(), place.name()), EMPTY.withAreas(List.of(place)));
       }
     }
-    for (AgentSpec row : stated.agents()) {
-      values.put(
-          MissionItem.ofAgent(row.name()),
+    for (int agent = 0; agent < stated.agents().size(); agent++) {
+      AgentSpec row = stated.agents().get(agent);
+      Mission alone =
           row.area() == AgentSpec.NO_AREA
               ? EMPTY.withAgents(List.of(row))
               : EMPTY
                   .withAgents(List.of(row.withArea(0)))
-                  .withAreas(List.of(stated.areas().get(row.area()))));
+                  .withAreas(List.of(stated.areas().get(row.area())));
+      values.put(
+          MissionItem.ofAgent(row.name()),
+          stated.isStored(agent) ? alone.withStored(_ -> true) : alone);
     }
     return new MissionItems(values);
   }
@@ -64,7 +68,9 @@ public final class MissionItems {
     return Collections.unmodifiableSet(values.keySet());
   }
 
-  /** A row's first position and key are left out, since no later roster changes them. */
+  /**
+   * A row's first position, first state and key are left out, since no later roster changes them.
+   */
   public String digest(MissionItem item) {
     Mission value = values.get(item);
     return value == null ? ABSENT : digests.computeIfAbsent(item, _ -> digestOf(value));
@@ -76,7 +82,7 @@ public final class MissionItems {
     try {
       byte[] digest =
           MessageDigest.getInstance("SHA-256")
-              .digest(MissionCodec.encode(value.withAgents(limits)));
+              .digest(MissionCodec.encode(value.withAgents(limits).withStored(_ -> false)));
       return HexFormat.of().formatHex(digest, 0, DIGEST_BYTES);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
@@ -119,11 +125,13 @@ public final class MissionItems {
     Map<String, List<PlaceSpec>> places = new HashMap<>();
     List<AgentSpec> agents = new ArrayList<>();
     Map<PlaceSpec, Integer> areas = new LinkedHashMap<>();
+    BitSet stored = new BitSet();
     values.forEach(
         (item, value) -> {
           if (item.kind() == MissionItem.Kind.PLACE) {
             places.computeIfAbsent(item.rule(), _ -> new ArrayList<>()).addAll(value.areas());
           }
+          stored.set(agents.size(), value.isStored(0));
           value.agents().forEach(row -> agents.add(withAreaAmong(areas, row, value)));
         });
     List<RuleSpec> rules =
@@ -138,7 +146,8 @@ public final class MissionItems {
         .endingAt(Objects.requireNonNull(values.get(MissionItem.ENDS)).endsMs())
         .withRules(rules)
         .withAgents(List.copyOf(agents))
-        .withAreas(List.copyOf(areas.keySet()));
+        .withAreas(List.copyOf(areas.keySet()))
+        .withStored(stored::get);
   }
 
   private static AgentSpec withAreaAmong(

@@ -20,6 +20,7 @@ import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDowns;
 
 /**
  * What an agent of 0.5.0 needs of the changes since the version that it knows: the end, the rules
@@ -65,16 +66,20 @@ public final class MissionUpdate {
         latest
             .service(agent)
             .withRows(spec -> spec.withTether(null))
-            .following(ServicePeriod.FIRST_LOG);
+            .following(ServicePeriod.FIRST_LOG)
+            .with(StandDowns.NONE);
     return deflated(with(latest, List.of(row), latest.areas(), List.of(), Map.of(0, alone)));
   }
 
-  /** Whether its limits have changed since, or its service has an end or follows an earlier log. */
+  /**
+   * Whether its limits have changed since, or its service has an end or a stand-down, or follows an
+   * earlier log.
+   */
   public static boolean concerns(Mission latest, int knownChangeNumber, int agent) {
     long sinceMs = latest.history().agreesWithUntilMs(knownChangeNumber);
     AgentSpec row = latest.agents().get(agent);
     ServicePeriod service = latest.service(agent);
-    return service.leaves()
+    return service.isEverExcused()
         || service.earlierLog() != ServicePeriod.FIRST_LOG
         || service.earlierRows().stream()
             .anyMatch(earlier -> earlier.untilMs() >= sinceMs && !sameLimits(earlier.spec(), row));

@@ -14,6 +14,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.spec.Tether;
 import jigsaw.core.spec.Unicode;
 
@@ -25,7 +26,8 @@ record RosterChanges(MissionDraft draft, long fromMs, long joinMs) {
     BitSet listed = new BitSet();
     UnaryOperator<String> squads = spellingOf(AgentSpec::squad);
     UnaryOperator<String> regions = spellingOf(AgentSpec::region);
-    for (AgentSpec written : stated.agents()) {
+    for (int line = 0; line < stated.agents().size(); line++) {
+      AgentSpec written = stated.agents().get(line);
       AgentSpec row =
           written.withGroups(squads.apply(written.squad()), regions.apply(written.region()));
       AgentSpec spec = row.area() == AgentSpec.NO_AREA ? row : row.withArea(areas[row.area()]);
@@ -37,12 +39,16 @@ record RosterChanges(MissionDraft draft, long fromMs, long joinMs) {
                 .formatted(spec.name(), squad, draft.current.homes().homeOfSquad(squad)));
       } else if (agent < 0) {
         draft.join(spec, joinMs, ServicePeriod.FIRST_LOG);
+        if (stated.isStored(line)) {
+          int added = draft.agents.size() - 1;
+          draft.setService(added, draft.service(added).with(StandDowns.STORED));
+        }
         draft.note(
             "+ agent "
                 + spec.name()
                 + " in squad "
                 + spec.squad()
-                + Amendment.laterThan(fromMs, joinMs));
+                + (stated.isStored(line) ? ", stored" : Amendment.laterThan(fromMs, joinMs)));
       } else {
         listed.set(agent);
         // A file that still lists a lost agent does not bring it back: only enrolling does.

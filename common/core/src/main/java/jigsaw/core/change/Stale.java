@@ -26,6 +26,12 @@ public sealed interface Stale {
    */
   record ServiceEnded(int agent, long fromMs, boolean lost) implements Stale {}
 
+  /**
+   * The agent's stays and doubts end where it is stood down, and its reach begins anew where it
+   * resumes.
+   */
+  record StintsChanged(int agent, long fromMs) implements Stale {}
+
   /** The agent's seals, and the stays and Clears that rest on them, may be a thief's. */
   record KeyStolen(int agent, long fromMs) implements Stale {}
 

@@ -58,6 +58,10 @@ public final class Staleness {
     if (is.leavesMs() != was.leavesMs() || is.lost() != was.lost()) {
       stale.add(new Stale.ServiceEnded(agent, is.leavesMs(), is.lost()));
     }
+    if (!is.standDowns().equals(was.standDowns())) {
+      stale.add(
+          new Stale.StintsChanged(agent, after.history().agreesWithUntilMs(before.changeNumber())));
+    }
     if (after.history().revokesAfter(before.changeNumber(), agent)) {
       stale.add(
           new Stale.KeyStolen(agent, after.trustedUntilMsSince(before.changeNumber(), agent)));

@@ -1,6 +1,7 @@
 package jigsaw.core.change;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +23,11 @@ public final class StatedMission {
   public static Mission latest(Mission mission) {
     Map<Integer, Integer> areas = new LinkedHashMap<>();
     List<AgentSpec> agents = new ArrayList<>();
+    BitSet stored = new BitSet();
     for (int agent = 0; agent < mission.agents().size(); agent++) {
       AgentSpec row = mission.agents().get(agent);
       if (!mission.service(agent).leaves() && !mission.isGuest(agent)) {
+        stored.set(agents.size(), mission.isStored(agent));
 
         agents.add(
             row.area() == AgentSpec.NO_AREA
@@ -42,6 +45,7 @@ public final class StatedMission {
             agents,
             areas.keySet().stream().map(mission.areas()::get).toList(),
             rulesAt(withOwnPlaces(mission), Event.MAX_TIME_MS))
+        .withStored(stored::get)
         .withTolerance(mission.tolerance())
         .withHomes(mission.homes().withFarSites(List.of()));
   }

@@ -9,6 +9,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Missing;
 
 /** In which windows one agent's unsealed events could matter to a place. */
@@ -18,18 +19,30 @@ record Blocking(Rulebook rulebook) {
    * before {@code floor}, the answer may be any window up to the floor.
    */
   long first(Coverage coverage, Rule rule, int place, long floor, long cap) {
+    for (Coverage stint = coverage; stint != null; stint = stint.ofNextStint(rulebook.mission())) {
+      long first = firstInStint(stint, rule, place, floor, cap);
+      if (first < cap) {
+        return first;
+      }
+    }
+    return cap;
+  }
+
+  private long firstInStint(Coverage coverage, Rule rule, int place, long floor, long cap) {
     Mission mission = rulebook.mission();
     RosterHistory rosterHistory = mission.rosterHistory(coverage.agent());
-    // After it has left, an agent reaches no further.
-    long byMs = Math.min(mission.startOf(cap), rosterHistory.service().leavesMs());
-    if (coverage.sealedThroughMs() >= byMs) {
+    ServicePeriod service = rosterHistory.service();
+    long sealedMs = service.standDowns().servesFromMs(coverage.sealedThroughMs());
+    // Once it has left or is stood down, an agent reaches no further.
+    long byMs = Math.min(mission.startOf(cap), service.stintEndMs(sealedMs));
+    if (sealedMs >= byMs) {
       return cap;
     }
-    long firstUnsealed = mission.windowOf(coverage.sealedThroughMs());
+    long firstUnsealed = mission.windowOf(sealedMs);
     if (coverage.strayed() || rule.spec().scope() == RuleSpec.Scope.FLEET) {
       return firstUnsealed;
     }
-    AgentSpec spec = rosterHistory.loosestSince(coverage.sealedThroughMs(), coverage.anchor());
+    AgentSpec spec = rosterHistory.loosestInStint(sealedMs, coverage.anchor());
     if (!rule.concerns(spec)) {
       return cap;
     }
@@ -53,15 +66,30 @@ record Blocking(Rulebook rulebook) {
 
   /** Whether a lost agent leaves the window in doubt, and for how long that answer holds. */
   Losses ofLost(Coverage coverage, Rule rule, int place, long window) {
+    return ofStints(coverage, Mission.NO_END, Missing.Cause.DECLARED_LOST, rule, place, window);
+  }
+
+  /** The same for what an agent owes from the stints that had ended by that time. */
+  Losses ofEndedStints(Coverage coverage, long endedByMs, Rule rule, int place, long window) {
+    return ofStints(coverage, endedByMs, Missing.Cause.STOOD_DOWN, rule, place, window);
+  }
+
+  private Losses ofStints(
+      Coverage coverage, long endedByMs, Missing.Cause cause, Rule rule, int place, long window) {
     Mission mission = rulebook.mission();
-    long leavesMs = mission.service(coverage.agent()).leavesMs();
-    long to = mission.windowOf(rule.lastCloseMs(leavesMs - 1)) + 1;
-    long from = window >= to ? to : first(coverage, rule, place, 0, to);
-    if (from >= to) {
-      return Losses.NONE;
+    ServicePeriod service = mission.service(coverage.agent());
+    for (Coverage stint = coverage;
+        stint != null && service.standDowns().nextFromMs(stint.sealedThroughMs()) <= endedByMs;
+        stint = stint.ofNextStint(mission)) {
+      long to =
+          mission.windowOf(rule.lastCloseMs(service.stintEndMs(stint.sealedThroughMs()) - 1)) + 1;
+      long from = window >= to ? to : firstInStint(stint, rule, place, 0, to);
+      if (from < to) {
+        return window < from
+            ? Losses.NONE.until(from)
+            : new Losses(List.of(coverage.missingAs(cause)), to);
+      }
     }
-    return window < from
-        ? Losses.NONE.until(from)
-        : new Losses(List.of(coverage.missingAs(Missing.Cause.DECLARED_LOST)), to);
+    return Losses.NONE;
   }
 }

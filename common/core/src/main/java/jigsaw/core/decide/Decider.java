@@ -25,6 +25,7 @@ import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
@@ -248,8 +249,10 @@ public final class Decider {
     }
     DeciderView.Sealed sealed = coverage.sealed(breach.agent());
     long clearToMs = Math.max(sealed.throughMs(), sealed.revokedThroughMs());
-    // No roll-up waits for an agent that has left.
-    boolean left = mission.startOf(breach.window()) >= mission.service(breach.agent()).leavesMs();
+    // No roll-up waits for an agent that has left, or is stood down.
+    ServicePeriod service = mission.service(breach.agent());
+    long breachMs = mission.startOf(breach.window());
+    boolean left = service.isOverBy(breachMs) || service.standDowns().holds(breachMs);
     limits.accept(breach, left ? now.nowMs() : Math.min(now.nowMs(), clearToMs));
   }
 

@@ -109,6 +109,7 @@ public final class DeciderView {
   public Sealed sealed(int agent) {
     Sealed ever = coverage.sealed(agent);
     long throughMs = Math.max(ever.throughMs, coverage.of(agent).sealedThroughMs());
+    throughMs = mission.service(agent).standDowns().servesFromMs(throughMs);
     // A fence holds breaches back, and not the seals that follow them.
     return new Sealed(Math.min(throughMs, limits.unpublishedFromMs(agent)), ever.revokedThroughMs);
   }
@@ -165,7 +166,7 @@ public final class DeciderView {
     for (int agent = 0; agent < mission.agents().size(); agent++) {
       // No verdict waits for an agent that has left, yet its spool may still be arriving. Only its
       // own shard always hears how far it is sealed.
-      if (mission.service(agent).leaves() && limits.owns(agent)) {
+      if (mission.service(agent).isEverExcused() && limits.owns(agent)) {
         needs.holdFrom(agent, coverage.of(agent).sealedSeq() + 1);
       }
     }

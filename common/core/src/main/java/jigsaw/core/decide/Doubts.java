@@ -232,6 +232,12 @@ final class Doubts {
 
   /** When the agent could first be here. A row allows nothing before it begins. */
   private long earliestMs(Doubt doubt) {
+    if (mission.service(doubt.agent()).standDowns().holds(doubt.fromMs()) && doubt.late()) {
+      // It may have been carried beyond its range and its area.
+      AgentSpec carried =
+          limitsUntil(doubt, doubt.throughMs()).withTether(null).withArea(AgentSpec.NO_AREA);
+      return rulebook.reach().earliestMs(carried, doubt.anchor(), rule, place, doubt.throughMs());
+    }
     long notBeforeMs = 0;
     for (ServicePeriod.Row row : mission.service(doubt.agent()).earlierRows()) {
       if (doubt.fromMs() < row.untilMs() && row.untilMs() <= doubt.throughMs()) {
@@ -298,10 +304,12 @@ final class Doubts {
    * it has left.
    */
   static boolean endsWithService(Rule rule, Missing.Cause cause, long fromMs, long leavesMs) {
-    return (cause == Missing.Cause.BLIND
-            || (cause == Missing.Cause.NO_FIX && rule.filter().reads().position()))
-        && fromMs < leavesMs
-        && leavesMs != Mission.NO_END;
+    return yieldsToOrders(rule, cause) && fromMs < leavesMs && leavesMs != Mission.NO_END;
+  }
+
+  static boolean yieldsToOrders(Rule rule, Missing.Cause cause) {
+    return cause == Missing.Cause.BLIND
+        || (cause == Missing.Cause.NO_FIX && rule.filter().reads().position());
   }
 
   /**

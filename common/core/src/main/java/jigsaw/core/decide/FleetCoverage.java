@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class FleetCoverage {
   static final int NO_SQUAD = -1;
 
+  /** Added to the saved number of squads while a review of lost windows is due. */
+  private static final long LOSSES_CHANGED = 1L << 32;
+
   private Roster roster;
   private SquadCoverage[] squads = {};
   private final BitSet changed = new BitSet();
@@ -40,6 +43,10 @@ final class FleetCoverage {
   private boolean lossesChanged;
   private long nowMs;
   private long horizonMs;
+
+  /** The markers of the windows before this time are overdue. */
+  private long overdueToMs = -1;
+
   private long news;
 
   /** The squads that a snapshot has yet to encode. Keep one before it changes. */
@@ -69,7 +76,8 @@ final class FleetCoverage {
     for (int squad = 0; squad < former.length; squad++) {
       squads[squad].takeOver(former[squad]);
     }
-    withLosses = Arrays.stream(squads).filter(SquadCoverage::hasLosses).toList();
+    withLosses = Arrays.stream(squads).filter(SquadCoverage::mayHaveLosses).toList();
+    withLosses.forEach(squad -> squad.endStintsBy(overdueToMs));
     reaches = new Box[squads.length];
     revisions = new long[squads.length];
     Arrays.fill(revisions, ++revision);
@@ -82,6 +90,13 @@ final class FleetCoverage {
     }
     nowMs = timeMs;
     horizonMs = newHorizonMs;
+    long overdueMs = mission.startOf(WindowProgress.at(mission, timeMs).overdue());
+    if (overdueMs != overdueToMs) {
+      overdueToMs = overdueMs;
+      IntStream.range(0, squads.length)
+          .filter(squad -> squads[squad].endStintsBy(overdueMs))
+          .forEach(this::noteChange);
+    }
   }
 
   long horizonMs() {
@@ -284,6 +299,15 @@ final class FleetCoverage {
         .toList();
   }
 
+  /** The first window after this one for which those may differ. */
+  long knownLossesTo(Rule rule, int place, long window) {
+    long to = Long.MAX_VALUE;
+    for (int i = 0; i < withLosses.size(); i++) {
+      to = Math.min(to, withLosses.get(i).knownLosses(rule, place, window).to());
+    }
+    return to;
+  }
+
   /** Whether, since the last call, something has come that may resolve such doubts. */
   boolean takeLossesChanged() {
     boolean taken = lossesChanged;
@@ -371,16 +395,19 @@ final class FleetCoverage {
 
   void write(DeferredWriter out) {
     unsaved.keepAll();
-    out.now().varint(news).varint(squads.length);
+    out.now().varint(news).varint(squads.length + (lossesChanged ? LOSSES_CHANGED : 0));
     unsaved = out.later(squads.length, (to, squad) -> squads[squad].write(to));
   }
 
   void restore(ByteReader in) {
     news = in.varint();
-    if (in.index() != squads.length) {
+    long count = in.varint();
+    lossesChanged = count >= LOSSES_CHANGED;
+    if (count % LOSSES_CHANGED != squads.length) {
       throw new MalformedException("the shard's state has other squads than the mission");
     }
     Arrays.stream(squads).forEach(squad -> squad.restore(in));
     Arrays.fill(reaches, null);
+    changed.clear();
   }
 }

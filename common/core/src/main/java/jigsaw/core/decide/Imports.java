@@ -168,6 +168,7 @@ final class Imports {
         }
         case Stale.AgentJoined(int agent, long _) -> addNamesOf(agent, changed);
         case Stale.LimitsChanged(int agent, long _) -> addNamesOf(agent, changed);
+        case Stale.StintsChanged(int agent, long _) -> addNamesOf(agent, changed);
         case Stale.KeyStolen(int agent, long _) -> addNamesOf(agent, changed);
         case Stale.ServiceEnded _, Stale.PlaceEnded _, Stale.EndMoved _ -> {}
       }

@@ -156,10 +156,11 @@ final class OpenWindows {
   /** Gives the records of unsettled windows, with their blockers as they are now. */
   void describe(long from, long to, boolean withViolations, Consumer<Verdict> out) {
     Weighing spells = doubted.weigh(from, to);
-    for (; from < to; from = nextChange(from, spells)) {
+    for (long end; from < to; from = end) {
+      end = Math.min(to, runEnd(from, spells));
       Proof proof = violations.at(from);
       if (proof == null || withViolations) {
-        long last = Math.min(to, nextChange(from, spells)) - 1;
+        long last = end - 1;
         Verdict.Subject about = subject(from, last + 1);
         List<Missing> missing = blockersAt(last);
         if (missing.isEmpty() && proof == null) {
@@ -248,7 +249,7 @@ final class OpenWindows {
     RangeSet safe = new RangeSet();
     Weighing spells = doubted.weigh(from, to);
     for (long first = from, end; first < to; first = end) {
-      end = Math.min(to, nextChange(first, spells));
+      end = Math.min(to, runEnd(first, spells));
       if (violations.at(first) == null) {
         safe.addAll(headroom.safeAmong(first, end, window -> missingAt(window, spells), spells));
       }
@@ -286,6 +287,13 @@ final class OpenWindows {
   void reviewRisks(long settledTo) {
     headroom.review(
         settledTo, () -> blockersAt(Math.min(findings.residentFrom(), endWindow()) - 1));
+  }
+
+  /**
+   * A run names what its last window lacks. An agent that has left may matter only to earlier ones.
+   */
+  private long runEnd(long window, Weighing spells) {
+    return Math.min(nextChange(window, spells), coverage.knownLossesTo(rule, place, window));
   }
 
   /** The first window after the given one with another proof or other lost evidence. */

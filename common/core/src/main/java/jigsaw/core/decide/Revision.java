@@ -12,6 +12,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.verdict.Missing;
 
 /**
@@ -69,7 +70,7 @@ final class Revision {
 
   private void note(Stale stale) {
     switch (stale) {
-      case Stale.ServiceEnded _ -> endsServices = true;
+      case Stale.ServiceEnded _, Stale.StintsChanged _ -> endsServices = true;
       case Stale.KeyStolen theft -> {
         coverage.revoke(theft.agent(), theft.fromMs());
         coverage.endStolenOff(theft.agent());
@@ -101,7 +102,11 @@ final class Revision {
 
   /** A thief may have signed any position, so only the roster's bounds where the agent has been. */
   private void questionClearsOf(int agent, long fromMs) {
-    Fix start = mission.agents().get(agent).start();
+    StandDowns standDowns = mission.service(agent).standDowns();
+    Fix start =
+        standDowns.changeFrom(fromMs)
+            ? null
+            : standDowns.anchorAt(fromMs, mission.startingFix(agent));
     for (int rule = 0; rule < mission.rules().size() && fromMs < now.nowMs(); rule++) {
       Doubt doubt =
           new Doubt(

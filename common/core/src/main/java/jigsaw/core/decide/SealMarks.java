@@ -49,9 +49,13 @@ final class SealMarks {
             current ? coverage.sealedThroughMs() : Math.min(coverage.sealedThroughMs(), nowMs));
   }
 
+  void cut(int slot, long timeMs) {
+    throughMs[slot] = Math.min(throughMs[slot], timeMs);
+  }
+
   void revoke(int slot, long trustedMs, long nowMs) {
     revokedThroughMs[slot] = Math.max(revokedThroughMs[slot], Math.min(throughMs[slot], nowMs));
-    throughMs[slot] = Math.min(throughMs[slot], trustedMs);
+    cut(slot, trustedMs);
   }
 
   void write(ByteWriter out) {

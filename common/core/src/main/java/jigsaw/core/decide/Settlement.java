@@ -163,7 +163,7 @@ final class Settlement {
       doubted.hold(from, to, violations.at(from));
     }
     for (Missing gap : missing) {
-      if (gap.cause() == Missing.Cause.DECLARED_LOST) {
+      if (gap.cause().mayTurnUp()) {
         findings.reserved().add(from, to - 1);
         reviews.namedAsLost().add(gap.agent(), gap.agent());
       } else if (!isOfSpell(gap)) {

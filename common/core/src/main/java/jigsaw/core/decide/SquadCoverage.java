@@ -6,8 +6,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -20,6 +23,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDowns;
 import org.jspecify.annotations.Nullable;
 
 /** What each open stream has said of one squad. The squad is complete wherever any one view is. */
@@ -48,6 +52,12 @@ final class SquadCoverage {
 
   private final SealMarks marks;
 
+  /** When its agents' stints end by a stand-down. */
+  private final NavigableSet<Long> stintEndsMs = new TreeSet<>();
+
+  /** The last of those whose markers are overdue, or -1. */
+  private long endedByMs = -1;
+
   SquadCoverage(Rulebook rulebook, int squad) {
     this.rulebook = rulebook;
     this.squad = squad;
@@ -64,6 +74,14 @@ final class SquadCoverage {
             .mapToLong(ServicePeriod::leavesMs)
             .max()
             .orElse(-1);
+    for (int agent : rulebook.roster().members(squad)) {
+      rulebook
+          .mission()
+          .service(agent)
+          .standDowns()
+          .all()
+          .forEach(one -> stintEndsMs.add(one.fromMs()));
+    }
     this.views = new SquadView[] {newView()};
     this.marks = new SealMarks(roster.size());
   }
@@ -82,6 +100,14 @@ final class SquadCoverage {
         });
     listViews();
     marks.takeOver(former.marks);
+    for (int agent : rulebook.roster().members(squad)) {
+      StandDowns standDowns = rulebook.mission().service(agent).standDowns();
+      int known = standDowns.sharedWith(former.rulebook.mission().service(agent).standDowns());
+      if (known < standDowns.all().size()) {
+        // An off that was sealed before the order must not seal the next stint.
+        marks.cut(rulebook.roster().slotOf(agent), standDowns.all().get(known).fromMs());
+      }
+    }
   }
 
   SealMarks marks() {
@@ -92,20 +118,43 @@ final class SquadCoverage {
   void endStolenOff(int agent) {
     Mission mission = rulebook.mission();
     for (SquadView view : streams.values()) {
-      Coverage entry = view.of(agent);
-      if (entry.mayRestOnStolenKey(mission)) {
-        view.put(entry.heldOnlyUntil(mission.trustedUntilMs(agent)));
+      if (view.of(agent).mayRestOnStolenKey(mission)) {
+        view.amend(agent, entry -> entry.heldOnlyUntil(mission.trustedUntilMs(agent)));
       }
     }
   }
 
-  boolean hasLosses() {
+  private boolean hasLosses() {
     return lastLossMs >= 0;
+  }
+
+  /** Whether {@link #losses} can ever name one of its agents. */
+  boolean mayHaveLosses() {
+    return hasLosses() || !stintEndsMs.isEmpty();
+  }
+
+  /** See {@link SquadView#endStintsBy}. Says whether any stint has ended since the last call. */
+  boolean endStintsBy(long timeMs) {
+    long lastMs = Objects.requireNonNullElse(stintEndsMs.floor(timeMs), -1L);
+    if (lastMs == endedByMs) {
+      return false;
+    }
+    endedByMs = lastMs;
+    Arrays.stream(views).forEach(view -> view.endStintsBy(lastMs));
+    return true;
   }
 
   /** Whether the entry, about to be accepted, could resolve windows that a lost agent left open. */
   boolean mayResolveLoss(long stream, Coverage coverage) {
     SquadView view = streams.get(stream);
+    // A view that is catching up may complete windows which another has left waiting.
+    if (endedByMs > 0
+        && (view == null
+            || view.hasLapsed(coverage.agent())
+            || view.of(coverage.agent()).sealedThroughMs()
+                < marks.sealed(rulebook.roster().slotOf(coverage.agent())).throughMs())) {
+      return true;
+    }
     if (!hasLosses() || rulebook.mission().service(coverage.agent()).lost()) {
       return hasLosses();
     }
@@ -119,8 +168,20 @@ final class SquadCoverage {
   /** The fewest losses by any one view in which nobody else blocks the window. */
   Losses losses(Rule rule, int place, long window, long horizonMs) {
     Mission mission = rulebook.mission();
-    if (mission.startOf(window) > rule.lastCloseMs(lastLossMs) || !countsAt(rule, place)) {
+    if (mission.startOf(window) > rule.lastCloseMs(Math.max(lastLossMs, endedByMs))
+        || !countsAt(rule, place)) {
       return Losses.NONE;
+    }
+    for (SquadView view : views) {
+      // An idle replica's view has lapsed for all, so weighing it first would be dear.
+      if (!hasLosses() && !view.hasLapsed()) {
+        long completeTo =
+            view.firstBlocked(
+                rule, place, window, capOf(view, rule, mission.windowOf(horizonMs)), horizonMs);
+        if (completeTo > window) {
+          return Losses.NONE.until(completeTo);
+        }
+      }
     }
     Losses fewest = null;
     long to = Long.MAX_VALUE;
@@ -139,11 +200,27 @@ final class SquadCoverage {
 
   /** The same by the most that is known of each lost agent, for a window that others may block. */
   Losses knownLosses(Rule rule, int place, long window) {
+    if (!countsAt(rule, place) || !(hasLosses() || hasLapsed())) {
+      return Losses.NONE;
+    }
     Blocking blocking = new Blocking(rulebook);
     return roster.stream()
-        .filter(entry -> rulebook.mission().service(entry.agent()).lost() && countsAt(rule, place))
-        .map(entry -> blocking.ofLost(best(entry.agent()), rule, place, window))
+        .map(entry -> best(entry.agent()))
+        .map(
+            best ->
+                rulebook.mission().service(best.agent()).lost()
+                    ? blocking.ofLost(best, rule, place, window)
+                    : blocking.ofEndedStints(best, endedByMs, rule, place, window))
         .reduce(Losses.NONE, Losses::plus);
+  }
+
+  private boolean hasLapsed() {
+    for (SquadView view : views) {
+      if (!view.hasLapsed()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** An agent whose past no replica has yet folded for the place, if there is one. */
@@ -169,11 +246,11 @@ final class SquadCoverage {
     if (coverage.strayedSeq() > 0) {
       long seq = strayedSeqs.merge(agent, coverage.strayedSeq(), Math::max);
       for (SquadView other : views) {
-        other.put(other.of(agent).strayedAt(seq));
+        other.amend(agent, entry -> entry.strayedAt(seq));
       }
     }
     view.put(coverage.strayedAt(strayedSeqs.getOrDefault(agent, 0L)));
-    marks.accept(rulebook.roster().slotOf(agent), view.of(agent), nowMs);
+    marks.accept(rulebook.roster().slotOf(agent), view.entryOf(agent), nowMs);
   }
 
   void accept(long stream, Outline outline) {
@@ -194,6 +271,7 @@ final class SquadCoverage {
   boolean isNear(List<Box> shardArea, Box reach, long aheadMs) {
     Box later = squadReach.later(reach, aheadMs);
     return hasLosses()
+        || hasLapsed()
         || (!strayedSeqs.isEmpty() && Arrays.stream(views).anyMatch(SquadView::hasUnsealedStrays))
         || shardArea.stream().anyMatch(later::intersects);
   }
@@ -388,8 +466,8 @@ final class SquadCoverage {
   }
 
   private SquadView newView() {
-    SquadView view = new SquadView(rulebook, squadReach, roster);
-    strayedSeqs.forEach((agent, seq) -> view.put(view.of(agent).strayedAt(seq)));
+    SquadView view = new SquadView(rulebook, squadReach, roster, endedByMs);
+    strayedSeqs.forEach((agent, seq) -> view.amend(agent, entry -> entry.strayedAt(seq)));
     return view;
   }
 

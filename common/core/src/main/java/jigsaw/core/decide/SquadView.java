@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.geo.Box;
 import jigsaw.core.report.Coverage;
@@ -11,10 +14,10 @@ import jigsaw.core.report.Outline;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Revocation;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.StandDowns;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,23 @@ final class SquadView {
   private final Mission mission;
   private final Blocking blocking;
   private final SquadReach squadReach;
+
+  /** By slot, what the stream has said. */
+  private final Coverage[] entries;
+
+  /** The same, {@linkplain Coverage#withOrders with the orders}. */
   private final Coverage[] agents;
+
+  /**
+   * The same without the stints that had ended by {@link #endedByMs}, and null if no other is left.
+   */
+  private final @Nullable Coverage[] current;
+
+  /** The slots whose agents owe something from such a stint. It holds up no later window. */
+  private final BitSet lapsed = new BitSet();
+
+  private long endedByMs;
+
   private final int revokedInChangeNumber;
 
   /** A guest's home knows nothing of this mission's versions. See {@link FoldedPlaces}. */
@@ -63,11 +82,14 @@ final class SquadView {
   private long boxedByMs = -1;
 
   /** {@code roster} is each member's {@link Coverage#initial}. */
-  SquadView(Rulebook rulebook, SquadReach squadReach, List<Coverage> roster) {
+  SquadView(Rulebook rulebook, SquadReach squadReach, List<Coverage> roster, long endedByMs) {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.squadReach = squadReach;
-    this.agents = roster.toArray(Coverage[]::new);
+    this.endedByMs = endedByMs;
+    this.entries = roster.toArray(Coverage[]::new);
+    this.agents = entries.clone();
+    this.current = new Coverage[entries.length];
     this.blocking = new Blocking(rulebook);
     this.guest = mission.isGuest(agents[0].agent());
     this.revokedInChangeNumber =
@@ -79,7 +101,7 @@ final class SquadView {
     sealedMs = new long[agents.length];
     for (int slot = 0; slot < agents.length; slot++) {
       lost.set(slot, mission.service(agents[slot].agent()).lost());
-      sealedMs[slot] = agents[slot].sealedThroughMs();
+      derive(slot);
     }
   }
 
@@ -89,22 +111,58 @@ final class SquadView {
 
   /** The entries that did not come from the roster. */
   List<Coverage> reported() {
-    return reported.stream().mapToObj(slot -> agents[slot]).toList();
+    return reported.stream().mapToObj(slot -> entries[slot]).toList();
   }
 
   Coverage of(int agent) {
     return agents[rulebook.roster().slotOf(agent)];
   }
 
+  Coverage entryOf(int agent) {
+    return entries[rulebook.roster().slotOf(agent)];
+  }
+
+  /** Changes what the stream has said of the agent. */
+  void amend(int agent, UnaryOperator<Coverage> change) {
+    put(change.apply(entryOf(agent)));
+  }
+
   void put(Coverage coverage) {
     int slot = rulebook.roster().slotOf(coverage.agent());
-    agents[slot] =
+    entries[slot] =
         mission.history().revokesAfter(coverage.changeNumber(), coverage.agent())
             ? coverage.beforeTheft(mission.trustedUntilMs(coverage.agent()))
             : coverage;
-    sealedMs[slot] = agents[slot].sealedThroughMs();
     reported.set(slot);
     strayed.set(slot, coverage.strayedSeq() > 0);
+    derive(slot);
+  }
+
+  /** The stints that had ended by that time hold up no later window any more. */
+  void endStintsBy(long timeMs) {
+    endedByMs = timeMs;
+    IntStream.range(0, entries.length).forEach(this::derive);
+  }
+
+  boolean hasLapsed() {
+    return !lapsed.isEmpty();
+  }
+
+  boolean hasLapsed(int agent) {
+    return lapsed.get(rulebook.roster().slotOf(agent));
+  }
+
+  private void derive(int slot) {
+    agents[slot] = entries[slot].withOrders(mission);
+    StandDowns standDowns = mission.service(agents[slot].agent()).standDowns();
+    Coverage stint = agents[slot];
+    lapsed.clear(slot);
+    while (stint != null && standDowns.nextFromMs(stint.sealedThroughMs()) <= endedByMs) {
+      lapsed.set(slot, !lost.get(slot));
+      stint = stint.ofNextStint(mission);
+    }
+    current[slot] = stint;
+    sealedMs[slot] = stint == null ? Mission.NO_END : stint.sealedThroughMs();
     if (boxes.length > 0) {
       boxes[slot] = null;
     }
@@ -140,7 +198,7 @@ final class SquadView {
     }
     Box target = targetOf(rule, place);
     for (int slot = nextSuspect(0, target, cap); slot >= 0; ) {
-      cap = blocking.first(agents[slot], rule, place, from, cap);
+      cap = blocking.first(currentOf(slot), rule, place, from, cap);
       slot = cap > from ? nextSuspect(slot + 1, target, cap) : -1;
     }
     return Math.max(from, cap);
@@ -161,7 +219,7 @@ final class SquadView {
         slot >= 0;
         slot = nextSuspect(slot + 1, target, cap)) {
       if ((!far || strayed.get(slot))
-          && blocking.first(agents[slot], rule, place, window, cap) < cap) {
+          && blocking.first(currentOf(slot), rule, place, window, cap) < cap) {
         blockers.add(agents[slot]);
       }
     }
@@ -218,6 +276,9 @@ final class SquadView {
     Losses losses = Losses.NONE;
     for (int slot = lost.nextSetBit(0); slot >= 0; slot = lost.nextSetBit(slot + 1)) {
       losses = losses.plus(blocking.ofLost(agents[slot], rule, place, window));
+    }
+    for (int slot = lapsed.nextSetBit(0); slot >= 0; slot = lapsed.nextSetBit(slot + 1)) {
+      losses = losses.plus(blocking.ofEndedStints(agents[slot], endedByMs, rule, place, window));
     }
     return losses;
   }
@@ -281,7 +342,7 @@ final class SquadView {
       leastPastChangeNumber = Math.min(leastPastChangeNumber, agent.pastChangeNumber());
       latestMarkedMs = Math.max(latestMarkedMs, agent.markedEndMs());
       if (agent.isAwaited(mission)) {
-        leastMarkedMs = Math.min(leastMarkedMs, agent.markedEndMs());
+        leastMarkedMs = Math.min(leastMarkedMs, agent.owesFromMs(mission));
       }
       if (canBlock(slot)) {
         leastSealedMs = Math.min(leastSealedMs, agent.sealedThroughMs());
@@ -291,8 +352,12 @@ final class SquadView {
   }
 
   private boolean canBlock(int slot) {
-    return !lost.get(slot)
-        && !mission.service(agents[slot].agent()).isOverBy(agents[slot].sealedThroughMs());
+    return !lost.get(slot) && !mission.service(agents[slot].agent()).isOverBy(sealedMs[slot]);
+  }
+
+  /** Of a slot that can block. */
+  private Coverage currentOf(int slot) {
+    return Objects.requireNonNull(current[slot]);
   }
 
   private Box entriesReach(long horizonMs) {
@@ -316,16 +381,22 @@ final class SquadView {
   private Box boxOf(int slot) {
     Box box = boxes[slot];
     if (box == null) {
-      Coverage coverage = agents[slot];
-      Fix anchor = coverage.anchor();
-      AgentSpec spec =
-          mission.rosterHistory(coverage.agent()).loosestSince(coverage.sealedThroughMs(), anchor);
-      box =
-          coverage.strayed()
-              ? Box.EVERYWHERE
-              : rulebook.reach().boxWithinRange(spec, anchor, boxedByMs);
+      box = boxOf(currentOf(slot));
       boxes[slot] = box;
     }
     return box;
+  }
+
+  private Box boxOf(Coverage stint) {
+    AgentSpec spec =
+        mission
+            .rosterHistory(stint.agent())
+            .loosestInStint(stint.sealedThroughMs(), stint.anchor());
+    Box box =
+        stint.strayed()
+            ? Box.EVERYWHERE
+            : rulebook.reach().boxWithinRange(spec, stint.anchor(), boxedByMs);
+    Coverage next = stint.ofNextStint(mission);
+    return next == null || next.sealedThroughMs() > boxedByMs ? box : box.union(boxOf(next));
   }
 }

@@ -10,6 +10,7 @@ import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.NearMisses;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.UnplacedPiece;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Missing;
 
 /**
@@ -82,12 +83,17 @@ record Weighing(LostSpans hidden, LostSpans unplaced, LostSpans close, List<Unpl
   }
 
   private static RangeSet inService(Spell spell, Rule rule) {
-    long leavesMs = rule.mission().service(spell.agent()).leavesMs();
+    ServicePeriod service = rule.mission().service(spell.agent());
+    long leavesMs = service.leavesMs();
+    RangeSet serving =
+        Doubts.yieldsToOrders(rule, spell.cause())
+            ? service.standDowns().serving(spell.remaining())
+            : spell.remaining();
     // Of a joined spell, only the beginning of its first doubt is known.
     return Doubts.endsWithService(rule, spell.cause(), spell.sinceMs(), leavesMs)
             && spell.firstSeq() == spell.lastSeq()
-        ? spell.remaining().within(0, leavesMs - 1)
-        : spell.remaining();
+        ? serving.within(0, leavesMs - 1)
+        : serving;
   }
 
   private static void name(Spell spell, RangeSet windows, Rule rule, LostSpans out) {

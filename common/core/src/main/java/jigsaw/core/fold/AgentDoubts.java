@@ -67,17 +67,26 @@ final class AgentDoubts {
 
   /** Takes the doubt of an action with no fix. */
   void raiseForAction(Doubt action) {
+    StintDoubts.partsOf(action, rulebook).forEach(this::join);
+  }
+
+  private void join(Doubt action) {
     Doubt joined = actions.joined(action);
     if (joined != null) {
       laterFixes.await(joined);
       sink.doubt(joined);
-    } else if (raise(action, action.fromMs()) && action.terms() instanceof DoubtTerms.Unplaced) {
+    } else if (admit(action, action.fromMs()) && action.terms() instanceof DoubtTerms.Unplaced) {
       actions.begin(action);
     }
   }
 
-  /** Takes a doubt that the log shows at that time, and says whether it was reported as it is. */
-  boolean raise(Doubt doubt, long atMs) {
+  /** Takes a doubt that the log shows at that time. */
+  void raise(Doubt doubt, long atMs) {
+    StintDoubts.partsOf(doubt, rulebook).forEach(part -> admit(part, atMs));
+  }
+
+  /** Says whether it was reported as it is. */
+  private boolean admit(Doubt doubt, long atMs) {
     Doubt admitted = limit.admit(doubt, atMs);
     if (admitted != null) {
       sink.doubt(admitted);

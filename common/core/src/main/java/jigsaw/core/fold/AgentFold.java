@@ -96,6 +96,13 @@ final class AgentFold {
     return sealer.markedEndMs();
   }
 
+  /** See {@link Coverage#owesFromMs}. */
+  long owesFromMs() {
+    return mission.service(agent).standDowns().isEmpty()
+        ? markedEndMs()
+        : coverage().owesFromMs(mission);
+  }
+
   /** Folds the events that are not folded yet, from what {@link EventBatch#write} gives. */
   void fold(byte[] bytes, int offset, int length) {
     prefetch();
@@ -225,7 +232,9 @@ final class AgentFold {
       throw new MalformedException("it went on past a change of the mission that it did not know");
     }
     long leavesMs = mission.service(agent).leavesMs();
-    boolean amended = mission.rosterHistory(agent).amendedMs() >= agreedUntilMs;
+    boolean amended =
+        mission.rosterHistory(agent).amendedMs() >= agreedUntilMs
+            || mission.service(agent).standDowns().changeFrom(agreedUntilMs);
     boolean blind = amended && checks.positionTracker.isBlindAt(agreedUntilMs);
     long sinceMs =
         isFarFromAllPlacesAfter(changeNumber)
@@ -300,7 +309,7 @@ final class AgentFold {
   }
 
   boolean hasSealedOff() {
-    return sealer.sealed().offUntilMs() > markedEndMs();
+    return sealer.offUntilMs() > markedEndMs();
   }
 
   /**
@@ -308,7 +317,7 @@ final class AgentFold {
    * lasts, so there the clock has to do it.
    */
   void prolongDoubtWithinOff(long nowMs) {
-    long excusedMs = Math.min(sealer.sealed().offUntilMs(), mission.service(agent).leavesMs());
+    long excusedMs = Math.min(sealer.offUntilMs(), mission.service(agent).leavesMs());
     // One window at a time, so that an early return leaves the rest of the off undoubted.
     long windowEndMs = mission.endOf(Math.min(mission.windowOf(nowMs), mission.lastWindow()));
     checks.positionTracker.prolongUnplacedUntil(Math.min(excusedMs, windowEndMs));
@@ -325,7 +334,7 @@ final class AgentFold {
   private void reportReturnBeyondGap() {
     Boundary sealed = sealer.sealed();
     if (strayCheck.lastSeq() > sealed.seq()
-        && sealed.offUntilMs() > markedEndMs()
+        && sealer.offUntilMs() > markedEndMs()
         && !log.numbers().contains(sealed.seq() + 1)) {
       tracks.returned(sealed.last(), trusted.promise(agent, markedEndMs(), 0));
     }
@@ -337,9 +346,9 @@ final class AgentFold {
     return new Coverage(
         agent,
         sealer.markedEndMs(),
-        checks.fault() == null ? sealed.offUntilMs() : 0,
+        checks.fault() == null ? sealer.offUntilMs() : 0,
         sealed.seq(),
-        sealed.anchor(),
+        sealer.anchor(),
         Coverage.abridged(log.numbers().within(sealed.seq() + 1, Long.MAX_VALUE)),
         held == null ? 0 : mission.endOf(held.window()),
         held == null ? 0 : held.lastSeq(),
@@ -424,13 +433,13 @@ final class AgentFold {
   private void reportSealedStay() {
     Boundary sealed = sealer.sealed();
     // Once the next event is known, it says how long an off lasted.
-    long offUntilMs = log.numbers().contains(sealed.seq() + 1) ? 0 : sealed.offUntilMs();
+    long offUntilMs = log.numbers().contains(sealed.seq() + 1) ? 0 : sealer.offUntilMs();
     long untilMs = Math.max(markedEndMs(), offUntilMs);
     Event fix = checks.positionTracker.fixCarriedThrough(sealed.seq());
     Event last = fix == null ? sealed.last() : fix.stamped(sealed.seq(), fix.timeMs());
     tracks.sealed(last, trusted.promise(agent, markedEndMs(), offUntilMs), untilMs);
     checks.positionTracker.sealed(
-        sealed.seq(), markedEndMs(), Math.max(markedEndMs(), sealed.offUntilMs()));
+        sealed.seq(), markedEndMs(), Math.max(markedEndMs(), sealer.offUntilMs()));
   }
 
   void write(ByteWriter out) {

@@ -60,8 +60,7 @@ public final class AgentMonitor {
     }
     long lastBreached = breachedWindows.max();
     Event late = LateRecord.heldBy(event);
-    if (!LatePieces.isExcused(
-        event, late, RecoveredSpan.of(event), rosterHistory.service().leavesMs())) {
+    if (!LatePieces.isExcused(event, late, RecoveredSpan.of(event), rosterHistory.service())) {
       limits.accept(event);
     }
     boolean lateAction = late != null && late.type() != EventType.POSITION;

@@ -1,11 +1,15 @@
 package jigsaw.core.fold;
 
+import java.util.BitSet;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
 import jigsaw.core.rule.Promise;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Track;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDown;
+import jigsaw.core.spec.StandDowns;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each rule's {@link Track} what one agent did while it counted, in any order. */
@@ -14,13 +18,19 @@ final class AgentTracks {
   private final Track[] tracks;
   private final FlightPath path;
   private final long countsFromMs;
-  private final long leavesMs;
+  private final ServicePeriod service;
+  private final StandDowns standDowns;
+
+  /** By rule, whether it counts presence. */
+  private final BitSet presence = new BitSet();
 
   AgentTracks(Rulebook rulebook, int agent, Track[] tracks) {
     this.agent = agent;
     this.tracks = tracks;
     this.countsFromMs = rulebook.mission().countsFromMs(agent);
-    this.leavesMs = rulebook.mission().service(agent).leavesMs();
+    this.service = rulebook.mission().service(agent);
+    this.standDowns = service.standDowns();
+    rulebook.rules().forEach(rule -> presence.set(rule.index(), rule.countsPresence()));
     this.path = new FlightPath(rulebook.mission(), agent, countsFromMs, tracks);
   }
 
@@ -34,6 +44,52 @@ final class AgentTracks {
 
   /** Takes new events, with their neighbours in the log if those were folded earlier. */
   void fold(DecodedRun run, @Nullable EventView before, @Nullable EventView after) {
+    if (standDowns.isEmpty()) {
+      foldInStint(run, before, after);
+      return;
+    }
+    boolean opens = (before != null || run.first().seq() == 1) && cutBetween(before, run.first());
+    boolean closes = after != null && cutBetween(run.last(), after);
+    if (!standDowns.holds(countedMs(run.first()))) {
+      foldInStint(run, opens ? null : before, closes ? null : after);
+    } else if (counts(run.first())) {
+      for (int rule = presence.nextClearBit(0);
+          rule < tracks.length;
+          rule = presence.nextClearBit(rule + 1)) {
+        tracks[rule].fold(run, null, null);
+      }
+    }
+  }
+
+  /**
+   * If a stand-down begins or ends between two consecutive events, ends the stay of the earlier,
+   * begins that of the later, and returns true.
+   *
+   * @param earlier null if the later is the log's first
+   */
+  private boolean cutBetween(@Nullable EventView earlier, EventView later) {
+    long earlierMs = countedMs(earlier);
+    if (!standDowns.separate(earlierMs, countedMs(later))) {
+      return false;
+    }
+    if (!standDowns.holds(earlierMs) && later.timeMs() > earlierMs) {
+      // The later event proves that the agent stayed up to the stand-down, and is nowhere then.
+      Event end = Event.position(0, 0, 0).stamped(later.seq(), standDowns.nextFromMs(earlierMs));
+      foldInStint(DecodedRun.of(agent, end), earlier, null);
+    }
+    StandDown last = standDowns.overBy(later.timeMs());
+    if (last != null && !standDowns.holds(later.timeMs())) {
+      path.resume(last.untilMs(), later);
+    }
+    return true;
+  }
+
+  /** From when the event, or with none the roster, says where the agent is. */
+  private long countedMs(@Nullable EventView event) {
+    return event == null ? countsFromMs : Math.max(countsFromMs, event.timeMs());
+  }
+
+  private void foldInStint(DecodedRun run, @Nullable EventView before, @Nullable EventView after) {
     path.fold(run, before, after);
     if (counts(run.first())) {
       carryOver(before, run.first());
@@ -48,7 +104,7 @@ final class AgentTracks {
   /** Folds the stay that an early event began, if the next event proves that it counts. */
   private void carryOver(@Nullable EventView early, @Nullable EventView next) {
     if (early != null && !counts(early) && next != null && next.timeMs() > countsFromMs) {
-      Event carried = early.toEvent().carriedTo(countsFromMs);
+      Event carried = held(early);
       // It is carried as a mere position, so an early action counts for nothing.
       for (int i = 0; carried != null && i < tracks.length; i++) {
         tracks[i].fold(DecodedRun.of(agent, carried), null, next);
@@ -58,6 +114,9 @@ final class AgentTracks {
 
   /** Folds the way from a fix to a later event, across events that say nothing of the position. */
   void bridge(Event fix, EventView next) {
+    if (cutBetween(fix, next) || standDowns.holds(fix.timeMs())) {
+      return;
+    }
     path.bridge(fix, next);
     // Its action, if any, has been counted.
     Event position = Event.position(0, fix.latE7(), fix.lonE7()).stamped(fix.seq(), fix.timeMs());
@@ -68,10 +127,10 @@ final class AgentTracks {
 
   /** A marker says that no event follows this one for so long. */
   void stayed(@Nullable EventView last, Promise promise) {
-    Event held = last == null ? null : last.toEvent().carriedTo(countsFromMs);
+    Event held = held(last);
     if (held != null) {
       for (Track track : tracks) {
-        track.stayed(held, promise.endingBy(leavesMs));
+        track.stayed(held, promise.endingBy(service.stintEndMs(held.timeMs())));
       }
     }
   }
@@ -81,17 +140,26 @@ final class AgentTracks {
    */
   void sealed(@Nullable Event last, Promise promise, long untilMs) {
     stayed(last, promise);
-    path.sealed(last, Math.min(untilMs, leavesMs));
+    if (!standDowns.holds(countedMs(last))) {
+      path.sealed(last, Math.min(untilMs, service.stintEndMs(countedMs(last))));
+    }
   }
 
   /** See {@link Track#returned}. */
   void returned(@Nullable Event off, Promise promise) {
-    Event held = off == null ? null : off.carriedTo(countsFromMs);
+    Event held = held(off);
     if (held != null) {
       for (Track track : tracks) {
-        track.returned(held, promise.endingBy(leavesMs));
+        track.returned(held, promise.endingBy(service.stintEndMs(held.timeMs())));
       }
     }
+  }
+
+  /** The event as the beginning of a stay that counts, if it can be one. */
+  private @Nullable Event held(@Nullable EventView event) {
+    return event == null || standDowns.promiseEndMs(event.timeMs()) <= countedMs(event)
+        ? null
+        : event.toEvent().carriedTo(countsFromMs);
   }
 
   /** Reports the facts that could wait for the agent's coverage, or for a checkpoint. */

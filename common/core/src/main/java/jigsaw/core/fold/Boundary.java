@@ -6,6 +6,7 @@ import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.StandDowns;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,18 @@ record Boundary(@Nullable Event last, byte[] digest, @Nullable Fix anchor) {
     return last == null ? 0 : last.timeMs();
   }
 
-  long offUntilMs() {
-    return last != null && last.type() == EventType.OFF ? last.value() : 0;
+  /** When the off ends that is its last event; otherwise 0. A stand-down ends one too. */
+  long offUntilMs(StandDowns standDowns) {
+    return last != null && last.type() == EventType.OFF
+        ? Math.min(last.value(), standDowns.promiseEndMs(last.timeMs()))
+        : 0;
+  }
+
+  /** It may have been saved before the order that cuts its off short. */
+  @Nullable Fix anchor(StandDowns standDowns) {
+    return anchor == null || last == null || last.type() != EventType.OFF
+        ? anchor
+        : anchor.heldOnlyUntil(standDowns.promiseEndMs(last.timeMs()));
   }
 
   void write(ByteWriter out) {

@@ -16,6 +16,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
@@ -91,12 +92,12 @@ final class Excursions {
   }
 
   private void report(
-      EventView event, long stayedThroughMs, boolean beyond, @Nullable Breach origin) {
+      EventView event, long stayedThroughMs, boolean beyond, @Nullable Breach origin) { StandDowns standDowns = mission.service(agent).standDowns(); long throughMs = Math.min(stayedThroughMs, standDowns.nextFromMs(event.timeMs()) - 1);
     for (Rule rule : rulebook.rules()) {
       Filter filter = rule.filter();
-      if (filter.takes(event)) {
+      if (filter.takes(event) && !(standDowns.holds(event.timeMs()) && rule.countsPresence())) {
         if (beyond) {
-          report(rule, event, filter.lastsThroughMs(event, stayedThroughMs), "", origin);
+          report(rule, event, filter.lastsThroughMs(event, throughMs), "", origin);
         }
         if (filter.namesUnknownPlace(event)) {
           report(rule, event, event.timeMs(), event.site(), origin);

@@ -17,13 +17,31 @@ record FlightPath(Mission mission, int agent, long countsFromMs, Track[] tracks)
    * @param early its last event before that, if any
    */
   static Event opening(Mission mission, int agent, @Nullable EventView early) {
-    Fix start = mission.agents().get(agent).start();
-    if (early != null && early.hasFix() && (start == null || early.type() == EventType.OFF)) {
+    Fix start = mission.startingFix(agent);
+    if (early != null
+        && !isOfAnotherStint(mission, agent, early)
+        && early.hasFix()
+        && (start == null || early.type() == EventType.OFF)) {
       return early.toEvent();
     }
     return start == null
         ? Event.position(mission.countsFromMs(agent), 0, 0)
         : Event.position(start.timeMs(), start.latE7(), start.lonE7());
+  }
+
+  /** Whether the agent may have been carried since that event, which is from before it counts. */
+  static boolean isOfAnotherStint(Mission mission, int agent, EventView early) {
+    return mission
+        .service(agent)
+        .standDowns()
+        .separate(early.timeMs(), mission.countsFromMs(agent));
+  }
+
+  /** That event is the first of a stint, which began with no fix at that time. */
+  void resume(long resumedMs, EventView first) {
+    if (!mission.tolerance().isNone()) {
+      give(Event.position(0, 0, 0).stamped(first.seq(), resumedMs), null, first, true);
+    }
   }
 
   /** Takes new events, with their neighbours in the log if those were folded earlier. */
@@ -34,7 +52,11 @@ record FlightPath(Mission mission, int agent, long countsFromMs, Track[] tracks)
     if (before != null && counts(before)) {
       give(before, run, after, false);
     } else if (counts(run.first())) {
-      boolean opens = before != null || run.first().seq() == 1;
+      boolean opens =
+          before != null
+              || (run.first().seq() == 1
+                  && run.first().timeMs()
+                      <= mission.service(agent).standDowns().promiseEndMs(countsFromMs));
       give(opens ? opening(mission, agent, before) : null, run, after, opens);
     } else if (after != null && counts(after)) {
       give(opening(mission, agent, run.last()), null, after, true);

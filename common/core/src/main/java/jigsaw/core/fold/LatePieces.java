@@ -24,6 +24,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Track;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,14 @@ final class LatePieces {
    * service is checked as any other.
    */
   static boolean isExcused(
-      EventView event, @Nullable Event held, @Nullable RecoveredSpan recovered, long leavesMs) {
+      EventView event,
+      @Nullable Event held,
+      @Nullable RecoveredSpan recovered,
+      ServicePeriod service) {
+    if (held != null && held.showsService() && service.standDowns().holds(held.timeMs())) {
+      return held.type() == EventType.POSITION && !event.hasFix();
+    }
+    long leavesMs = service.leavesMs();
     return (!event.hasFix() || event.timeMs() >= leavesMs)
         && (held == null ? recovered != null : held.timeMs() < leavesMs || !held.showsService());
   }
@@ -81,6 +89,7 @@ final class LatePieces {
   /** Folds what a late record with that stamp holds. */
   void fold(Event held, long stampMs) {
     Mission mission = rulebook.mission();
+    
     if (held.timeMs() < mission.countsFromMs(agent)) {
       return;
     }
@@ -90,8 +99,8 @@ final class LatePieces {
     }
     DecodedRun run = DecodedRun.of(agent, held);
     noteFolded(run);
-    for (Track track : tracks) {
-      track.foldLate(run);
+    for (Rule rule : rulesCounting(rulebook, agent, held)) {
+      tracks[rule.index()].foldLate(run);
     }
     noteRuledOut(held, held.timeMs());
     noteUncounted(held, run);
@@ -109,11 +118,22 @@ final class LatePieces {
                       fact.rule(), fact.place(), agent, held.seq(), held.timeMs(), held.timeMs()))
           .distinct()
           .forEach(sink::doubt);
-    } else if (held.hasFix() && !held.hidesPosition() && stampMs > held.timeMs() + 1) {
+    } else if (!rulebook.mission().service(agent).standDowns().holds(held.timeMs()) && held.hasFix() && !held.hidesPosition() && stampMs > held.timeMs() + 1) {
       for (Track track : tracks) {
         track.mayHaveStayed(held, stampMs);
       }
     }
+  }
+
+  /** Takes an action that no Clear has waited for, since its agent was stood down. */
+  void noteUnawaited(Event action) {
+    noteRuledOut(action, action.timeMs());
+    announce(rulebook, agent, action, action.timeMs(), tracks, sink); }
+
+  private static List<Rule> rulesCounting(Rulebook rulebook, int agent,EventView event) {
+    return rulebook.mission().service(agent).standDowns().holds(event.timeMs())
+        ? rulebook.rules().stream().filter(rule -> !rule.countsPresence()).toList()
+        : rulebook.rules();
   }
 
   /**
@@ -170,7 +190,7 @@ final class LatePieces {
   private static List<Fact> factsOf(Rulebook rulebook, int agent, Event event) {
     DecodedRun run = DecodedRun.of(agent, event);
     List<Fact> facts = new ArrayList<>();
-    for (Rule rule : rulebook.rules()) {
+    for (Rule rule : rulesCounting(rulebook, agent, event)) {
       rule.summary()
           .newReducer(rulebook.roster().squadOf(agent), new FactsOnly(facts::add))
           .newTrack(agent)

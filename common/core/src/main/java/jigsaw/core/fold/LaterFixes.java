@@ -7,13 +7,13 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.geo.Geo;
 import jigsaw.core.log.EventView;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.verdict.Missing;
 
 /**
@@ -64,7 +64,7 @@ final class LaterFixes {
       Doubt doubt = one.doubt();
       if (doubt.throughMs() <= fix.timeMs()) {
         all.remove();
-        if (isWithinReach(doubt, fix)) {
+        if (isWithinReach(doubt, event)) {
           lifts.accept(
               new Doubt(
                   doubt.rule(),
@@ -86,7 +86,13 @@ final class LaterFixes {
   /**
    * No way leads to a fix that breaks the speed limit, so it would wrongly rule every place out.
    */
-  private boolean isWithinReach(Doubt doubt, Fix fix) {
+  private boolean isWithinReach(Doubt doubt, EventView fix) {
+    StandDowns standDowns = rulebook.mission().service(doubt.agent()).standDowns();
+    if (fix.timeMs() >= standDowns.promiseEndMs(doubt.fromMs())) {
+      // It may have been carried there.
+      return false;
+    }
+
     Fix anchor = doubt.anchor();
     if (anchor == null) {
       return true;
@@ -96,9 +102,7 @@ final class LaterFixes {
             .mission()
             .rosterHistory(doubt.agent())
             .loosestDuring(anchor.timeMs(), fix.timeMs());
-    return anchor.timeMs() <= fix.timeMs()
-        && Geo.distanceM(anchor.latE7(), anchor.lonE7(), fix.latE7(), fix.lonE7())
-            <= rulebook.reach().allowanceM(limits, fix.timeMs() - anchor.timeMs());
+    return anchor.timeMs() <= fix.timeMs() && !rulebook.reach().isTooFar(limits, anchor, fix);
   }
 
   void write(ByteWriter out) {

@@ -13,6 +13,7 @@ import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
@@ -24,6 +25,8 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.spec.Tether;
 import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.EventRange;
@@ -46,6 +49,14 @@ final class LimitsCheck {
   private final Limits latest;
   private final long amendedMs;
   private final long leavesMs;
+  private final StandDowns standDowns;
+
+  /**
+   * A fix lay within the reach of the base of that time, and so binds later ones as it does. Not
+   * saved.
+   */
+  private long reachedBaseMs;
+
   private long latestMs;
   private long latestSeq;
   private long offUntilMs;
@@ -74,9 +85,11 @@ final class LimitsCheck {
     this.mission = rulebook.mission();
     this.agent = agent;
     this.rosterHistory = mission.rosterHistory(agent);
-    this.latest = Limits.of(rosterHistory.latest());
-    this.amendedMs = rosterHistory.amendedMs();
+    List<ServicePeriod.Row> rows = rosterHistory.rows();
+    this.latest = Limits.of(rows.getLast().spec());
+    this.amendedMs = rows.size() > 1 ? rows.get(rows.size() - 2).untilMs() : 0;
     this.leavesMs = rosterHistory.service().leavesMs();
+    this.standDowns = rosterHistory.service().standDowns();
     this.listener = listener;
     this.speed = new SpeedCheck(rosterHistory, mission.positionErrorM(), bases);
   }
@@ -92,7 +105,8 @@ final class LimitsCheck {
             && run.first().timeMs() >= Math.max(latestMs, Math.max(offUntilMs, amendedMs))
             && run.last().timeMs() < leavesMs
             && latest.area() == AgentSpec.NO_AREA
-            && isWellInRange(run);
+            && isWellInRange(run)
+            && isWellInStint(run.first().timeMs());
     // With times in order and fixes that surely pass, only the actions are left to check.
     int passed = routine ? speed.passOver(run) : 0;
     if (passed > 0) {
@@ -105,6 +119,19 @@ final class LimitsCheck {
     for (int i = passed; i < run.size(); i++) {
       accept(run.get(i));
     }
+  }
+
+  /** Whether no stand-down bears on an event of that time. */
+  private boolean isWellInStint(long timeMs) {
+    return standDowns.isEmpty()
+        || (!standDowns.holds(timeMs)
+            && !standDowns.separate(latestMs, timeMs)
+            && unreachedBaseAt(timeMs) == null);
+  }
+
+  private @Nullable Fix unreachedBaseAt(long timeMs) {
+    Fix base = standDowns.anchorAt(timeMs, null);
+    return base == null || base.timeMs() == reachedBaseMs ? null : base;
   }
 
   /** Whether the whole box around the run's fixes lies within its range. */
@@ -136,10 +163,17 @@ final class LimitsCheck {
 
   /** Checks the next event of the log. */
   void accept(EventView event) {
+    if (event.timeMs() > latestMs && standDowns.separate(latestMs, event.timeMs())) {
+      speed.forget();
+      offUntilMs = 0;
+    }
     check(event, true);
     if (event.timeMs() >= latestMs) {
       latestMs = event.timeMs();
       latestSeq = event.seq();
+    }
+    if (standDowns.holds(event.timeMs())) {
+      return;
     }
     if (event.type() == EventType.EMIT) {
       countEmission(event, limitsAt(event));
@@ -181,8 +215,22 @@ final class LimitsCheck {
       report(Limit.RETIRED, event, 0);
     }
     checkClock(event);
+    if (!standDowns.isEmpty()
+        && actsWhileStoodDown(
+            rulebook,
+            agent,
+            event.type() == EventType.OTHER ? LateRecord.unwrapped(event.toEvent()) : event)) {
+      report(Limit.STOOD_DOWN, event, 0);
+    }
+    if (standDowns.holds(event.timeMs())) {
+      return;
+    }
+    // Beyond a gap, it may be of a later stint than the log before.
+    boolean sameStint = next || !standDowns.separate(latestMs, event.timeMs());
     // A blind with no fix tells of nothing that the robot did: its agent writes those by itself.
-    if (event.timeMs() < offUntilMs && (event.hasFix() || event.type() != EventType.BLIND)) {
+    if (sameStint
+        && event.timeMs() < offUntilMs
+        && (event.hasFix() || event.type() != EventType.BLIND)) {
       report(Limit.OFF, event, offSeq);
     }
     if (event.type() == EventType.COLLECT) {
@@ -191,15 +239,46 @@ final class LimitsCheck {
     if (!event.hasFix()) {
       return;
     }
-    long tooFarSeq = speed.check(event, next);
+    long tooFarSeq = sameStint ? speed.check(event, next) : SpeedCheck.NONE_TOO_FAR;
     if (tooFarSeq != SpeedCheck.NONE_TOO_FAR) {
       report(Limit.SPEED, event, tooFarSeq);
     }
+    checkBase(event, next);
     if (rulebook.reach().isOutside(spec.area(), event.latE7(), event.lonE7())) {
       report(Limit.AREA, event, 0);
     }
     if (rulebook.reach().isOutside(spec.tether(), event.latE7(), event.lonE7())) {
       report(Limit.RANGE, event, 0);
+    }
+  }
+
+  /** Whether it is an action, and its agent was stood down at its time. */
+  static boolean actsWhileStoodDown(Rulebook rulebook, int agent, EventView event) {
+    return rulebook.mission().service(agent).standDowns().holds(event.timeMs())
+        && event.timeMs() >= rulebook.mission().countsFromMs(agent)
+        && switch (event.type()) {
+          case EMIT, COLLECT -> true;
+          case OTHER ->
+              rulebook.rules().stream()
+                  .anyMatch(rule -> !rule.countsPresence() && rule.filter().takes(event));
+          case POSITION, BLIND, OFF -> false;
+        };
+  }
+
+  private void checkBase(EventView fix, boolean next) {
+    Fix base = unreachedBaseAt(fix.timeMs());
+    if (base == null) {
+      return;
+    }
+    AgentSpec spec = rosterHistory.loosestDuring(base.timeMs(), fix.timeMs());
+    double excessM =
+        Geo.distanceM(base.latE7(), base.lonE7(), fix.latE7(), fix.lonE7())
+            - base.radiusM()
+            - spec.maxSpeedMps() * (double) (fix.timeMs() - base.timeMs()) / 1000;
+    if (excessM > mission.positionErrorM()) {
+      report(Limit.RESUME_RADIUS, fix, 0);
+    } else if (excessM <= 0 && next) {
+      reachedBaseMs = base.timeMs();
     }
   }
 
@@ -237,6 +316,21 @@ final class LimitsCheck {
     if (reach.earliestMs(rosterHistory.at(event.timeMs()), null, rule, site, event.timeMs())
         == Reach.NEVER) {
       report(Limit.SENSOR_RANGE, event, 0);
+      return;
+    }
+    Fix base = standDowns.anchorAt(event.timeMs(), null);
+    if (base != null
+        && reach.earliestMs(
+                rosterHistory.loosestDuring(base.timeMs(), event.timeMs()),
+                base,
+                rule,
+                site,
+                event.timeMs())
+            == Reach.NEVER) {
+      report(Limit.SENSOR_RANGE, event, 0);
+      return;
+    }
+    if (standDowns.separate(latestMs, event.timeMs())) {
       return;
     }
     Predicate<Event> tooFar =

@@ -17,6 +17,7 @@ import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
@@ -44,6 +45,7 @@ final class OrderedChecks {
   private final LatePieces late;
   private final @Nullable Excursions excursions;
   private final long countsFromMs;
+  private final ServicePeriod service;
   private final long leavesMs;
   private final boolean lost;
   private Missing.@Nullable Cause fault;
@@ -59,8 +61,9 @@ final class OrderedChecks {
     this.late = late;
     this.excursions = Excursions.of(rulebook, agent, sink);
     this.countsFromMs = mission.countsFromMs(agent);
-    this.leavesMs = mission.service(agent).leavesMs();
-    this.lost = mission.service(agent).lost();
+    this.service = mission.service(agent);
+    this.leavesMs = service.leavesMs();
+    this.lost = service.lost();
     this.limits = new LimitsCheck(rulebook, agent, () -> source.base(agent), this::breached);
     this.positionTracker = new PositionTracker(rulebook, agent, sink);
     this.sealer = new Sealer(mission, agent, positionTracker);
@@ -146,7 +149,7 @@ final class OrderedChecks {
     reportEarlyFix(marker.lastSeq());
     Sealer.Outcome outcome = sealer.seal(marker);
     fault = outcome == Sealer.Outcome.SEALED ? null : Missing.Cause.WRONG_DIGEST;
-    noteStayAbroad(Math.max(sealer.markedEndMs(), sealer.sealed().offUntilMs()) - 1);
+    noteStayAbroad(Math.max(sealer.markedEndMs(), sealer.offUntilMs()) - 1);
     if (outcome == Sealer.Outcome.EVENTS_BEHIND_IT) {
       reportTwoAccounts(marker.window(), marker.lastSeq() + 1);
     }
@@ -208,7 +211,7 @@ final class OrderedChecks {
   }
 
   private boolean isExcused(DecodedRun run) {
-    return LatePieces.isExcused(run.first(), run.late(), run.recovered(), leavesMs);
+    return LatePieces.isExcused(run.first(), run.late(), run.recovered(), service);
   }
 
   private boolean counts(EventView event) {
@@ -226,7 +229,7 @@ final class OrderedChecks {
     if (!skipping) {
       sink.breach(breach.under(mission));
       noteOrigin(breach.under(mission), event);
-      strayCheck.breached(breach.limit(), event);
+      strayCheck.breached(breach.limit(), event); if (breach.limit() == Limit.STOOD_DOWN && service.standDowns().holds(event.timeMs())) { late.noteUnawaited(event.toEvent()); }
     }
   }
 

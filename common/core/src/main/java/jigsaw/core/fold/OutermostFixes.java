@@ -21,6 +21,8 @@ public final class OutermostFixes {
   /** Those that were outermost under an earlier roster row. The fixes between them are gone. */
   private final List<Event> ofEarlierRows = new ArrayList<>();
 
+  private long latestMs;
+
   public OutermostFixes(Mission mission, int agent) {
     countsFromMs = mission.countsFromMs(agent);
     speed = new SpeedCheck(mission.rosterHistory(agent), mission.positionErrorM(), () -> null);
@@ -38,6 +40,14 @@ public final class OutermostFixes {
 
   public void accept(Event event) {
     if (event.hasFix() && event.timeMs() >= countsFromMs) {
+      if (rows.service().standDowns().separate(latestMs, Math.max(latestMs, event.timeMs()))) {
+        speed.forget();
+        ofEarlierRows.clear();
+      }
+      latestMs = Math.max(latestMs, event.timeMs());
+      if (rows.service().standDowns().holds(event.timeMs())) {
+        return;
+      }
       speed.check(event, true);
       // A fix that was reached in good time forbids all that the earlier one does.
       ofEarlierRows.removeIf(earlier -> SpeedCheck.aheadM(rows, earlier, event) < 0);

@@ -22,6 +22,8 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.StandDown;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,7 @@ final class PositionTracker {
   private final int agent;
   private final FoldSink sink;
   private final long countsFromMs;
+  private final StandDowns standDowns;
   private final AgentDoubts doubts;
   private final MutableEvent lastFix = new MutableEvent();
   private final EarlierAnchors earlier;
@@ -75,6 +78,7 @@ final class PositionTracker {
     this.agent = agent;
     this.sink = sink;
     this.countsFromMs = rulebook.mission().countsFromMs(agent);
+    this.standDowns = rulebook.mission().service(agent).standDowns();
     this.doubts = new AgentDoubts(rulebook, agent, sink);
     this.earlier = new EarlierAnchors(rulebook.mission(), agent);
   }
@@ -86,7 +90,7 @@ final class PositionTracker {
   /** Where the agent's reach grows from. Its limits do not bind it to a fix that does not count. */
   @Nullable Fix anchor() {
     return lastFix.isEmpty() || lastFix.timeMs() < countsFromMs
-        ? rulebook.mission().agents().get(agent).start()
+        ? rulebook.mission().startingFix(agent)
         : heldUntil(unplacedSince == null ? Mission.NO_END : unplacedSince.timeMs());
   }
 
@@ -129,8 +133,11 @@ final class PositionTracker {
         : 0;
   }
 
-  private static Fix fixOf(EventView event) {
-    long offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
+  private Fix fixOf(EventView event) {
+    long offUntilMs =
+        event.type() == EventType.OFF
+            ? Math.min(event.value(), standDowns.promiseEndMs(event.timeMs()))
+            : 0;
     return new Fix(Math.max(event.timeMs(), offUntilMs), event.latE7(), event.lonE7());
   }
 
@@ -203,7 +210,9 @@ final class PositionTracker {
     long fromMs = Math.max(held.timeMs(), countsFromMs);
     long throughMs = Math.max(held.timeMs(), untilMs - 1);
     Fix anchor = held.hasFix() ? fixOf(held) : lastKnown();
-    if (!held.hasFix() && isCounted() && lastFix.timeMs() > fromMs) {
+    if (!held.hasFix() && isCounted() && standDowns.separate(fromMs, lastFix.timeMs())) {
+      anchor = null;
+    } else if (!held.hasFix() && isCounted() && lastFix.timeMs() > fromMs) {
       // It was within reach of the later fix, which is the reach from one as much earlier.
       long mirroredMs = 2 * fromMs - lastFix.timeMs();
       anchor = mirroredMs < 0 ? null : new Fix(mirroredMs, lastFix.latE7(), lastFix.lonE7());
@@ -211,7 +220,7 @@ final class PositionTracker {
       anchor = heldUntil(fromMs);
     }
     if (throughMs >= fromMs) {
-      sink.doubt(
+      Doubt doubt =
           new Doubt(
               rule.index(),
               agent,
@@ -223,7 +232,8 @@ final class PositionTracker {
               List.of(),
               place,
               true,
-              termsOf(rule, held, cause)));
+              termsOf(rule, held, cause));
+      StintDoubts.partsOf(doubt, rulebook).forEach(sink::doubt);
     }
   }
 
@@ -263,7 +273,8 @@ final class PositionTracker {
 
     // Its own doubts come before the seal that lets Clears rest on it.
     if (event.type() == EventType.OFF) {
-      offUntilMs = Math.max(offUntilMs, event.value());
+      offUntilMs =
+          Math.max(offUntilMs, Math.min(event.value(), standDowns.promiseEndMs(event.timeMs())));
     }
   }
 
@@ -371,24 +382,48 @@ final class PositionTracker {
       return;
     }
     EventView last = isCounted() ? lastFix : FlightPath.opening(mission, agent, lastFix);
+    long stintEndMs = standDowns.promiseEndMs(Math.max(last.timeMs(), countsFromMs));
+    if (untilMs < stintEndMs) {
+      reportSilenceAfter(last, untilMs, fixed);
+      return;
+    }
+    reportSilenceAfter(last, stintEndMs, false);
+    // Each later stint begins with no fix, unless a prompt first one says where it came from.
+    long fromMs = standDowns.servesFromMs(stintEndMs);
+    StandDown latest = standDowns.overBy(untilMs);
+    long toMs =
+        fixed && latest != null && isPrompt(latest.untilMs(), untilMs) ? latest.untilMs() : untilMs;
+    if (fromMs < toMs) {
+      reportNoFix(last, fromMs, toMs, false);
+    }
+  }
+
+  private boolean isPrompt(long beganMs, long fixMs) {
+    Mission mission = rulebook.mission();
+    return mission.silentFromMs(beganMs, fixMs) == Mission.NO_END
+        && mission.windowOf(fixMs) == mission.windowOf(beganMs);
+  }
+
+  private void reportSilenceAfter(EventView last, long untilMs, boolean fixed) {
+    Mission mission = rulebook.mission();
     long fromMs = mission.silentFromMs(last.timeMs(), untilMs);
     if (!last.hasFix()) {
       // It could be anywhere, unless a prompt first fix in the same window says where it came from.
-      boolean prompt =
-          fixed
-              && fromMs == Mission.NO_END
-              && mission.windowOf(untilMs) == mission.windowOf(countsFromMs);
-      fromMs = prompt ? Mission.NO_END : countsFromMs;
+      fromMs = fixed && isPrompt(countsFromMs, untilMs) ? Mission.NO_END : countsFromMs;
     }
     // A shard cuts a doubt that begins in service, but this one would seem to begin afterwards.
     long leavesMs = mission.service(agent).leavesMs();
     boolean endedWithService = last.timeMs() < leavesMs && leavesMs <= fromMs;
     if (fromMs < untilMs && last.type() != EventType.OFF && !endedWithService) {
-      Event since = last.toEvent().stamped(Math.max(1, last.seq()), fromMs);
-      for (Rule rule : rulebook.rules()) {
-        if (doubts.hides(rule, Concerns.POSITION, fromMs)) {
-          doubtPosition(rule, since, Missing.Cause.NO_FIX, untilMs, fromMs < offUntilMs);
-        }
+      reportNoFix(last, fromMs, untilMs, fromMs < offUntilMs);
+    }
+  }
+
+  private void reportNoFix(EventView last, long fromMs, long untilMs, boolean duringOff) {
+    Event since = last.toEvent().stamped(Math.max(1, last.seq()), fromMs);
+    for (Rule rule : rulebook.rules()) {
+      if (doubts.hides(rule, Concerns.POSITION, fromMs)) {
+        doubtPosition(rule, since, Missing.Cause.NO_FIX, untilMs, duringOff);
       }
     }
   }

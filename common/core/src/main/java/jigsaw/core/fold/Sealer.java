@@ -16,7 +16,9 @@ import jigsaw.core.log.EventView;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.MutableEvent;
+import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.StandDowns;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes one agent's log in order, and matches markers against it. */
@@ -26,6 +28,7 @@ final class Sealer {
 
   private final Mission mission;
   private final int agent;
+  private final StandDowns standDowns;
   private final PositionTracker positionTracker;
   private final MutableEvent latest = new MutableEvent();
 
@@ -47,6 +50,7 @@ final class Sealer {
   Sealer(Mission mission, int agent, PositionTracker positionTracker) {
     this.mission = mission;
     this.agent = agent;
+    this.standDowns = mission.service(agent).standDowns();
     this.positionTracker = positionTracker;
     this.chain = new DigestChain(mission.windowMs());
     this.markedEndMs = mission.joinsMs(agent);
@@ -67,6 +71,16 @@ final class Sealer {
 
   Boundary sealed() {
     return boundaries.getFirst();
+  }
+
+  /** The end of the sealed off, or 0. */
+  long offUntilMs() {
+    return sealed().offUntilMs(standDowns);
+  }
+
+  /** The last sealed fix. */
+  @Nullable Fix anchor() {
+    return sealed().anchor(standDowns);
   }
 
   /**

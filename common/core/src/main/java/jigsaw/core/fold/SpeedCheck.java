@@ -88,6 +88,14 @@ final class SpeedCheck {
     return pivotMs + fixes.prefetch();
   }
 
+  /** No fix so far binds a later one. */
+  void forget() {
+    fixes.keep(0, 0);
+    countAtPivot = 0;
+    countThinned = 0;
+    pivotExcessM = Double.POSITIVE_INFINITY;
+  }
+
   List<Event> fixes() {
     return IntStream.range(0, fixes.count()).mapToObj(fixes::get).toList();
   }

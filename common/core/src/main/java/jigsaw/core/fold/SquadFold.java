@@ -220,7 +220,7 @@ public final class SquadFold {
       agent.reportIfOverdue(dueMs);
       ServicePeriod service = mission.service(roster.members(squad).get(slot));
       if (!service.lost() && !service.isOverBy(agent.markedEndMs())) {
-        sealedMs = Math.min(sealedMs, agent.markedEndMs());
+        sealedMs = Math.min(sealedMs, agent.owesFromMs());
       }
     }
     // Nothing is dropped while the past is folded for an added zone, or a total that is half

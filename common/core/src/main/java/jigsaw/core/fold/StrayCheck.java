@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
 import jigsaw.core.log.Marker;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.verdict.Limit;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +50,8 @@ final class StrayCheck {
     }
     boolean strays =
         switch (limit) {
-          case AREA, RANGE, SENSOR_RANGE, KIND, OFF -> true;
-          case CLOCK, TWO_ACCOUNTS, RETIRED -> false;
+          case AREA, RANGE, SENSOR_RANGE, KIND, OFF, RESUME_RADIUS -> true;
+          case CLOCK, TWO_ACCOUNTS, RETIRED, STOOD_DOWN -> false;
           case MAX_EMIT ->
               rulebook.mission().rosterHistory(agent).at(event.timeMs()).maxEmit() == 0;
           case SPEED -> suspects.size() >= MOST_SUSPECTS || isBeyondReach(event);
@@ -69,7 +69,12 @@ final class StrayCheck {
    * not speak for a fix that was too fast for them.
    */
   void inspect(EventView event) {
-    Event from = event.seq() == rangeLastSeq + 1 ? rangeFix : null;
+    Event from =
+        event.seq() == rangeLastSeq + 1
+                && rangeFix != null
+                && !standDowns().separate(rangeFix.timeMs(), event.timeMs())
+            ? rangeFix
+            : null;
     rangeLastSeq = event.seq();
     rangeFix = from == null && event.hasFix() ? event.toEvent() : from;
     if (from != null
@@ -98,7 +103,7 @@ final class StrayCheck {
   void await(Iterable<Marker> waiting) {
     Boundary sealed = sealer.sealed();
     for (Marker marker : waiting) {
-      if (rulebook.mission().endOf(marker.window()) > sealed.offUntilMs()) {
+      if (rulebook.mission().endOf(marker.window()) > sealer.offUntilMs()) {
         return;
       }
       if (marker.lastSeq() > sealed.seq()) {
@@ -124,15 +129,18 @@ final class StrayCheck {
   }
 
   private boolean isBeyondReach(EventView fix) {
-    return !isAfterTheMission(fix) && isBeyondReach(fix, sealer.sealed().anchor());
+    return !isAfterTheMission(fix) && isBeyondReach(fix, sealer.anchor());
   }
 
-  private boolean isBeyondReach(EventView fix, @Nullable Fix anchor) {
+  private boolean isBeyondReach(EventView fix, @Nullable Fix lastFix) {
+    Fix anchor = standDowns().anchorAt(fix.timeMs(), lastFix);
     AgentSpec spec =
         rulebook.mission().rosterHistory(agent).loosestSince(sealer.markedEndMs(), anchor);
-    return anchor != null
-        && Geo.distanceM(anchor.latE7(), anchor.lonE7(), fix.latE7(), fix.lonE7())
-            > rulebook.reach().allowanceM(spec, Math.abs(fix.timeMs() - anchor.timeMs()));
+    return anchor != null && rulebook.reach().isTooFar(spec, anchor, fix);
+  }
+
+  private StandDowns standDowns() {
+    return rulebook.mission().service(agent).standDowns();
   }
 
   void write(ByteWriter out) {

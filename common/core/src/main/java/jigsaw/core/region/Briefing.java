@@ -34,8 +34,7 @@ public final class Briefing {
     alone = rosterOf(whole, agent);
     int own = alone.agents().size() - 1;
     List<Shape> areas = alone.areas().stream().map(area -> new Shape(area.shape())).toList();
-    alone.service(own).earlierRows().forEach(row -> add(row.spec(), row.untilMs(), areas));
-    add(alone.agents().get(own), Mission.NO_END, areas);
+    alone.rosterHistory(own).rows().forEach(row -> add(row.spec(), row.untilMs(), areas));
   }
 
   /** The robot's log is the last of its roster, after those that bore its name before. */

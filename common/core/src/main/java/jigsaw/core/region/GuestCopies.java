@@ -1,6 +1,7 @@
 package jigsaw.core.region;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,8 @@ import jigsaw.core.spec.Revocation;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDown;
+import jigsaw.core.spec.StandDowns;
 
 /** A slice's roster, while its guests from one region are brought into line with a statement. */
 final class GuestCopies {
@@ -200,9 +203,9 @@ final class GuestCopies {
             .sorted()
             .toArray();
     List<ServicePeriod.Row> rows = new ArrayList<>();
-    AgentSpec row = one.at(Long.MIN_VALUE);
+    AgentSpec row = one.statedAt(Long.MIN_VALUE).spec();
     for (long fromMs : changesMs) {
-      AgentSpec next = wider(one.at(fromMs), other.at(fromMs));
+      AgentSpec next = wider(one.statedAt(fromMs).spec(), other.statedAt(fromMs).spec());
       if (!next.equals(row)) {
         rows.add(new ServicePeriod.Row(row, fromMs));
         row = next;
@@ -216,7 +219,29 @@ final class GuestCopies {
             service.leavesMs(),
             service.lost(),
             service.earlierLog(),
-            List.copyOf(rows)));
+            List.copyOf(rows),
+            wider(service.standDowns(), other.service().standDowns())));
+  }
+
+  private static StandDowns wider(StandDowns one, StandDowns other) {
+    int shared = one.sharedWith(other);
+    List<StandDown> rest =
+        Stream.concat(one.all().stream().skip(shared), other.all().stream().skip(shared))
+            .sorted(Comparator.comparingLong(StandDown::untilMs))
+            .toList();
+    if (rest.size() == 2
+        && rest.getFirst().fromMs() == rest.getLast().fromMs()
+        && !rest.getLast().isResumed()) {
+      return one.continued(shared, List.of(rest.getFirst()));
+    }
+    // They differ by more than a resume. So it may serve throughout, and be anywhere at each one.
+    return one.continued(
+        shared,
+        rest.stream()
+            .filter(StandDown::isResumed)
+            .map(each -> new StandDown(each.untilMs(), each.untilMs(), null))
+            .distinct()
+            .toList());
   }
 
   private static AgentSpec wider(AgentSpec one, AgentSpec other) {

@@ -52,9 +52,8 @@ public final class Holders {
     String home = part.homes().own();
     List<AgentSpec> agents = new ArrayList<>(known.agents());
     for (int agent = 0; agent < part.agents().size(); agent++) {
-      Stream.concat(
-              part.service(agent).earlierRows().stream().map(ServicePeriod.Row::spec),
-              Stream.of(part.agents().get(agent)))
+      part.rosterHistory(agent).rows().stream()
+          .map(ServicePeriod.Row::spec)
           .map(
               row ->
                   row.area() == AgentSpec.NO_AREA

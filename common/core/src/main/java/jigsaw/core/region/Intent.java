@@ -14,6 +14,7 @@ import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.Span;
+import jigsaw.core.spec.StandDown;
 
 /**
  * What an order or a plan would change that other regions must hear of beforehand: the logs whose
@@ -84,10 +85,16 @@ public record Intent(String id, long fromMs, Mission items) {
     if (was.equals(is)) {
       return Mission.NO_END;
     }
+    // Even at its old base, a resumed agent reaches what it did not while it was stood down.
+    long resumedMs =
+        is.service().standDowns().all().stream()
+            .filter(one -> !was.service().standDowns().all().contains(one))
+            .mapToLong(StandDown::untilMs)
+            .reduce(Mission.NO_END, Math::min);
     return Stream.concat(was.service().earlierRows().stream(), is.service().earlierRows().stream())
         .mapToLong(ServicePeriod.Row::untilMs)
         .filter(fromMs -> !covers(was.at(fromMs), is.at(fromMs)))
-        .reduce(Mission.NO_END, Math::min);
+        .reduce(resumedMs, Math::min);
   }
 
   /** Plans come after all else in a rule's list, so a later version may give them other indexes. */

@@ -3,8 +3,10 @@ package jigsaw.core.region;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import jigsaw.core.geo.Places;
 import jigsaw.core.geo.Shape;
+import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -17,7 +19,8 @@ public final class PlacesInBounds {
   public static List<BitSet> of(Mission mission, Predicate<AgentSpec> chosen) {
     List<Shape> areas = mission.areas().stream().map(area -> new Shape(area.shape())).toList();
     List<AgentBound> bounds =
-        mission.agents().stream()
+        IntStream.range(0, mission.agents().size())
+            .mapToObj(agent -> mission.rosterHistory(agent).at(Event.MAX_TIME_MS))
             .filter(chosen)
             .filter(AgentSpec::isBounded)
             .map(row -> AgentBound.of(row, mission, areas))

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import jigsaw.core.geo.Box;
 import jigsaw.core.geo.Places;
 import jigsaw.core.geo.Shape;
@@ -50,9 +49,8 @@ public final class Sharing {
     for (int agent = 0; agent < mission.agents().size(); agent++) {
       String home = mission.homeOfAgent(agent);
       ofAgent.add(
-          Stream.concat(
-                  mission.service(agent).earlierRows().stream().map(ServicePeriod.Row::spec),
-                  Stream.of(mission.agents().get(agent)))
+          mission.rosterHistory(agent).rows().stream()
+              .map(ServicePeriod.Row::spec)
               .map(row -> new HomeBound(home, AgentBound.of(row, mission, areas)))
               .map(bound -> known.computeIfAbsent(bound, this::share))
               .reduce(Sharing::union)

@@ -8,6 +8,8 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDown;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +49,12 @@ public record Coverage(
   private static final int UNUSUAL = 4;
   private static final int FAULTY = 8;
   private static final int AMENDED = 16;
+  private static final int WITH_RADIUS = 32;
 
   /** What is known of an agent from the roster alone. */
   public static Coverage initial(Mission mission, int agent) {
     long startMs = mission.joinsMs(agent);
-    Fix start = mission.agents().get(agent).start();
+    Fix start = mission.startingFix(agent);
     // With nothing sealed, there is no past that any place could be owed.
     return new Coverage(
         agent,
@@ -111,6 +114,58 @@ public record Coverage(
     return !service.lost() && !service.isOverBy(markedEndMs);
   }
 
+  /** The end of its last marker, or of the stand-down for which it owes none. */
+  public long owesFromMs(Mission mission) {
+    StandDown reached = reachedStandDown(mission);
+    return reached == null ? markedEndMs : reached.untilMs();
+  }
+
+  /**
+   * A fold's entry with what the orders add. A log that is sealed up to a stand-down counts as
+   * sealed through it.
+   */
+  public Coverage withOrders(Mission mission) {
+    StandDowns standDowns = mission.service(agent).standDowns();
+    if (standDowns.isEmpty()) {
+      return this;
+    }
+    StandDown reached = reachedStandDown(mission);
+    if (reached == null) {
+      return moved(markedEndMs, offUntilMs, standDowns.anchorAt(markedEndMs, anchor));
+    }
+    // Until it is resumed it reaches nothing, and its anchor only says where it was last known.
+    StandDown last = standDowns.overBy(markedEndMs);
+    Fix lastKnown = last == null ? anchor : standDowns.anchorAt(last.untilMs(), anchor);
+    return moved(markedEndMs, reached.untilMs(), reached.isResumed() ? reached.base() : lastKnown);
+  }
+
+  /** What it owes from after the first stint that it has not sealed, if it serves again. */
+  public @Nullable Coverage ofNextStint(Mission mission) {
+    StandDown next = mission.service(agent).standDowns().after(sealedThroughMs());
+    return next == null || !next.isResumed() ? null : moved(next.untilMs(), 0, next.base());
+  }
+
+  private @Nullable StandDown reachedStandDown(Mission mission) {
+    StandDowns standDowns = mission.service(agent).standDowns();
+    return standDowns.at(Math.min(sealedThroughMs(), standDowns.promiseEndMs(markedEndMs)));
+  }
+
+  private Coverage moved(long newMarkedEndMs, long newOffUntilMs, @Nullable Fix newAnchor) {
+    return new Coverage(
+        agent,
+        newMarkedEndMs,
+        newOffUntilMs,
+        sealedSeq,
+        newAnchor,
+        received,
+        heldEndMs,
+        heldSeq,
+        strayedSeq,
+        fault,
+        changeNumber,
+        pastChangeNumber);
+  }
+
   /** Whether it seals windows of a mission version that its replica did not know. */
   public boolean outrunsItsChangeNumber(Mission mission) {
     return changeNumber < mission.changeNumber()
@@ -155,7 +210,7 @@ public record Coverage(
             markedEndMs,
             offUntilMs,
             sealedSeq,
-            new Fix(timeMs, anchor.latE7(), anchor.lonE7()),
+            anchor.heldOnlyUntil(timeMs),
             received,
             heldEndMs,
             heldSeq,
@@ -210,7 +265,8 @@ public record Coverage(
             | (received.isEmpty() ? 0 : RECEIVED)
             | (unusual ? UNUSUAL : 0)
             | (fault != null ? FAULTY : 0)
-            | (changeNumber > 0 ? AMENDED : 0));
+            | (changeNumber > 0 ? AMENDED : 0)
+            | (anchor != null && anchor.radiusM() > 0 ? WITH_RADIUS : 0));
     columns.source.write(agent, out);
     columns.second.write(markedEndMs / 1000, out);
     columns.seq.write(sealedSeq, out);
@@ -218,6 +274,9 @@ public record Coverage(
       out.signed(anchor.timeMs() - markedEndMs);
       columns.lat.write(Integer.toUnsignedLong(anchor.latE7()), out);
       columns.lon.write(Integer.toUnsignedLong(anchor.lonE7()), out);
+      if (anchor.radiusM() > 0) {
+        out.varint(anchor.radiusM());
+      }
     }
     if (!received.isEmpty()) {
       received.write(out);
@@ -245,7 +304,10 @@ public record Coverage(
     Fix anchor =
         (parts & ANCHORED) != 0
             ? new Fix(
-                markedEndMs + in.signed(), (int) columns.lat.read(in), (int) columns.lon.read(in))
+                markedEndMs + in.signed(),
+                (int) columns.lat.read(in),
+                (int) columns.lon.read(in),
+                (parts & WITH_RADIUS) != 0 ? in.index() : 0)
             : null;
     RangeSet received = (parts & RECEIVED) != 0 ? RangeSet.read(in) : new RangeSet();
     boolean unusual = (parts & UNUSUAL) != 0;

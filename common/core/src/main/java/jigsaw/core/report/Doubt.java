@@ -116,6 +116,27 @@ public record Doubt(
         terms);
   }
 
+  /** The part in that span, which spreads from another anchor. */
+  public Doubt part(
+      long newFromMs,
+      long newThroughMs,
+      @Nullable Fix newAnchor,
+      List<Fix> newEarlierAnchors,
+      boolean isLate) {
+    return new Doubt(
+        rule,
+        agent,
+        seq,
+        cause,
+        newFromMs,
+        newThroughMs,
+        newAnchor,
+        newEarlierAnchors,
+        place,
+        isLate,
+        terms);
+  }
+
   public Doubt through(long newThroughMs, DoubtTerms newTerms) {
     return new Doubt(
         rule,

@@ -38,10 +38,12 @@ public record Outline(
       ServicePeriod service = mission.service(agent.agent());
       pastChangeNumber = Math.min(pastChangeNumber, agent.pastChangeNumber());
       if (agent.isAwaited(mission)) {
-        markedMs = Math.min(markedMs, agent.markedEndMs());
+        markedMs = Math.min(markedMs, agent.owesFromMs(mission));
       }
-      if (!service.isOverBy(agent.markedEndMs())) {
-        Fix anchor = agent.anchor();
+      Coverage first =
+          service.isOverBy(agent.owesFromMs(mission)) ? null : agent.withOrders(mission);
+      for (Coverage stint = first; stint != null; stint = stint.ofNextStint(mission)) {
+        Fix anchor = stint.anchor();
         Box box = anchor == null ? Box.EVERYWHERE : stepAround(anchor);
         anchors = anchors == null ? box : anchors.union(box);
         anchoredMs = Math.min(anchoredMs, anchor == null ? markedMs : anchor.timeMs());
@@ -58,9 +60,17 @@ public record Outline(
   }
 
   private static Box stepAround(Fix fix) {
-    double south = Math.floor(fix.latE7() / STEP) * STEP;
-    double west = Math.floor(fix.lonE7() / STEP) * STEP;
-    return new Box(south, south + STEP, west, west + STEP);
+    Box box = new Box(fix.latE7(), fix.latE7(), fix.lonE7(), fix.lonE7());
+    box = fix.radiusM() > 0 ? box.grown(fix.radiusM()) : box;
+    return new Box(
+        stepBelow(box.south()),
+        stepBelow(box.north()) + STEP,
+        stepBelow(box.west()),
+        stepBelow(box.east()) + STEP);
+  }
+
+  private static double stepBelow(double units) {
+    return Math.floor(units / STEP) * STEP;
   }
 
   public void write(ByteWriter out) {

@@ -205,7 +205,8 @@ public final class Truncator {
    */
   private boolean lookAhead() {
     // No window waits for an agent that leaves, so an early date does not show that it was judged.
-    long judgedSeq = mission.service(sealed.agent()).leaves() ? unneededSeq() : sealed.sealedSeq();
+    long judgedSeq =
+        mission.service(sealed.agent()).isEverExcused() ? unneededSeq() : sealed.sealedSeq();
     long lastSeq = Math.min(judgedSeq, Math.max(seq, reached.lastSeq() + LOOK_AHEAD_EVENTS));
     boolean fixed = false;
     for (long next = reached.lastSeq() + 1; next <= lastSeq; next++) {

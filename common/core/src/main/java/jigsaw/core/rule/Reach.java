@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import jigsaw.core.geo.Box;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.geo.Shape;
+import jigsaw.core.log.EventView;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
@@ -60,7 +61,7 @@ public final class Reach {
     Tether tether = agent.tether();
     if (tether == null
         || (anchor != null
-            && (radiusM(agent, byMs - anchor.timeMs()) < tether.rangeM()
+            && (radiusM(agent, anchor, byMs) < tether.rangeM()
                 || isOutside(tether, anchor.latE7(), anchor.lonE7())))) {
       return box(agent, anchor, byMs);
     }
@@ -112,7 +113,10 @@ public final class Reach {
       distanceM = Math.max(distanceM, directM - rule.rangeM(agent) * OUTWARD_FACTOR);
     }
     double travelM =
-        (distanceM - OUTWARD_M) / OUTWARD_FACTOR - errorM(agent.maxSpeedMps()) - rangeM;
+        (distanceM - OUTWARD_M) / OUTWARD_FACTOR
+            - errorM(agent.maxSpeedMps())
+            - rangeM
+            - anchor.radiusM();
     if (travelM <= 0) {
       return 0;
     }
@@ -145,7 +149,18 @@ public final class Reach {
     return agent.maxSpeedMps() * (double) apartMs / 1000 + mission.positionErrorM();
   }
 
-  /** How far from its anchor the agent can be so much later. */
+  /** Whether the agent cannot have been both at the anchor and at that fix. */
+  public boolean isTooFar(AgentSpec agent, Fix anchor, EventView fix) {
+    return Geo.distanceM(anchor.latE7(), anchor.lonE7(), fix.latE7(), fix.lonE7())
+        > anchor.radiusM() + allowanceM(agent, Math.abs(fix.timeMs() - anchor.timeMs()));
+  }
+
+  /** How far from the anchor the agent can be by that time. */
+  public double radiusM(AgentSpec agent, Fix anchor, long byMs) {
+    return anchor.radiusM() + radiusM(agent, byMs - anchor.timeMs());
+  }
+
+  /** How far from a fix the agent can be so much later. */
   public double radiusM(AgentSpec agent, long sinceMs) {
     return agent.maxSpeedMps() * (double) Math.max(0, sinceMs) / 1000 + errorM(agent.maxSpeedMps());
   }
@@ -163,7 +178,7 @@ public final class Reach {
   }
 
   private Box box(AgentSpec agent, Fix anchor, double rangeM, long byMs) {
-    double radiusM = radiusM(agent, byMs - anchor.timeMs()) + rangeM;
+    double radiusM = radiusM(agent, anchor, byMs) + rangeM;
     return Box.around(anchor.latE7(), anchor.lonE7(), radiusM * OUTWARD_FACTOR + OUTWARD_M);
   }
 

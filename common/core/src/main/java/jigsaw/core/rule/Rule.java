@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.geo.Places;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -143,6 +144,13 @@ public final class Rule {
    */
   public long lastCloseMs(long pieceMs) {
     return lastAffectedMs(pieceMs + lookbackMs() - withinMs);
+  }
+
+  /**
+   * Whether its only pieces are agents' being there, of which one that is stood down makes none.
+   */
+  public boolean countsPresence() {
+    return filter.reads().equals(Concerns.POSITION);
   }
 
   /** Whether an agent with these limits can make a piece at all. */

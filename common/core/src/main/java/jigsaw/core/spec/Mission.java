@@ -1,8 +1,12 @@
 package jigsaw.core.spec;
 
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A mission, with every rule, place and agent that it has ever had. Everywhere else an agent, a
@@ -181,6 +185,34 @@ public record Mission(
   /** Nothing that the agent did before this time happened, as far as the mission goes. */
   public long countsFromMs(int agent) {
     return Math.max(startsMs, service(agent).joinsMs());
+  }
+
+  /** Whether the roster says that it is stood down from the start. */
+  public boolean isStored(int agent) {
+    return service(agent).standDowns().holds(0);
+  }
+
+  /** For a mission as files state it: these agents are stored, and no others. */
+  public Mission withStored(IntPredicate stored) {
+    Map<Integer, ServicePeriod> services =
+        IntStream.range(0, agents.size())
+            .filter(stored)
+            .boxed()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    agent -> agent, _ -> ServicePeriod.WHOLE.with(StandDowns.STORED)));
+    return withContent(
+        agents,
+        areas,
+        rules,
+        new MissionHistory(history.changesFromMs(), services, history.revocations()));
+  }
+
+  /** Its roster position, unless it is stood down before it serves from there. */
+  public @Nullable Fix startingFix(int agent) {
+    return service(agent).standDowns().nextFromMs(-1) <= countsFromMs(agent)
+        ? null
+        : agents.get(agent).start();
   }
 
   /** The end of the last window that a revoked key of the agent can seal, or {@link #NO_END}. */

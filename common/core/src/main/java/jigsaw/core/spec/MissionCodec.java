@@ -25,6 +25,10 @@ public final class MissionCodec {
   /** Stands where a row's area would, and puts its range first. Other rows keep their bytes. */
   private static final int HAS_TETHER = -2;
 
+  // The flags of a service.
+  private static final int LOST = 1;
+  private static final int STOOD_DOWN = 2;
+
   private MissionCodec() {}
 
   public static byte[] encode(Mission mission) {
@@ -42,7 +46,8 @@ public final class MissionCodec {
         .list(mission.history().changesFromMs(), (fromMs, to) -> to.varint(fromMs))
         .list(
             new TreeMap<>(mission.history().services()).entrySet(),
-            (entry, to) -> writeService(entry.getValue(), to.varint(entry.getKey())));
+            (entry, to) ->
+                writeService(entry.getValue(), ServicePeriod.WHOLE, to.varint(entry.getKey())));
     Tolerance tolerance = mission.tolerance();
     Map<Integer, Revocation> revocations = mission.history().revocations();
     boolean homes =
@@ -147,23 +152,36 @@ public final class MissionCodec {
     }
   }
 
-  static void writeService(ServicePeriod service, ByteWriter out) {
+  /** {@code known} is what the reader has of the same agent. */
+  static void writeService(ServicePeriod service, ServicePeriod known, ByteWriter out) {
     out.varint(service.joinsMs()).varint(service.leavesMs());
-    out.bool(service.lost()).signed(service.earlierLog());
+    boolean stoodDown = !service.standDowns().isEmpty();
+    out.u8((service.lost() ? LOST : 0) | (stoodDown ? STOOD_DOWN : 0)).signed(service.earlierLog());
     out.list(service.earlierRows(), (row, to) -> writeAgent(row.spec(), to.varint(row.untilMs())));
+    if (stoodDown) {
+      service.standDowns().write(known.standDowns(), out);
+    }
   }
 
   private static Map<Integer, ServicePeriod> readServices(ByteReader in) {
     Map<Integer, ServicePeriod> services = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      services.put(in.index(), readService(in));
+      services.put(in.index(), readService(ServicePeriod.WHOLE, in));
     }
     return Map.copyOf(services);
   }
 
-  static ServicePeriod readService(ByteReader in) {
+  static ServicePeriod readService(ServicePeriod known, ByteReader in) {
+    long joinsMs = in.varint();
+    long leavesMs = in.varint();
+    int flags = in.index((LOST | STOOD_DOWN) + 1);
     return new ServicePeriod(
-        in.varint(), in.varint(), in.bool(), (int) in.signed(), in.list(MissionCodec::readRow));
+        joinsMs,
+        leavesMs,
+        (flags & LOST) != 0,
+        (int) in.signed(),
+        in.list(MissionCodec::readRow),
+        (flags & STOOD_DOWN) != 0 ? StandDowns.read(known.standDowns(), in) : StandDowns.NONE);
   }
 
   private static ServicePeriod.Row readRow(ByteReader in) {

@@ -36,7 +36,8 @@ public final class MissionDelta {
         is.services(),
         out,
         (agent, to) -> to.varint(agent),
-        (entry, to) -> MissionCodec.writeService(entry.getValue(), to));
+        (entry, to) ->
+            MissionCodec.writeService(entry.getValue(), before.service(entry.getKey()), to));
     Deltas.writeMap(
         was.revocations(),
         is.revocations(),
@@ -68,7 +69,10 @@ public final class MissionDelta {
             Deltas.readList(was.changesFromMs(), in, ByteReader::varint),
             Map.copyOf(
                 Deltas.readMap(
-                    was.services(), in, ByteReader::index, _ -> MissionCodec.readService(in))),
+                    was.services(),
+                    in,
+                    ByteReader::index,
+                    agent -> MissionCodec.readService(before.service(agent), in))),
             Map.copyOf(
                 Deltas.readMap(
                     was.revocations(), in, ByteReader::index, _ -> Revocation.read(in)))));

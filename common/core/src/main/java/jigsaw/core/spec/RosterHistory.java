@@ -1,5 +1,7 @@
 package jigsaw.core.spec;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +19,39 @@ public record RosterHistory(AgentSpec latest, ServicePeriod service) {
   }
 
   public AgentSpec at(long timeMs) {
-    return service.earlierRows().isEmpty() ? latest : rowAt(timeMs).spec();
+    return hasOneRow() ? latest : rowAt(timeMs).spec();
   }
 
+  /** The row in force then. Its range is measured from where the agent last resumed. */
   public ServicePeriod.Row rowAt(long timeMs) {
+    ServicePeriod.Row stated = statedAt(timeMs);
+    Tether tether = stated.spec().tether();
+    StandDowns standDowns = service.standDowns();
+    if (tether == null || standDowns.isEmpty()) {
+      return stated;
+    }
+    StandDown last = standDowns.overBy(timeMs);
+    return new ServicePeriod.Row(
+        last == null ? stated.spec() : stated.spec().withTether(tether.around(last.base())),
+        Math.min(stated.untilMs(), standDowns.servesFromMs(standDowns.promiseEndMs(timeMs))));
+  }
+
+  /** Every row that {@link #rowAt} gives, in order. */
+  public List<ServicePeriod.Row> rows() {
+    List<ServicePeriod.Row> rows = new ArrayList<>(List.of(rowAt(Long.MIN_VALUE)));
+    while (rows.getLast().untilMs() < Mission.NO_END) {
+      rows.add(rowAt(rows.getLast().untilMs()));
+    }
+    return rows;
+  }
+
+  private boolean hasOneRow() {
+    return service.earlierRows().isEmpty()
+        && (latest.tether() == null || service.standDowns().isEmpty());
+  }
+
+  /** The row as a roster states it. */
+  public ServicePeriod.Row statedAt(long timeMs) {
     for (ServicePeriod.Row row : service.earlierRows()) {
       if (timeMs < row.untilMs()) {
         return row;
@@ -39,8 +70,15 @@ public record RosterHistory(AgentSpec latest, ServicePeriod service) {
     return loosestSince(anchor == null ? timeMs : Math.min(timeMs, anchor.timeMs()));
   }
 
+  /** The same, up to the end of that time's stint. */
+  public AgentSpec loosestInStint(long timeMs, @Nullable Fix anchor) {
+    return loosestDuring(
+        anchor == null ? timeMs : Math.min(timeMs, anchor.timeMs()),
+        service.standDowns().nextFromMs(timeMs) - 1);
+  }
+
   public AgentSpec loosestDuring(long fromMs, long throughMs) {
-    if (service.earlierRows().isEmpty()) {
+    if (hasOneRow()) {
       return latest;
     }
     ServicePeriod.Row row = rowAt(fromMs);

@@ -15,7 +15,12 @@ import java.util.stream.Stream;
  * @param earlierRows oldest first
  */
 public record ServicePeriod(
-    long joinsMs, long leavesMs, boolean lost, int earlierLog, List<Row> earlierRows) {
+    long joinsMs,
+    long leavesMs,
+    boolean lost,
+    int earlierLog,
+    List<Row> earlierRows,
+    StandDowns standDowns) {
   public static final int FIRST_LOG = -1;
   public static final ServicePeriod WHOLE = joining(0, FIRST_LOG);
 
@@ -23,7 +28,8 @@ public record ServicePeriod(
   public record Row(AgentSpec spec, long untilMs) {}
 
   public static ServicePeriod joining(long joinsMs, int earlierLog) {
-    return new ServicePeriod(joinsMs, Mission.NO_END, false, earlierLog, List.of());
+    return new ServicePeriod(
+        joinsMs, Mission.NO_END, false, earlierLog, List.of(), StandDowns.NONE);
   }
 
   public boolean leaves() {
@@ -35,23 +41,37 @@ public record ServicePeriod(
     return timeMs >= leavesMs;
   }
 
+  /** When the stint ends that holds that time, or is the next after it. */
+  public long stintEndMs(long timeMs) {
+    return Math.min(leavesMs, standDowns.nextFromMs(timeMs));
+  }
+
+  /** Whether some windows are decided without its markers. */
+  public boolean isEverExcused() {
+    return leaves() || !standDowns.isEmpty();
+  }
+
+  public ServicePeriod with(StandDowns newStandDowns) {
+    return new ServicePeriod(joinsMs, leavesMs, lost, earlierLog, earlierRows, newStandDowns);
+  }
+
   public ServicePeriod leaving(long atMs, boolean asLost) {
-    return new ServicePeriod(joinsMs, atMs, asLost, earlierLog, earlierRows);
+    return new ServicePeriod(joinsMs, atMs, asLost, earlierLog, earlierRows, standDowns);
   }
 
   /** For another roster, in which its earlier log has this index. */
   public ServicePeriod following(int log) {
-    return new ServicePeriod(joinsMs, leavesMs, lost, log, earlierRows);
+    return new ServicePeriod(joinsMs, leavesMs, lost, log, earlierRows, standDowns);
   }
 
   public ServicePeriod withRows(UnaryOperator<AgentSpec> change) {
     List<Row> rows =
         earlierRows.stream().map(row -> new Row(change.apply(row.spec), row.untilMs)).toList();
-    return new ServicePeriod(joinsMs, leavesMs, lost, earlierLog, rows);
+    return new ServicePeriod(joinsMs, leavesMs, lost, earlierLog, rows, standDowns);
   }
 
   public ServicePeriod after(Row replaced) {
     List<Row> rows = Stream.concat(earlierRows.stream(), Stream.of(replaced)).toList();
-    return new ServicePeriod(joinsMs, leavesMs, lost, earlierLog, rows);
+    return new ServicePeriod(joinsMs, leavesMs, lost, earlierLog, rows, standDowns);
   }
 }

@@ -2,6 +2,7 @@ package jigsaw.core.spec;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A roster's range: the agent never goes further than this from its base. */
 public record Tether(int baseLatE7, int baseLonE7, double rangeM) {
@@ -11,6 +12,11 @@ public record Tether(int baseLatE7, int baseLonE7, double rangeM) {
 
   static Tether read(ByteReader in) {
     return new Tether((int) in.signed(), (int) in.signed(), in.float64());
+  }
+
+  /** The same range from a base that is known only within its radius; none if it is not known. */
+  @Nullable Tether around(@Nullable Fix base) {
+    return base == null ? null : new Tether(base.latE7(), base.lonE7(), rangeM + base.radiusM());
   }
 
   boolean sharesBaseWith(Tether other) {

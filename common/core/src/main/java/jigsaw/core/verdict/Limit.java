@@ -12,5 +12,9 @@ public enum Limit {
   OFF,
   /** It acted after the time from which an operator had stated that it could do nothing more. */
   RETIRED,
-  RANGE
+  RANGE,
+  /** It acted while it was stood down. */
+  STOOD_DOWN,
+  /** It cannot have been within the radius in which it was said to resume. */
+  RESUME_RADIUS
 }

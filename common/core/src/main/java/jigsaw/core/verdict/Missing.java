@@ -61,7 +61,17 @@ public record Missing(
     /**
      * The time of the agent's region was too far from that of the place's to tell when it acted.
      */
-    REGION_CLOCK
+    REGION_CLOCK,
+    /**
+     * It was stood down before this was sealed. That is still awaited, but holds up no later
+     * window.
+     */
+    STOOD_DOWN;
+
+    /** Whether a settled window that lacks it is decided again, should it arrive. */
+    public boolean mayTurnUp() {
+      return this == DECLARED_LOST || this == STOOD_DOWN;
+    }
   }
 
   public Missing until(long newUntilMs) {

@@ -169,6 +169,17 @@ public record Verdict(
         awaits);
   }
 
+  /**
+   * The evidence as readers are told it. A window that waits for an agent which has been stood down
+   * is settled, so that later ones can be, but nothing of it is lost.
+   */
+  public Evidence shownEvidence() {
+    return evidence == Evidence.LOST
+            && missing.stream().anyMatch(gap -> gap.cause() == Missing.Cause.STOOD_DOWN)
+        ? Evidence.INCOMPLETE
+        : evidence;
+  }
+
   public boolean settled() {
     return evidence != Evidence.INCOMPLETE;
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import jigsaw.core.rule.RuleSyntax;
 import jigsaw.core.rule.RuleType;
@@ -110,10 +111,12 @@ final class MissionReader {
     top.require("roster");
     Path rosterFile = top.file("roster");
     List<AgentSpec> agents = List.of();
+    IntPredicate stored = _ -> false;
     if (rosterFile != null) {
       RosterReader roster =
           new RosterReader(rosterFile, findings, startsMs, areasSound ? areas : null);
       agents = roster.read();
+      stored = roster::isStored;
       matchKinds(roster);
       roster.requireRanges(ruleOfKind.keySet());
       places.refuseSwapped(agents);
@@ -121,7 +124,8 @@ final class MissionReader {
     findings.throwIfAny();
     return new Mission(
             name, version, startsMs, endsMs, windowMs, errorM, agents, areas, List.copyOf(rules))
-        .withTolerance(tolerance);
+        .withTolerance(tolerance)
+        .withStored(stored);
   }
 
   private static RuleSyntax syntaxOf(String type) {

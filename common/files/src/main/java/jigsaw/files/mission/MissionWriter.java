@@ -101,7 +101,8 @@ final class MissionWriter {
 
   private String roster() {
     List<List<String>> rows = new ArrayList<>(List.of(RosterReader.COLUMNS));
-    for (AgentSpec agent : mission.agents()) {
+    for (int index = 0; index < mission.agents().size(); index++) {
+      AgentSpec agent = mission.agents().get(index);
       Tether tether = agent.tether();
       Fix start =
           tether == null ? agent.start() : new Fix(0, tether.baseLatE7(), tether.baseLonE7());
@@ -120,6 +121,7 @@ final class MissionWriter {
               agent.maxEmit() == AgentSpec.UNLIMITED ? "" : Long.toString(agent.maxEmit()),
               agent.area() == AgentSpec.NO_AREA ? "" : mission.areas().get(agent.area()).name(),
               tether == null ? "" : Values.format(tether.rangeM()),
+              mission.isStored(index) ? RosterReader.STORED : "",
               agent.key()));
     }
     return CsvTable.MAPPER

@@ -4,7 +4,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,7 +43,9 @@ final class RosterReader {
           "max_emit",
           "area",
           "range",
+          "state",
           "key");
+  static final String STORED = "stored";
   static final String KIND_SEPARATORS = "[\\s,;|]+";
 
   /** Beyond what can be written: the range of a sensor for which the roster gives none. */
@@ -64,6 +68,8 @@ final class RosterReader {
   private final Map<String, Long> lineOfKind = new LinkedHashMap<>();
   private final Map<Long, List<String>> kindsWithNoRange = new LinkedHashMap<>();
   private final Map<String, String> groupSpellings = new HashMap<>();
+  private final Set<String> otherStates = new HashSet<>();
+  private final BitSet stored = new BitSet();
   private TableNumbers numbers = new TableNumbers(',', List.of());
 
   /** The areas are null if they could not be read; references to them then go unchecked. */
@@ -107,9 +113,31 @@ final class RosterReader {
         findings.error(file, row.line(), String.valueOf(e.getMessage()));
         continue;
       }
+      stored.set(agents.size(), isStored(row));
       agents.add(agent(row));
     }
     return List.copyOf(agents);
+  }
+
+  /** Whether the agent with that index is stood down from the start. */
+  boolean isStored(int agent) {
+    return stored.get(agent);
+  }
+
+  /**
+   * Older rosters may have a column of that name for something else. To serve is the safe reading.
+   */
+  private boolean isStored(CsvTable.Row row) {
+    String state = cell(row, "state");
+    if (!state.isEmpty() && !state.equalsIgnoreCase(STORED)) {
+      String cause = "the state '" + state + "' is not '" + STORED + "'";
+      if (Spelling.suggestion(state, List.of(STORED)) != null) {
+        findings.error(file, row.line(), cause + "; write that, or leave it empty");
+      } else if (otherStates.add(state)) {
+        findings.note(file, row.line(), cause + ", so such agents serve");
+      }
+    }
+    return state.equalsIgnoreCase(STORED);
   }
 
   /** The kinds that the agents carry, composed. */

@@ -78,7 +78,7 @@ public final class VerdictJson {
   private void write(Verdict verdict, @Nullable String cursor, JsonGenerator out) {
     writeSubject(verdict.subject(), out.writeStartObject());
     out.writeStringProperty("answer", answerOf(verdict));
-    out.writeStringProperty("evidence", Json.word(verdict.evidence()));
+    out.writeStringProperty("evidence", Json.word(verdict.shownEvidence()));
     if (verdict.rule() != Verdict.LIMITS) {
       out.writeStringProperty("scope", Json.word(scopeOf(verdict.rule())));
       if (verdict.place() != ALL_PLACES) {

@@ -112,6 +112,7 @@ public final class VerdictText {
               + " "
               + numbers(missing.first(), missing.last())
               + " looks like an action, but its type is not 'collect' or 'emit'";
+      case STOOD_DOWN -> awaits + ": stood down while sealed only through " + since;
       case DECLARED_LOST -> "lost: an operator gave up on " + agent + " from " + since;
     };
   }
@@ -186,6 +187,8 @@ public final class VerdictText {
       case MAX_EMIT -> "it emitted more than its max_emit of " + agent.maxEmit() + " in a window";
       case CLOCK -> "its clock ran backwards";
       case TWO_ACCOUNTS -> "it gave two accounts of one event or window";
+      case STOOD_DOWN -> "it acted while it was stood down";
+      case RESUME_RADIUS -> "it was beyond the radius in which it was resumed";
       case RETIRED -> "it recorded an event after it was retired or declared lost";
       case OFF -> "it recorded an event while it had promised to be off";
     };

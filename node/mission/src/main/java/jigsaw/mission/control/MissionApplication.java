@@ -15,6 +15,7 @@ import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.Stale;
 import jigsaw.core.change.Staleness;
 import jigsaw.core.change.StatedMission;
+import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -42,6 +43,7 @@ public record MissionApplication(
     Mission stated = files.apply(current.mission());
     Amendment.requireSameTerms(mission, stated);
     requireKnownKeys(stated, current);
+    requireKnownStates(stated, mission);
     List<String> notes = new ArrayList<>();
     MissionEdit edit = editsOf(stated, then.next(), notes);
     Amendment amendment =
@@ -151,6 +153,24 @@ public record MissionApplication(
         throw new RefusedChangeException(
             "the roster has another key for %s; only 'jigsaw key rotate' and 'key revoke' change a key"
                 .formatted(row.name()));
+      }
+    }
+  }
+
+  /** A roster may give an agent's state as it was at first, or as it is after the latest order. */
+  private static void requireKnownStates(Mission stated, Mission mission) {
+    Roster roster = new Roster(mission);
+    for (int row = 0; row < stated.agents().size(); row++) {
+      String name = stated.agents().get(row).name();
+      int agent = roster.agentNamed(name);
+      if (agent >= 0
+          && !mission.service(agent).leaves()
+          && mission.logNumber(agent) == 1
+          && stated.isStored(row) != mission.isStored(agent)
+          && stated.isStored(row) != mission.service(agent).standDowns().holds(Event.MAX_TIME_MS)) {
+        throw new RefusedChangeException(
+            "the roster has another state for %s; only 'jigsaw agent stand-down' and 'agent resume' change that"
+                .formatted(name));
       }
     }
   }

@@ -72,8 +72,7 @@ public final class MissionChanges {
   }
 
   /** Changes are made in the order of their times, so plans up to this one's go first. */
-  private static Administration.Change dated(
-      long fromMs, BiFunction<Mission, Long, Amendment> amend) {
+  static Administration.Change dated(long fromMs, BiFunction<Mission, Long, Amendment> amend) {
     return refusing(
         (current, nowMs) -> {
           long edgeMs = current.mission().edgeFrom(at(fromMs, current.mission(), nowMs));

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 
@@ -64,7 +65,7 @@ final class BlockerTally implements ScanReducer<AwaitedAgents> {
 
   private void add(Verdict verdict) {
     countedMissing += verdict.missing().size();
-    if (verdict.settled()
+    if (verdict.shownEvidence() != Evidence.INCOMPLETE
         || verdict.fromMs() >= endedMs
         || !focus.concerns(verdict)
         || Selector.isForeign(mission, verdict.rule(), verdict.place())) {

@@ -11,7 +11,6 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
-import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 
 /**
@@ -97,8 +96,7 @@ public record FormerEpochs(Map<String, Long> shownUntilMs, Map<Long, RangeSet> c
   private static boolean lacksEvidence(Verdict record) {
     return record.answer() == Answer.UNKNOWN
         && (!record.settled()
-            || record.missing().stream()
-                .anyMatch(gap -> gap.cause() == Missing.Cause.DECLARED_LOST));
+            || record.missing().stream().anyMatch(gap -> gap.cause().mayTurnUp()));
   }
 
   private void mark(Verdict violation, List<Verdict> out) {

@@ -213,21 +213,34 @@ final class PageBuilder {
     long markedToMs =
         Math.max(clearToMs, mission.startOf(mission.windowOf(sealed.revokedThroughMs())));
     Selector.Place agent = new Selector.Place(Verdict.LIMITS, span.place());
-    Verdict.Subject unsealed = agent.over(markedToMs, toMs);
+
     List<Verdict> records =
         new ArrayList<>(
             List.of(
                 Verdict.questionedClear(
                     agent.over(clearToMs, Math.min(markedToMs, toMs)),
-                    List.of(coverage.missingAs(Missing.Cause.REVOKED_KEY))),
-                service.lost()
-                    ? Verdict.unknown(
-                        unsealed,
-                        Evidence.LOST,
-                        List.of(coverage.missingAs(Missing.Cause.DECLARED_LOST)),
-                        true)
-                    : Verdict.unknown(
-                        unsealed, Evidence.INCOMPLETE, coverage.missingThrough(toMs), true)));
+                    List.of(coverage.missingAs(Missing.Cause.REVOKED_KEY)))));
+    RangeSet unsealed = RangeSet.of(markedToMs, toMs - 1);
+    RangeSet owed = service.standDowns().serving(unsealed);
+    for (int i = 0; i < owed.rangeCount(); i++) {
+      Verdict.Subject stint = agent.over(owed.first(i), owed.last(i) + 1);
+      records.add(
+          service.lost()
+              ? Verdict.unknown(
+                  stint,
+                  Evidence.LOST,
+                  List.of(coverage.missingAs(Missing.Cause.DECLARED_LOST)),
+                  true)
+              : Verdict.unknown(
+                  stint, Evidence.INCOMPLETE, coverage.missingThrough(stint.toMs()), true));
+    }
+    RangeSet excused =
+        unsealed
+            .minus(owed)
+            .within(0, mission.startOf(mission.windowOf(Math.min(nowMs, doubtFromMs))) - 1);
+    for (int i = 0; i < excused.rangeCount(); i++) {
+      addClears(agent, excused.first(i), excused.last(i) + 1, records);
+    }
     addClears(agent, span.fromMs(), Math.min(clearToMs, toMs), records);
     if (scan.detail() == ShardQuery.Detail.WITH_SEALS) {
       RangeSet overturned = decider.view().overturned(span.place());

@@ -153,10 +153,11 @@ final class RollupSweep {
         verdict.rule() == Verdict.LIMITS
             ? verdict.answer() == Answer.CLEAR && !verdict.contradicted()
             : verdict.isAllClear());
-    count(about, Count.SETTLED, verdict.settled() && verdict.broke() == null);
+    boolean open = verdict.shownEvidence() == Evidence.INCOMPLETE;
+    count(about, Count.SETTLED, !open && verdict.broke() == null);
     count(about, Count.VIOLATION, verdict.answer() == Answer.VIOLATION);
-    count(about, Count.OPEN, !verdict.settled());
-    count(about, Count.LOST, verdict.evidence() == Evidence.LOST);
+    count(about, Count.OPEN, open);
+    count(about, Count.LOST, verdict.shownEvidence() == Evidence.LOST);
     count(about, Count.AT_RISK, verdict.atRisk());
     count(about, Count.TAKEN_OVER, verdict.isUnavailable());
     // Some breaches are shown only for what they contradict, after their agent has been Clear.

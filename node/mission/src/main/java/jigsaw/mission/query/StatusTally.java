@@ -149,7 +149,7 @@ final class StatusTally implements ScanReducer<MissionStatus> {
       rule.unavailable += ended;
     } else {
       rule.unknown += ended;
-      rule.lost += verdict.evidence() == Evidence.LOST ? ended : 0;
+      rule.lost += verdict.shownEvidence() == Evidence.LOST ? ended : 0;
     }
   }
 

@@ -263,7 +263,10 @@ public final class Explainer {
         situation.agents().stream()
             .filter(agent -> mission.joinsMs(agent.agent()) < verdict.toMs())
             .toList();
-    Predicate<Coverage> sealed = agent -> agent.sealedThroughMs() >= verdict.toMs();
+    Predicate<Coverage> sealed =
+        agent ->
+            agent.sealedThroughMs() >= verdict.toMs()
+                && !mission.service(agent.agent()).standDowns().holds(verdict.fromMs());
     document.put("sealed", enrolled.stream().filter(sealed).count());
     document.put("excused", enrolled.stream().filter(sealed.negate()).count());
     JsonNode expired = cluster.document("node").path("expired_through");

@@ -1,11 +1,15 @@
 package jigsaw.operator.explain;
 
+import java.util.List;
 import jigsaw.core.decide.Warning;
 import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Event;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.StandDown;
+import jigsaw.core.spec.Tether;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.mission.query.Situation;
@@ -25,6 +29,7 @@ public final class FleetPicture {
         .addAll(
             situation.agents().stream()
                 .filter(agent -> !mission.service(agent.agent()).isOverBy(agent.sealedThroughMs()))
+                .filter(agent -> !isStoodDown(mission, agent, nowMs))
                 .map(agent -> agent(mission, agent))
                 .toList());
     ArrayNode warnings = document.putArray("warnings");
@@ -36,18 +41,38 @@ public final class FleetPicture {
     return document;
   }
 
+  /** Whether it is stood down then, and owes nothing from before. */
+  public static boolean isStoodDown(Mission mission, Coverage agent, long timeMs) {
+    return mission.service(agent.agent()).standDowns().holds(timeMs)
+        && agent.sealedThroughMs() > timeMs;
+  }
+
   /** An agent, how far it is sealed, and its last sealed fix. */
   public static ObjectNode agent(Mission mission, Coverage coverage) {
     AgentSpec spec = mission.agents().get(coverage.agent());
     ObjectNode json =
         Json.MAPPER.createObjectNode().put("agent", spec.name()).put("squad", spec.squad());
-    if (spec.tether() != null) {
+    Tether tether =
+        mission
+            .rosterHistory(coverage.agent())
+            .at(Math.min(coverage.sealedThroughMs(), Event.MAX_TIME_MS))
+            .tether();
+    if (tether != null) {
       json.putObject("range")
-          .put("metres", spec.tether().rangeM())
-          .put("lat", spec.tether().baseLatE7() / Geo.DEGREE)
-          .put("lon", spec.tether().baseLonE7() / Geo.DEGREE);
+          .put("metres", tether.rangeM())
+          .put("lat", tether.baseLatE7() / Geo.DEGREE)
+          .put("lon", tether.baseLonE7() / Geo.DEGREE);
     }
-    json.put("max_speed", spec.maxSpeedMps()).put("sealed_ms", coverage.sealedThroughMs());
+    long sealedMs = coverage.sealedThroughMs();
+    List<StandDown> standDowns = mission.service(coverage.agent()).standDowns().all();
+    if (!standDowns.isEmpty() && standDowns.getLast().untilMs() >= coverage.markedEndMs()) {
+      StandDown last = standDowns.getLast();
+      long fromMs = Math.max(last.fromMs(), mission.joinsMs(coverage.agent()));
+      json.put("stood_down_ms", fromMs)
+          .put("resumes_ms", last.isResumed() ? Long.valueOf(last.untilMs()) : null);
+      sealedMs = sealedMs == Mission.NO_END ? Math.max(fromMs, coverage.markedEndMs()) : sealedMs;
+    }
+    json.put("max_speed", spec.maxSpeedMps()).put("sealed_ms", sealedMs);
     Fix anchor = coverage.anchor();
     if (anchor != null) {
       json.put("lat", anchor.latE7() / Geo.DEGREE)

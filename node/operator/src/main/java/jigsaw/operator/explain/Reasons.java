@@ -8,6 +8,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDown;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -39,6 +40,10 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
               + since
               + " it sent what looks like an action, but its type is not 'collect' or 'emit'";
       case DECLARED_LOST -> "an operator declared its evidence lost from " + since;
+      case STOOD_DOWN ->
+          "it was stood down while sealed only through "
+              + since
+              + ", and what it did before then is still awaited";
       case FOLDING -> "its squad is still reading the past since " + since + " for this place";
       case EXPIRED -> "its evidence up to that number had expired before this place could read it";
       case STRAYED -> "its unsealed events break its limits, so it could be anywhere";
@@ -63,6 +68,10 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
       return (service.lost() ? "this log was declared lost from " : "it was retired from ")
           + Times.format(service.leavesMs());
     }
+    StandDown standDown = service.standDowns().at(verdict.fromMs());
+    if (standDown != null) {
+      return "it was stood down from " + standDown.describeStart();
+    }
     AgentSpec agent = limitsOf(coverage);
     if (!rulebook.rules().get(verdict.rule()).concerns(agent)) {
       return "its limits allow it no piece for this rule";
@@ -78,7 +87,7 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
     return rulebook
         .mission()
         .rosterHistory(coverage.agent())
-        .loosestSince(coverage.sealedThroughMs(), coverage.anchor());
+        .loosestInStint(coverage.sealedThroughMs(), coverage.anchor());
   }
 
   private String reach(Coverage coverage) {
@@ -91,13 +100,13 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
     if (anchor == null) {
       return "it has no sealed fix";
     }
-    double reachM =
-        rulebook.reach().radiusM(agent, verdict.toMs() - anchor.timeMs()) + rule.rangeM(agent);
+    double reachM = rulebook.reach().radiusM(agent, anchor, verdict.toMs()) + rule.rangeM(agent);
     double distanceM =
         rule.places().shape(verdict.place()).distanceM(anchor.latE7(), anchor.lonE7());
     return String.format(
         Locale.ROOT,
-        "its last sealed fix is %,.0f m away with a reach of %,.0f m",
+        "%s is %,.0f m away with a reach of %,.0f m",
+        anchor.radiusM() > 0 ? "the base at which it resumed" : "its last sealed fix",
         distanceM,
         reachM);
   }

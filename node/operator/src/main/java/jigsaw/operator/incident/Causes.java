@@ -17,7 +17,7 @@ public final class Causes {
     return remedyOf(cause) == Remedy.CHASE;
   }
 
-  /** Whether evidence is gone. A call that is too close lacks none. */
+  /** Whether windows have been settled without it. A call that is too close lacks none. */
   public static boolean isLoss(Missing.Cause cause) {
     return remedyOf(cause) == Remedy.NONE_LEFT;
   }
@@ -27,7 +27,7 @@ public final class Causes {
     return switch (cause) {
       case SILENT, REPLAYING, STRAYED, WRONG_DIGEST, TWO_ACCOUNTS, FOLDING, REVOKED_KEY ->
           Remedy.CHASE;
-      case BLIND, NO_FIX, UNKNOWN_ACTION, REGION_CLOCK, DECLARED_LOST, EXPIRED -> Remedy.NONE_LEFT;
+      case BLIND, NO_FIX, UNKNOWN_ACTION, REGION_CLOCK, DECLARED_LOST, EXPIRED, STOOD_DOWN -> Remedy.NONE_LEFT;
       case TOO_CLOSE -> Remedy.NONE_NEEDED;
     };
   }

@@ -7,6 +7,7 @@ import jigsaw.core.verdict.Missing;
 public enum Remedy {
   CHASE("Restore the link of %s", "agent show %s"),
   DECLARE_LOST("Find %s, or declare lost what will not come back", "agent lose --from now %s"),
+  SWITCH_ON("Switch on %s, stood down with evidence still aboard", "agent show %s"),
   ENROL_AGAIN("Enrol %s again", "agent reenrol %s"),
   NEW_KEY("Start %s with a new key", "agent show %s"),
   FETCH_RECORD("Fetch the sensors' own record from %s", "agent import %s FILE"),
@@ -31,6 +32,7 @@ public enum Remedy {
           case WRONG_DIGEST, TWO_ACCOUNTS -> ENROL_AGAIN;
           case REVOKED_KEY -> NEW_KEY;
           case BLIND -> FETCH_RECORD;
+          case STOOD_DOWN -> SWITCH_ON;
           case DECLARED_LOST -> FETCH_SPOOL;
           case REPLAYING, FOLDING, NO_FIX, UNKNOWN_ACTION, REGION_CLOCK, EXPIRED, TOO_CLOSE -> null;
         });

@@ -1,9 +1,12 @@
 package jigsaw.operator.proof;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.Reach;
@@ -15,6 +18,8 @@ import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.Span;
+import jigsaw.core.spec.StandDown;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Times;
 
@@ -39,10 +44,50 @@ final class ProofOrders {
         if (mission.service(agent).equals(ServicePeriod.WHOLE)) {
           continue;
         }
-        orderAbout(rulebook, clear, coverage.apply(agent)).ifPresent(orders::add);
+        orderAbout(rulebook, clear, coverage.apply(agent).withOrders(mission))
+            .ifPresent(orders::add);
       }
     }
+    orders.addAll(standDownsBehind(rulebook, claims));
     return List.copyOf(orders);
+  }
+
+  /**
+   * Those that begin before a claim ends and last into it or its lookback. Agents with the same
+   * times share a sentence.
+   */
+  private static List<String> standDownsBehind(Rulebook rulebook, Claims claims) {
+    Mission mission = rulebook.mission();
+    Verdict first = claims.runs().getFirst();
+    boolean ofLimits = first.rule() == Verdict.LIMITS;
+    long fromMs = first.fromMs() - (ofLimits ? 0 : rulebook.rules().get(first.rule()).lookbackMs());
+    Map<String, List<String>> byTimes = new TreeMap<>();
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      StandDowns standDowns = mission.service(agent).standDowns();
+      for (StandDown one : standDowns.all()) {
+        // Reach goes on from the base of the last resume before the claim.
+        boolean bears =
+            one.fromMs() < claims.toMs()
+                && (one.untilMs() > fromMs || one.equals(standDowns.overBy(fromMs)));
+        if (bears && (ofLimits ? agent == first.place() : claims.anyClear())) {
+          String times =
+              one.describeStart()
+                  + (one.isResumed() ? " until " + Times.format(one.untilMs()) : "");
+          byTimes
+              .computeIfAbsent(times, _ -> new ArrayList<>())
+              .add(mission.agents().get(agent).name());
+        }
+      }
+    }
+    return byTimes.entrySet().stream()
+        .map(
+            group ->
+                "%s %s stood down from %s"
+                    .formatted(
+                        String.join(", ", group.getValue()),
+                        group.getValue().size() == 1 ? "was" : "were",
+                        group.getKey()))
+        .toList();
   }
 
   /** The order without which an agent whose log ends too early would block the Clear, if any. */

@@ -13,6 +13,7 @@ import jigsaw.core.decide.Decider;
 import jigsaw.core.log.Marker;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
@@ -142,13 +143,17 @@ public final class Prover {
     return IntStream.range(0, mission.agents().size())
         .filter(
             agent -> {
-              long leavesMs = mission.service(agent).leavesMs();
+              ServicePeriod service = mission.service(agent);
               return clears.stream()
                   .anyMatch(
-                      run ->
-                          leavesMs + mission.rules().get(run.rule()).withinMs() + mission.windowMs()
-                                  > run.fromMs()
-                              && leavesMs < runs.getLast().toMs());
+                      run -> {
+                        long sinceMs =
+                            run.fromMs()
+                                - mission.rules().get(run.rule()).withinMs()
+                                - mission.windowMs();
+                        return service.leavesMs() > sinceMs
+                            && service.stintEndMs(sinceMs) < runs.getLast().toMs();
+                      });
             });
   }
 

@@ -26,6 +26,7 @@ public final class AgentStates {
     UNAVAILABLE,
     LOST,
     OFF,
+    STOOD_DOWN,
     RETIRED,
     ON_TIME
   }
@@ -114,6 +115,9 @@ public final class AgentStates {
     Mission mission = moment.mission();
     if (!coverage.isAwaited(mission)) {
       return mission.service(coverage.agent()).lost() ? State.LOST : State.RETIRED;
+    }
+    if (FleetPicture.isStoodDown(mission, coverage, moment.nowMs())) {
+      return State.STOOD_DOWN;
     }
     boolean delivered =
         coverage.markedEndMs() > mission.joinsMs(coverage.agent())

@@ -30,6 +30,7 @@ final class AdminActions {
     RestoreActions.addTo(actions);
     RetentionActions.addTo(actions);
     SecretActions.addTo(actions, services);
+    StintActions.addTo(actions, services);
     return actions;
   }
 

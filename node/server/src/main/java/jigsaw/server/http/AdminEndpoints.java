@@ -50,7 +50,13 @@ final class AdminEndpoints {
    * These count from the cluster's time unless they name a time, and Clears may come to rest on it.
    */
   private static final Set<String> TIMED =
-      Set.of("mission-apply", "agent-retire", "agent-reenrol", "key-rotate");
+      Set.of(
+          "mission-apply",
+          "agent-retire",
+          "agent-reenrol",
+          "agent-stand-down",
+          "agent-resume",
+          "key-rotate");
 
   private final Administration administration;
   private final ConfirmedAnswers confirmed;

@@ -186,7 +186,7 @@ final class AgentEndpoints {
         .put("rule", json.ruleName(verdict.rule()))
         .put("place", json.placeName(verdict.rule(), verdict.place()))
         .put("from", Times.format(verdict.fromMs()))
-        .put("evidence", Json.word(verdict.evidence()))
+        .put("evidence", Json.word(verdict.shownEvidence()))
         .put("cause", Json.word(missing.cause()));
   }
 

@@ -68,7 +68,7 @@ final class BriefRecords {
         && next.toMs() == first.toMs()
         && next.answer() == first.answer()
         && next.isUnavailable() == first.isUnavailable()
-        && next.evidence() == first.evidence()
+        && next.shownEvidence() == first.shownEvidence()
         && next.atRisk() == first.atRisk()
         && next.contradicted() == first.contradicted()
         && Blockers.of(next.missing()).equals(blockers);
@@ -90,7 +90,7 @@ final class BriefRecords {
         .writeStringProperty("from", Times.format(first.fromMs()))
         .writeStringProperty("to", Times.format(first.toMs()))
         .writeStringProperty("answer", VerdictJson.answerOf(first))
-        .writeStringProperty("evidence", Json.word(first.evidence()));
+        .writeStringProperty("evidence", Json.word(first.shownEvidence()));
     if (first.answer() == Answer.UNKNOWN) {
       out.writeBooleanProperty("at_risk", first.atRisk());
     }

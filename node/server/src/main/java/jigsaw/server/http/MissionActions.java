@@ -28,6 +28,7 @@ import jigsaw.mission.control.Restores;
 import jigsaw.mission.neighbour.MissionDivision;
 import jigsaw.schema.orders.StoredShare;
 import jigsaw.wire.keys.VerifyingKey;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the orders that change the mission. */
@@ -144,18 +145,21 @@ final class MissionActions {
   }
 
   private static Administration.Change enrolAgain(JsonNode body) {
-    Fix start = null;
-    if (body.has("lat") || body.has("lon")) {
-      start = new Fix(0, degrees(body, "lat", 90), degrees(body, "lon", 180));
-    }
+
     return dated(
         body,
         MissionChanges.enrolAgain(
-            AdminEndpoints.text(body, "agent"), key(body, "key"), start, from(body)));
+            AdminEndpoints.text(body, "agent"), key(body, "key"), position(body), from(body)));
+  }
+
+  static @Nullable Fix position(JsonNode body) {
+    return body.has("lat") || body.has("lon")
+        ? new Fix(0, degrees(body, "lat", 90), degrees(body, "lon", 180))
+        : null;
   }
 
   /** A lost order that counted only from now would leave its own time judged without it. */
-  private static Administration.Change dated(JsonNode body, Administration.Change change) {
+  static Administration.Change dated(JsonNode body, Administration.Change change) {
     return (current, nowMs) -> {
       if (!body.has("from") && Restores.doubtSinceMs(current).isPresent()) {
         throw new RefusedChangeException(
@@ -170,7 +174,7 @@ final class MissionActions {
     return (current, _) -> new Outcome(current, changes);
   }
 
-  private static long from(JsonNode body) {
+  static long from(JsonNode body) {
     return body.has("from") ? OrderFields.timeMs(body, "from") : MissionChanges.SOON;
   }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionPatch;
@@ -97,6 +98,9 @@ final class OrderRouter {
     List<String> all = calls.links().atlas().names();
     if (body.has("agent") || body.has("agents") || name.equals("key-rotate")) {
       return round.inAll(byAgents(body, fallback));
+    } else if (body.has("squad")) {
+      return round.whereItFits(
+          addressed.map(List::of).orElseGet(() -> homesOfSquad(body, all)), false);
     } else if (name.startsWith("node-") || name.equals("certificate-renew")) {
       return round.inAll(
           Map.of(regionOfNode(body.path("name").asString("")).orElse(fallback), body));
@@ -124,6 +128,21 @@ final class OrderRouter {
             .shares();
     return round.withShares(
         shares, body.deepCopy().without(List.of("files", "only", "keys")), local.clockMs());
+  }
+
+  /**
+   * Only its own region is asked about a squad that this one knows, so that a cut does not matter.
+   */
+  private List<String> homesOfSquad(ObjectNode body, List<String> all) {
+    String squad = AdminEndpoints.text(body, "squad");
+    Mission slice = local.administration().current().mission();
+    List<String> homes =
+        IntStream.range(0, slice.agents().size())
+            .filter(agent -> Unicode.same(slice.agents().get(agent).squad(), squad))
+            .mapToObj(slice::homeOfAgent)
+            .distinct()
+            .toList();
+    return homes.isEmpty() ? all : homes;
   }
 
   private Map<String, ObjectNode> byAgents(ObjectNode body, String fallback) {

@@ -59,6 +59,7 @@ final class Afterwards {
       if (log.hasFix(seq) && log.timeMs(seq) >= fromMs) {
         Event fix = log.event(seq);
         return isSealed(loss.agent(), fix, held)
+                && fix.timeMs() < OracleStint.endOf(oracle.mission(), loss.agent(), loss.fromMs())
             ? new Fix(fix.timeMs(), fix.latE7(), fix.lonE7())
             : null;
       }

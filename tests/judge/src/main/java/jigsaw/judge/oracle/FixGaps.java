@@ -18,17 +18,37 @@ final class FixGaps {
     if (mission.tolerance().isNone() || rule.type() != OracleRule.Type.OCCUPANCY) {
       return losses;
     }
+    OracleStint.allOf(mission, agent).forEach(stint -> addGapsOf(stint, trace, agent, losses));
+    return losses;
+  }
+
+  private static void addGapsOf(OracleStint stint, Trace trace, int agent, List<Loss> losses) {
+    Mission mission = trace.mission();
+    long startsMs = Math.max(mission.startsMs(), stint.fromMs());
     OracleLog log = trace.log(agent);
-    Fix start = mission.agents().get(agent).start();
+    Fix start = stint.fromMs() == 0 ? mission.agents().get(agent).start() : null;
     Fix last = start;
     int lastSeq = 0;
     boolean off = false;
     long offUntilMs = 0;
-    for (int seq = 1; seq <= log.size(); seq++) {
+    for (int seq = 1; seq <= log.size() && log.timeMs(seq) < stint.toMs(); seq++) {
       Event event = log.event(seq);
+      if (event.timeMs() < stint.fromMs()) {
+        lastSeq = seq;
+        continue;
+      }
       boolean counts = event.timeMs() >= mission.startsMs();
       if (counts && !off && seq == trace.nextAboutPosition(agent, lastSeq)) {
-        add(mission, agent, lastSeq, last, event.timeMs(), event.hasFix(), offUntilMs, losses);
+        add(
+            mission,
+            startsMs,
+            agent,
+            lastSeq,
+            last,
+            event.timeMs(),
+            event.hasFix(),
+            offUntilMs,
+            losses);
       }
       if (event.type() == EventType.OFF) {
         offUntilMs = Math.max(offUntilMs, event.value());
@@ -41,13 +61,13 @@ final class FixGaps {
       }
     }
     if (!off) {
-      add(mission, agent, lastSeq, last, Mission.NO_END, false, offUntilMs, losses);
+      add(mission, startsMs, agent, lastSeq, last, stint.toMs(), false, offUntilMs, losses);
     }
-    return losses;
   }
 
   private static void add(
       Mission mission,
+      long startsMs,
       int agent,
       int seq,
       @Nullable Fix last,
@@ -56,7 +76,7 @@ final class FixGaps {
       long offUntilMs,
       List<Loss> losses) {
     long silenceMs = mission.tolerance().silenceMs();
-    long fromMs = mission.startsMs();
+    long fromMs = startsMs;
     if (last != null) {
       if (nextMs - last.timeMs() <= silenceMs) {
         return;
@@ -66,7 +86,7 @@ final class FixGaps {
       fromMs = Math.max(fromMs, Math.max(last.timeMs(), tooLongMs));
     } else if (fixed
         && nextMs - fromMs <= silenceMs
-        && mission.windowOf(nextMs) == mission.firstWindow()) {
+        && mission.windowOf(nextMs) == mission.windowOf(startsMs)) {
       return;
     }
     if (fromMs < nextMs) {

@@ -37,6 +37,9 @@ final class Leeways {
   private final Map<Integer, Tallies> byPlace = new HashMap<>();
   private long offUntilMs;
 
+  /** The stint of the presence that is being added. */
+  private @Nullable OracleStint within;
+
   /** The number of the late record that is being added, or 0. */
   private int lateSeq;
 
@@ -60,7 +63,7 @@ final class Leeways {
 
   List<Leeway> find() {
     if (rule.type() == OracleRule.Type.OCCUPANCY && !tolerance.isNone()) {
-      addStart();
+      OracleStint.allOf(mission, agent).forEach(this::addStart);
     }
     for (int seq = 1; seq <= log.size(); seq++) {
       Event event = log.event(seq);
@@ -153,23 +156,32 @@ final class Leeways {
   }
 
   /** The roster's position, or any, holds until the first fix that counts. */
-  private void addStart() {
+  private void addStart(OracleStint stint) {
+    long startsMs = Math.max(mission.startsMs(), stint.fromMs());
+    within = stint;
     Event first = null;
     for (int seq = 1; seq <= log.size() && first == null; seq++) {
-      first = log.timeMs(seq) >= mission.startsMs() ? log.event(seq) : null;
+      first = log.timeMs(seq) >= startsMs ? log.event(seq) : null;
     }
-    Fix start = spec.start();
+    Fix start = stint.fromMs() == 0 ? spec.start() : null;
     if (start != null) {
       addPresence(Event.position(start.timeMs(), start.latE7(), start.lonE7()), first, false);
     } else if (first != null) {
       long untilMs = first.timeMs() + 1;
       IntStream.range(0, rule.spec().places().size())
-          .forEach(cell -> addPossible(cell, mission.startsMs(), untilMs, agent, 1));
+          .forEach(cell -> addPossible(cell, startsMs, untilMs, agent, 1));
     }
   }
 
   private void addPresence(Event event, @Nullable Event next, boolean counts) {
     long t = event.timeMs();
+    within = OracleStint.at(mission, agent, t);
+    if (within == null) {
+      return;
+    }
+    if (next != null && next.timeMs() >= within.toMs()) {
+      next = Event.position(within.toMs(), 0, 0);
+    }
     long nextMs = next == null ? endMs : Math.max(t, next.timeMs());
     if (tolerance.isNone()) {
       addStay(event, nextMs);
@@ -264,14 +276,18 @@ final class Leeways {
   }
 
   private void addSure(int place, long fromMs, long toMs, int key, long weight) {
-    of(place).surely.add(Math.max(fromMs, sureFromMs), toMs, key, weight);
+    of(place).surely.add(inStint(Math.max(fromMs, sureFromMs)), inStint(toMs), key, weight);
   }
 
   private void addPossible(int place, long fromMs, long toMs, int key, long weight) {
-    of(place).possibly.add(fromMs, toMs, key, weight);
+    of(place).possibly.add(inStint(fromMs), inStint(toMs), key, weight);
     if (lateSeq > 0) {
       of(place).late.add(fromMs, toMs, lateSeq, weight);
     }
+  }
+
+  private long inStint(long timeMs) {
+    return within == null ? timeMs : Math.clamp(timeMs, within.fromMs(), within.toMs());
   }
 
   private Tallies of(int place) {

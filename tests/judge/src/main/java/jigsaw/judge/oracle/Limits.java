@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -32,19 +33,22 @@ public final class Limits {
   public record Breach(Limit limit, long seq, long window, boolean owed) {}
 
   private final Mission mission;
+  private final int index;
   private final AgentSpec agent;
   private final List<OracleRule> rules;
   private final @Nullable OracleShape area;
-  private final FixSequence track;
+  private FixSequence track;
+  private OracleStint stint = new OracleStint(0, Mission.NO_END, null);
   private final Map<Long, Long> emittedByWindow = new HashMap<>();
   private final List<Breach> breaches = new ArrayList<>();
   private @Nullable Fix lastFix;
   private long latestMs;
   private long offUntilMs;
 
-  Limits(Mission mission, AgentSpec agent, List<OracleRule> rules, @Nullable OracleShape area) {
+  Limits(Mission mission, int index, List<OracleRule> rules, @Nullable OracleShape area) {
     this.mission = mission;
-    this.agent = agent;
+    this.index = index;
+    this.agent = mission.agents().get(index);
     this.rules = rules;
     this.area = area;
     track = new FixSequence(agent.maxSpeedMps());
@@ -63,6 +67,16 @@ public final class Limits {
       }
       if (event.timeMs() < mission.startsMs()) {
         offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
+        continue;
+      }
+      Event deed = LateRecord.unwrapped(event);
+      if ((deed.type() == EventType.EMIT || deed.type() == EventType.COLLECT)
+          && deed.timeMs() >= mission.startsMs()
+          && OracleStint.at(mission, index, deed.timeMs()) == null) {
+        add(Limit.STOOD_DOWN, event, true);
+      }
+      if (!serves(event)) {
+        latestMs = Math.max(latestMs, event.timeMs());
         continue;
       }
       boolean agentsOwn =
@@ -90,6 +104,18 @@ public final class Limits {
     return breaches;
   }
 
+  /** Whether the agent serves at the event's time. Nothing of an earlier stint binds it. */
+  private boolean serves(Event event) {
+    OracleStint then = OracleStint.at(mission, index, event.timeMs());
+    if (then != null && then.fromMs() > stint.fromMs()) {
+      stint = then;
+      track = new FixSequence(agent.maxSpeedMps());
+      lastFix = then.base();
+      offUntilMs = 0;
+    }
+    return then != null;
+  }
+
   private void checkFix(Event event, boolean first) {
     Spot spot = Spot.at(event.latE7(), event.lonE7());
     double errorM = mission.positionErrorM();
@@ -108,7 +134,17 @@ public final class Limits {
     if (area != null && !area.holds(event.latE7(), event.lonE7())) {
       checkDistance(Limit.AREA, event, area.metresFrom(event.latE7(), event.lonE7()), errorM, true);
     }
-    Tether tether = agent.tether();
+    OracleStint own = Objects.requireNonNull(OracleStint.at(mission, index, event.timeMs()));
+    Fix base = own.base();
+    if (base != null) {
+      checkDistance(
+          Limit.RESUME_RADIUS,
+          event,
+          Spot.at(base.latE7(), base.lonE7()).metresTo(spot),
+          reachM(base, event) - agent.sensorRangeM(),
+          first);
+    }
+    Tether tether = own.tether(agent.tether());
     if (tether != null) {
       double metres = Spot.at(tether.baseLatE7(), tether.baseLonE7()).metresTo(spot);
       checkDistance(Limit.RANGE, event, metres, tether.rangeM() + errorM, true);
@@ -149,14 +185,15 @@ public final class Limits {
     Stream<Fix> fixes =
         events.stream()
             .takeWhile(event -> event.seq() < collect.seq())
-            .filter(Event::hasFix)
+            .filter(event -> event.hasFix() && event.timeMs() >= stint.fromMs())
             .map(Markers::lastFixOf);
-    return Stream.concat(Stream.ofNullable(agent.start()), fixes)
+    return Stream.concat(Stream.ofNullable(stint.anchor(agent.start())), fixes)
         .anyMatch(fix -> site.metresFrom(fix.latE7(), fix.lonE7()) > under(reachM(fix, collect)));
   }
 
   private double reachM(Fix fix, Event collect) {
-    return agent.sensorRangeM()
+    return fix.radiusM()
+        + agent.sensorRangeM()
         + mission.positionErrorM()
         + agent.maxSpeedMps() * (double) Math.max(0, collect.timeMs() - fix.timeMs()) / 1000;
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -72,6 +73,33 @@ public record Loss(
         agent, seq, fromMs, Math.min(toMs, timeMs), unsureUntilMs, anchor, late, concern, logged);
   }
 
+  /** What is left of it by the word of those who stood its agent down. */
+  Stream<Loss> inStints(Mission mission, OracleRule rule) {
+    if (mission.service(agent).standDowns().isEmpty()) {
+      return Stream.of(this);
+    }
+    if (OracleStint.at(mission, agent, fromMs) == null
+        && concern.isEmpty()
+        && rule.type() != OracleRule.Type.OCCUPANCY) {
+      return Stream.of(
+          new Loss(agent, seq, fromMs, toMs, unsureUntilMs, null, true, concern, logged));
+    }
+    return OracleStint.allOf(mission, agent).stream()
+        .filter(stint -> stint.fromMs() < Math.max(toMs, unsureUntilMs) && fromMs < stint.toMs())
+        .map(
+            stint ->
+                new Loss(
+                    agent,
+                    seq,
+                    Math.max(fromMs, stint.fromMs()),
+                    Math.min(toMs, stint.toMs()),
+                    Math.min(unsureUntilMs, stint.toMs()),
+                    stint.anchor(anchor),
+                    late,
+                    concern,
+                    logged));
+  }
+
   static List<Loss> of(Trace trace, int agent, OracleRule rule) {
     OracleLog log = trace.log(agent);
     List<Loss> losses = new ArrayList<>();
@@ -91,8 +119,9 @@ public record Loss(
       }
       Event event = Lookalike.asBlind(log.event(seq));
       boolean blind = event.type() == EventType.BLIND;
+      long stintEndMs = OracleStint.endOf(trace.mission(), agent, event.timeMs());
       if (event.hasFix()) {
-        Fix fix = Markers.lastFixOf(event);
+        Fix fix = Markers.lastFixOf(event).heldOnlyUntil(stintEndMs);
         anchor = event.timeMs() >= startsMs ? fix : earlyAnchor(fix, spec, trace.mission());
         fixedMs = event.timeMs();
       } else if (anchor != null && fixedMs >= startsMs && log.event(before).hasFix()) {
@@ -100,11 +129,13 @@ public record Loss(
       }
       if (event.type() == EventType.OFF) {
         offUntilBySeq.put(
-            (long) seq, Math.max(event.value(), offUntilBySeq.lastEntry().getValue()));
+            (long) seq,
+            Math.max(Math.min(event.value(), stintEndMs), offUntilBySeq.lastEntry().getValue()));
       }
       Event held = LateRecord.heldBy(event);
       if (held != null && isLostOrUnplaced(held, rule, spec)) {
-        Loss late = ofLate(agent, held, anchor, fixedMs, startsMs);
+        boolean carriedSince = fixedMs >= OracleStint.endOf(trace.mission(), agent, held.timeMs());
+        Loss late = ofLate(agent, held, carriedSince ? null : anchor, fixedMs, startsMs);
         losses.addAll(
             held.type() == EventType.BLIND
                 ? late.byConcern(held, rule, spec)

@@ -64,7 +64,9 @@ public final class Markers {
       return trace.mission().agents().get(agent).start();
     }
     OracleLog log = trace.log(agent);
-    Fix fix = lastFixOf(log.event(seq));
+    Fix fix =
+        lastFixOf(log.event(seq))
+            .heldOnlyUntil(OracleStint.endOf(trace.mission(), agent, log.timeMs(seq)));
     int next = trace.nextAboutPosition(agent, seq);
     return next <= lastSeq(agent, window) ? endedBy(fix, log.timeMs(seq), log.timeMs(next)) : fix;
   }

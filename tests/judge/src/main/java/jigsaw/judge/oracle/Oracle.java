@@ -135,7 +135,7 @@ public final class Oracle {
 
   /** The breaches that some of an agent's events, in order, prove on their own. */
   public List<Limits.Breach> breachesIn(int agent, List<Event> events) {
-    return new Limits(mission(), mission().agents().get(agent), rules, areaOf(agent)).check(events);
+    return new Limits(mission(), agent, rules, areaOf(agent)).check(events);
   }
 
   public @Nullable OracleShape areaOf(int agent) {

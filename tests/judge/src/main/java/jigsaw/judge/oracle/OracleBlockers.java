@@ -2,10 +2,12 @@ package jigsaw.judge.oracle;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import jigsaw.core.log.EventType;
+import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Limit;
 
@@ -44,6 +46,7 @@ public final class OracleBlockers {
                     Stream.concat(
                         Loss.of(oracle.trace(), agent, rule).stream(),
                         FixGaps.of(oracle.trace(), agent, rule).stream()))
+            .flatMap(loss -> loss.inStints(mission, rule))
             .sorted(Comparator.comparingLong(Loss::fromMs))
             .toList();
     losses = all.stream().filter(loss -> loss.logged() == null).toList();
@@ -100,6 +103,9 @@ public final class OracleBlockers {
             .filter(
                 agent -> {
                   long sealed = earliest.sealedThrough(agent, atMs);
+                  if (!mission.service(agent).standDowns().isEmpty()) {
+                    return alwaysReached(agent, sealed, place, window);
+                  }
                   for (long w = sealed;
                       reaches(agent, w, place, window) || isKnownToStray(agent, w, hearing, endMs);
                       w--) {
@@ -146,13 +152,7 @@ public final class OracleBlockers {
   public IntStream awaitedAfterRounding(int place, long window, Seals seals, long atMs) {
     return seals
         .unsealed(window, atMs)
-        .filter(
-            agent ->
-                reach.possibly(
-                    agent,
-                    markers.anchor(agent, seals.sealedThrough(agent, atMs)),
-                    mission.endOf(window),
-                    place));
+        .filter(agent -> mayReach(agent, seals.sealedThrough(agent, atMs), place, window));
   }
 
   /** The agents that a monitor may still wait for once all that is coming has come. */
@@ -174,7 +174,7 @@ public final class OracleBlockers {
               long newest =
                   Math.min(window - 1, earliest.sealedThrough(agent, Arrivals.IN_THE_END));
               for (long w = latest.sealedThrough(agent, Arrivals.IN_THE_END); w <= newest; w++) {
-                if (reach.possibly(agent, markers.anchor(agent, w), mission.endOf(window), place)) {
+                if (mayReach(agent, w, place, window)) {
                   return true;
                 }
               }
@@ -297,7 +297,14 @@ public final class OracleBlockers {
     // An agent that has broken a limit can lose evidence behind a Clear that was rightly given.
     return couldHide(loss, place, window, held)
         && oracle.breaches(loss.agent()).stream().allMatch(b -> b.seq() > loss.seq())
-        && alwaysReached(loss.agent(), window - 1, place, window);
+        && alwaysReached(
+            loss.agent(),
+            Math.min(
+                    window,
+                    mission.windowOf(OracleStint.endOf(mission, loss.agent(), loss.fromMs()) - 1))
+                - 1,
+            place,
+            window);
   }
 
   /** Whether a piece could be hidden in a loss, or with an agent that is never heard. */
@@ -313,11 +320,7 @@ public final class OracleBlockers {
   private boolean couldHide(Loss loss, int place, long window, Held held) {
     int agent = loss.agent();
     long toMs = Math.min(loss.toMs(), mission.endOf(window));
-    long countsFromMs =
-        mission.startOf(window)
-            - rule.spec().withinMs()
-            - lateMs()
-            + (rule.type() == OracleRule.Type.BUDGET ? 1000 : 0);
+    long countsFromMs = surelyCountsFromMs(window);
     long arrivesMs =
         Afterwards.firstMs(
             Math.max(loss.fromMs(), countsFromMs),
@@ -347,6 +350,48 @@ public final class OracleBlockers {
   }
 
   private boolean reaches(int agent, long anchorWindow, int place, long window) {
-    return reach.surely(agent, markers.anchor(agent, anchorWindow), mission.endOf(window), place);
+    Fix anchor = markers.anchor(agent, anchorWindow);
+    return anyOwed(
+        agent,
+        anchorWindow,
+        window,
+        surelyCountsFromMs(window),
+        (stint, byMs) -> reach.surely(agent, stint.anchor(anchor), byMs, place));
+  }
+
+  private boolean mayReach(int agent, long anchorWindow, int place, long window) {
+    Fix anchor = markers.anchor(agent, anchorWindow);
+    long countsFromMs =
+        mission.startOf(window) - rule.spec().withinMs() - 2000 * Math.ceilDiv(lateMs(), 1000);
+    return anyOwed(
+        agent,
+        anchorWindow,
+        window,
+        countsFromMs,
+        (stint, byMs) -> reach.possibly(agent, stint.anchor(anchor), byMs, place));
+  }
+
+  /** Tests each stint that is unsealed in the window or its lookback, with the end of that part. */
+  private boolean anyOwed(
+      int agent,
+      long sealedWindow,
+      long window,
+      long countsFromMs,
+      BiPredicate<OracleStint, Long> test) {
+    for (OracleStint stint : OracleStint.allOf(mission, agent)) {
+      if (stint.fromMs() < mission.endOf(window)
+          && stint.toMs() > Math.max(countsFromMs, mission.endOf(sealedWindow))
+          && test.test(stint, Math.min(stint.toMs(), mission.endOf(window)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long surelyCountsFromMs(long window) {
+    return mission.startOf(window)
+        - rule.spec().withinMs()
+        - lateMs()
+        + (rule.type() == OracleRule.Type.BUDGET ? 1000 : 0);
   }
 }

@@ -54,7 +54,7 @@ final class OracleReach {
     OracleShape shape = rule.shape(place);
     OracleShape area = areaKept(agent, anchor, errorM * 1.001 + MEASURING_M);
     double rangeM = rangeM(agent);
-    Tether tether = tetherKept(agent, anchor, errorM * 1.001 + MEASURING_M);
+    Tether tether = tetherKept(agent, anchor, byMs, errorM * 1.001 + MEASURING_M);
     if (tether != null
         && !shape.within(
             (tether.rangeM() + errorM + rangeM) * 0.9999 - MEASURING_M,
@@ -89,7 +89,7 @@ final class OracleReach {
     OracleShape shape = rule.shape(place);
     OracleShape area = areaKept(agent, anchor, errorM * 0.999 - MEASURING_M);
     double rangeM = rangeM(agent);
-    Tether tether = tetherKept(agent, anchor, errorM * 0.999 - MEASURING_M);
+    Tether tether = tetherKept(agent, anchor, byMs, errorM * 0.999 - MEASURING_M);
     if (tether != null
         && !shape.within(
             rounded(tether.rangeM() + errorM + rangeM), tether.baseLatE7(), tether.baseLonE7())) {
@@ -112,8 +112,8 @@ final class OracleReach {
   }
 
   /** The same for its range. */
-  private @Nullable Tether tetherKept(int agent, @Nullable Fix anchor, double slackM) {
-    Tether tether = oracle.mission().agents().get(agent).tether();
+  private @Nullable Tether tetherKept(int agent, @Nullable Fix anchor, long byMs, double slackM) {
+    Tether tether = tetherAt(agent, anchor == null ? byMs - 1 : anchor.timeMs());
     if (tether == null || anchor == null) {
       return tether;
     }
@@ -121,6 +121,19 @@ final class OracleReach {
         Spot.at(tether.baseLatE7(), tether.baseLonE7())
             .metresTo(Spot.at(anchor.latE7(), anchor.lonE7()));
     return metres <= tether.rangeM() * (slackM > errorM ? 1.001 : 0.999) + slackM ? tether : null;
+  }
+
+  private @Nullable Tether tetherAt(int agent, long timeMs) {
+    Tether stated = oracle.mission().agents().get(agent).tether();
+    if (stated == null || oracle.mission().service(agent).standDowns().isEmpty()) {
+      return stated;
+    }
+    OracleStint last =
+        OracleStint.allOf(oracle.mission(), agent).reversed().stream()
+            .filter(stint -> stint.fromMs() <= timeMs)
+            .findFirst()
+            .orElse(null);
+    return last == null ? stated : last.tether(stated);
   }
 
   /** Whether the fix lies outside the disc for its own time, however that is rounded. */
@@ -134,7 +147,8 @@ final class OracleReach {
   private double radiusM(int agent, Fix anchor, long byMs) {
     double seconds = (double) Math.max(0, byMs - anchor.timeMs()) / 1000;
     double speedMps = oracle.mission().agents().get(agent).maxSpeedMps();
-    return speedMps * seconds
+    return anchor.radiusM()
+        + speedMps * seconds
         + Math.max(errorM, toleratedM(oracle.mission().tolerance(), speedMps));
   }
 

@@ -215,6 +215,12 @@ public final class Pieces {
   }
 
   private long stayedUntilMs(Visit visit, Event event, Held held) {
+    return Math.min(
+        loggedStayUntilMs(visit, event, held),
+        OracleStint.endOf(mission, visit.agent, event.timeMs()));
+  }
+
+  private long loggedStayUntilMs(Visit visit, Event event, Held held) {
     int agent = visit.agent;
     int seq = (int) event.seq();
     long untilMs = event.timeMs() + 1;

@@ -132,7 +132,10 @@ public final class Seals {
       int seq = oracle.markers().lastSeq(agent, firstWindow + i - 1);
       Event last = seq == 0 ? null : log.event(seq);
       if (last != null && last.type() == EventType.OFF && grantsOff(agent)) {
-        offUntilMs = Math.max(offUntilMs, last.value());
+        offUntilMs =
+            Math.max(
+                offUntilMs,
+                Math.min(last.value(), OracleStint.endOf(oracle.mission(), agent, last.timeMs())));
       }
       boolean off = oracle.mission().endOf(firstWindow + i) <= offUntilMs;
       atMs[i] = off ? atMs[i - 1] : Math.max(atMs[i], atMs[i - 1]);

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
@@ -11,26 +12,33 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Tether;
 import jigsaw.judge.oracle.OracleShape;
+import jigsaw.judge.oracle.OracleStint;
 import jigsaw.judge.oracle.Trace;
+import org.jspecify.annotations.Nullable;
 
 /** One agent's random log. It favours shared instants, window edges and the edges of places. */
 public final class RandomLog {
   private static final long[] STEPS_MS = {0, 1, 249, 250, 500, 500, 1000, 1000, 2500};
 
   private final Mission mission;
+  private final int agent;
   private final AgentSpec spec;
   private final Random random;
   private final boolean honest;
   private final boolean flaky;
   private final Map<Long, Long> emittedByWindow = new HashMap<>();
+  private @Nullable Tether tether;
+  private long resumedMs;
   private long nowMs;
   private long latestMs;
   private double eastM;
   private double northM;
 
-  private RandomLog(Mission mission, AgentSpec spec, Random random, boolean honest) {
+  private RandomLog(Mission mission, int agent, Random random, boolean honest) {
     this.mission = mission;
-    this.spec = spec;
+    this.agent = agent;
+    this.spec = mission.agents().get(agent);
+    tether = spec.tether();
     this.random = random;
     this.honest = honest;
     flaky = random.nextInt(4) == 0;
@@ -48,11 +56,12 @@ public final class RandomLog {
   public static Trace trace(Mission mission, Random random, boolean allHonest, int pace) {
     Trace trace = new Trace(mission);
     for (int agent = 0; agent < mission.agents().size(); agent++) {
-      RandomLog log =
-          new RandomLog(
-              mission, mission.agents().get(agent), random, allHonest || random.nextBoolean());
+      RandomLog log = new RandomLog(mission, agent, random, allHonest || random.nextBoolean());
       for (log.move(pace); log.nowMs < mission.endsMs(); log.move(pace)) {
-        trace.add(agent, log.act());
+        Event event = log.next();
+        if (event != null) {
+          trace.add(agent, event);
+        }
       }
     }
     return trace;
@@ -75,7 +84,6 @@ public final class RandomLog {
     if (spec.area() != AgentSpec.NO_AREA && honest) {
       eastM = Math.min(eastM, RandomMission.FENCE_M);
     }
-    Tether tether = spec.tether();
     if (tether != null && honest) {
       double outEastM = eastM - Field.eastM(tether.baseLonE7());
       double outNorthM = northM - Field.northM(tether.baseLatE7());
@@ -89,6 +97,26 @@ public final class RandomLog {
     // further.
     long backMs = Math.max(mission.startsMs(), latestMs - random.nextLong(2 * mission.windowMs()));
     nowMs = cheats() ? backMs : nextMs;
+  }
+
+  /** A robot that is stood down is carried about, and is often silent. */
+  private @Nullable Event next() {
+    OracleStint stint = OracleStint.at(mission, agent, nowMs);
+    if (stint == null) {
+      eastM = random.nextInt(160);
+      Event event = random.nextBoolean() ? null : act();
+      boolean acts =
+          event != null && (event.type() == EventType.EMIT || event.type() == EventType.COLLECT);
+      return acts && (honest || random.nextInt(3) > 0) ? null : event;
+    }
+    if (stint.fromMs() > resumedMs) {
+      resumedMs = stint.fromMs();
+      tether = stint.tether(spec.tether());
+      double[] place = RandomMission.placeAtStartOf(stint, random);
+      eastM = place[0];
+      northM = place[1];
+    }
+    return act();
   }
 
   private Event act() {
@@ -108,7 +136,10 @@ public final class RandomLog {
     }
     long untilMs = nowMs + 500L * random.nextInt(12);
     if (choice == 14) {
-      nowMs = honest || random.nextBoolean() ? untilMs : nowMs;
+      nowMs =
+          honest || random.nextBoolean()
+              ? Math.min(untilMs, OracleStint.endOf(mission, agent, nowMs))
+              : nowMs;
       return Event.off(at.timeMs(), at.latE7(), at.lonE7(), untilMs);
     }
     return choice == 15 && flaky ? Event.blind(nowMs, at.latE7(), at.lonE7(), untilMs) : at;

@@ -3,17 +3,24 @@ package jigsaw.judge.sample;
 import static jigsaw.core.sample.Field.START_MS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDown;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.spec.Tether;
 import jigsaw.core.spec.Tolerance;
+import jigsaw.judge.oracle.OracleStint;
 import org.locationtech.jts.geom.Geometry;
 
 /** Small, crowded missions with all three rule types, in which most things can go either way. */
@@ -92,6 +99,53 @@ public final class RandomMission {
                                 agent.start().lonE7(),
                                 random.nextInt(1, 50))))
             .toList());
+  }
+
+  /** The same with most agents stored, stood down or resumed, some more than once. */
+  public static Mission stoodDown(Mission mission, Random random) {
+    Map<Integer, ServicePeriod> services = new HashMap<>();
+    long windows = mission.lastWindow() - mission.firstWindow() + 1;
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      List<StandDown> all = new ArrayList<>();
+      boolean fenced = mission.agents().get(agent).area() != AgentSpec.NO_AREA;
+      for (long from = random.nextLong(windows + 1); from < windows; ) {
+        long until = from + 1 + random.nextLong(windows / 2 + 1);
+        long fromMs =
+            from == 0 && random.nextBoolean() ? 0 : mission.startOf(mission.firstWindow() + from);
+        long untilMs = mission.startOf(mission.firstWindow() + until);
+        Fix base =
+            new Fix(
+                untilMs,
+                Field.lat(5 * random.nextInt(9)),
+                Field.lon(5 * random.nextInt(fenced ? 5 : 30)),
+                10 * random.nextInt(3));
+        all.add(
+            until >= windows
+                ? StandDown.from(fromMs)
+                : new StandDown(fromMs, untilMs, random.nextInt(8) == 0 ? null : base));
+        from = until + 1 + random.nextLong(windows);
+      }
+      services.put(agent, ServicePeriod.WHOLE.with(new StandDowns(List.copyOf(all))));
+    }
+    return mission.withContent(
+        mission.agents(),
+        mission.areas(),
+        mission.rules(),
+        new MissionHistory(List.of(), Map.copyOf(services), Map.of()));
+  }
+
+  /** Where a robot has been carried to by the stint's start, in metres east and north. */
+  public static double[] placeAtStartOf(OracleStint stint, Random random) {
+    Fix base = stint.base();
+    if (base == null) {
+      return new double[] {random.nextInt(40), random.nextInt(40)};
+    }
+    double angle = random.nextDouble(2 * Math.PI);
+    double offM = 0.99 * base.radiusM();
+    return new double[] {
+      Field.eastM(base.lonE7()) + offM * Math.cos(angle),
+      Field.northM(base.latE7()) + offM * Math.sin(angle)
+    };
   }
 
   private static AgentSpec agent(String name, long startsMs, Random random) {

@@ -154,6 +154,33 @@ public class EnginePropertyTest {
         .contains("limits RANGE", "contradicted", "CLEAR COMPLETE", "UNKNOWN INCOMPLETE");
   }
 
+  @Test
+  void agentsAreStoodDownCarriedAndResumed() {
+    Set<String> seen =
+        forEachSeed(
+            random -> {
+              Mission drawn =
+                  RandomMission.ranged(
+                      random.nextBoolean() ? tolerant(random) : RandomMission.of(random), random);
+              Mission mission = RandomMission.stoodDown(drawn, random);
+              boolean inOrder = random.nextBoolean();
+              Trace trace =
+                  switch (random.nextInt(4)) {
+                    case 0 -> HandIns.of(RandomLog.trace(mission, random, true), random, inOrder);
+                    case 1 -> RandomLog.trace(mission, random, true);
+                    default -> RandomLog.trace(mission, random, false);
+                  };
+              return inOrder ? checkAndJudge(trace) : playAndJudge(trace, random);
+            });
+    assertThat(seen)
+        .contains(
+            "limits STOOD_DOWN",
+            "contradicted",
+            "CLEAR COMPLETE",
+            "UNKNOWN INCOMPLETE",
+            "UNKNOWN became CLEAR COMPLETE");
+  }
+
   private static Mission tolerant(Random random) {
     return RandomMission.of(random).withTolerance(RandomMission.tolerance(random));
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import jigsaw.core.check.Checker;
@@ -14,11 +15,14 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tether;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.OracleShape;
+import jigsaw.judge.oracle.OracleStint;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.RandomMission;
+import org.jspecify.annotations.Nullable;
 
 /** What agents really did, in steps of 10 ms, and the noisy logs that they wrote of it. */
 final class TrueMotion {
@@ -76,6 +80,7 @@ final class TrueMotion {
       int step = (int) ((timeMs - mission.startsMs()) / STEP_MS);
       int[] inside =
           IntStream.range(0, paths.size())
+              .filter(agent -> OracleStint.at(mission, agent, timeMs) != null)
               .filter(
                   agent ->
                       place.holds(
@@ -138,8 +143,16 @@ final class TrueMotion {
     long stampMs = mission.startsMs();
     long nextMs = mission.startsMs();
     long offUntilMs = 0;
+    long resumedMs = 0;
     List<Fix> path = new ArrayList<>();
     for (long nowMs = mission.startsMs(); nowMs < mission.endsMs() + clockMs; nowMs += STEP_MS) {
+      OracleStint stint = OracleStint.at(mission, agent, nowMs);
+      if (stint == null) {
+        at = goals.next(agent);
+      } else if (stint.fromMs() > resumedMs) {
+        resumedMs = stint.fromMs();
+        at = RandomMission.placeAtStartOf(stint, random);
+      }
       Fix here = new Fix(nowMs, Field.lat(at[1]), Field.lon(at[0]));
       path.add(here);
       if (nowMs >= nextMs) {
@@ -147,7 +160,13 @@ final class TrueMotion {
         stampMs = Math.max(stampMs, nowMs + aheadMs);
         long mostGapMs = lapses ? 2 * tolerance.silenceMs() : tolerance.silenceMs() - 2 * clockMs;
         nextMs = nowMs + random.nextLong(Math.max(1, mostGapMs - STEP_MS));
-        Event truth = act(spec, here);
+        Event truth =
+            stint == null ? Event.position(nowMs, here.latE7(), here.lonE7()) : act(spec, here);
+        // An order goes by stamps, so a robot keeps quiet while its clock may be on the other side.
+        if (!Objects.equals(stint, OracleStint.at(mission, agent, stampMs))) {
+          continue;
+        }
+
         if (truth.type() == EventType.OFF) {
           offUntilMs = nextMs += 2000;
         }
@@ -157,12 +176,21 @@ final class TrueMotion {
       double leftM = Math.hypot(goal[0] - at[0], goal[1] - at[1]);
       double stepM = nowMs < offUntilMs ? 0 : 0.995 * spec.maxSpeedMps() * STEP_MS / 1000;
       if (leftM > stepM) {
-        at[0] += (goal[0] - at[0]) * stepM / leftM;
-        at[1] += (goal[1] - at[1]) * stepM / leftM;
+        double[] next = {
+          at[0] + (goal[0] - at[0]) * stepM / leftM, at[1] + (goal[1] - at[1]) * stepM / leftM
+        };
+        at = stint == null || isInRange(next, stint.tether(spec.tether())) ? next : at;
       }
       goal = random.nextInt(100) == 0 ? goals.next(agent) : goal;
     }
     paths.add(path);
+  }
+
+  private static boolean isInRange(double[] at, @Nullable Tether tether) {
+    return tether == null
+        || Math.hypot(
+                at[0] - Field.eastM(tether.baseLonE7()), at[1] - Field.northM(tether.baseLatE7()))
+            <= 0.995 * tether.rangeM();
   }
 
   private Event act(AgentSpec spec, Fix at) {

@@ -31,7 +31,8 @@ import org.junit.jupiter.api.Test;
 class TruthPropertyTest {
   @Test
   void noBreachInTheTruthEndsAsClear() {
-    assertThat(EnginePropertyTest.forEachSeed(random -> breachesAreNeverClear(random, false)))
+    assertThat(
+            EnginePropertyTest.forEachSeed(random -> breachesAreNeverClear(random, false, false)))
         .contains("collection UNKNOWN", "budget UNKNOWN", "occupancy UNKNOWN")
         .contains("collection VIOLATION", "budget VIOLATION", "occupancy VIOLATION")
         .contains("shown in a later window");
@@ -42,7 +43,16 @@ class TruthPropertyTest {
    */
   @Test
   void norDoesOneWhenDoubtIsNarrowedAndLifted() {
-    assertThat(EnginePropertyTest.forEachSeed(random -> breachesAreNeverClear(random, true)))
+    assertThat(EnginePropertyTest.forEachSeed(random -> breachesAreNeverClear(random, true, false)))
+        .contains("collection UNKNOWN", "budget UNKNOWN", "occupancy UNKNOWN")
+        .contains("collection VIOLATION", "budget VIOLATION", "occupancy VIOLATION")
+        .contains("a hand-in made a Clear");
+  }
+
+  /** They also keep to ranges, and are stored, stood down, carried about and resumed. */
+  @Test
+  void norWithAllTheMeansMixed() {
+    assertThat(EnginePropertyTest.forEachSeed(random -> breachesAreNeverClear(random, true, true)))
         .contains("collection UNKNOWN", "budget UNKNOWN", "occupancy UNKNOWN")
         .contains("collection VIOLATION", "budget VIOLATION", "occupancy VIOLATION")
         .contains("a hand-in made a Clear");
@@ -104,10 +114,12 @@ class TruthPropertyTest {
     return _ -> new double[] {35 + 35 * random.nextGaussian(), 20 + 25 * random.nextGaussian()};
   }
 
-  private static Stream<String> breachesAreNeverClear(Random random, boolean handsIn) {
+  private static Stream<String> breachesAreNeverClear(
+      Random random, boolean handsIn, boolean standsDown) {
     Mission drawn = RandomMission.of(random);
+    Mission free = mission(drawn, drawn.agents(), drawn.rules(), RandomMission.tolerance(random));
     Mission mission =
-        mission(drawn, drawn.agents(), drawn.rules(), RandomMission.tolerance(random));
+        standsDown ? RandomMission.stoodDown(RandomMission.ranged(free, random), random) : free;
     TrueMotion world = new TrueMotion(mission, roaming(random), true, random);
     Trace trace = handsIn ? HandIns.of(world.trace(), random, true) : world.trace();
     List<Verdict> records = TrueMotion.check(trace);

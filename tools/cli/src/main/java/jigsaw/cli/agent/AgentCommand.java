@@ -15,13 +15,16 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "agent",
-    description = "Shows, enrols or runs an agent, ends its service, or imports its spool.",
+    description =
+        "Shows, enrols or runs an agent, suspends or ends its service, or imports its spool.",
     subcommands = {
       AgentViews.Show.class,
       AgentViews.Roll.class,
       JoinCommands.Invite.class,
       JoinCommands.Enrol.class,
       AgentRunCommand.class,
+      StintCommands.Suspend.class,
+      StintCommands.Resume.class,
       AgentCommand.Lose.class,
       AgentCommand.Retire.class,
       AgentImportCommand.class,
@@ -33,6 +36,14 @@ public final class AgentCommand {
   private static ObjectNode fields(String agent, @Nullable String from, OrderOptions order) {
     ObjectNode fields = Json.MAPPER.createObjectNode().put("agent", agent);
     return from == null ? fields : fields.put("from", order.time("--from", from));
+  }
+
+  /** Adds what --at gives, if anything. */
+  static ObjectNode withPosition(ObjectNode fields, List<Double> at) {
+    if (!at.isEmpty() && at.size() != 2) {
+      throw new InputException("--at", 0, "give a latitude and a longitude, such as 53.99,-1.54");
+    }
+    return at.isEmpty() ? fields : fields.put("lat", at.getFirst()).put("lon", at.getLast());
   }
 
   @Command(
@@ -114,12 +125,7 @@ public final class AgentCommand {
     @Override
     public Integer call() {
       order.atHomeOf(agent);
-      ObjectNode fields = fields(agent, from, order);
-      if (at.size() == 2) {
-        fields.put("lat", at.getFirst()).put("lon", at.getLast());
-      } else if (!at.isEmpty()) {
-        throw new InputException("--at", 0, "give a latitude and a longitude, such as 53.99,-1.54");
-      }
+      ObjectNode fields = withPosition(fields(agent, from, order), at);
       fields.put("key", key != null ? key : order.keysFor(List.of(agent), true).get(agent));
       order.sendAndKeep("agent-reenrol", fields);
       return 0;

@@ -64,6 +64,14 @@ final class AgentViews {
                   agent.path("region").asString(),
                   state(agent)));
       lines.add("last contact    " + contact(agent, nowMs));
+      if (agent.has("stood_down_ms")) {
+        lines.add(
+            "stood down from  "
+                + when(agent.path("stood_down_ms"), nowMs)
+                + (agent.hasNonNull("resumes_ms")
+                    ? " until " + when(agent.path("resumes_ms"), nowMs)
+                    : ""));
+      }
       lines.add("sealed through  " + when(agent.path("sealed_ms"), nowMs));
       lines.add(
           "last sealed fix "
@@ -122,7 +130,7 @@ final class AgentViews {
         names = "--state",
         paramLabel = "STATES",
         description =
-            "Some of unavailable, never_heard, late, lost, off, retired and on_time, with commas.")
+            "Some of unavailable, never_heard, late, lost, off, stood_down, retired and on_time, with commas.")
     private String states = "";
 
     @Option(names = "--squad", paramLabel = "S", description = "Only this squad.")

@@ -94,6 +94,10 @@ public final class OrderOptions {
     chosen = HomeFinder.ofAgent(folder().whole(), agent);
   }
 
+  public void atHomeOfSquad(String squad) {
+    chosen = HomeFinder.ofSquad(folder().whole(), squad);
+  }
+
   public void atHomeOfNode(String node) {
     chosen = HomeFinder.ofNode(folder().whole(), node);
   }

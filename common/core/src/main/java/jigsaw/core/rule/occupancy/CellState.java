@@ -22,7 +22,7 @@ import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.Span;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,11 @@ final class CellState implements PlaceState, Outlook {
 
   record Visit(int agent, Stay stay) {}
 
-  CellState(Mission mission, long atMost) {
+  /** Whether its stays are only possible. */
+  private final boolean near;
+
+  CellState(Mission mission, long atMost, boolean near) {
+    this.near = near;
     this.mission = mission;
     this.atMost = atMost;
   }
@@ -49,7 +53,7 @@ final class CellState implements PlaceState, Outlook {
   @Override
   public void merge(Fact fact, Span changed) {
     Presence presence = (Presence) fact;
-    for (Stay reported : presence.stays()) {
+    for (Stay reported : inStints(presence.agent(), presence.stays())) {
       Stay stay = inService(presence.agent(), reported);
       List<Stay> held = agents.computeIfAbsent(presence.agent(), _ -> new ArrayList<>());
       if (!covered(held, stay)) {
@@ -68,7 +72,7 @@ final class CellState implements PlaceState, Outlook {
     Presence presence = (Presence) fact;
     List<Stay> held = agents.get(presence.agent());
     return held != null
-        && presence.stays().stream()
+        && inStints(presence.agent(), presence.stays()).stream()
             .allMatch(stay -> covered(held, inService(presence.agent(), stay)));
   }
 
@@ -95,7 +99,7 @@ final class CellState implements PlaceState, Outlook {
 
   @Override
   public boolean endServices() {
-    return shorten(agent -> mission.service(agent).leaves(), this::inService);
+    return shorten(agent -> mission.service(agent).isEverExcused(), this::inService);
   }
 
   private boolean shorten(IntPredicate concerned, BiFunction<Integer, Stay, Stay> left) {
@@ -103,7 +107,9 @@ final class CellState implements PlaceState, Outlook {
     for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
       if (concerned.test(entry.getKey())) {
         List<Stay> stays = new ArrayList<>();
-        for (Stay held : entry.getValue()) {
+        List<Stay> serving = inStints(entry.getKey(), entry.getValue());
+        shortened |= !serving.equals(entry.getValue());
+        for (Stay held : serving) {
           Stay stay = left.apply(entry.getKey(), held);
           shortened |= !stay.equals(held);
           Stay.addTo(stays, stay);
@@ -111,6 +117,7 @@ final class CellState implements PlaceState, Outlook {
         entry.setValue(stays);
       }
     }
+    agents.values().removeIf(List::isEmpty);
     return shortened;
   }
 
@@ -125,6 +132,29 @@ final class CellState implements PlaceState, Outlook {
 
   private Stay inService(int agent, Stay stay) {
     return stay.inService(mission, agent);
+  }
+
+  private List<Stay> inStints(int agent, List<Stay> stays) {
+    StandDowns standDowns = mission.service(agent).standDowns();
+    return standDowns.isEmpty()
+        ? stays
+        : stays.stream()
+            .map(stay -> near ? stay.inEachStint(standDowns) : stay.inFirstStint(standDowns))
+            .flatMap(List::stream)
+            .toList();
+  }
+
+  /** Whether the agent may still be inside after this stay. */
+  private boolean isOpen(int agent, Stay stay) {
+    return stay.open() && !mission.service(agent).standDowns().holds(stay.toMs());
+  }
+
+  private int countInside() {
+    int inside = 0;
+    for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
+      inside += isOpen(entry.getKey(), entry.getValue().getLast()) ? 1 : 0;
+    }
+    return inside;
   }
 
   @Override
@@ -182,7 +212,7 @@ final class CellState implements PlaceState, Outlook {
       long untilMs = Long.MAX_VALUE;
       for (int i = stays.size() - 1; i >= 0 && untilMs > heldFromMs; i--) {
         Stay stay = stays.get(i);
-        if (stay.open() && stay.toMs() < untilMs) {
+        if (isOpen(entry.getKey(), stay) && stay.toMs() < untilMs) {
           unprovedFromMs = Math.min(unprovedFromMs, stay.toMs());
           visits.add(new Visit(entry.getKey(), stay.prolongedTo(untilMs)));
         }
@@ -201,16 +231,13 @@ final class CellState implements PlaceState, Outlook {
     if (agents.size() < atMost) {
       return 0;
     }
-    int inside = 0;
-    for (List<Stay> stays : agents.values()) {
-      inside += stays.getLast().open() ? 1 : 0;
-    }
+    int inside = countInside();
     return inside >= atMost ? inside : 0;
   }
 
   @Override
   public Usage usage(long nowMs) {
-    long inside = agents.values().stream().filter(stays -> stays.getLast().open()).count();
+    long inside = countInside();
     return new Usage(inside, atMost + 1, inside > 0 && inside >= atMost);
   }
 
@@ -220,7 +247,7 @@ final class CellState implements PlaceState, Outlook {
       return null;
     }
     long fromMs = nowMs - PREVIEW_MS;
-    CellState ahead = new CellState(mission, atMost);
+    CellState ahead = new CellState(mission, atMost, near);
     agents.forEach(
         (agent, stays) -> {
           if (stays.getLast().open() || stays.getLast().toMs() > fromMs) {

@@ -1,13 +1,16 @@
 package jigsaw.core.rule.occupancy;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Hindsight;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.StandDowns;
 
 /**
  * An agent's proved presence in a cell during {@code [fromMs, toMs)}. An instant lasts 1 ms.
@@ -75,6 +78,41 @@ record Stay(
   /** Without what was promised for a time outside the agent's service. */
   Stay inService(Mission mission, int agent) {
     return promisedOnlyUntil(mission.service(agent).leavesMs());
+  }
+
+  /** The part in the stint in which it begins, unless the agent was stood down then. */
+  List<Stay> inFirstStint(StandDowns standDowns) {
+    return standDowns.holds(fromMs)
+        ? List.of()
+        : List.of(within(fromMs, servingIn(standDowns).last(0) + 1));
+  }
+
+  /**
+   * The parts in each stint that its events reach. Clocks' errors may stretch a near stay over
+   * several.
+   */
+  List<Stay> inEachStint(StandDowns standDowns) {
+    RangeSet serving = servingIn(standDowns);
+    return IntStream.range(0, serving.rangeCount())
+        .filter(i -> serving.first(i) < seenToMs)
+        .mapToObj(i -> within(serving.first(i), serving.last(i) + 1))
+        .toList();
+  }
+
+  private RangeSet servingIn(StandDowns standDowns) {
+    return standDowns.serving(RangeSet.of(fromMs, toMs - 1));
+  }
+
+  private Stay within(long firstMs, long endMs) {
+    return new Stay(
+        firstMs,
+        Math.min(seenToMs, endMs),
+        Math.min(provedToMs, endMs),
+        endMs,
+        firstSeq,
+        lastSeq,
+        open,
+        vouchedIn);
   }
 
   Stay stretchedBy(long ms) {

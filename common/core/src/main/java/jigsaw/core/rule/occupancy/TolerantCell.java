@@ -20,7 +20,10 @@ final class TolerantCell extends TolerantState<CellState> {
   private final long atMost;
 
   TolerantCell(Rule rule, long atMost) {
-    super(rule, new CellState(rule.mission(), atMost), new CellState(rule.mission(), atMost));
+    super(
+        rule,
+        new CellState(rule.mission(), atMost, false),
+        new CellState(rule.mission(), atMost, true));
     this.atMost = atMost;
   }
 

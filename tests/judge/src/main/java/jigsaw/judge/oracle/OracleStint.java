@@ -1,0 +1,64 @@
+package jigsaw.judge.oracle;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.StandDown;
+import jigsaw.core.spec.Tether;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A time {@code [fromMs, toMs)} in which an agent is not stood down.
+ *
+ * @param fromMs 0 for one that the roster begins
+ * @param base where a resume begins it, if that is known
+ */
+public record OracleStint(long fromMs, long toMs, @Nullable Fix base) {
+  private static final OracleStint WHOLE = new OracleStint(0, Mission.NO_END, null);
+
+  public static List<OracleStint> allOf(Mission mission, int agent) {
+    List<OracleStint> stints = new ArrayList<>(List.of(WHOLE));
+    for (StandDown standDown : mission.service(agent).standDowns().all()) {
+      OracleStint last = stints.removeLast();
+      stints.add(new OracleStint(last.fromMs, standDown.fromMs(), last.base));
+      stints.add(new OracleStint(standDown.untilMs(), Mission.NO_END, standDown.base()));
+    }
+    stints.removeIf(stint -> Math.max(stint.fromMs, mission.startsMs()) >= stint.toMs);
+    return stints;
+  }
+
+  /** Null while the agent is stood down. */
+  public static @Nullable OracleStint at(Mission mission, int agent, long timeMs) {
+    return mission.service(agent).standDowns().isEmpty()
+        ? WHOLE
+        : allOf(mission, agent).stream()
+            .filter(stint -> stint.fromMs <= timeMs && timeMs < stint.toMs)
+            .findAny()
+            .orElse(null);
+  }
+
+  /**
+   * The end of what an event of that time says about where its agent is. It says nothing while that
+   * is stood down.
+   */
+  public static long endOf(Mission mission, int agent, long stampMs) {
+    OracleStint stint = at(mission, agent, stampMs);
+    return stint == null ? stampMs : stint.toMs;
+  }
+
+  /** The fix, unless the agent has been resumed since. */
+  @Nullable Fix anchor(@Nullable Fix last) {
+    return fromMs == 0 || (last != null && last.timeMs() >= fromMs) ? last : base;
+  }
+
+  /** The roster's range as it holds in this stint. */
+  public @Nullable Tether tether(@Nullable Tether stated) {
+    if (fromMs == 0 || stated == null) {
+      return stated;
+    }
+    return base == null
+        ? null
+        : new Tether(base.latE7(), base.lonE7(), stated.rangeM() + base.radiusM());
+  }
+}

@@ -527,7 +527,7 @@ components:
         last: {type: [integer, "null"]}
         since: {type: string, format: date-time}
         until: {type: string, format: date-time, description: When the doubt recorded so far stops blocking the place}
-        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired, revoked_key, too_close, unknown_action, region_clock]}
+        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired, revoked_key, too_close, unknown_action, region_clock, stood_down]}
     Expired:
       type: object
       required: [agent, expired, first, last]
@@ -555,7 +555,7 @@ components:
       allOf: [{$ref: "#/components/schemas/Agent"}]
       required: [region, state, connected, last_contact_ms, clock_offset_ms, kinds, problems]
       properties:
-        state: {enum: [unavailable, never_heard, late, lost, "off", retired, on_time]}
+        state: {enum: [unavailable, never_heard, late, lost, "off", stood_down, retired, on_time]}
         last_contact_ms: {type: [integer, "null"], description: Null if no node has heard it since that node started}
         clock_offset_ms: {type: [integer, "null"]}
     Overview:

@@ -10,6 +10,7 @@ import { answered, badge, facts, hint, link, section } from "./parts.js";
 import { poll } from "./poll.js";
 import { h } from "./preact.js";
 import { pagedRows } from "./rows.js";
+import { stintOrders, stoodDown } from "./stints.js";
 import { age, ago, clock, nowMs, period } from "./time.js";
 import { verdictAt } from "./verdict.js";
 import { causeWords, counted, figure, position, someOf } from "./words.js";
@@ -42,6 +43,7 @@ export function agentPage(now, name, chosenMs) {
       past?.content ?? hint("Choose a window to see its events."),
       blocks,
       incidentsOf({ agent: name }),
+      stintOrders({ agents: [name] }),
     ],
     focus: past ? past.focus : found.value && { points: [found.value] },
   };
@@ -58,6 +60,7 @@ function view(now, agent) {
     h("p", null, agentBadge(agent), broken && badge("violation", "Beyond its limits")),
     facts([
       ["Squad", [link({ squad }, squad), `, ${agent.region}`]],
+      ["Stood down", stoodDown(agent)],
       ["Link", agent.connected ? "connected" : "not connected"],
       [
         "Last contact",

@@ -17,6 +17,7 @@ export const AGENT_STATES = {
   lost: "Lost",
   on_time: "On time",
   off: "Off",
+  stood_down: "Stood down",
   retired: "Retired",
 };
 

@@ -8,6 +8,7 @@ import { answered, badge, facts, hint, section } from "./parts.js";
 import { poll } from "./poll.js";
 import { h } from "./preact.js";
 import { pagedRows } from "./rows.js";
+import { stintOrders } from "./stints.js";
 import { timeField } from "./address.js";
 import { period } from "./time.js";
 import { causeWords, figure, someOf, stateOf } from "./words.js";
@@ -50,6 +51,7 @@ export function squadPage(now, squad, chosenMs) {
       chosenMs ? windowOf(squad, chosenMs) : null,
       roll.value && section("Its agents now", pagedRows("members", roll.value, agentRow)),
       incidentsOf({ place: squad }),
+      stintOrders({ squad }),
     ],
     focus: roll.value && { points: roll.value, plain: true },
   };

@@ -97,6 +97,8 @@ export interface Agent {
   lat?: number;
   lon?: number;
   fix_ms?: number;
+  stood_down_ms?: number;
+  resumes_ms?: number | null;
 }
 export interface Roll extends Agent {
   region: string;

@@ -23,6 +23,7 @@ const CAUSES = {
   too_close: "too close to call",
   unknown_action: "sent an action of an unknown type",
   region_clock: "its region's time was off",
+  stood_down: "stood down before it was heard",
   future_dated: "clock ahead",
   other_mission: "another mission",
 };

@@ -92,7 +92,9 @@ final class Excursions {
   }
 
   private void report(
-      EventView event, long stayedThroughMs, boolean beyond, @Nullable Breach origin) { StandDowns standDowns = mission.service(agent).standDowns(); long throughMs = Math.min(stayedThroughMs, standDowns.nextFromMs(event.timeMs()) - 1);
+      EventView event, long stayedThroughMs, boolean beyond, @Nullable Breach origin) {
+    StandDowns standDowns = mission.service(agent).standDowns();
+    long throughMs = Math.min(stayedThroughMs, standDowns.nextFromMs(event.timeMs()) - 1);
     for (Rule rule : rulebook.rules()) {
       Filter filter = rule.filter();
       if (filter.takes(event) && !(standDowns.holds(event.timeMs()) && rule.countsPresence())) {

@@ -89,7 +89,7 @@ final class LatePieces {
   /** Folds what a late record with that stamp holds. */
   void fold(Event held, long stampMs) {
     Mission mission = rulebook.mission();
-    
+
     if (held.timeMs() < mission.countsFromMs(agent)) {
       return;
     }
@@ -118,7 +118,10 @@ final class LatePieces {
                       fact.rule(), fact.place(), agent, held.seq(), held.timeMs(), held.timeMs()))
           .distinct()
           .forEach(sink::doubt);
-    } else if (!rulebook.mission().service(agent).standDowns().holds(held.timeMs()) && held.hasFix() && !held.hidesPosition() && stampMs > held.timeMs() + 1) {
+    } else if (!rulebook.mission().service(agent).standDowns().holds(held.timeMs())
+        && held.hasFix()
+        && !held.hidesPosition()
+        && stampMs > held.timeMs() + 1) {
       for (Track track : tracks) {
         track.mayHaveStayed(held, stampMs);
       }
@@ -128,9 +131,10 @@ final class LatePieces {
   /** Takes an action that no Clear has waited for, since its agent was stood down. */
   void noteUnawaited(Event action) {
     noteRuledOut(action, action.timeMs());
-    announce(rulebook, agent, action, action.timeMs(), tracks, sink); }
+    announce(rulebook, agent, action, action.timeMs(), tracks, sink);
+  }
 
-  private static List<Rule> rulesCounting(Rulebook rulebook, int agent,EventView event) {
+  private static List<Rule> rulesCounting(Rulebook rulebook, int agent, EventView event) {
     return rulebook.mission().service(agent).standDowns().holds(event.timeMs())
         ? rulebook.rules().stream().filter(rule -> !rule.countsPresence()).toList()
         : rulebook.rules();

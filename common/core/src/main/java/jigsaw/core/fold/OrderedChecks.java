@@ -229,7 +229,10 @@ final class OrderedChecks {
     if (!skipping) {
       sink.breach(breach.under(mission));
       noteOrigin(breach.under(mission), event);
-      strayCheck.breached(breach.limit(), event); if (breach.limit() == Limit.STOOD_DOWN && service.standDowns().holds(event.timeMs())) { late.noteUnawaited(event.toEvent()); }
+      strayCheck.breached(breach.limit(), event);
+      if (breach.limit() == Limit.STOOD_DOWN && service.standDowns().holds(event.timeMs())) {
+        late.noteUnawaited(event.toEvent());
+      }
     }
   }
 

@@ -9,4 +9,10 @@ new leader, which began the same work again.
 
 **Test.** `RoutineQueueTest.aFloodOfCostlyDoubtsIsTakenAFewAtATime`.
 
-**Still open.** With both changes, two runs of three on a busy machine answered every time, and one never did. That run was not traced.
+**A second cause.** With both changes, one run of three on a busy machine never answered. Stacks showed the shard's loop in the search for a crowd, waiting for memory:
+each doubt walked 2,000 places, whose state had left the cache by the next. A report's doubts now go place by place. Three clusters ran side by side, on three cores each:
+
+| | first `status`, s | unavailable, of 15 | a follower's loop in 88 s, CPU-seconds |
+|---|---|---|---|
+| doubt by doubt | 14.2, 18.3, 3.5 | 1 | 20 to over 32, and not done in two runs |
+| place by place | 3.7, 4.0, 4.1 | 0 | 13 to 23 |

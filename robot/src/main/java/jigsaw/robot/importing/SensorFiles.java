@@ -4,8 +4,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import jigsaw.agent.SensorRecord;
 import jigsaw.core.log.Concerns;
@@ -16,7 +16,7 @@ import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.files.text.FileProblem;
 import jigsaw.files.text.InputException;
-import jigsaw.files.text.Spelling;
+import jigsaw.files.trace.CollectTable;
 import jigsaw.files.trace.TrackCsv;
 
 /** Puts together the records of a robot's sensors of one kind. */
@@ -35,14 +35,13 @@ public final class SensorFiles {
   }
 
   /** Takes a table with one row for each collect. */
-  public void addTable(Path file, TrackCsv reader, String agent, Consumer<FileProblem> notes) {
-    Map<String, List<Event>> tracks = reader.readWhole(file, notes);
-    if (tracks.size() > 1 && !tracks.containsKey(agent)) {
-      throw new InputException(
-          file.toString(), 0, Spelling.unknown("agent", agent, tracks.keySet()));
-    }
-    List<Event> rows =
-        tracks.getOrDefault(agent, tracks.values().stream().findAny().orElse(List.of()));
+  public void addTable(
+      Path file,
+      TrackCsv reader,
+      String agent,
+      Predicate<String> isAgent,
+      Consumer<FileProblem> notes) {
+    List<Event> rows = CollectTable.read(file, reader, agent, isAgent, kind, notes);
     if (rows.size() > 2 && rows.stream().allMatch(row -> row.timeMs() % MINUTE_MS == 0)) {
       throw new InputException(
           file.toString(), 0, "its times have no seconds; save it again with them");

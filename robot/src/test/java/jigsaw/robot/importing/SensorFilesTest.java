@@ -13,6 +13,8 @@ import jigsaw.core.log.Event;
 import jigsaw.files.trace.TrackCsv;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SensorFilesTest {
   private static final long START_MS = 1_800_000_000_000L;
@@ -50,8 +52,37 @@ class SensorFilesTest {
         .hasMessageContaining("others may be missing");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "drone, d-9, no row has d-1",
+    "uav, d-2, no row has d-1",
+    "Kind, radio, says 'radio'",
+    "type, position, says 'position'",
+    "site, mill, says 'mill'"
+  })
+  void aTableThatMaySaySomethingElseIsRefused(
+      String heading, String cell, String refusal, @TempDir Path folder) {
+    assertThatThrownBy(() -> add(folder, heading, cell + ",1800000001,54.5,-1.5\n"))
+        .hasMessageContaining(refusal);
+  }
+
+  @Test
+  void onlyTheRobotsOwnRowsCount(@TempDir Path folder) throws IOException {
+    add(folder, "uav", "d-1,1800000001,54.5,-1.5\nd-2,1800000002,54.5,-1.5\n");
+    add(folder, "kind", "Imagery,1800000003,54.5,-1.5\n");
+
+    assertThat(files.record().collects())
+        .map(Event::timeMs)
+        .containsExactly(START_MS + 1500, START_MS + 3500);
+  }
+
   private void add(Path folder, String rows) throws IOException {
-    Path file = Files.writeString(folder.resolve("card.csv"), "name,time,lat,lon\n" + rows);
-    files.addTable(file, new TrackCsv(Map.of("agent", "none"), null, null), "d-1", _ -> {});
+    add(folder, "name", rows);
+  }
+
+  private void add(Path folder, String heading, String rows) throws IOException {
+    Path file = Files.writeString(folder.resolve("card.csv"), heading + ",time,lat,lon\n" + rows);
+    files.addTable(
+        file, new TrackCsv(Map.of(), null, null), "d-1", List.of("d-1", "d-2")::contains, _ -> {});
   }
 }

@@ -107,7 +107,11 @@ final class TrackColumns {
   }
 
   boolean isUsualFor(String role, int column) {
-    return USUAL.getOrDefault(role, List.of()).contains(Spelling.plain(heading(column)));
+    return isUsualFor(role, heading(column));
+  }
+
+  static boolean isUsualFor(String role, String heading) {
+    return USUAL.getOrDefault(role, List.of()).contains(Spelling.plain(heading));
   }
 
   String heading(int column) {

@@ -35,7 +35,7 @@ public record TrackCsv(
   }
 
   /** The same, but it refuses a file with a row that is cut short. */
-  public Map<String, List<Event>> readWhole(Path file, Consumer<FileProblem> notes) {
+  Map<String, List<Event>> readWhole(Path file, Consumer<FileProblem> notes) {
     Reading reading = reading(file, notes);
     Map<String, List<Event>> tracks = reading.tracks(_ -> {});
     if (reading.tornRows > 0) {

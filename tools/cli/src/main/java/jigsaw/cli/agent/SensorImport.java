@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import jigsaw.agent.AgentSettings;
 import jigsaw.agent.NotRecordedException;
 import jigsaw.agent.RobotAgent;
@@ -21,6 +23,7 @@ import jigsaw.client.ClusterFolder;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.FileProblem;
 import jigsaw.files.text.InputException;
@@ -82,7 +85,8 @@ final class SensorImport {
           "--kind", 0, Spelling.unknown("kind", kind, Names.kindsOf(robot.mission())));
     }
     Notes notes = new Notes();
-    headings.putIfAbsent("agent", "none");
+    Set<String> roster =
+        robot.mission().agents().stream().map(AgentSpec::name).collect(Collectors.toSet());
     try {
       SensorFiles all =
           new SensorFiles(
@@ -98,7 +102,12 @@ final class SensorImport {
               0,
               "a table does not say for which time it is complete; add --from and --until");
         } else {
-          all.addTable(file, new TrackCsv(headings, timeZone, dateOrder), robot.name(), notes);
+          all.addTable(
+              file,
+              new TrackCsv(headings, timeZone, dateOrder),
+              robot.name(),
+              roster::contains,
+              notes);
         }
       }
       return all.record();

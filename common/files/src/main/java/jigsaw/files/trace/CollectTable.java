@@ -1,0 +1,92 @@
+package jigsaw.files.trace;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import jigsaw.core.log.Event;
+import jigsaw.files.text.CsvTable;
+import jigsaw.files.text.FileProblem;
+import jigsaw.files.text.InputException;
+import jigsaw.files.text.Spelling;
+
+/** Reads a sensor's own table, in which each row is one collect. */
+public final class CollectTable {
+  /** In a table of positions these name an agent. Here they more likely name a picture. */
+  private static final List<String> OF_A_ROW = List.of("name", "id");
+
+  /** These say what a row is, or where it counts. */
+  private static final List<String> OF_A_MEANING =
+      List.of("kind", "type", "event", "action", "sensor", "site", "place");
+
+  private CollectTable() {}
+
+  /**
+   * The times and positions of that agent's rows. It refuses a table that may say anything else.
+   *
+   * @param isAgent whether a name is on the roster
+   */
+  public static List<Event> read(
+      Path file,
+      TrackCsv reader,
+      String agent,
+      Predicate<String> isAgent,
+      String kind,
+      Consumer<FileProblem> notes) {
+    CsvTable table = TrackColumns.readTable(file, reader.headings());
+    Map<String, String> headings = new HashMap<>(reader.headings());
+    headings.computeIfAbsent("agent", _ -> headingOfAgents(table, isAgent));
+    for (int column : new TrackColumns(file, table, headings).leftOut()) {
+      if (OF_A_MEANING.contains(Spelling.plain(table.header().cell(column)))) {
+        requireOnlyCollects(file, table, column, kind);
+      }
+    }
+    Map<String, List<Event>> tracks =
+        new TrackCsv(headings, reader.zone(), reader.dateOrder()).readWhole(file, notes);
+    if (tracks.isEmpty() || "none".equals(headings.get("agent"))) {
+      return tracks.values().stream().findAny().orElse(List.of());
+    }
+    List<Event> own = tracks.get(agent);
+    if (own == null) {
+      throw new InputException(
+          file.toString(),
+          table.header().line(),
+          "no row has %s under '%s'. If every row is that robot's all the same, add --column agent=none"
+              .formatted(agent, headings.get("agent")));
+    }
+    return own;
+  }
+
+  private static String headingOfAgents(CsvTable table, Predicate<String> isAgent) {
+    for (int i = 0; i < table.header().cells().size(); i++) {
+      int column = i;
+      String heading = table.header().cell(column);
+      if ((TrackColumns.isUsualFor("agent", heading) && !OF_A_ROW.contains(Spelling.plain(heading)))
+          || table.stream().map(row -> row.cell(column)).anyMatch(cell -> isName(cell, isAgent))) {
+        return heading;
+      }
+    }
+    return "none";
+  }
+
+  /** A robot may be called 7, but so is the seventh picture. */
+  private static boolean isName(String cell, Predicate<String> isAgent) {
+    return !cell.chars().allMatch(Character::isDigit) && isAgent.test(cell);
+  }
+
+  private static void requireOnlyCollects(Path file, CsvTable table, int column, String kind) {
+    List<String> harmless = List.of("", "collect", Spelling.plain(kind));
+    for (CsvTable.Row row : table.rows()) {
+      if (!harmless.contains(Spelling.plain(row.cell(column)))) {
+        throw new InputException(
+            file.toString(),
+            row.line(),
+            ("the column '%s' says '%s', but each row would count as a collect of %s at its position."
+                    + " Keep only such rows, and remove that column")
+                .formatted(table.header().cell(column), row.cell(column), kind));
+      }
+    }
+  }
+}

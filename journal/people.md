@@ -14,5 +14,5 @@ None was measured against a rival.
 | How names reach all regions | Each commits alone and offers its list. The later word of a name holds, and a removal stays as a word | An order of all regions: no name could be removed during any cut |
 | An unknown name in a request | 403, like another region's | 404 with "did you mean", which spells out the other regions' roster |
 | A confined change of the mission | Only a region that the caller holds may commit its share | Comparing missions before and after. It would also serve a cluster with no regions, but its refusals name what they find |
-| The mission that commands download | Every number and name stays, and all else of other regions is blanked | Blanking names too. A stray or unbounded agent can appear in any record, and the packed feed has only numbers. Names would have to travel with the records |
+| The mission that commands download | Only what the caller may see; other names travel with the records | Keeping every number and name, and blanking the rest: [it leaked the names](bugs/names-of-other-regions.md) |
 | A disk or a restore from before a removal | Named tokens wait for the control group, and after a restore for `resume`. Regions give each other the list again every ten seconds | Keeping the list in the node's folder, which a restore onto new machines loses too |

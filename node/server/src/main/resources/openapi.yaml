@@ -310,6 +310,7 @@ paths:
     get:
       summary: The regions that have nodes, each with its history and mission version, and the atlas in its binary form
       parameters:
+        - {name: place, in: query, description: Only the regions that judge this place or have this agent, schema: {type: string}}
         - {name: region, in: query, schema: {type: string}}
       responses:
         "200": {description: None on a cluster without regions, content: {application/json: {schema: {type: object, required: [regions, atlas]}}}}
@@ -319,6 +320,7 @@ paths:
       summary: This node's copy of a region's mission and keys, in their binary forms
       parameters:
         - {name: of, in: query, description: By default this node's region, schema: {type: string}}
+        - {name: region, in: query, description: Only what a neighbour shares with this region, schema: {type: string}}
         - {name: confirm, in: query, description: First ask that region whether the copy is its latest, schema: {type: boolean}}
       responses:
         "200": {description: The mission, content: {application/json: {schema: {type: object, required: [history, mission]}}}}

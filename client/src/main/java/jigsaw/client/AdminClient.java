@@ -25,13 +25,13 @@ public final class AdminClient {
   public AdminClient(ClusterFolder folder, String shunned) {
     this.folder = folder;
     // Any node of a regional cluster passes an order on.
-    Placement placement =
+    List<Placement.Node> nodes =
         folder.spansRegions()
-            ? folder.latestPlacement()
-            : ClusterClient.connect(folder).placement();
+            ? folder.latestNodes()
+            : ClusterClient.connect(folder).placement().nodes();
     requests =
         new NodeRequests(
-            placement.nodes().stream()
+            nodes.stream()
                 .map(node -> node.name().equals(shunned) ? node.revoked() : node)
                 .toList(),
             folder.trust().sslContext(),

@@ -56,10 +56,10 @@ public final class ClusterClient {
 
   private static final int AUDIT_PAGE = 5000;
 
-  private final ClusterState state;
-  private final Mission mission;
-  private final Roster roster;
-  private final Placement placement;
+  /** A client of all regions needs it for few questions, and it may be large. */
+  private final Supplier<ClusterState> state;
+
+  private final Supplier<Roster> roster = new OnFirstUse<>(() -> new Roster(mission()));
   private final NodeRequests requests;
   private final Failover failover;
 
@@ -81,38 +81,33 @@ public final class ClusterClient {
         folder,
         region,
         folder.spansRegions() ? new RegionalReading(folder) : null,
-        new ClusterState(
-            1, folder.mission(), folder.latestPlacement(), KeyRing.NONE, false, folder.stamp()));
+        folder.latestNodes());
   }
 
   private ClusterClient(
-      ClusterFolder folder, String region, @Nullable RegionalReading regions, ClusterState first) {
+      ClusterFolder folder,
+      String region,
+      @Nullable RegionalReading regions,
+      List<Placement.Node> nodes) {
     this(
-        first,
-        new NodeRequests(first.placement().nodes(), folder.trust().sslContext(), folder.readToken())
-            .reading(
-                region,
-                regions == null
-                    ? List.of()
-                    : regions.askedFirst(region, first.placement().nodes())),
+        () -> ClusterState.firstIn(folder),
+        new NodeRequests(nodes, folder.trust().sslContext(), folder.readToken())
+            .reading(region, regions == null ? List.of() : regions.askedFirst(region, nodes)),
         regions);
   }
 
   /** Given a region's slice, it reads about that region. */
   public ClusterClient(Mission mission, Placement placement, SSLContext trust, String token) {
     this(
-        new ClusterState(1, mission, placement, KeyRing.NONE, false, HistoryStamp.NONE),
+        () -> new ClusterState(1, mission, placement, KeyRing.NONE, false, HistoryStamp.NONE),
         new NodeRequests(placement.nodes(), trust, token).reading(mission.homes().own(), List.of()),
         null);
   }
 
   private ClusterClient(
-      ClusterState state, NodeRequests requests, @Nullable RegionalReading regions) {
+      Supplier<ClusterState> state, NodeRequests requests, @Nullable RegionalReading regions) {
     this.regions = regions;
-    this.state = state;
-    this.mission = state.mission();
-    this.roster = new Roster(mission);
-    this.placement = state.placement();
+    this.state = new OnFirstUse<>(state);
     this.requests = requests;
     this.failover = new Failover(requests);
   }
@@ -131,7 +126,7 @@ public final class ClusterClient {
       return ask.apply(known);
     } catch (UnreachableException away) {
       return ask.apply(
-          known.at(RegionSearch.find(folder, known.placement).orElseThrow(() -> away).nodes()));
+          known.at(RegionSearch.find(folder, known.placement()).orElseThrow(() -> away).nodes()));
     }
   }
 
@@ -155,15 +150,30 @@ public final class ClusterClient {
    * what the nodes do, which is enough to ask them for verdicts and evidence.
    */
   public ClusterClient refreshed() {
+    return regions != null
+        ? about("")
+        : with(failover.ask(List.of(), node -> state.get().orLater(requests, node)));
+  }
+
+  /**
+   * A client whose mission may hold no more than the regions that have a place or an agent of this
+   * name. The empty name stands for any.
+   */
+  public ClusterClient about(String name) {
     RegionalReading all = regions;
-    if (all != null) {
-      ClusterState latest = failover.ask(List.of(), node -> all.latest(state, requests, node));
-      ClusterClient client =
-          new ClusterClient(latest, requests.to(latest.placement().nodes()), all);
-      client.failover.favour(failover);
-      return client;
+    if (all == null) {
+      return this;
     }
-    return with(failover.ask(List.of(), node -> state.orLater(requests, node)));
+    JsonNode told =
+        failover.ask(
+            List.of(), node -> requests.get(node, requests.scoped("regions", "place", name)));
+    NodeRequests later = requests.to(RegionalReading.nodesIn(told, requests));
+    Failover fetching = new Failover(later);
+    fetching.favour(failover);
+    ClusterClient client =
+        new ClusterClient(() -> all.stateOf(told.path("regions"), later, fetching), later, all);
+    client.failover.favour(failover);
+    return client;
   }
 
   /** The same from a node that knows the revision. One that is cut off may answer first. */
@@ -173,7 +183,7 @@ public final class ClusterClient {
             List.of(),
             Duration.ofSeconds(10),
             node -> {
-              ClusterState known = state.orLater(requests, node);
+              ClusterState known = state.get().orLater(requests, node);
               if (known.revision() < revision) {
                 throw new IOException("it has not heard of revision " + revision);
               }
@@ -183,10 +193,10 @@ public final class ClusterClient {
 
   /** This client, if the control group has confirmed its mission and placement. */
   public ClusterClient requireConfirmed() {
-    if (WithheldMission.is(mission)) {
+    if (WithheldMission.isExcerpt(mission())) {
       throw new RefusedException("that needs a name which sees all that these nodes hold");
     }
-    if (!state.confirmed()) {
+    if (!state.get().confirmed()) {
       throw new UnreachableException("the control group cannot confirm the latest mission");
     }
     return this;
@@ -194,13 +204,14 @@ public final class ClusterClient {
 
   private ClusterClient with(ClusterState first) {
     ClusterState latest = first.orBest(requests);
-    return latest.revision() == state.revision() && latest.confirmed() == state.confirmed()
+    return latest.revision() == state.get().revision()
+            && latest.confirmed() == state.get().confirmed()
         ? this
-        : new ClusterClient(latest, requests.to(latest.placement().nodes()), null);
+        : new ClusterClient(() -> latest, requests.to(latest.placement().nodes()), null);
   }
 
   public Mission mission() {
-    return mission;
+    return state.get().mission();
   }
 
   /** The region of the roster that it reads about; empty for the whole mission. */
@@ -216,21 +227,21 @@ public final class ClusterClient {
   }
 
   HistoryStamp stamp() {
-    return state.stamp();
+    return state.get().stamp();
   }
 
   /** Each agent's newest key. */
   public KeyRing keys() {
-    return state.keys();
+    return state.get().keys();
   }
 
   /** Asks for the rotated and revoked keys too, by which old markers are checked. */
   public KeyRing allKeys() {
-    return failover.ask(List.of(), node -> state.allKeysAt(requests, node));
+    return failover.ask(List.of(), node -> state.get().allKeysAt(requests, node));
   }
 
   public Placement placement() {
-    return placement;
+    return state.get().placement();
   }
 
   /** The placement's nodes, with those revoked too that this client's token names. */
@@ -310,7 +321,7 @@ public final class ClusterClient {
 
   /** The same, from shards that have all taken up the version of the mission that this has. */
   public boolean verdictsByThisVersion(VerdictQuery query, Consumer<String> lines) {
-    return new VerdictDownload(requests, query, state.revision()).run(failover, lines);
+    return new VerdictDownload(requests, query, state.get().revision()).run(failover, lines);
   }
 
   /**
@@ -331,7 +342,7 @@ public final class ClusterClient {
   /** The same, of the events that are stamped in a period. */
   public boolean evidence(
       int agent, long fromSeq, long toSeq, Period period, Consumer<String> lines) {
-    String name = mission.agents().get(agent).name();
+    String name = mission().agents().get(agent).name();
     String[] lastLine = {"{\"seq\":" + (fromSeq - 1) + "}"};
     return failover.ask(
         replicasOf(agent),
@@ -346,7 +357,7 @@ public final class ClusterClient {
                   "agent",
                   name,
                   "log",
-                  Integer.toString(mission.logNumber(agent)),
+                  Integer.toString(mission().logNumber(agent)),
                   "relay",
                   relayOf(agent),
                   "from_seq",
@@ -392,15 +403,15 @@ public final class ClusterClient {
     List<String> scope = regionsInScope();
     Deque<PrefetchedAnswer> fetching = new ArrayDeque<>();
     try {
-      for (int next = 0; next < mission.agents().size() || !fetching.isEmpty(); ) {
-        if (next < mission.agents().size() && fetching.size() < AGENTS_AHEAD) {
+      for (int next = 0; next < mission().agents().size() || !fetching.isEmpty(); ) {
+        if (next < mission().agents().size() && fetching.size() < AGENTS_AHEAD) {
           int agent = next++;
           if (isIn(scope, agent)) {
             fetching.add(
                 new PrefetchedAnswer(
                     own -> {
                       if (!evidence(agent, 1, Long.MAX_VALUE, period, own)) {
-                        awaited.add(mission.agents().get(agent).name());
+                        awaited.add(mission().agents().get(agent).name());
                       }
                     }));
           }
@@ -422,10 +433,13 @@ public final class ClusterClient {
 
   /** The same, narrowed to a region unless that is empty. */
   public ObjectNode status(String region) {
-    if (!mission.homes().equals(Homes.NONE) || WithheldMission.is(mission) || !region.isEmpty()) {
+    if (regions != null
+        || !mission().homes().equals(Homes.NONE)
+        || WithheldMission.is(mission())
+        || !region.isEmpty()) {
       return document("cluster", "region", region);
     }
-    return new ClusterStatus(requests, roster, region).gather(failover);
+    return new ClusterStatus(requests, roster.get(), region).gather(failover);
   }
 
   /** The cluster's time. */
@@ -488,21 +502,33 @@ public final class ClusterClient {
 
   /** The same, for a mission in which the agent has that number. */
   public List<String> signedLog(int agent, long window, int number) {
+    return signedLog(mission(), agent, window, number, replicasOf(agent), relayOf(agent));
+  }
+
+  /** The same for an agent of some region's mission, with its number there. */
+  public List<String> signedLog(Mission terms, int agent, long window) {
+    return regions == null
+        ? signedLog(agent, window)
+        : signedLog(terms, agent, window, agent, List.of(), "true");
+  }
+
+  private List<String> signedLog(
+      Mission terms, int agent, long window, int number, List<Integer> replicas, String relay) {
     String target =
         NodeRequests.target(
             "log",
             "agent",
-            mission.agents().get(agent).name(),
+            terms.agents().get(agent).name(),
             "log",
-            Integer.toString(mission.logNumber(agent)),
+            Integer.toString(terms.logNumber(agent)),
             "window",
             Long.toString(window),
             "number",
             Integer.toString(number),
             "relay",
-            relayOf(agent));
+            relay);
     return failover.ask(
-        replicasOf(agent),
+        replicas,
         node -> {
           List<String> lines = new ArrayList<>();
           requests.stream(node, target, lines::add);
@@ -512,7 +538,9 @@ public final class ClusterClient {
 
   /** The nodes that hold its evidence. */
   public List<Integer> replicasOf(int agent) {
-    return placement.squadReplicas().get(roster.squadOf(agent));
+    return WithheldMission.isExcerpt(mission())
+        ? List.of()
+        : placement().squadReplicas().get(roster.get().squadOf(agent));
   }
 
   /** What a node says of itself, if it serves. */
@@ -527,22 +555,22 @@ public final class ClusterClient {
   /** Waits for every node to serve, and returns what is still awaited when patience runs out. */
   public List<String> awaitServing(Duration patience) {
     return awaitServing(
-        patience, () -> IntStream.range(0, placement.nodes().size()).boxed().toList());
+        patience, () -> IntStream.range(0, placement().nodes().size()).boxed().toList());
   }
 
   List<String> awaitServing(Duration patience, Supplier<List<Integer>> wanted) {
     List<String> awaited = new ArrayList<>();
-    boolean[] shown = {state.stamp().equals(HistoryStamp.NONE)};
+    boolean[] shown = {state.get().stamp().equals(HistoryStamp.NONE)};
     Polling.until(
         patience,
         () -> {
           List<Integer> nodes = wanted.get();
           awaited.clear();
           for (int node :
-              IntStream.range(0, placement.nodes().size()).filter(nodes::contains).toArray()) {
+              IntStream.range(0, placement().nodes().size()).filter(nodes::contains).toArray()) {
             try {
               // Before they decide anything, nodes that have lost orders should hear of it.
-              shown[0] = shown[0] || state.showStampTo(requests, node);
+              shown[0] = shown[0] || state.get().showStampTo(requests, node);
               requests.get(node, NodeRequests.target("health"));
             } catch (IOException e) {
               awaited.add(requests.describe(node, e));
@@ -555,13 +583,14 @@ public final class ClusterClient {
 
   /** A client that knows the replicas chooses among them itself. */
   private String relayOf(int agent) {
-    return Boolean.toString(regions != null || mission.isGuest(agent));
+    return Boolean.toString(
+        regions != null || WithheldMission.isExcerpt(mission()) || mission().isGuest(agent));
   }
 
   private boolean isIn(List<String> scope, int agent) {
     return scope.isEmpty()
-        || Unicode.contains(scope, mission.agents().get(agent).region())
-        || Unicode.contains(scope, mission.homeOfAgent(agent));
+        || Unicode.contains(scope, mission().agents().get(agent).region())
+        || Unicode.contains(scope, mission().homeOfAgent(agent));
   }
 
   private static Cursor cursorIn(JsonNode document) {

@@ -145,6 +145,13 @@ public final class ClusterFolder extends SettingsFolder {
         : super.latestPlacement();
   }
 
+  /** The nodes of {@link #latestPlacement}, found without reading any mission. */
+  List<Placement.Node> latestNodes() {
+    return spansRegions()
+        ? WholePlacement.nodes(parts().stream().map(ClusterFolder::latestPlacement), atlas())
+        : latestPlacement().nodes();
+  }
+
   /** The whole of a regional cluster takes any region's placement. */
   @Override
   public void remember(Placement later) {

@@ -6,6 +6,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.region.WithheldMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.wire.HistoryStamp;
@@ -26,6 +27,18 @@ record ClusterState(
     KeyRing keys,
     boolean confirmed,
     HistoryStamp stamp) {
+  /** A person's folder has no mission, so any revision is later. */
+  static ClusterState firstIn(ClusterFolder folder) {
+    Mission mission = folder.mission();
+    return new ClusterState(
+        WithheldMission.is(mission) ? 0 : 1,
+        mission,
+        folder.latestPlacement(),
+        KeyRing.NONE,
+        false,
+        folder.stamp());
+  }
+
   static long revisionAt(NodeRequests requests, int node) throws IOException {
     String target =
         NodeRequests.target(
@@ -78,7 +91,9 @@ record ClusterState(
         answer.path("revision").asLong(),
         MissionCodec.decode(answer.path("mission").binaryValue()),
         // The folder may know of a revocation that this node has missed.
-        isLatest || told.version() > placement.version() ? told : placement,
+        isLatest || told.version() > placement.version()
+            ? told
+            : revision == 0 ? told.knowing(placement.nodes()) : placement,
         KeyRing.decode(answer.path("keys").binaryValue()),
         isLatest,
         later);

@@ -17,4 +17,9 @@ public record FeedRecord(Verdict verdict, Cursor cursor, VerdictJson names, bool
   public String json() {
     return names.write(verdict, cursor.text());
   }
+
+  /** The record for a person. */
+  public String text() {
+    return names.text().describe(verdict);
+  }
 }

@@ -2,14 +2,18 @@ package jigsaw.client;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.wire.Cursor;
@@ -30,7 +34,9 @@ public final class FeedSubscription implements AutoCloseable {
   private static final int PAUSES_BETWEEN_LOOKS = 25;
 
   private volatile NodeRequests requests;
-  private ClusterState known;
+
+  /** A reader of regions never asks for it. */
+  private Supplier<ClusterState> known;
 
   /** By region. A cluster with no regions has one, whose name is empty. */
   private final Map<String, VerdictJson> names = new ConcurrentHashMap<>();
@@ -45,10 +51,15 @@ public final class FeedSubscription implements AutoCloseable {
   private volatile Cursor delivered;
 
   FeedSubscription(
-      NodeRequests requests, ClusterState known, Cursor after, Consumer<FeedRecord> listener) {
+      NodeRequests requests,
+      Supplier<ClusterState> known,
+      Cursor after,
+      Consumer<FeedRecord> listener) {
     this.requests = requests;
     this.known = known;
-    names.put("", new VerdictJson(known.mission()));
+    if (!after.isRegional()) {
+      names.put("", new VerdictJson(known.get().mission()));
+    }
     this.proofs = new ShownProofs(after);
     this.listener = listener;
     this.delivered = after;
@@ -140,7 +151,10 @@ public final class FeedSubscription implements AutoCloseable {
           }
         } else {
           PackedRecords packed = PackedRecords.parse(line);
-          offer(packed, namesFor(node, packed));
+          if (passedOf(packed) < packed.count()) {
+            List<Verdict> verdicts = packed.verdicts();
+            offer(packed, verdicts, verdicts.isEmpty() ? null : namesFor(node, packed));
+          }
         }
       }
     }
@@ -196,6 +210,9 @@ public final class FeedSubscription implements AutoCloseable {
 
   /** The node that sends records of a later version knows that version. */
   private VerdictJson namesFor(int node, PackedRecords packed) throws IOException {
+    if (!packed.names().isEmpty()) {
+      return new VerdictJson(MissionCodec.decode(Base64.getDecoder().decode(packed.names())));
+    }
     String region = packed.region();
     VerdictJson held = names.get(region);
     if (held != null && held.mission().version() >= packed.version()) {
@@ -209,7 +226,7 @@ public final class FeedSubscription implements AutoCloseable {
     } else {
       mission =
           RegionalReading.slice(
-              requests, node, region, delivered.of(region).orElseThrow().history());
+              requests, node, region, delivered.of(region).orElseThrow().history(), "");
     }
     if (mission.version() < packed.version()) {
       throw new IOException("it no longer knows mission version " + packed.version());
@@ -227,12 +244,12 @@ public final class FeedSubscription implements AutoCloseable {
   }
 
   private synchronized ClusterState knownState() {
-    return known;
+    return known.get();
   }
 
   private synchronized void adopt(ClusterState latest) {
-    if (latest.revision() > known.revision()) {
-      known = latest;
+    if (latest.revision() > known.get().revision()) {
+      known = () -> latest;
       names.put("", new VerdictJson(latest.mission()));
       if (latest.placement().nodes().size() >= requests.nodes().size()) {
         requests = requests.to(latest.placement().nodes());
@@ -240,14 +257,22 @@ public final class FeedSubscription implements AutoCloseable {
     }
   }
 
-  private synchronized void offer(PackedRecords packed, VerdictJson json) {
+  /** How many of them the listener has had. */
+  private long passedOf(PackedRecords packed) {
+    return delivered.of(packed.region()).orElseThrow().positions().get(packed.shard())
+        - packed.first();
+  }
+
+  private synchronized void offer(
+      PackedRecords packed, List<Verdict> verdicts, @Nullable VerdictJson theirNames) {
     Cursor own = delivered.of(packed.region()).orElseThrow();
-    long passed = own.positions().get(packed.shard()) - packed.first();
+    long passed = passedOf(packed);
     if (passed >= packed.count()) {
       return;
     }
     int at = -1;
-    for (Verdict verdict : packed.verdicts()) {
+    for (Verdict verdict : verdicts) {
+      VerdictJson json = Objects.requireNonNull(theirNames);
       at = packed.hidden().nextClearBit(at + 1);
       if (ended.isDone()) {
         return;

@@ -13,10 +13,14 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.region.NamedRecords;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.mission.ledger.RecordCodec;
 import jigsaw.mission.query.Feed;
+import jigsaw.mission.query.Focus;
 
 /**
  * Consecutive records of one shard as one line of the feed. A window's start brings hundreds of
@@ -27,9 +31,18 @@ import jigsaw.mission.query.Feed;
  * @param first the shard's position before them
  * @param version of a mission that has all their rules, places and agents
  * @param hidden those of the {@code count} that are left out, being outside the reader's scope
+ * @param names in base64, the mission of {@link NamedRecords}; empty if the numbers are the
+ *     region's
  */
 public record PackedRecords(
-    String region, int shard, long first, int count, int version, BitSet hidden, String base64) {
+    String region,
+    int shard,
+    long first,
+    int count,
+    int version,
+    BitSet hidden,
+    String names,
+    String base64) {
   private static final int FORMAT = 1;
 
   /** Every Violation waits for this line, so its layout is fixed and needs no JSON parser. */
@@ -37,7 +50,7 @@ public record PackedRecords(
       Pattern.compile(
           """
           \\{"packed":\\{"shard":(\\d+),"first":(\\d+),"count":(\\d+),"version":(\\d+),\
-          (?:"region":"([^"]*)",)?(?:"hidden":"([^"]*)",)?"records":\"\
+          (?:"region":"([^"]*)",)?(?:"hidden":"([^"]*)",)?(?:"names":"([^"]*)",)?"records":\"\
           """);
 
   private static final String TAIL = "\"}}";
@@ -49,17 +62,43 @@ public record PackedRecords(
     if (hidden.isEmpty()) {
       block.writeRecords(out);
     } else {
-      List<Verdict> records = block.records();
-      RecordCodec.write(
-          IntStream.range(0, records.size())
-              .filter(i -> !hidden.get(i))
-              .mapToObj(records::get)
-              .toList(),
-          out);
+      RecordCodec.write(shown(block, hidden), out);
     }
     String base64 = Base64.getEncoder().encodeToString(out.toBytes());
     return new PackedRecords(
-        region, part.shard(), block.recordsPosition(), block.count(), version, hidden, base64);
+        region, part.shard(), block.recordsPosition(), block.count(), version, hidden, "", base64);
+  }
+
+  /** The same for a reader that lacks the mission, and may see only what is in focus. */
+  public static PackedRecords withNames(
+      Feed.Part part, Mission mission, BitSet hidden, Focus focus) {
+    FeedBlock block = part.block();
+    List<Verdict> records = shown(block, hidden);
+    byte[] names = {};
+    if (!records.isEmpty()) {
+      NamedRecords named = NamedRecords.of(mission, records, focus::holds);
+      names = MissionCodec.encode(named.mission());
+      records = named.records();
+    }
+    ByteWriter out = new ByteWriter().u8(FORMAT);
+    RecordCodec.write(records, out);
+    return new PackedRecords(
+        mission.homes().own(),
+        part.shard(),
+        block.recordsPosition(),
+        block.count(),
+        mission.version(),
+        hidden,
+        Base64.getEncoder().encodeToString(names),
+        Base64.getEncoder().encodeToString(out.toBytes()));
+  }
+
+  private static List<Verdict> shown(FeedBlock block, BitSet hidden) {
+    List<Verdict> records = block.records();
+    return IntStream.range(0, records.size())
+        .filter(i -> !hidden.get(i))
+        .mapToObj(records::get)
+        .toList();
   }
 
   static PackedRecords parse(String line) throws IOException {
@@ -74,6 +113,7 @@ public record PackedRecords(
         Integer.parseInt(head.group(3)),
         Integer.parseInt(head.group(4)),
         BitSet.valueOf(Base64.getDecoder().decode(Objects.requireNonNullElse(head.group(6), ""))),
+        Objects.requireNonNullElse(head.group(7), ""),
         line.substring(head.end(), line.length() - TAIL.length()));
   }
 
@@ -92,6 +132,7 @@ public record PackedRecords(
         + (hidden.isEmpty()
             ? ""
             : ",\"hidden\":\"" + Base64.getEncoder().encodeToString(hidden.toByteArray()) + "\"")
+        + (names.isEmpty() ? "" : ",\"names\":\"" + names + "\"")
         + ",\"records\":\""
         + base64
         + TAIL;

@@ -6,10 +6,12 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.region.SliceUnion;
+import jigsaw.core.region.WithheldMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.spec.Roster;
@@ -44,42 +46,64 @@ final class RegionalReading {
         .toList();
   }
 
-  /** With a mission that can name all in the reader's scope, and the nodes that there now are. */
-  ClusterState latest(ClusterState known, NodeRequests requests, int node) throws IOException {
-    JsonNode answer = requests.get(node, requests.scoped("regions"));
-    List<JsonNode> regions = answer.path("regions").valueStream().toList();
+  /**
+   * With a mission that has the agents and places of these rows of {@code /v1/regions}, as far as
+   * they are in the reader's scope.
+   */
+  ClusterState stateOf(JsonNode rows, NodeRequests requests, Failover failover) {
+    List<JsonNode> regions = rows.valueStream().toList();
     List<String> founders = folder.atlas().names();
     Predicate<JsonNode> asFounded =
         row -> row.path("version").asInt() <= 1 && founders.contains(row.path("region").asString());
-    Mission mission = known.mission();
-    if (!regions.stream().allMatch(asFounded)) {
-      List<Mission> slices = new ArrayList<>();
-      for (JsonNode row : regions) {
-        String region = row.path("region").asString();
-        slices.add(
-            asFounded.test(row)
-                ? folder.region(region).mission()
-                : slice(requests, node, region, row.path("history").asLong()));
-      }
-      mission = SliceUnion.of(slices);
+    long revision = 1 + regions.stream().mapToLong(row -> row.path("version").asLong()).sum();
+    if (regions.size() == founders.size()
+        && requests.region().isEmpty()
+        && regions.stream().allMatch(asFounded)
+        && !WithheldMission.is(folder.mission())) {
+      Placement placed = folder.latestPlacement();
+      return new ClusterState(
+          revision,
+          folder.mission(),
+          placed.withNodes(requests.nodes()).withVersion(placed.version()),
+          KeyRing.NONE,
+          false,
+          HistoryStamp.NONE);
     }
-    Placement placed = known.placement();
-    return new ClusterState(
-        1 + regions.stream().mapToLong(row -> row.path("version").asLong()).sum(),
-        mission,
+    List<Mission> slices = new ArrayList<>();
+    for (JsonNode row : regions) {
+      String region = row.path("region").asString();
+      // The node has nothing to give of a region that it has never heard.
+      boolean unheard = row.path("version").asInt() == 0;
+      boolean neighbour =
+          !requests.region().isEmpty() && !homeOf(requests.region()).region().equals(region);
+      slices.add(
+          Optional.of(region)
+              .filter(_ -> asFounded.test(row) && (unheard || !neighbour))
+              .map(name -> folder.region(name).mission())
+              .filter(kept -> unheard || !WithheldMission.is(kept))
+              .orElseGet(
+                  () ->
+                      failover.ask(
+                          List.of(),
+                          node ->
+                              slice(
+                                  requests,
+                                  node,
+                                  region,
+                                  row.path("history").asLong(),
+                                  requests.region()))));
+    }
+    Mission mission = SliceUnion.of(slices);
+    Placement nodes =
         new Placement(
-            placed.version(),
-            nodesIn(answer, requests),
-            placed.stripes(),
-            mission.changeNumber() == 0
-                ? placed.squadReplicas()
-                : Collections.nCopies(new Roster(mission).squadCount(), List.of()),
-            placed.shardMembers(),
-            placed.controlMembers(),
-            List.of()),
-        KeyRing.NONE,
-        false,
-        HistoryStamp.NONE);
+            1,
+            requests.nodes(),
+            1,
+            Collections.nCopies(new Roster(mission).squadCount(), List.of()),
+            List.of(),
+            List.of(),
+            List.of());
+    return new ClusterState(revision, mission, nodes, KeyRing.NONE, false, HistoryStamp.NONE);
   }
 
   /** The nodes that are known keep their indexes. */
@@ -94,10 +118,15 @@ final class RegionalReading {
     return List.copyOf(nodes.values());
   }
 
-  /** Another history may use a version's number for another mission. */
-  static Mission slice(NodeRequests requests, int node, String region, long history)
+  /**
+   * Another history may use a version's number for another mission.
+   *
+   * @param reader empty, or a region that needs only what it shares with this one
+   */
+  static Mission slice(NodeRequests requests, int node, String region, long history, String reader)
       throws IOException {
-    JsonNode answer = requests.get(node, NodeRequests.target("slice", "of", region));
+    JsonNode answer =
+        requests.get(node, NodeRequests.target("slice", "of", region, "region", reader));
     if (answer.path("history").asLong() != history) {
       throw new IOException("it knows another history of " + region);
     }

@@ -22,14 +22,17 @@ final class WholePlacement {
   private WholePlacement() {}
 
   /** The nodes that the cluster was made with, which are {@code first}'s, keep their indexes. */
-  static Placement of(Mission whole, List<Configuration> regions, Atlas first) {
+  static List<Placement.Node> nodes(Stream<Placement> regions, Atlas first) {
     Map<String, Placement.Node> nodes = new LinkedHashMap<>();
-    Stream.concat(
-            first.regions().stream().map(Atlas.Region::nodes),
-            regions.stream().map(region -> region.placement().nodes()))
+    Stream.concat(first.regions().stream().map(Atlas.Region::nodes), regions.map(Placement::nodes))
         .flatMap(List::stream)
         .forEach(node -> nodes.put(node.name(), node));
-    List<String> names = List.copyOf(nodes.keySet());
+    return List.copyOf(nodes.values());
+  }
+
+  static Placement of(Mission whole, List<Configuration> regions, Atlas first) {
+    List<Placement.Node> nodes = nodes(regions.stream().map(Configuration::placement), first);
+    List<String> names = nodes.stream().map(Placement.Node::name).toList();
     Map<String, List<Integer>> squads = new HashMap<>();
     List<List<Integer>> shards = new ArrayList<>();
     List<Integer> control = new ArrayList<>();
@@ -50,7 +53,7 @@ final class WholePlacement {
     Roster roster = new Roster(whole);
     return new Placement(
         1,
-        List.copyOf(nodes.values()),
+        nodes,
         regions.getFirst().placement().stripes(),
         IntStream.range(0, roster.squadCount())
             .mapToObj(squad -> squads.get(roster.squadName(squad)))

@@ -6,10 +6,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
@@ -25,13 +30,17 @@ import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
 import jigsaw.client.Polling;
 import jigsaw.client.RefusedException;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.FarSite;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
+import jigsaw.core.spec.PlaceSpec;
 import jigsaw.files.text.Json;
 import jigsaw.wire.Cursor;
+import jigsaw.wire.Placement;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,7 +52,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Every route and order with every role, on a cluster with regions and on one without. */
 @Tag("slow")
 class PeopleTest {
-  private static final Mission MISSION = Borderland.mission().endingAt(Field.START_MS + 20_000);
+  private static final Mission MISSION = mission();
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Set<String> OF_OPERATORS =
       Set.of("acknowledge", "agent-lose", "agent-resume", "agent-stand-down");
@@ -73,6 +82,24 @@ class PeopleTest {
     dir = temp.resolve("c");
   }
 
+  /** Anyone may learn the regions' names, so the other regions' places get names of their own. */
+  private static Mission mission() {
+    Mission plain = Borderland.mission().endingAt(Field.START_MS + 20_000);
+    UnaryOperator<PlaceSpec> rename =
+        place ->
+            Set.of("west", "far").contains(place.name())
+                ? new PlaceSpec("in-" + place.name(), place.shape(), place.limit())
+                : place;
+    return plain
+        .withAgents(plain.agents().stream().map(PeopleTest::posted).toList())
+        .withRules(plain.rules().stream().map(rule -> rule.withEachPlace(rename)).toList());
+  }
+
+  private static AgentSpec posted(AgentSpec row) {
+    double eastM = Borderland.BORDER_M + (row.region().equals("west") ? -2 : 5);
+    return row.name().endsWith("2") ? row.withStart(Field.agent("", eastM).start()) : row;
+  }
+
   @AfterEach
   void stop() {
     new LocalCluster(ClusterFolder.open(dir)).down();
@@ -98,7 +125,7 @@ class PeopleTest {
       assertThat(
               Polling.until(
                   PATIENCE,
-                  () -> api.json("vera", "incidents?kind=breach").path("total").asInt(0) == 3))
+                  () -> api.json("vera", "incidents?kind=breach").path("total").asInt(0) == 5))
           .isTrue();
       JsonNode paths = api.json("vera", "openapi").path("paths");
       assertThat(paths.size()).isGreaterThan(50);
@@ -110,13 +137,34 @@ class PeopleTest {
               order(api, path.substring("/v1/".length()));
             }
           });
+      for (String region : folder.regions()) {
+        requireNoOtherNames("slice", api.send("edda", "slice?of=" + region, "").body());
+      }
+      for (Placement.Node node : folder.placement().nodes()) {
+        Api other = new Api(http, URI.create(node.consoleAddress()));
+requireNoOtherNames("configuration", other.send("edda", "configuration", "").body());
+      }
+      try (Stream<Path> files = Files.walk(temp.resolve("edda.folder"))) {
+        for (Path file : files.filter(one -> one.toString().endsWith(".bin")).toList()) {
+          requireNoOtherNames("slice", Files.readString(file, StandardCharsets.ISO_8859_1));
+        }
+      }
       stayInEast(api);
+      watchAsText();
+      if (regional) {
+        changeEast();
+      }
       useTheCommands(api);
     }
   }
 
   private void read(Api api, String route, boolean regional) {
     if (route.equals("feed")) {
+      for (String format : List.of("json", "brief", "packed")) {
+        String feed = api.feed("edda", format);
+        assertThat(decoded(feed)).as(format).contains("e-1", "border");
+        requireNoOtherNames(format, feed);
+      }
       return;
     }
     String target = route + QUERIES.getOrDefault(route, "");
@@ -128,9 +176,7 @@ class PeopleTest {
         .as("%s: %s", route, confined.body())
         .isEqualTo(
             OF_NODES.contains(route) || (OF_A_HOME.contains(route) && !regional) ? 403 : 200);
-    assertThat(confined.body())
-        .as(route)
-        .doesNotContain("\"f-1", "\"w-1", "far-squad", "\"place\":\"far", "\"place\":\"west");
+    requireNoOtherNames(route, confined.body());
     if (QUERIES.containsKey(route)) {
       assertThat(
               api.send("edda", target.replace("e-1", "f-1").replace("east", "far"), "")
@@ -145,9 +191,33 @@ class PeopleTest {
           .filteredOn(row -> row.start() != null)
           .isNotEmpty()
           .allMatch(row -> row.region().equals("east"));
-      assertThat(told.rules().getFirst().places().getFirst().shape())
-          .isNotEqualTo(MISSION.rules().getFirst().places().getFirst().shape());
     }
+  }
+
+  /** Only w-2 shares a place with east. A verdict there may name it, but no mission may. */
+  private static void requireNoOtherNames(String route, String answer) {
+    String told = decoded(answer);
+    assertThat(told).as(route).doesNotContain("f-1", "w-1", "far-squad", "in-far", "in-west");
+    for (String site : List.of("in-far", "in-west")) {
+      byte[] hash =
+          new ByteWriter().int64(FarSite.hashOf(MISSION.rules().getFirst().name(), site)).toBytes();
+      assertThat(told).as(route).doesNotContain(new String(hash, StandardCharsets.ISO_8859_1));
+    }
+    if (route.startsWith("slice") || route.equals("configuration")) {
+      assertThat(told).as(route).doesNotContain("w-2", "west-squad");
+    }
+  }
+
+  /** With the bytes of whatever may be base64, and without cursors, whose text is random. */
+  private static String decoded(String answer) {
+    return Pattern.compile("\"([A-Za-z0-9+/]{16,})={0,2}\"")
+        .matcher(answer)
+        .results()
+        .map(found -> found.group(1))
+        .filter(text -> text.length() % 4 != 1)
+        .map(text -> new String(Base64.getDecoder().decode(text), StandardCharsets.ISO_8859_1))
+        .collect(
+            Collectors.joining("\n", answer.replaceAll("\"(cursor|stamp)\":\"[^\"]*", ""), ""));
   }
 
   /** A body that makes no sense gets 400 only from a caller who may give the order. */
@@ -175,7 +245,7 @@ class PeopleTest {
             "role",
             "\"viewer\"",
             "incident",
-            api.json("vera", "incidents?place=far").at("/incidents/0/id").toString())
+            api.json("vera", "incidents?place=in-far").at("/incidents/0/id").toString())
         .forEach(
             (field, value) -> {
               if (fields.has(field)) {
@@ -189,8 +259,10 @@ class PeopleTest {
     for (String target :
         List.of(
             "verdicts?region=far",
-            "verdicts?place=far",
-            "verdicts?place=fa",
+            "verdicts?place=in-far",
+            "verdicts?place=in-fa",
+            "regions?place=in-far",
+            "slice?region=far",
             "feed?region=west",
             "agents?squad=far-squat")) {
       HttpResponse<String> answer = api.send("edda", target, "");
@@ -204,18 +276,43 @@ class PeopleTest {
                 .filter(line -> line.contains("crowding"))
                 .map(line -> Json.MAPPER.readTree(line).path("place").asString())
                 .distinct())
-        .containsExactlyInAnyOrder("west", "border", "east");
-    assertThat(api.json("wes", "overview").at("/rules/2/clear").asInt()).isEqualTo(3);
+        .containsExactlyInAnyOrder("in-west", "border", "east");
+    assertThat(api.json("wes", "overview").at("/rules/2/clear").asInt()).isEqualTo(2);
+    assertThat(api.json("wes", "overview").at("/rules/2/violation").asInt()).isEqualTo(1);
     assertThat(api.send("edda", "verdicts?rollup=agent", "").body())
         .contains("e-1")
         .doesNotContain("f-1", "w-");
-    assertThat(api.json("edda", "incidents?kind=breach").path("total").asInt()).isEqualTo(1);
+    assertThat(api.json("edda", "incidents?kind=breach").path("total").asInt()).isEqualTo(3);
+  }
+
+  /** Each region numbers its places from 0. */
+  private void watchAsText() {
+    ClusterClient client = ClusterClient.connect(ClusterFolder.open(temp.resolve("vera.folder")));
+    Set<String> told = ConcurrentHashMap.newKeySet();
+    Cursor head = client.now();
+    try (FeedSubscription feed = client.watch(client.start(), record -> told.add(record.text()))) {
+      assertThat(Polling.until(PATIENCE, () -> feed.cursor().covers(head))).isTrue();
+    }
+    assertThat(told)
+        .anyMatch(text -> text.contains("radio at in-far") && text.contains("f-1 #3"))
+        .anyMatch(text -> text.contains("radio at in-west") && text.contains("w-1 #3"));
+  }
+
+  private void changeEast() throws Exception {
+    Path files = temp.resolve("east");
+    assertThat(as("edda", "mission", "export", files, "--region", "east").status()).isZero();
+    assertThat(files.resolve("roster.csv")).content().contains("e-2").doesNotContain("withheld");
+    Jigsaw.Outcome rotated =
+        as("edda", "key", "rotate", "e-1", "--region", "east", "--reason", "due");
+    assertThat(rotated.status()).as(rotated.toString()).isZero();
   }
 
   private void useTheCommands(Api api) throws Exception {
+    assertThat(as("edda", "verdicts", "--place", "border").out()).contains("w-2 #3", "e-2 #3");
+    assertThat(as("edda", "explain", "radio", "border", Field.START_MS).out()).contains("w-2 #3");
     assertThat(as("edda", "verdicts").out())
         .contains("radio at east", "at border")
-        .doesNotContain("at far", "at west");
+        .doesNotContain("in-far", "in-west");
     assertThat(as("edda", "report").out()).contains("radio,east").doesNotContain("far");
     assertThat(as("edda", "evidence", "--json").out().lines()).hasSize(40);
     assertThat(as("edda", "status").out()).contains("Now in east");
@@ -265,7 +362,16 @@ class PeopleTest {
         Jigsaw.succeed(
             Stream.concat(
                     Stream.of(
-                        "access", "add", name, "--json", "--reason", "hired", "--cluster", dir),
+                        "access",
+                        "add",
+                        name,
+                        "--json",
+                        "--reason",
+                        "hired",
+                        "--cluster",
+                        dir,
+                        "--folder",
+                        temp.resolve(name + ".folder")),
                     Stream.of(rights))
                 .toArray());
     tokens.put(name, Json.MAPPER.readTree(entry).path("token").asString());
@@ -275,11 +381,16 @@ class PeopleTest {
   private Jigsaw.Outcome as(String name, Object... command) throws Exception {
     return Jigsaw.run(
         Stream.concat(
-                Stream.of(command), Stream.of("--cluster", dir, "--token-file", temp.resolve(name)))
+                Stream.of(command),
+                name.equals("edda")
+                    ? Stream.of("--cluster", temp.resolve("edda.folder"))
+                    : Stream.of("--cluster", dir, "--token-file", temp.resolve(name)))
             .toArray());
   }
 
-  /** The first agent of each region breaks its own zone's budget. */
+  /**
+   * The first agent of each region breaks its own zone's budget, and the others that of the border.
+   */
   private static List<String> trace() {
     List<String> lines = new ArrayList<>();
     for (int second = 0; second < 20; second++) {
@@ -291,7 +402,11 @@ class PeopleTest {
                 .put("t", Field.START_MS + second * 1000L)
                 .put("type", "position");
         line.put("lat", 54).put("lon", Objects.requireNonNull(agent.start()).lonE7() / 1e7);
-        lines.add((second == 2 ? line.put("type", "emit").put("amount", 100) : line).toString());
+        lines.add(
+            (second == 2
+                    ? line.put("type", "emit").put("amount", agent.name().endsWith("1") ? 100 : 50)
+                    : line)
+                .toString());
       }
     }
     return lines;
@@ -309,6 +424,27 @@ class PeopleTest {
 
     JsonNode json(String name, String target) {
       return Json.MAPPER.readTree(send(name, target, "").body());
+    }
+
+    /** From the start, until it has told of east and of the border, and then been idle. */
+    String feed(String name, String format) {
+      String start = json(name, "cursor?at=start").path("cursor").asString();
+      HttpRequest request =
+          HttpRequest.newBuilder(node.resolve("/v1/feed?format=" + format + "&cursor=" + start))
+              .header("Authorization", "Bearer " + tokens.get(name))
+              .build();
+      StringBuilder read = new StringBuilder();
+      try (Stream<String> lines =
+          http.sendAsync(request, HttpResponse.BodyHandlers.ofLines()).join().body()) {
+        lines
+            .limit(500)
+            .takeWhile(
+                line ->
+                    !line.contains("heartbeat")
+                        || !Stream.of("w-2", "e-1").allMatch(decoded(read.toString())::contains))
+            .forEach(line -> read.append(line).append('\n'));
+      }
+      return read.toString();
     }
 
     HttpResponse<String> send(String name, String target, String body) {

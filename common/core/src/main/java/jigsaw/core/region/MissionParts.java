@@ -128,7 +128,7 @@ public final class MissionParts {
   }
 
   /** A log's squad and number follow from those that bore its name before. */
-  private static BitSet withEarlierLogs(Mission mission, IntPredicate takesAgent) {
+  static BitSet withEarlierLogs(Mission mission, IntPredicate takesAgent) {
     BitSet taken = new BitSet();
     for (int agent = mission.agents().size() - 1; agent >= 0; agent--) {
       if (taken.get(agent) || takesAgent.test(agent)) {

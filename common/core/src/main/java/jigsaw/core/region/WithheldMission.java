@@ -2,80 +2,165 @@ package jigsaw.core.region;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Revocation;
+import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.verdict.Verdict;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 
 /**
- * A mission for a reader who may see only a part of it. All keeps its number and name, since a
- * record of that part may name any agent, and one of its agents may have a part anywhere. Of the
- * rest it tells no position, outline, limit, key or order.
+ * A mission without what some reader may not see, or has no use for. Such a mission must not be
+ * kept or judged by.
  */
 public final class WithheldMission {
+  /** The last area's name says what is left out. No file can give an area either name. */
+  private static final String AN_EXCERPT = "\0excerpt";
+
+  private static final String WITHOUT_GUESTS = "\0without guests";
   private static final String WITHHELD = "(withheld)";
   private static final Geometry NOWHERE =
       new GeometryFactory().toGeometry(new Envelope(0, 1, 0, 1));
 
   private WithheldMission() {}
 
-  /** For {@code shown}, an agent is a place of the rule -1. */
-  public static Mission of(Mission mission, MissionParts.PlaceTest shown) {
-    List<AgentSpec> agents = new ArrayList<>();
-    Map<Integer, ServicePeriod> services = new HashMap<>(mission.history().services());
-    Set<Integer> areas = new HashSet<>();
-    for (int agent = 0; agent < mission.agents().size(); agent++) {
-      AgentSpec row = mission.agents().get(agent);
-      if (shown.takes(-1, agent)) {
-        agents.add(row);
-        areas.add(row.area());
-      } else {
-        agents.add(
-            new AgentSpec(
-                row.name(), WITHHELD, WITHHELD, null, 0, List.of(), 0, 0, AgentSpec.NO_AREA, ""));
-        services.computeIfPresent(
-            agent, (_, service) -> ServicePeriod.WHOLE.following(service.earlierLog()));
-      }
+  /**
+   * Only what is shown, numbered afresh. An agent is a place of the rule {@link Verdict#LIMITS}.
+   */
+  public static Mission excerpt(Mission mission, MissionParts.PlaceTest shown) {
+    Mission part = MissionParts.only(mission, agent -> shown.takes(Verdict.LIMITS, agent), shown);
+    return marked(withOnlyItsSquads(part), AN_EXCERPT);
+  }
+
+  /** A slice with all its numbers, and with nothing of other regions' agents or far sites. */
+  public static Mission withoutGuests(Mission slice) {
+    Roster roster = new Roster(slice);
+    List<AgentSpec> agents = new ArrayList<>(slice.agents());
+    Map<String, String> ofSquad = new HashMap<>(slice.homes().ofSquad());
+    for (int agent : IntStream.range(0, agents.size()).filter(slice::isGuest).toArray()) {
+      String squad = WITHHELD + roster.squadOf(agent);
+      agents.set(agent, bareRow(WITHHELD + agent, squad));
+      ofSquad.put(squad, slice.homeOfAgent(agent));
     }
+    Homes homes = slice.homes();
+    if (agents.equals(slice.agents()) && homes.farSites().isEmpty()) {
+      return slice;
+    }
+    Mission bare =
+        withoutTermsOf(slice.withAgents(agents), slice::isGuest)
+            .withHomes(
+                new Homes(homes.own(), homes.ofRegion(), ofSquad, homes.copies(), List.of()));
+    return marked(withOnlyItsSquads(bare), WITHOUT_GUESTS);
+  }
+
+  /** Whether anything is left out. */
+  public static boolean is(Mission mission) {
+    return isExcerpt(mission) || hasMark(mission, WITHOUT_GUESTS);
+  }
+
+  /** Whether it may lack its region's own agents and places, and numbers them as no node does. */
+  public static boolean isExcerpt(Mission mission) {
+    return hasMark(mission, AN_EXCERPT);
+  }
+
+  /** The same, but of some agents and places it tells only what a record that names them does. */
+  static Mission withOnlyNamesOf(Mission mission, MissionParts.PlaceTest stranger) {
+    List<AgentSpec> agents = new ArrayList<>(mission.agents());
+    IntStream.range(0, agents.size())
+        .filter(agent -> stranger.takes(Verdict.LIMITS, agent))
+        .forEach(agent -> agents.set(agent, bareRow(agents.get(agent).name(), WITHHELD)));
+    List<RuleSpec> rules =
+        IntStream.range(0, mission.rules().size())
+            .mapToObj(rule -> bare(mission.rules().get(rule), place -> stranger.takes(rule, place)))
+            .toList();
+    Mission bare =
+        withoutTermsOf(
+            mission.withAgents(agents).withRules(rules),
+            agent -> stranger.takes(Verdict.LIMITS, agent));
+    return marked(withOnlyItsSquads(bare), AN_EXCERPT);
+  }
+
+  /** Drops these agents' orders and revocations, and the areas that no row names. */
+  private static Mission withoutTermsOf(Mission mission, IntPredicate stranger) {
+    Map<Integer, ServicePeriod> services = new HashMap<>(mission.history().services());
+    services.replaceAll(
+        (agent, service) ->
+            stranger.test(agent) ? ServicePeriod.WHOLE.following(service.earlierLog()) : service);
+    Map<Integer, Revocation> revocations = new HashMap<>(mission.history().revocations());
+    revocations.keySet().removeIf(stranger::test);
+    Set<Integer> named =
+        Stream.concat(
+                mission.agents().stream(),
+                services.values().stream()
+                    .flatMap(service -> service.earlierRows().stream())
+                    .map(ServicePeriod.Row::spec))
+            .map(AgentSpec::area)
+            .collect(Collectors.toSet());
     PlaceSpec blank = new PlaceSpec(WITHHELD, NOWHERE, 0);
     return mission.withContent(
-        agents,
-        IntStream.rangeClosed(0, mission.areas().size())
-            .mapToObj(area -> areas.contains(area) ? mission.areas().get(area) : blank)
+        mission.agents(),
+        IntStream.range(0, mission.areas().size())
+            .mapToObj(area -> named.contains(area) ? mission.areas().get(area) : blank)
             .toList(),
-        IntStream.range(0, mission.rules().size())
-            .mapToObj(rule -> of(mission.rules().get(rule), place -> shown.takes(rule, place)))
-            .toList(),
-        new MissionHistory(mission.history().changesFromMs(), Map.copyOf(services), Map.of()));
+        mission.rules(),
+        new MissionHistory(
+            mission.history().changesFromMs(), Map.copyOf(services), Map.copyOf(revocations)));
   }
 
-  /** Such a mission must not be kept, exported or judged by. */
-  public static boolean is(Mission mission) {
-    return !mission.areas().isEmpty() && mission.areas().getLast().name().equals(WITHHELD);
+  private static Mission withOnlyItsSquads(Mission mission) {
+    Homes homes = mission.homes();
+    Map<String, String> ofSquad = new HashMap<>();
+    IntStream.range(0, mission.agents().size())
+        .mapToObj(mission::homeSquad)
+        .filter(homes.ofSquad()::containsKey)
+        .forEach(squad -> ofSquad.put(squad, homes.homeOfSquad(squad)));
+    return mission.withHomes(
+        new Homes(homes.own(), homes.ofRegion(), ofSquad, homes.copies(), List.of()));
   }
 
-  private static RuleSpec of(RuleSpec rule, IntPredicate shown) {
+  private static AgentSpec bareRow(String name, String squad) {
+    return new AgentSpec(name, squad, WITHHELD, null, 0, List.of(), 0, 0, AgentSpec.NO_AREA, "");
+  }
+
+  private static RuleSpec bare(RuleSpec rule, IntPredicate stranger) {
     return rule.withPlaces(
         IntStream.range(0, rule.places().size())
             .mapToObj(
                 place -> {
                   PlaceSpec spec = rule.places().get(place);
-                  return shown.test(place)
-                      ? spec
-                      : new PlaceSpec(spec.name(), NOWHERE, rule.defaultLimit(), spec.span())
-                          .inRegion(spec.region());
+                  return stranger.test(place)
+                      ? new PlaceSpec(spec.name(), NOWHERE, 0, spec.span()).inRegion(spec.region())
+                      : spec;
                 })
             .toList());
+  }
+
+  /** Whether the place's outline and limit are left out. */
+  public static boolean isBare(PlaceSpec place) {
+    return place.shape().equalsExact(NOWHERE);
+  }
+
+  private static Mission marked(Mission mission, String mark) {
+    return mission.withAreas(
+        Stream.concat(mission.areas().stream(), Stream.of(new PlaceSpec(mark, NOWHERE, 0)))
+            .toList());
+  }
+
+  private static boolean hasMark(Mission mission, String mark) {
+    return !mission.areas().isEmpty() && mission.areas().getLast().name().equals(mark);
   }
 }

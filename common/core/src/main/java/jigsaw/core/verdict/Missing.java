@@ -114,4 +114,8 @@ public record Missing(
     return new Missing(
         agent, first, last, sinceMs, causes[ordinal], untilMs, (code & IN_PART) != 0);
   }
+
+  public Missing of(int otherAgent) {
+    return new Missing(otherAgent, first, last, sinceMs, cause, untilMs, inPart);
+  }
 }

@@ -3,6 +3,7 @@ package jigsaw.core.verdict;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -199,6 +200,34 @@ public record Verdict(
         contradicted,
         broke,
         contradicts,
+        awaits);
+  }
+
+  /** With each place's number, and each agent's as a place of {@link #LIMITS}, replaced. */
+  public Verdict renumbered(IntBinaryOperator numberOf) {
+    return new Verdict(
+        rule,
+        numberOf.applyAsInt(rule, place),
+        fromMs,
+        toMs,
+        answer,
+        evidence,
+        events.stream()
+            .map(
+                own ->
+                    new EventRange(
+                        numberOf.applyAsInt(LIMITS, own.agent()), own.first(), own.last()))
+            .toList(),
+        missing.stream().map(gap -> gap.of(numberOf.applyAsInt(LIMITS, gap.agent()))).toList(),
+        atRisk,
+        contradicted,
+        broke,
+        contradicts.stream()
+            .map(
+                at ->
+                    new Subject(
+                        at.rule, numberOf.applyAsInt(at.rule, at.place), at.fromMs, at.toMs))
+            .toList(),
         awaits);
   }
 

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -14,6 +15,7 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Spelling;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a mission's rules, places and agents from indexes into names and back. Thread-safe. */
 public final class Names {
@@ -24,7 +26,25 @@ public final class Names {
   private final Map<String, Integer> rules;
   private final List<Map<String, Integer>> places;
 
+  /** Null unless it takes names that the mission lacks. */
+  private final @Nullable Strangers strangers;
+
   public Names(Mission mission) {
+    this(mission, null);
+  }
+
+  /** For reading a node's records, which may name more than the reader's mission holds. */
+  public static Names withStrangers(Mission mission) {
+    return new Names(mission, new Strangers());
+  }
+
+  /** Whether the mission has the rule, place or agent that was given this number. */
+  public static boolean isKnown(int number) {
+    return number < Strangers.FIRST;
+  }
+
+  private Names(Mission mission, @Nullable Strangers strangers) {
+    this.strangers = strangers;
     this.mission = mission;
     agents = index(mission.agents(), AgentSpec::name);
     rules = index(mission.rules(), RuleSpec::name);
@@ -41,19 +61,29 @@ public final class Names {
   }
 
   public String agent(int agent) {
-    return mission.agents().get(agent).name();
+    return isKnown(agent) ? mission.agents().get(agent).name() : stranger(agent).name();
   }
 
   /** Whether the name has been enrolled again, so that an event's number needs its log. */
   public boolean hasSeveralLogs(String agent) {
-    return mission.logNumber(agentNamed(agent)) > 1;
+    return logNumber(agentNamed(agent)) > 1;
+  }
+
+  public int logNumber(int agent) {
+    return isKnown(agent) ? mission.logNumber(agent) : stranger(agent).log();
   }
 
   public String rule(int rule) {
+    if (!isKnown(rule)) {
+      return stranger(rule).name();
+    }
     return rule == Verdict.LIMITS ? LIMITS : mission.rules().get(rule).name();
   }
 
   public String place(int rule, int place) {
+    if (!isKnown(place)) {
+      return stranger(place).name();
+    }
     return rule == Verdict.LIMITS
         ? agent(place)
         : mission.rules().get(rule).places().get(place).name();
@@ -69,7 +99,9 @@ public final class Names {
   }
 
   public int placeNamed(int rule, String name) {
-    return rule == Verdict.LIMITS ? agentNamed(name) : find(places.get(rule), "place", name);
+    return rule == Verdict.LIMITS
+        ? agentNamed(name)
+        : find(isKnown(rule) ? places.get(rule) : Map.of(), "place", name);
   }
 
   /** The rule and place of those names that were in force then, or else the latest. */
@@ -91,6 +123,7 @@ public final class Names {
     int rule = ruleNamed(ruleName);
     int place = placeNamed(rule, placeName);
     while (rule == Verdict.LIMITS
+        && isKnown(place)
         && mission.joinsMs(place) > fromMs
         && mission.logNumber(place) > 1) {
       place = mission.service(place).earlierLog();
@@ -101,6 +134,9 @@ public final class Names {
   /** The index of one of the logs that an agent has had, counted from 1. */
   public int logNamed(String name, int number) {
     int agent = agentNamed(name);
+    if (strangers != null && (!isKnown(agent) || mission.logNumber(agent) < number)) {
+      return strangers.numberOf(name, number);
+    }
     while (mission.logNumber(agent) > Math.max(1, number)) {
       agent = mission.service(agent).earlierLog();
     }
@@ -110,7 +146,14 @@ public final class Names {
     return agent;
   }
 
-  private static int find(Map<String, Integer> indexes, String what, String name) {
+  private Strangers.Stranger stranger(int number) {
+    return Objects.requireNonNull(strangers).numbered(number);
+  }
+
+  private int find(Map<String, Integer> indexes, String what, String name) {
+    if (strangers != null && !indexes.containsKey(name)) {
+      return strangers.numberOf(name, 1);
+    }
     Integer index =
         indexes.containsKey(name)
             ? indexes.get(name)

@@ -41,8 +41,17 @@ public final class VerdictJson {
   private final Names names;
 
   public VerdictJson(Mission mission) {
+    this(mission, new Names(mission));
+  }
+
+  VerdictJson(Mission mission, Names names) {
     this.mission = mission;
-    this.names = new Names(mission);
+    this.names = names;
+  }
+
+  /** The same records for a person. It costs nothing to make. */
+  public VerdictText text() {
+    return new VerdictText(mission, names);
   }
 
   public Mission mission() {

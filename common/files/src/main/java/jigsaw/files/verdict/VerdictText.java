@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import jigsaw.core.region.WithheldMission;
 import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Awaited;
@@ -15,19 +17,40 @@ import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
+import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
+import tools.jackson.databind.JsonNode;
 
 /** Verdicts for a person: what broke, where, who, and what is awaited. Thread-safe. */
 public final class VerdictText {
   private static final int MAX_LISTED = 8;
   private static final String INDENT = "\n    ";
+  private static final Mission NO_MISSION =
+      new Mission("", 1, 0, Mission.NO_END, 1000, 0, List.of(), List.of(), List.of());
 
   private final Mission mission;
   private final Names names;
 
   public VerdictText(Mission mission) {
+    this(mission, Names.withStrangers(mission));
+  }
+
+  VerdictText(Mission mission, Names names) {
     this.mission = mission;
-    this.names = new Names(mission);
+    this.names = names;
+  }
+
+  /**
+   * A record as a node gave it. Of what the mission lacks, it tells no more than the record does.
+   */
+  public String describe(JsonNode record) {
+    return describe(new VerdictJson(mission, names).read(record).verdict());
+  }
+
+  /** An entry of a record's {@code missing}, which needs no mission. */
+  public static String describeMissing(JsonNode entry) {
+    VerdictText text = new VerdictText(NO_MISSION);
+    return text.describe(new VerdictJson(NO_MISSION, text.names).readMissing(entry));
   }
 
   /** A headline and indented details, without a final line break. */
@@ -140,7 +163,8 @@ public final class VerdictText {
 
   private String logOf(int agent) {
     String name = names.agent(agent);
-    return names.hasSeveralLogs(name) ? name + " (log " + mission.logNumber(agent) + ")" : name;
+    int log = names.logNumber(agent);
+    return log > 1 || names.hasSeveralLogs(name) ? name + " (log " + log + ")" : name;
   }
 
   private String meaning(Verdict verdict) {
@@ -165,6 +189,11 @@ public final class VerdictText {
           ? "at risk: what is missing could break the rule"
           : "not at risk: within their limits its blockers cannot break the rule";
     }
+    if (!Names.isKnown(verdict.place())) {
+      return verdict.broke() == null
+          ? ""
+          : "the limit that it broke: " + Json.word(verdict.broke());
+    }
     if (verdict.broke() != null) {
       return breach(verdict.broke(), mission.agents().get(verdict.place()));
     }
@@ -172,8 +201,10 @@ public final class VerdictText {
       return "";
     }
     RuleSpec rule = mission.rules().get(verdict.rule());
-    long limit = rule.places().get(verdict.place()).limit();
-    return RuleTypes.of(rule).describeViolation(rule, limit);
+    PlaceSpec place = rule.places().get(verdict.place());
+    return WithheldMission.isBare(place)
+        ? ""
+        : RuleTypes.of(rule).describeViolation(rule, place.limit());
   }
 
   private static String breach(Limit limit, AgentSpec agent) {

@@ -73,9 +73,13 @@ public final class ReportRows {
               if (limits) {
                 record.set("place", record.remove("agent"));
               }
+              List<String> subject =
+                  List.of(record.path("rule").asString(), record.path("place").asString());
+              // A region's agent may have had a part at a place that its reader's mission lacks.
               List<ObjectNode> records =
-                  byPlace.get(
-                      List.of(record.path("rule").asString(), record.path("place").asString()));
+                  limits
+                      ? byPlace.get(subject)
+                      : byPlace.computeIfAbsent(subject, _ -> new ArrayList<>());
               if (records != null) {
                 records.add(record);
               }
@@ -136,7 +140,9 @@ public final class ReportRows {
 
   private static String logOf(JsonNode range, Names names) {
     String agent = range.path("agent").asString();
-    return names.hasSeveralLogs(agent) ? agent + "/log" + range.path("log").asInt(1) : agent;
+    return range.has("log") || names.hasSeveralLogs(agent)
+        ? agent + "/log" + range.path("log").asInt(1)
+        : agent;
   }
 
   /** By rule and place. A name that was used again has its last bearer's end. */

@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import jigsaw.client.ClusterClient;
+import jigsaw.client.RefusedException;
 import jigsaw.core.bytes.Sha256;
 import jigsaw.core.log.Marker;
+import jigsaw.core.region.WithheldMission;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
@@ -28,6 +30,10 @@ import tools.jackson.databind.node.ObjectNode;
 public record ProofTerms(Mission mission, KeyRing ring, @Nullable Witnesses witnesses) {
   /** {@code authority} is the cluster's CA certificate. */
   public static ProofTerms of(ClusterClient cluster, X509Certificate authority) {
+    if (WithheldMission.is(cluster.mission())) {
+      throw new RefusedException(
+          "a proof rests on all of the mission, which this name may not see");
+    }
     return new ProofTerms(cluster.mission(), cluster.allKeys(), Witnesses.of(cluster, authority));
   }
 

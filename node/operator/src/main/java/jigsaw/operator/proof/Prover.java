@@ -60,14 +60,7 @@ public final class Prover {
                 Long.toString(fromMs),
                 "to",
                 Long.toString(toMs));
-    Mission mission = terms.mission();
-    Names asked = new Names(cluster.mission());
-    Logs logs =
-        (agent, window) ->
-            cluster.signedLog(
-                asked.logNamed(mission.agents().get(agent).name(), mission.logNumber(agent)),
-                window,
-                agent);
+    Logs logs = (agent, window) -> cluster.signedLog(terms.mission(), agent, window);
     write(terms, logs, witness, runs, lines);
   }
 

@@ -14,7 +14,6 @@ import jigsaw.client.OperatorTokens;
 import jigsaw.client.Polling;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.region.WithheldMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.files.text.Json;
@@ -122,8 +121,9 @@ final class AdminEndpoints {
     if (current.revision() > known) {
       ByteWriter placement = new ByteWriter();
       current.placement().write(placement);
-      Mission mission = gateway.missionFor(parameters.caller(), current.mission());
-      KeyRing keys = WithheldMission.is(mission) ? KeyRing.NONE : current.keys();
+      Mission mission =
+          gateway.missionFor(parameters.caller(), parameters.caller().regions(), current.mission());
+      KeyRing keys = Gateway.keysFor(mission, current.keys());
       document.put("mission", MissionCodec.encode(mission));
       document.put("placement", placement.toBytes());
       document.put("keys", (oldKeys ? keys : keys.newestOnly()).encode());

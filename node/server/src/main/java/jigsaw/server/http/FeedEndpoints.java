@@ -95,6 +95,7 @@ final class FeedEndpoints {
     FeedStream stream =
         new FeedStream(
             reply,
+            parameters.caller(),
             format,
             after.cursor,
             clockMs,

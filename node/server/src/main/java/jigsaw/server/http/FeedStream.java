@@ -17,10 +17,13 @@ import java.util.function.Supplier;
 import jigsaw.client.ControlLine;
 import jigsaw.client.PackedRecords;
 import jigsaw.client.ShownProofs;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.mission.query.Feed;
+import jigsaw.mission.query.Focus;
+import jigsaw.operator.access.Person;
 import jigsaw.operator.merge.RegionPart;
 import jigsaw.server.far.KnownSlice;
 import jigsaw.wire.Cursor;
@@ -65,6 +68,7 @@ final class FeedStream {
   }
 
   private final Reply reply;
+  private final Person caller;
   private final Format format;
   private final LongSupplier clockMs;
   private final Supplier<ReaderScope> scope;
@@ -83,12 +87,14 @@ final class FeedStream {
    */
   FeedStream(
       Reply reply,
+      Person caller,
       Format format,
       Cursor after,
       LongSupplier clockMs,
       Supplier<ReaderScope> scope,
       BiFunction<String, Cursor, Lane> open) {
     this.reply = reply;
+    this.caller = caller;
     this.format = format;
     this.clockMs = clockMs;
     this.scope = scope;
@@ -164,10 +170,7 @@ final class FeedStream {
   private void write(Lane lane, Feed.Part part) throws IOException {
     VerdictJson names = lane.slice.get().json();
     if (format == Format.PACKED) {
-      reply.line(
-          PackedRecords.of(
-                  lane.view.region(), part, names.mission().version(), hiddenIn(lane, part))
-              .toLine());
+      reply.line(pack(lane, part, names.mission()).toLine());
       return;
     }
     List<Verdict> shown = new ArrayList<>();
@@ -192,6 +195,20 @@ final class FeedStream {
     for (int i = 0; i < shown.size(); i++) {
       reply.line(names.bytesOf(shown.get(i), cursors.get(i).text()));
     }
+  }
+
+  /**
+   * Only a reader that gets all of a region's records, and may see its guests, fetches its slice.
+   */
+  private PackedRecords pack(Lane lane, Feed.Part part, Mission mission) {
+    BitSet hidden = hiddenIn(lane, part);
+    if (caller.isConfined()) {
+      return PackedRecords.withNames(
+          part, mission, hidden, Rights.sight(caller, mission, lane.view));
+    }
+    return lane.view.isNeighbour()
+        ? PackedRecords.withNames(part, mission, hidden, Focus.ALL)
+        : PackedRecords.of(lane.view.region(), part, mission.version(), hidden);
   }
 
   private static BitSet hiddenIn(Lane lane, Feed.Part part) {

@@ -33,6 +33,7 @@ import jigsaw.server.far.FarDesk;
 import jigsaw.server.far.FarRefusalException;
 import jigsaw.server.far.KnownSlice;
 import jigsaw.server.far.SliceShelf;
+import jigsaw.wire.keys.KeyRing;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -146,13 +147,25 @@ final class Gateway {
         "see " + name);
   }
 
-  /** A region's mission, without what this caller may not see. */
-  Mission missionFor(Person caller, Mission slice) {
+  /**
+   * A region's mission, without what this caller may not see.
+   *
+   * @param named the regions of the roster that it reads about; none for all
+   */
+  Mission missionFor(Person caller, List<String> named, Mission slice) {
     String region = slice.homes().own();
+    Viewpoint view = viewpoint(region, known.scopeOf(named).outlookOf(region));
+    if (!caller.isConfined()) {
+      return view.isNeighbour() ? WithheldMission.excerpt(slice, view::holds) : slice;
+    }
     return Rights.seesAllOf(caller, region)
-        ? slice
-        : WithheldMission.of(
-            slice, viewpoint(region, known.scopeOf(caller.regions()).outlookOf(region))::holds);
+        ? WithheldMission.withoutGuests(slice)
+        : WithheldMission.excerpt(slice, Rights.sight(caller, slice, view)::holds);
+  }
+
+  /** The keys that go with {@link #missionFor}. A guest's later keys are kept only at its home. */
+  static KeyRing keysFor(Mission told, KeyRing all) {
+    return WithheldMission.isExcerpt(told) ? KeyRing.NONE : all;
   }
 
   Parameters withFixedTimes(ReaderScope scope, Parameters parameters) {

@@ -5,13 +5,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import jigsaw.core.region.Ground;
-import jigsaw.core.region.WithheldMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Spelling;
 import jigsaw.mission.atlas.Atlas;
-import jigsaw.wire.keys.KeyRing;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -21,7 +19,10 @@ record RegionEndpoints(Gateway gateway, ConfirmedAnswers confirmed) {
   private static final long LOOK_MS = 300;
 
   void regions(Context request, Reply reply) throws IOException {
-    ReaderScope scope = gateway.scope(new Parameters(request, Gateway.REGION));
+    Parameters parameters = new Parameters(request, Gateway.REGION, "place");
+    ReaderScope whole = gateway.scope(parameters);
+    gateway.requirePlace(whole, parameters);
+    ReaderScope scope = gateway.toPlace(whole, parameters.text("place"));
     KnownRegions known = gateway.known();
     OperatorEndpoints.inBackground(() -> known.lookAt(scope.regions()))
         .completeOnTimeout(List.of(), LOOK_MS, TimeUnit.MILLISECONDS)
@@ -44,7 +45,7 @@ record RegionEndpoints(Gateway gateway, ConfirmedAnswers confirmed) {
 
   void slice(Context request, Reply reply) throws IOException {
     KnownRegions known = gateway.known();
-    Parameters parameters = new Parameters(request, "of", "confirm");
+    Parameters parameters = new Parameters(request, "of", "confirm", Gateway.REGION);
     String region = parameters.parse("of", name -> name, known.own());
     if (!region.equals(known.own()) && known.atlas().region(region).isEmpty()) {
       throw ApiException.notFound(Spelling.unknown("region", region, known.atlas().names()));
@@ -56,7 +57,9 @@ record RegionEndpoints(Gateway gateway, ConfirmedAnswers confirmed) {
                     ? confirmed.tryBriefly()
                     : OperatorEndpoints.inBackground(() -> known.shelf().look(region)));
     long history = known.version(region).getHistory();
-    Mission mission = gateway.missionFor(parameters.caller(), known.slice(region).mission());
+    Mission mission =
+        gateway.missionFor(
+            parameters.caller(), gateway.scope(parameters).named(), known.slice(region).mission());
     if (known.version(region).getHistory() != history || known.version(region).getVersion() == 0) {
       throw ApiException.unavailable("it does not know the mission of " + region + " yet");
     }
@@ -65,7 +68,7 @@ record RegionEndpoints(Gateway gateway, ConfirmedAnswers confirmed) {
             .createObjectNode()
             .put("history", history)
             .put("confirmed", isConfirmed)
-            .put("keys", (WithheldMission.is(mission) ? KeyRing.NONE : known.keys(region)).encode())
+            .put("keys", Gateway.keysFor(mission, known.keys(region)).encode())
             .put("mission", MissionCodec.encode(mission)));
   }
 }

@@ -10,8 +10,10 @@ import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.Unicode;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Outcome;
+import jigsaw.mission.query.Focus;
 import jigsaw.operator.access.Person;
 import jigsaw.server.far.KnownSlice;
 import tools.jackson.databind.JsonNode;
@@ -127,6 +129,12 @@ final class Rights {
   /** Whether the caller sees all that the nodes of that region home. */
   static boolean seesAllOf(Person caller, String home) {
     return !caller.isConfined() || caller.regions().contains(home);
+  }
+
+  /** The agents and places of a region's mission whose terms a confined caller may see. */
+  static Focus sight(Person caller, Mission mission, Viewpoint view) {
+    return (rule, place) ->
+        rule == Verdict.LIMITS ? owns(caller, mission, place) : view.holds(rule, place);
   }
 
   static void requireAllOf(Person caller, String home) {

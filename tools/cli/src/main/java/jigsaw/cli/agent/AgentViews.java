@@ -9,9 +9,7 @@ import jigsaw.cli.io.PagedList;
 import jigsaw.cli.io.ReadOptions;
 import jigsaw.cli.shift.StatusText;
 import jigsaw.client.ClusterClient;
-import jigsaw.core.spec.Mission;
 import jigsaw.files.text.Times;
-import jigsaw.files.verdict.VerdictJson;
 import jigsaw.files.verdict.VerdictText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,14 +44,14 @@ final class AgentViews {
         if (json) {
           out.data(agent.toString());
         } else {
-          out.text(String.join(Output.DETAIL, lines(agent, client.mission())));
+          out.text(String.join(Output.DETAIL, lines(agent)));
         }
       }
       ClusterClient.requireWhole(agent, "not all is known of this agent");
       return 0;
     }
 
-    private static List<String> lines(JsonNode agent, Mission mission) {
+    private static List<String> lines(JsonNode agent) {
       long nowMs = agent.path("now_ms").asLong();
       List<String> lines = new ArrayList<>();
       lines.add(
@@ -91,13 +89,11 @@ final class AgentViews {
       agent
           .path("problems")
           .forEach(one -> lines.add("problem         " + StatusText.problem(one)));
-      VerdictJson codec = new VerdictJson(mission);
-      VerdictText text = new VerdictText(mission);
       agent
           .path("missing")
           .valueStream()
           .limit(MAX_LISTED)
-          .forEach(one -> lines.add("missing         " + text.describe(codec.readMissing(one))));
+          .forEach(one -> lines.add("missing         " + VerdictText.describeMissing(one)));
       int total = agent.path("blocks_total").asInt();
       lines.add(
           "places blocked  "

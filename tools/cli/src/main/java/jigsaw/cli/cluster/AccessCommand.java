@@ -1,12 +1,15 @@
 package jigsaw.cli.cluster;
 
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.ReadOptions;
 import jigsaw.client.OperatorTokens;
+import jigsaw.client.PersonalFolder;
 import jigsaw.files.text.Json;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +42,12 @@ public final class AccessCommand {
         description = "viewer, operator or admin.")
     private String role = "";
 
+    @Option(
+        names = "--folder",
+        paramLabel = "DIR",
+        description = "Also write a cluster folder for its holder, which names no agent or place.")
+    private @Nullable Path folder;
+
     @Mixin private OrderOptions order = new OrderOptions();
 
     @Override
@@ -51,7 +60,13 @@ public final class AccessCommand {
               .put("role", role)
               .put("sha256", OperatorTokens.sha256(token));
       order.takeRegions().forEach(fields.putArray("regions")::add);
+      if (folder != null) {
+        PersonalFolder.requireEmpty(folder);
+      }
       order.sendAndPrint("access-add", fields, "token", token);
+      if (folder != null && !order.dryRun()) {
+        PersonalFolder.write(order.folderOnly(), folder, token);
+      }
       return 0;
     }
   }

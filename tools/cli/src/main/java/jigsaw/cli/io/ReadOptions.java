@@ -1,7 +1,6 @@
 package jigsaw.cli.io;
 
 import java.util.List;
-import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.core.region.MissionSplit;
@@ -28,12 +27,12 @@ public final class ReadOptions {
   /** A misspelt region would pass for calm. */
   public ClusterClient connect() {
     ClusterClient client = ClusterClient.connect(folder(), region);
-    List<String> known =
-        Stream.concat(
-                MissionSplit.regionsOf(client.mission()).stream(), folder().regions().stream())
-            .distinct()
-            .toList();
-    if (!region.isEmpty() && Unicode.indexOf(known, region) < 0) {
+    // The nodes of a regional cluster have refused it already.
+    if (region.isEmpty() || folder().spansRegions()) {
+      return client;
+    }
+    List<String> known = MissionSplit.regionsOf(client.mission());
+    if (Unicode.indexOf(known, region) < 0) {
       throw new InputException("--region", 0, Spelling.unknown("region", region, known));
     }
     return client;

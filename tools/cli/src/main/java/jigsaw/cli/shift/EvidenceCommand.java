@@ -2,6 +2,7 @@ package jigsaw.cli.shift;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -54,7 +55,7 @@ public final class EvidenceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterClient client = cluster.connect();
+    ClusterClient client = cluster.connect().about(Objects.requireNonNullElse(agent, ""));
     ClusterClient.Period period =
         new ClusterClient.Period(
             TimeOption.parse("--from", from, client, 0),

@@ -7,9 +7,7 @@ import java.util.stream.Stream;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.PagedList;
 import jigsaw.client.ClusterClient;
-import jigsaw.core.spec.Mission;
 import jigsaw.files.text.Times;
-import jigsaw.files.verdict.VerdictJson;
 import jigsaw.files.verdict.VerdictText;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,16 +25,15 @@ record ExplanationText(ClusterClient client, boolean all, Output out) {
             client,
             "explain",
             query(rule, place, at, all),
-            page -> print(page, first.getAndSet(false)));
+            page -> print(page, place, first.getAndSet(false)));
     ClusterClient.requireWhole(partial, "some agents are not listed");
   }
 
-  private void print(JsonNode page, boolean first) {
-    Mission mission = client.mission();
+  private void print(JsonNode page, String place, boolean first) {
     if (first) {
+      VerdictText text = new VerdictText(client.about(place).mission());
       Stream.concat(Stream.of(page.path("verdict")), page.path("contradicted_by").valueStream())
-          .map(record -> new VerdictJson(mission).read(record).verdict())
-          .forEach(verdict -> out.text(new VerdictText(mission).describe(verdict)));
+          .forEach(record -> out.text(text.describe(record)));
       if (page.has("measure")) {
         out.text("By how much: " + page.path("measure").path("text").asString());
       }

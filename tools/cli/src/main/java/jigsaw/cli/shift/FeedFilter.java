@@ -3,6 +3,7 @@ package jigsaw.cli.shift;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -36,7 +37,12 @@ final class FeedFilter {
   private String agent = "";
 
   /** A misspelt name would pass for calm. */
-  void check(Mission mission) {
+  void check(ClusterClient client) {
+    if ((rule + place + agent).isEmpty()) {
+      return;
+    }
+    Mission mission =
+        client.about(place.isEmpty() || agent.isEmpty() ? place + agent : "").mission();
     Stream<String> rules = mission.rules().stream().map(RuleSpec::name);
     rule = require("rule", rule, Stream.concat(rules, Stream.of(Names.LIMITS)));
     Stream<String> places =

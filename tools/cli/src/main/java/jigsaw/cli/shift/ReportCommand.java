@@ -44,7 +44,7 @@ public final class ReportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterClient client = cluster.connect();
+    ClusterClient client = cluster.connect().about(place);
     Mission mission = client.mission();
     long fromMs = TimeOption.parse("--from", from, client, mission.startsMs());
     long toMs = TimeOption.parse("--to", to, client, Math.min(client.nowMs(), mission.endsMs()));
@@ -58,7 +58,7 @@ public final class ReportCommand implements Callable<Integer> {
       if (!json) {
         out.data(ReportRows.csvHeader());
       }
-      Names names = new Names(client.mission());
+      Names names = Names.withStrangers(mission);
       rows.forEach(row -> out.data(json ? row.toString() : ReportRows.csv(row, names)));
     }
     if (!whole) {

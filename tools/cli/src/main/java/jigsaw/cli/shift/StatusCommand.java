@@ -27,7 +27,7 @@ public final class StatusCommand implements Callable<Integer> {
       if (json) {
         out.data(status.toString());
       } else {
-        new StatusText(client.mission()).lines(status).forEach(out::data);
+        new StatusText().lines(status).forEach(out::data);
       }
     }
     return 0;

@@ -9,10 +9,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import jigsaw.cli.io.Output;
 import jigsaw.client.ClusterClient;
-import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
-import jigsaw.files.verdict.VerdictJson;
 import jigsaw.files.verdict.VerdictText;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -23,14 +21,6 @@ public final class StatusText {
   private static final int MAX_LISTED = 10;
   private static final List<String> COUNTS =
       List.of("violation", "contradicted", "unavailable", "unknown", "clear");
-
-  private final VerdictJson json;
-  private final VerdictText text;
-
-  StatusText(Mission mission) {
-    json = new VerdictJson(mission);
-    text = new VerdictText(mission);
-  }
 
   List<String> lines(JsonNode status) {
     List<String> lines = new ArrayList<>();
@@ -231,7 +221,7 @@ public final class StatusText {
             blocker.path("places_at_least").asBoolean(false) ? "at least " : "",
             places,
             places == 1 ? "place" : "places",
-            missing.isEmpty() ? "" : "; " + text.describe(json.readMissing(missing.get(0))),
+            missing.isEmpty() ? "" : "; " + VerdictText.describeMissing(missing.get(0)),
             missing.size() > 1 ? "; and " + (missing.size() - 1) + " more" : "");
   }
 

@@ -11,7 +11,6 @@ import jigsaw.client.VerdictQuery;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
-import jigsaw.files.verdict.VerdictJson;
 import jigsaw.files.verdict.VerdictText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,8 +61,7 @@ public final class VerdictsCommand implements Callable<Integer> {
           "it covers only the agents' own limits, so it needs --rule limits. For a region's places, use 'jigsaw status --region R'");
     }
     ClusterClient client = cluster.connect();
-    VerdictJson codec = new VerdictJson(client.mission());
-    VerdictText text = new VerdictText(client.mission());
+    VerdictText text = json ? null : new VerdictText(client.about(place).mission());
     boolean everyShard;
     try (Output out = new Output()) {
       everyShard =
@@ -71,10 +69,10 @@ public final class VerdictsCommand implements Callable<Integer> {
               new VerdictQuery(rule, place, from, to, rollup),
               line -> {
                 printed++;
-                if (json) {
+                if (text == null) {
                   out.data(line);
                 } else {
-                  out.text(describe(Json.MAPPER.readTree(line), codec, text));
+                  out.text(describe(Json.MAPPER.readTree(line), text));
                 }
               });
       if (printed == 0 && !json) {
@@ -91,7 +89,7 @@ public final class VerdictsCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static String describe(JsonNode record, VerdictJson codec, VerdictText text) {
+  private static String describe(JsonNode record, VerdictText text) {
     String group =
         record
             .path("squad")
@@ -99,7 +97,7 @@ public final class VerdictsCommand implements Callable<Integer> {
     String description =
         record.path("answer").asString().equals(VerdictQuery.UNAVAILABLE) && !record.has("awaits")
             ? describeUnavailable(record)
-            : text.describe(codec.read(record).verdict());
+            : text.describe(record);
     return group.isEmpty() ? description : group + ": " + ofAgents(record, description);
   }
 

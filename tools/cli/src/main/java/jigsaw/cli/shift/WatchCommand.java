@@ -1,7 +1,5 @@
 package jigsaw.cli.shift;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -11,9 +9,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.FeedRecord;
 import jigsaw.client.FeedSubscription;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.spec.Mission;
 import jigsaw.files.text.InputException;
-import jigsaw.files.verdict.VerdictText;
 import jigsaw.wire.Cursor;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -48,13 +44,12 @@ public final class WatchCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClusterClient client = cluster.connect();
-    filter.check(client.mission());
-    Map<Integer, VerdictText> byVersion = new HashMap<>();
+    filter.check(client);
     Output out = new Output();
     Consumer<FeedRecord> print =
         record -> {
           if (filter.passes(record.verdict(), record.names())) {
-            print(record, byVersion, out);
+            print(record, out);
           }
           if (!record.more()) {
             out.flush();
@@ -70,15 +65,11 @@ public final class WatchCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void print(FeedRecord record, Map<Integer, VerdictText> byVersion, Output out) {
+  private void print(FeedRecord record, Output out) {
     if (json) {
       out.data(record.json());
     } else {
-      Mission mission = record.names().mission();
-      out.text(
-          byVersion
-              .computeIfAbsent(mission.version(), _ -> new VerdictText(mission))
-              .describe(record.verdict()));
+      out.text(record.text());
     }
   }
 

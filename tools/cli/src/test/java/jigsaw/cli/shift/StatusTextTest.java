@@ -2,25 +2,10 @@ package jigsaw.cli.shift;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.spec.Mission;
 import jigsaw.files.text.Json;
 import org.junit.jupiter.api.Test;
 
 class StatusTextTest {
-  private static final Mission MISSION =
-      new Mission(
-          "m",
-          1,
-          0,
-          Mission.NO_END,
-          10_000,
-          30,
-          List.of(new AgentSpec("g-93", "s", "r", null, 3, List.of(), 0, 5, AgentSpec.NO_AREA, "")),
-          List.of(),
-          List.of());
-
   @Test
   void itDoesNotSayThatNobodyBlocksWhileVerdictsAreUnavailable() {
     String status =
@@ -28,7 +13,7 @@ class StatusTextTest {
         {"rules":[{"rule":"jigsaw","unavailable":1}],"shards":[{"shard":0,"available":true}]}
         """;
 
-    assertThat(new StatusText(MISSION).lines(Json.MAPPER.readTree(status)))
+    assertThat(new StatusText().lines(Json.MAPPER.readTree(status)))
         .anyMatch(line -> line.startsWith("Blockers to chase: NOT KNOWN"));
   }
 
@@ -53,7 +38,7 @@ class StatusTextTest {
          "short_of_copies":[{"squad":"s","copies":2}]}
         """;
 
-    assertThat(String.join("|", new StatusText(MISSION).lines(Json.MAPPER.readTree(status))))
+    assertThat(String.join("|", new StatusText().lines(Json.MAPPER.readTree(status))))
         .contains(
             "Now: UNAVAILABLE",
             "Open incidents: NOT KNOWN",

@@ -142,7 +142,7 @@ class PeopleTest {
       }
       for (Placement.Node node : folder.placement().nodes()) {
         Api other = new Api(http, URI.create(node.consoleAddress()));
-requireNoOtherNames("configuration", other.send("edda", "configuration", "").body());
+        requireNoOtherNames("configuration", other.send("edda", "configuration", "").body());
       }
       try (Stream<Path> files = Files.walk(temp.resolve("edda.folder"))) {
         for (Path file : files.filter(one -> one.toString().endsWith(".bin")).toList()) {

@@ -1,6 +1,9 @@
 package jigsaw.cli.load;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.SocketException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +23,7 @@ import jigsaw.swarm.bench.NodeFault;
 import jigsaw.swarm.generate.Preset;
 import jigsaw.swarm.generate.Workload;
 import jigsaw.swarm.play.Portion;
+import jigsaw.swarm.play.SharedClock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,7 +56,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "F",
       description =
-          "KIND:NODES@WHEN[+LENGTH], such as kill:n1@60s+10s or cut:n1,n2@5s. docs/internals/fault-runs.md lists the kinds. May be repeated.")
+          "KIND:NODES@WHEN[+LENGTH], such as kill:n1@60s+10s or cut:n1,n2@5s. docs/internals/fault-runs.md lists the kinds. May be repeated. With --cluster, others inflict it at that time.")
   private List<String> faults = new ArrayList<>();
 
   @Option(
@@ -144,7 +148,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--portion",
       paramLabel = "I/N",
       description =
-          "Be load machine I of N for that cluster: play every Nth agent and audit its evidence.")
+          "Be load machine I of N for that cluster: play an Nth of the agents and audit its evidence.")
   private @Nullable String portion;
 
   @Option(
@@ -152,6 +156,19 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "Play no agents, which load machines do: time and judge that cluster's verdicts.")
   private boolean reader;
+
+  @Option(
+      names = "--serve-clock",
+      paramLabel = "HOST:PORT",
+      description =
+          "Tell this machine's time to processes that run with -Djigsaw.benchClock=HOST:PORT.")
+  private @Nullable String clockAddress;
+
+  @Option(
+      names = "--waits",
+      paramLabel = "FILE",
+      description = "Write each Violation's wait as CSV.")
+  private @Nullable Path waitsFile;
 
   @Option(names = "--json", description = "Print the figures as one JSON object.")
   private boolean json;
@@ -166,12 +183,27 @@ public final class BenchCommand implements Callable<Integer> {
     if (portion != null) {
       return playPortion(portion, progress);
     }
-    BenchResult result = Bench.run(options(), progress);
+    BenchResult result;
+    try (DatagramSocket _ = serveClock()) {
+      result = Bench.run(options(), progress);
+    }
     BenchReport report = new BenchReport(result);
     try (Output out = new Output()) {
       (json ? List.of(report.json()) : report.lines()).forEach(out::data);
     }
+    if (waitsFile != null) {
+      Files.write(waitsFile, report.waitRows());
+    }
     return result.passed() ? 0 : 1;
+  }
+
+  private @Nullable DatagramSocket serveClock() {
+    try {
+      return clockAddress == null ? null : SharedClock.serve(SharedClock.addressOf(clockAddress));
+    } catch (IllegalArgumentException | SocketException e) {
+      throw new InputException(
+          "--serve-clock", 0, "cannot listen on " + clockAddress + ": " + e.getMessage());
+    }
   }
 
   private int playPortion(String text, Consumer<String> progress)
@@ -219,7 +251,7 @@ public final class BenchCommand implements Callable<Integer> {
       }
       workload = workloadFile == null ? workload : Workload.read(workloadFile);
       int nodeCount =
-          workload.preset() == Preset.REGIONS ? Layout.MIN_NODES * workload.regions() : nodes;
+          workload.preset().isRegional() ? Layout.MIN_NODES * workload.regions() : nodes;
       return new BenchOptions(
           workload,
           lead != null ? Durations.parse(lead) : usualLeadMs(workload),

@@ -58,7 +58,9 @@ public final class Bench {
                 : options.workload().withLiveFromMs(System.currentTimeMillis() + leadMs);
     scenario = new Scenario(workload);
     acks = scratch.folder().resolve("acks.jsonl");
-    scenario.writeMission(scratch.folder().resolve("mission"));
+    if (remote == null) {
+      scenario.writeMission(scratch.folder().resolve("mission"));
+    }
     nodes = remote != null ? RemoteNodes.join(remote, scenario, progress) : create(scratch);
   }
 
@@ -126,7 +128,7 @@ public final class Bench {
               + ReportedBytes.between(NodeCounters.NONE, counters).byKind());
       progress.accept("into the mission tier after it, " + reported.byKind());
       RunAnalysis runAnalysis =
-          RunAnalysis.hold(scenario, operator, acks, faults, options, progress);
+          RunAnalysis.hold(scenario, operator, nodes.folder(), acks, faults, options, progress);
       problems.addAll(runAnalysis.problems());
       operator.close();
       return new BenchResult(
@@ -181,15 +183,13 @@ public final class Bench {
                       Math.max(workload.endsMs(), measuredFromMs + BACK_DATED_SAMPLE_MS)));
       Future<NodeCounters> beforeLive = threads.submit(() -> countersBeforeLive(operator));
       List<Future<Boolean>> jobs = new ArrayList<>(List.of(threads.submit(() -> poll(operator))));
-      if (nodes instanceof Nodes local) {
-        for (NodeFault fault : options.faults()) {
-          jobs.add(
-              threads.submit(
-                  () -> {
-                    local.faultInjector().inflict(fault, workload.liveFromMs(), operator);
-                    return true;
-                  }));
-        }
+      for (NodeFault fault : options.faults()) {
+        jobs.add(
+            threads.submit(
+                () -> {
+                  nodes.undergo(fault, workload.liveFromMs(), operator);
+                  return true;
+                }));
       }
       Played played = new Played(await(report), await(usage), await(beforeLive));
       for (Future<Boolean> job : jobs) {

@@ -57,21 +57,25 @@ public record BenchOptions(
           && (nodes < 6 || !fault.nodes().equals(List.of(nodes - 3, nodes - 2, nodes - 1)))) {
         throw new InputException("--fault", 0, "region takes the last three of six or more nodes");
       }
-      if (fault.kind().takesARegion() && workload.preset() != Preset.REGIONS) {
+      if (fault.kind().takesARegion() && !workload.preset().isRegional()) {
         throw new InputException("--fault", 0, fault.kind().label() + " needs --preset regions");
+      }
+      if (remote != null
+          && (fault.kind() == NodeFault.Kind.REGION
+              || fault.kind() == NodeFault.Kind.STALLED_READER)) {
+        throw new InputException(
+            "--fault", 0, fault.kind().label() + " needs the benchmark's own nodes");
       }
       if (fault.kind() == NodeFault.Kind.DEAD && nodes - fault.nodes().size() < 3) {
         throw new InputException("--fault", 0, "dead needs a spare; give more --nodes");
       }
     }
     if (remote != null
-        && (console
-            || peerDelayMs > 0
-            || !(faults.isEmpty() && jvmOptions.isEmpty() && nodeCpus.isEmpty()))) {
+        && (console || peerDelayMs > 0 || !(jvmOptions.isEmpty() && nodeCpus.isEmpty()))) {
       throw new InputException(
           "--cluster",
           0,
-          "--fault, --console, --node-round-trip, --jvm-option and --node-cpus need the benchmark's own nodes");
+          "--console, --node-round-trip, --jvm-option and --node-cpus need the benchmark's own nodes");
     }
     if (!nodeCpus.isEmpty() && nodeCpus.size() != nodes) {
       throw new InputException(
@@ -81,7 +85,7 @@ public record BenchOptions(
 
   /** Whether each region has three nodes of its own. */
   boolean regional() {
-    return workload.preset() == Preset.REGIONS;
+    return workload.preset().isRegional();
   }
 
   static int regionOf(int node) {
@@ -93,6 +97,16 @@ public record BenchOptions(
     int one = regionOf(node);
     int two = regionOf(other);
     return regional() && one != two ? 20 + 5 * ((one + two) % 5) : peerDelayMs;
+  }
+
+  /** A region has no spare, so one that loses a machine stays short of copies. */
+  boolean regainsCopies() {
+    return !regional() || faults.stream().noneMatch(fault -> fault.kind() == NodeFault.Kind.DEAD);
+  }
+
+  /** Whether the stored events of a machine's agent of that rank are read back. */
+  boolean readsBack(int rank) {
+    return !quick || rank % 20 == 0;
   }
 
   boolean onlyReads() {

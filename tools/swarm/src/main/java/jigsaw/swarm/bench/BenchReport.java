@@ -2,6 +2,7 @@ package jigsaw.swarm.bench;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ public final class BenchReport {
       List.of(
           "live_p99_ms",
           "live_p50_ms",
+          "border_p99_ms",
           "cluster_cores",
           "fault_worst_ms",
           "replay_live_p99_ms",
@@ -282,6 +284,33 @@ public final class BenchReport {
     return json.put("generator_limited", generatorLimited())
         .put("passed", result.passed())
         .toString();
+  }
+
+  /** Every wait of a Violation as CSV, for a look at the times that the figures sum up. */
+  public List<String> waitRows() {
+    VerdictJson names = new VerdictJson(result.mission());
+    PlaceHomes homes =
+        result.workload().preset().isRegional() ? new PlaceHomes(result.mission()) : null;
+    List<String> rows =
+        new ArrayList<>(List.of("provable_ms,wait_ms,kind,first,rule,place,home,border"));
+    result.judgement().timing().waits().stream()
+        .filter(wait -> wait.kind() != Timing.Kind.LATE_CLEAR)
+        .sorted(Comparator.comparingLong(Timing.Wait::fromMs))
+        .forEach(
+            wait ->
+                rows.add(
+                    String.format(
+                        Locale.ROOT,
+                        "%d,%.1f,%s,%b,%s,%s,%s,%b",
+                        wait.fromMs(),
+                        wait.ms(),
+                        Json.word(wait.kind()),
+                        wait.opensBreach(),
+                        names.ruleName(wait.rule()),
+                        names.placeName(wait.rule(), wait.place()),
+                        homes == null ? "" : homes.of(wait.rule(), wait.place()),
+                        homes != null && homes.isAtBorder(wait))));
+    return rows;
   }
 
   private boolean generatorLimited() {

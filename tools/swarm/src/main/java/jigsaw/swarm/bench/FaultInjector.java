@@ -18,9 +18,6 @@ import jigsaw.judge.Run;
 
 /** Inflicts a run's faults on its local nodes, each at its time, and undoes them. */
 final class FaultInjector implements AutoCloseable {
-  /** A restarted node has this long to serve again, and as long as it was out to catch up. */
-  private static final long RECOVERY_MS = 10_000;
-
   private static final String DISK_FAULTS = "disk-faults";
 
   private static final String CLOCK_FAULTS = "clock-faults";
@@ -93,7 +90,7 @@ final class FaultInjector implements AutoCloseable {
     undo.run();
     long toMs = System.currentTimeMillis();
     if (fault.suspendsPromptness()) {
-      lapses.add(new Run.Lapse(fromMs, toMs + RECOVERY_MS + fault.lastsMs()));
+      lapses.add(fault.lapse(fromMs, toMs));
     } else if (fault.kind() == NodeFault.Kind.REGION) {
       regionCuts.add(new RegionCut(nodes.folder().mission(), fromMs, toMs));
     }

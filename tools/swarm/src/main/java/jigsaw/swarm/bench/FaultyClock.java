@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import jigsaw.swarm.play.SharedClock;
 
 /**
  * A machine's clock that the benchmark can set wrong, from outside the process, by writing the file
@@ -23,11 +24,13 @@ public final class FaultyClock implements LongSupplier {
 
   private FaultyClock() {}
 
-  /** The machine's own clock, unless the benchmark has asked for clock faults. */
+  /** The machine's own clock, unless the benchmark has asked for clock faults or for its own. */
   public static LongSupplier ifAskedFor() {
     String file = System.getProperty(PROPERTY);
     if (file == null) {
-      return System::currentTimeMillis;
+      return System.getProperty(SharedClock.PROPERTY) == null
+          ? System::currentTimeMillis
+          : SharedClock::nowMs;
     }
     FaultyClock clock = new FaultyClock();
     Future<?> _ =

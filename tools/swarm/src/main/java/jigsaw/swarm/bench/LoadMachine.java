@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.judge.EvidenceAudit;
 import jigsaw.swarm.generate.Scenario;
@@ -29,9 +28,10 @@ public final class LoadMachine {
 
   private LoadMachine() {}
 
-  public static Result run(BenchOptions options, Portion portion, Consumer<String> progress)
+  public static Result run(BenchOptions options, Portion asked, Consumer<String> progress)
       throws IOException, InterruptedException {
     Workload workload = options.workload();
+    Portion portion = options.regional() ? asked.inOneRun(workload.agents()) : asked;
     Scenario scenario = new Scenario(workload);
     Testbed nodes = RemoteNodes.join(Objects.requireNonNull(options.remote()), scenario, progress);
     nodes.up();
@@ -45,7 +45,12 @@ public final class LoadMachine {
       Clock.sleepUntil(workload.endsMs() + AUDIT_AFTER_MS);
       EvidenceAudit audit =
           StoredEvidence.audit(
-              truth, portion, acks, (_, _, _, _) -> {}, new ClusterClient(folder), progress);
+              truth,
+              agent -> portion.holds(agent) && options.readsBack(portion.rankOf(agent)),
+              acks,
+              (_, _, _, _) -> {},
+              folder,
+              progress);
       List<String> failures = new ArrayList<>(play.problems());
       failures.addAll(audit.finish(truth.links().latest()).lines());
       return new Result(play, failures);

@@ -10,6 +10,7 @@ import jigsaw.client.Layout;
 import jigsaw.files.text.Durations;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Spelling;
+import jigsaw.judge.Run;
 
 /**
  * A fault that befalls some nodes and is undone later. docs/internals/fault-runs.md describes each
@@ -24,6 +25,9 @@ public record NodeFault(Kind kind, List<Integer> nodes, long afterMs, long lasts
           "([a-z-]+):(all|region-[1-9]\\d?|n[1-9]\\d{0,3}(?:,n[1-9]\\d{0,3}){0,99})@([\\w.]+)(?:\\+([\\w.]+))?");
   private static final String A_REGION = "region-";
   private static final long USUAL_LENGTH_MS = 10_000;
+
+  /** A restarted node has this long to serve again, and as long as it was out to catch up. */
+  private static final long RECOVERY_MS = 10_000;
 
   /** What happens to the nodes. */
   public enum Kind {
@@ -116,6 +120,11 @@ public record NodeFault(Kind kind, List<Integer> nodes, long afterMs, long lasts
         .map(name -> Integer.parseInt(name.substring(1)) - 1)
         .distinct()
         .toList();
+  }
+
+  /** The span that promise 4 does not cover, if it was inflicted and undone at these times. */
+  Run.Lapse lapse(long fromMs, long toMs) {
+    return new Run.Lapse(fromMs, toMs + RECOVERY_MS + lastsMs);
   }
 
   /** Whether it is more than the one machine that promise 4 covers. */

@@ -75,8 +75,10 @@ final class Nodes implements Testbed {
         .sum();
   }
 
-  FaultInjector faultInjector() {
-    return faultInjector;
+  @Override
+  public void undergo(NodeFault fault, long liveFromMs, Operator operator)
+      throws IOException, InterruptedException {
+    faultInjector.inflict(fault, liveFromMs, operator);
   }
 
   void kill(int node) {

@@ -6,9 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
@@ -20,6 +22,7 @@ import jigsaw.client.VerdictQuery;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.judge.Run;
@@ -39,11 +42,19 @@ public final class Operator implements AutoCloseable {
   private final Map<ClusterClient, FeedSubscription> liveReaders = new HashMap<>();
   private final Map<FeedSubscription, List<Run.Seen>> stalledFeeds = new ConcurrentHashMap<>();
 
+  private final Names names;
+
+  /** Regions' records get this mission's numbers after the run, so that none waits for that. */
+  private final Queue<Unread> unread = new ConcurrentLinkedQueue<>();
+
+  private record Unread(double atMs, Verdict verdict, VerdictJson names) {}
+
   /** Starts to follow the feed. */
   public Operator(Mission mission, ClusterClient client) {
     this.mission = mission;
     this.client = client;
     json = new VerdictJson(mission);
+    names = new Names(mission);
     liveReaders.put(client, follow(liveFeed));
   }
 
@@ -51,8 +62,8 @@ public final class Operator implements AutoCloseable {
   Operator(Mission mission, ClusterFolder folder) {
     this.mission = mission;
     client = new ClusterClient(folder);
+    names = new Names(mission);
     json = new VerdictJson(mission);
-    PlaceHomes homes = new PlaceHomes(mission);
     for (String region : folder.regions()) {
       ClusterClient local = ClusterClient.connect(folder, region);
       liveReaders.put(
@@ -60,9 +71,14 @@ public final class Operator implements AutoCloseable {
           local.watch(
               local.start(),
               record -> {
-                Verdict verdict = verdictOf(record);
-                if (homes.of(verdict.rule(), verdict.place()).equals(region)) {
-                  note(verdict, liveFeed);
+                Verdict verdict = record.verdict();
+                Mission theirs = record.names().mission();
+                String home =
+                    verdict.rule() == Verdict.LIMITS
+                        ? theirs.homeOfAgent(verdict.place())
+                        : theirs.homeOfPlace(verdict.rule(), verdict.place());
+                if (home.equals(region)) {
+                  unread.add(new Unread(Clock.nowMs(), verdict, record.names()));
                 }
               }));
     }
@@ -119,11 +135,15 @@ public final class Operator implements AutoCloseable {
     List<Run.Seen> lateFeed = Collections.synchronizedList(new ArrayList<>());
     try (FeedSubscription late = follow(lateFeed)) {
       ends.put(late, end);
-      long giveUpMs = System.currentTimeMillis() + PATIENCE_MS;
+      long giveUpMs =
+          System.currentTimeMillis() + Math.max(PATIENCE_MS, 2L * mission.agents().size());
       while (!ends.entrySet().stream().allMatch(one -> one.getKey().cursor().covers(one.getValue()))
           && System.currentTimeMillis() < giveUpMs) {
         Thread.sleep(RETRY_MS);
       }
+    }
+    for (Unread one = unread.poll(); one != null; one = unread.poll()) {
+      liveFeed.add(new Run.Seen(one.atMs, renumbered(one.verdict, one.names)));
     }
     return Stream.concat(Stream.of(liveFeed, lateFeed), stalledFeeds.values().stream())
         .map(List::copyOf)
@@ -184,8 +204,13 @@ public final class Operator implements AutoCloseable {
   /** Each region has numbers of its own. */
   private Verdict verdictOf(FeedRecord record) {
     return record.cursor().isRegional()
-        ? json.read(Json.MAPPER.readTree(record.json())).verdict()
+        ? renumbered(record.verdict(), record.names())
         : record.verdict();
+  }
+
+  private Verdict renumbered(Verdict verdict, VerdictJson theirs) {
+    return verdict.renumbered(
+        (rule, place) -> names.placeNamed(rule, theirs.placeName(rule, place)));
   }
 
   private void note(Verdict verdict, List<Run.Seen> feed) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A cluster that someone else runs, on any machines. Whoever inflicts faults on it notes them in a
- * log, as lines of {@code EPOCH_MS[+LAPSE] WHAT}.
+ * A cluster that someone else runs, on any machines. Whoever inflicts faults on it announces them,
+ * or notes them in a log, as lines of {@code EPOCH_MS[+LAPSE] WHAT}.
  */
 final class RemoteNodes implements Testbed {
   private static final Pattern NOTE = Pattern.compile("(\\d{1,15})(?:\\+(\\w+))? +(.+)");
@@ -38,7 +39,15 @@ final class RemoteNodes implements Testbed {
   private final ClusterClient client;
   private final @Nullable Path faultLog;
 
-  private RemoteNodes(ClusterFolder folder, @Nullable Path faultLog) {
+  private final long liveFromMs;
+  private final Consumer<String> progress;
+  private final List<FaultEvent> announced = new CopyOnWriteArrayList<>();
+  private final List<Run.Lapse> announcedLapses = new CopyOnWriteArrayList<>();
+
+  private RemoteNodes(
+      ClusterFolder folder, @Nullable Path faultLog, long liveFromMs, Consumer<String> progress) {
+    this.liveFromMs = liveFromMs;
+    this.progress = progress;
     this.folder = folder;
     this.faultLog = faultLog;
     client = new ClusterClient(folder);
@@ -55,7 +64,7 @@ final class RemoteNodes implements Testbed {
       throw new InputException("--workload", 0, "its start has passed; generate a later one");
     }
     progress.accept("waiting for the nodes of " + remote.cluster());
-    return new RemoteNodes(folder, remote.faultLog());
+    return new RemoteNodes(folder, remote.faultLog(), scenario.workload().liveFromMs(), progress);
   }
 
   @Override
@@ -65,10 +74,12 @@ final class RemoteNodes implements Testbed {
 
   @Override
   public void up() {
-    List<String> awaited = client.awaitServing(Duration.ofSeconds(60));
+    List<String> awaited =
+        client.awaitServing(
+            Duration.ofMillis(Math.max(1000, liveFromMs - System.currentTimeMillis())));
     if (!awaited.isEmpty()) {
       throw new UnreachableException(
-          "The cluster does not serve after 60 s:\n  " + String.join("\n  ", awaited));
+          "The cluster does not serve by the workload's start:\n  " + String.join("\n  ", awaited));
     }
   }
 
@@ -104,9 +115,32 @@ final class RemoteNodes implements Testbed {
     return new Usage(Arrays.stream(cores).boxed().toList(), here.swarmCores(), peakBytes.get());
   }
 
+  /** Someone else inflicts it. Only the operator's orders are given from here. */
+  @Override
+  public void undergo(NodeFault fault, long startMs, Operator operator)
+      throws InterruptedException {
+    long fromMs = startMs + fault.afterMs();
+    long toMs = fromMs + fault.lastsMs();
+    announced.add(new FaultEvent(fault.label(), fromMs));
+    announced.add(new FaultEvent("the end of " + fault.label(), toMs));
+    if (fault.kind() == NodeFault.Kind.LOSE) {
+      Clock.sleepUntil(toMs);
+      progress.accept(LostRegion.takeOver(folder, BenchOptions.regionOf(fault.nodes().getFirst())));
+      toMs = System.currentTimeMillis();
+    }
+    if (fault.suspendsPromptness()) {
+      announcedLapses.add(fault.lapse(fromMs, toMs));
+    }
+  }
+
   @Override
   public Faults faults() {
-    return new Faults(moments(), lapses(), List.of(), List.of(), NodeCounters.NONE);
+    return new Faults(
+        Stream.concat(announced.stream(), moments().stream()).toList(),
+        Stream.concat(announcedLapses.stream(), lapses().stream()).toList(),
+        List.of(),
+        List.of(),
+        NodeCounters.NONE);
   }
 
   private List<FaultEvent> moments() {

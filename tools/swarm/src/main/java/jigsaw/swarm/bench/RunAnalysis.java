@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import jigsaw.client.ClusterFolder;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.EvidenceAudit;
@@ -27,12 +28,12 @@ import jigsaw.swarm.play.Portion;
 record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> problems) {
   private static final long STARVED_MS = 10_000;
   private static final int MOST_FALSE_CLEARS_SHOWN = 10;
-  private static final Portion READ_BACK_IF_QUICK = Portion.parse("1/20");
 
   /** Reads back all verdicts and evidence, and compares them with the scenario. */
   static RunAnalysis hold(
       Scenario scenario,
       Operator operator,
+      ClusterFolder cluster,
       Path acks,
       Testbed.Faults faults,
       BenchOptions options,
@@ -42,7 +43,10 @@ record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> pr
     progress.accept("reading the final verdicts");
     List<Verdict> finals = operator.finalVerdicts(scenario.neverHeard());
     List<List<Run.Seen>> feeds = operator.feeds();
-    List<String> problems = new ArrayList<>(operator.awaitFullCopies());
+    List<String> problems =
+        new ArrayList<>(options.regainsCopies() ? operator.awaitFullCopies() : List.of());
+    // Its threads would go on calling nodes that are no longer needed.
+    operator.close();
     progress.accept("working out the truth");
     Truth truth = Truth.of(scenario, Portion.WHOLE);
     IngestRates ingestRates = new IngestRates(workload, scenario.outages(), truth.trace());
@@ -52,13 +56,13 @@ record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> pr
             ? null
             : StoredEvidence.audit(
                 truth,
-                options.quick() ? READ_BACK_IF_QUICK : Portion.WHOLE,
+                options::readsBack,
                 acks,
                 (agent, first, last, atMs) -> {
                   ingestRates.acknowledged(agent, first, last, atMs);
                   lapses.acknowledged(agent, first, last, atMs);
                 },
-                operator.client(),
+                cluster,
                 progress);
     // Ingest rates is counted over the live part, which a back-dated run lacks.
     if (audit != null

@@ -6,9 +6,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.trace.AckLine;
@@ -16,7 +18,6 @@ import jigsaw.files.trace.LogLines;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceReader;
 import jigsaw.judge.EvidenceAudit;
-import jigsaw.swarm.play.Portion;
 
 /** Holds what agents were told, and what the cluster now gives back, against what they recorded. */
 final class StoredEvidence {
@@ -34,16 +35,16 @@ final class StoredEvidence {
 
   static EvidenceAudit audit(
       Truth truth,
-      Portion portion,
+      IntPredicate readBack,
       Path acks,
       Listener listener,
-      ClusterClient client,
+      ClusterFolder cluster,
       Consumer<String> progress)
       throws IOException {
     Mission mission = truth.trace().mission();
     progress.accept(
         "reading back the stored events of %,d agents"
-            .formatted(portion.sizeIn(mission.agents().size())));
+            .formatted(IntStream.range(0, mission.agents().size()).filter(readBack).count()));
     EvidenceAudit audit = new EvidenceAudit(truth.trace(), truth.links().earliest());
     Roster roster = new Roster(mission);
     try (Stream<String> lines = Files.lines(acks)) {
@@ -58,21 +59,41 @@ final class StoredEvidence {
               });
     }
     IntStream.range(0, mission.agents().size())
-        .filter(agent -> !portion.holds(agent))
+        .filter(readBack.negate())
         .forEach(audit::notReadBack);
-    ClusterClient latest = client.refreshed();
-    IntStream.range(0, mission.agents().size())
-        .parallel()
-        .filter(portion::holds)
-        .forEach(agent -> download(latest, mission, agent, truth.trace().log(agent).size(), audit));
+    // Each agent's home is asked itself, and by its own numbers.
+    for (ClusterFolder part : cluster.parts()) {
+      int[] agents =
+          IntStream.range(0, mission.agents().size())
+              .filter(
+                  agent ->
+                      readBack.test(agent)
+                          && cluster.mission().homeOfAgent(agent).equals(part.region()))
+              .toArray();
+      if (agents.length > 0) {
+        ClusterClient home = ClusterClient.connect(part);
+        Roster numbers = new Roster(part.mission());
+        IntStream.of(agents)
+            .parallel()
+            .forEach(
+                agent ->
+                    download(
+                        home,
+                        numbers.agentNamed(mission.agents().get(agent).name()),
+                        truth,
+                        agent,
+                        audit));
+      }
+    }
     return audit;
   }
 
   private static void download(
-      ClusterClient client, Mission mission, int agent, int logSize, EvidenceAudit audit) {
+      ClusterClient client, int atHome, Truth truth, int agent, EvidenceAudit audit) {
+    Mission mission = truth.trace().mission();
     long[] nextSeq = {1};
-    if (logSize > DENSE_EVENTS) {
-      for (String line : client.signedLog(agent, Long.MAX_VALUE)) {
+    if (truth.trace().log(agent).size() > DENSE_EVENTS) {
+      for (String line : client.signedLog(atHome, Long.MAX_VALUE, agent)) {
         LogLines.read(
             line,
             mission.agents().size(),
@@ -85,7 +106,7 @@ final class StoredEvidence {
       }
     }
     StringBuilder lines = new StringBuilder();
-    client.evidence(agent, nextSeq[0], Long.MAX_VALUE, line -> lines.append(line).append('\n'));
+    client.evidence(atHome, nextSeq[0], Long.MAX_VALUE, line -> lines.append(line).append('\n'));
     var in = new ByteArrayInputStream(lines.toString().getBytes(StandardCharsets.UTF_8));
     try (TraceReader reader = TraceReader.evidence(in, "the stored evidence", mission)) {
       while (reader.next() instanceof TraceLine.Recorded stored) {

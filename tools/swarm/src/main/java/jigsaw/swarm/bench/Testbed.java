@@ -29,6 +29,10 @@ interface Testbed {
   /** Blocks until the span is over. */
   Usage measure(long fromMs, long toMs) throws InterruptedException;
 
+  /** Waits for the fault's time, and returns once it is over. */
+  void undergo(NodeFault fault, long liveFromMs, Operator operator)
+      throws IOException, InterruptedException;
+
   /** Asked after the run. */
   Faults faults();
 

@@ -38,7 +38,7 @@ public record Truth(Trace trace, LinkHistory links) {
                         scenario.bursts(
                             agent ->
                                 portion.holds(agent)
-                                    && agent / portion.count() / AGENTS_PER_PART == part,
+                                    && portion.rankOf(agent) / AGENTS_PER_PART == part,
                             SLICE_MS))
             .toList());
   }

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.judge.Timing;
 import jigsaw.judge.Timing.Wait;
 import jigsaw.swarm.generate.Outage;
-import jigsaw.swarm.generate.Preset;
 
 /** A run's waits, sorted by rule and by what else was going on. */
 public final class Waits {
@@ -26,6 +26,9 @@ public final class Waits {
   /** Live waits at places that several regions share. The other lists leave those out. */
   final List<Spread> atBorders = new ArrayList<>();
 
+  /** On a regional cluster: each region's live waits away from borders, the faults' included. */
+  final List<Spread> byRegion = new ArrayList<>();
+
   public final List<Spread> afterFaults = new ArrayList<>();
   public final List<Spread> duringReplay = new ArrayList<>();
   public final List<Spread> blockedByReplay = new ArrayList<>();
@@ -34,11 +37,23 @@ public final class Waits {
   private final Timing timing;
 
   static Waits in(BenchResult result) {
-    Predicate<Wait> atBorder =
-        result.workload().preset() == Preset.REGIONS
-            ? new PlaceHomes(result.mission())::isAtBorder
-            : _ -> false;
+    if (!result.workload().preset().isRegional()) {
+      return in(result, _ -> true);
+    }
+    PlaceHomes homes = new PlaceHomes(result.mission());
+    Predicate<Wait> atBorder = homes::isAtBorder;
     Waits waits = in(result, atBorder.negate());
+    for (String region : MissionSplit.regionsOf(result.mission())) {
+      waits.byRegion.add(
+          Spread.of(
+              "first window, faults included: " + region,
+              waits
+                  .of(Timing.Kind.LIVE)
+                  .filter(
+                      wait ->
+                          wait.opensBreach()
+                              && homes.of(wait.rule(), wait.place()).equals(region))));
+    }
     for (Spread spread : in(result, atBorder).live) {
       if (spread.samples() > 0) {
         waits.atBorders.add(
@@ -91,7 +106,7 @@ public final class Waits {
   }
 
   public List<Spread> all() {
-    return Stream.of(live, atBorders, afterFaults, duringReplay, blockedByReplay, late)
+    return Stream.of(live, atBorders, byRegion, afterFaults, duringReplay, blockedByReplay, late)
         .flatMap(List::stream)
         .toList();
   }

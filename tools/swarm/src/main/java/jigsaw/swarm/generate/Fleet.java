@@ -69,7 +69,7 @@ final class Fleet {
   }
 
   boolean hasBorders() {
-    return workload.preset() == Preset.REGIONS;
+    return workload.preset().isRegional();
   }
 
   /** The huge zone is the last. */
@@ -141,10 +141,14 @@ final class Fleet {
     return home + 1 < workload.regions() ? home + 1 : Math.max(0, home - 1);
   }
 
-  /** With squares to spare, the first region has a quarter of them. */
+  /** With squares to spare, the first region has a quarter of them, or all if it is run alone. */
   private int homeOf(int square) {
     int others = workload.regions() - 1;
-    int ofFirst = Math.clamp(regions / 4, 1, regions - others);
+    int ofFirst =
+        Math.clamp(
+            workload.preset() == Preset.BUSIEST_REGION ? regions : regions / 4,
+            1,
+            regions - others);
     return square < ofFirst ? 0 : 1 + (square - ofFirst) * others / (regions - ofFirst);
   }
 

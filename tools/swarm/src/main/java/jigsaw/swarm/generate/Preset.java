@@ -11,6 +11,7 @@ public enum Preset {
   FIELD(300_000, 6000, 20),
   SHIFT(43_200_000, 6000, 20),
   REGIONS(300_000, 6000, 20),
+  BUSIEST_REGION(300_000, 15_500, 20),
   REGION_REPLAY(300_000, 6000, 20),
   FLAPPING(300_000, 6000, 20),
   RECONNECT(300_000, 6000, 20),
@@ -48,12 +49,17 @@ public enum Preset {
     return this == FIELD || this == SHIFT;
   }
 
+  /** Whether each of its regions is meant to have nodes of its own. */
+  public boolean isRegional() {
+    return this == REGIONS || this == BUSIEST_REGION;
+  }
+
   boolean hasLossyLinks() {
-    return this == LOSSY || this == REGIONS || hasFieldFaults();
+    return this == LOSSY || isRegional() || hasFieldFaults();
   }
 
   boolean hasRanges() {
-    return this == SHIFT || this == REGIONS;
+    return this == SHIFT || isRegional();
   }
 
   public String label() {

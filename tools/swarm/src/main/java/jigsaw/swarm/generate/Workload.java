@@ -62,12 +62,13 @@ public record Workload(
 
   /** How many regions its roster has. */
   public int regions() {
-    return preset == Preset.REGIONS ? Math.min(MOST_HOMES, squares()) : squares();
+    int most = preset == Preset.BUSIEST_REGION ? 2 : MOST_HOMES;
+    return preset.isRegional() ? Math.min(most, squares()) : squares();
   }
 
   /** The squares of its map. Each is a region, unless that would make too many. */
   int squares() {
-    int least = preset == Preset.REGIONS ? Math.min(3, agents / 24) : 1;
+    int least = preset.isRegional() ? Math.min(3, agents / 24) : 1;
     return Math.max(least, Math.round((float) agents / AGENTS_PER_SQUARE));
   }
 

@@ -36,7 +36,7 @@ final class Player {
   private final TraceClock clock;
   private final Tally tally;
   private final long liveFromMs;
-  private final long pastUntilMs = System.currentTimeMillis();
+  private final long pastUntilMs = SharedClock.nowMs();
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
   private long window;
   private int linesInTurn;
@@ -96,7 +96,7 @@ final class Player {
       await(PlayerWaits.drained(units), () -> finished.complete(null));
       return false;
     }
-    long lateMicros = TraceClock.realMicros() - dueMs * 1000;
+    long lateMicros = SharedClock.nowMicros() - dueMs * 1000;
     if (lateMicros < 0) {
       live = true;
       clock.allow(dueMs);

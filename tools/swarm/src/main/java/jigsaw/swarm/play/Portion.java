@@ -4,14 +4,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The agents that one of several load machines plays. They go round the machines in turn.
+ * The agents that one of several load machines plays. Runs of them go round the machines in turn.
  *
  * @param index from 0
+ * @param run how many agents in a row go to one machine
  */
-public record Portion(int index, int count) {
-  public static final Portion WHOLE = new Portion(0, 1);
+public record Portion(int index, int count, int run) {
+  public static final Portion WHOLE = new Portion(0, 1, 1);
 
-  private static final Pattern TEXT = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
+  private static final Pattern TEXT = Pattern.compile("(\\d{1,4})/(\\d{1,4})(?:x([1-9]\\d{0,5}))?");
 
   public Portion {
     if (index < 0 || index >= count) {
@@ -25,29 +26,38 @@ public record Portion(int index, int count) {
     if (!parts.matches()) {
       throw new IllegalArgumentException("'" + text + "' is not a portion such as 1/4");
     }
-    return new Portion(Integer.parseInt(parts.group(1)) - 1, Integer.parseInt(parts.group(2)));
+    return new Portion(
+        Integer.parseInt(parts.group(1)) - 1,
+        Integer.parseInt(parts.group(2)),
+        parts.group(3) == null ? 1 : Integer.parseInt(parts.group(3)));
+  }
+
+  /** The same share of a fleet in one run, so that it has agents of few regions. */
+  public Portion inOneRun(int fleet) {
+    return new Portion(index, count, Math.ceilDiv(fleet, count));
   }
 
   public boolean holds(int agent) {
-    return agent % count == index;
+    return agent / run % count == index;
   }
 
   /** How many agents of a fleet it holds. */
   public int sizeIn(int fleet) {
-    return Math.ceilDiv(fleet - index, count);
+    long round = (long) run * count;
+    return (int) (fleet / round) * run + Math.clamp(fleet % round - (long) index * run, 0, run);
   }
 
   /** The roster's index of its {@code rank}th agent. */
   int agent(int rank) {
-    return rank * count + index;
+    return (rank / run * count + index) * run + rank % run;
   }
 
-  int rankOf(int agent) {
-    return agent / count;
+  public int rankOf(int agent) {
+    return agent / run / count * run + agent % run;
   }
 
   @Override
   public String toString() {
-    return (index + 1) + "/" + count;
+    return (index + 1) + "/" + count + (run == 1 ? "" : "x" + run);
   }
 }

@@ -130,7 +130,7 @@ final class Share {
                     .forEach(group -> group.start(1000L * run.layout().agents() / CONNECTS_PER_S)));
     CompletableFuture<Void> finished = player.start();
     cast.loop().schedule(WATCH_MICROS, () -> watch(player, finished));
-    long untilLiveMicros = Math.max(0, run.liveFromMs() * 1000 - TraceClock.realMicros());
+    long untilLiveMicros = Math.max(0, run.liveFromMs() * 1000 - SharedClock.nowMicros());
     cast.loop().schedule(untilLiveMicros, () -> connectionsBeforeLive = connections());
     return finished.thenApplyAsync(_ -> finalTally(), cast.loop());
   }

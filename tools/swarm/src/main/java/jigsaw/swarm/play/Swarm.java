@@ -68,8 +68,7 @@ public final class Swarm {
       SwarmOptions options,
       @Nullable Workload workload,
       Preparation lines) {
-    long liveFromMs =
-        Math.max(System.currentTimeMillis(), workload == null ? 0 : workload.liveFromMs());
+    long liveFromMs = Math.max(SharedClock.nowMs(), workload == null ? 0 : workload.liveFromMs());
     Mission mission = cluster.mission();
     int agents = cluster.agentSecrets().size();
     int cores = Runtime.getRuntime().availableProcessors();

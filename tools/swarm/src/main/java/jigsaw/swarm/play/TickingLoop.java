@@ -39,7 +39,7 @@ final class TickingLoop implements Loop {
   TickingLoop(Loop loop) {
     this.loop = loop;
     originMicros =
-        loop.monotonicNanos() / 1000 - TraceClock.realMicros() % TICK_MICROS + AFTER_LINES_MICROS;
+        loop.monotonicNanos() / 1000 - SharedClock.nowMicros() % TICK_MICROS + AFTER_LINES_MICROS;
   }
 
   @Override

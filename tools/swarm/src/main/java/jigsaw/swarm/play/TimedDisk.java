@@ -20,7 +20,7 @@ final class TimedDisk extends Forwarding.ToDisk {
     return new Forwarding.ToFile(super.open(name)) {
       @Override
       public void sync() {
-        long startMs = System.currentTimeMillis();
+        long startMs = SharedClock.nowMs();
         long startNanos = System.nanoTime();
         super.sync();
         if (startMs >= fromMs) {

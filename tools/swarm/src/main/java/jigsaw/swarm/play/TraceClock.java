@@ -1,7 +1,5 @@
 package jigsaw.swarm.play;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,10 +9,6 @@ import java.util.function.LongSupplier;
 final class TraceClock implements LongSupplier {
   private long horizonMs;
   private long shownMs;
-
-  static long realMicros() {
-    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-  }
 
   /** Lets the clock run as far as this. */
   void allow(long timeMs) {
@@ -30,7 +24,7 @@ final class TraceClock implements LongSupplier {
   @Override
   public long getAsLong() {
     if (shownMs < horizonMs) {
-      shownMs = Math.clamp(System.currentTimeMillis(), shownMs, horizonMs);
+      shownMs = Math.clamp(SharedClock.nowMs(), shownMs, horizonMs);
     }
     return shownMs;
   }

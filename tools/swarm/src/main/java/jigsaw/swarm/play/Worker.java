@@ -54,6 +54,12 @@ public final class Worker {
 
     Tally total = new Tally();
     tallies.forEach(tally -> total.add(tally.join()));
+    double errorMs = SharedClock.errorMs();
+    if (errorMs > 0) {
+      output.send(
+          Double.isFinite(errorMs) ? WorkerOutput.Kind.WARNING : WorkerOutput.Kind.PROBLEM,
+          "the agents' clock was within " + errorMs + " ms of the reader's");
+    }
     total.cpuMs =
         ProcessHandle.current().info().totalCpuDuration().map(Duration::toMillis).orElse(0L);
     output.send(WorkerOutput.Kind.TALLY, Base64.getEncoder().encodeToString(total.encode()));
@@ -64,7 +70,7 @@ public final class Worker {
   private static Share.Stage stage(SwarmRun run, WorkerOutput output) {
     return new Share.Stage(
         run,
-        new NettyHost(run.folder()),
+        NettyHost.withClock(run.folder(), SharedClock::nowMs),
         new Enrolments(ClusterFolder.open(run.cluster()), run.endsMs()),
         output);
   }

@@ -81,6 +81,10 @@ final class WorkerCommand {
       // A heap that grows would have the agents' threads wait for the kernel's pages.
       options.addAll(List.of("-Xms" + heapMib + "m", "-XX:SoftMaxHeapSize=" + heapMib + "m"));
     }
+    String clock = System.getProperty(SharedClock.PROPERTY);
+    if (!light && clock != null) {
+      options.add("-D" + SharedClock.PROPERTY + "=" + clock);
+    }
     String extra = System.getenv("JIGSAW_SWARM_JAVA_OPTIONS");
     if (!light && extra != null && !extra.isBlank()) {
       options.addAll(List.of(extra.strip().split("\\s+", -1)));

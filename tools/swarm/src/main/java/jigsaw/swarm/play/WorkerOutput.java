@@ -59,7 +59,7 @@ final class WorkerOutput {
   }
 
   void acknowledged(String agent, long first, long last) {
-    put(new Line(Kind.ACK, new AckLine(agent, first, last, System.currentTimeMillis())::toJson));
+    put(new Line(Kind.ACK, new AckLine(agent, first, last, SharedClock.nowMs())::toJson));
   }
 
   /** Says that the worker is done, and returns when all is written. */

@@ -60,7 +60,7 @@ class SharedPlace:
         for poll in polls:
             self._check_answer(poll)
         for side in self._sides:
-            self._check_waits(side, pages)
+            self._check_waits(side, [page for page in pages if page["side"] == side])
         for page in pages:
             is_true = page["kind"] == "breach" and epoch_ms(page["from"]) in self._broken
             self._expect("paged", is_true, "a false page:", page)
@@ -185,7 +185,7 @@ class SharedPlace:
     def _check_waits(self, side: str, pages: list[Json]) -> None:
         """A side shows what its own pieces prove, and what the owner has proved and can tell it."""
         arrival, owner = self._truth.weather.arrival, self._place.region
-        first_alone = first_joint = NEVER
+        first_to_page = NEVER
         for window in self._broken:
             alone = self._provable_at(window, lambda home, t: t if home == side else NEVER)
             joint = self._provable_at(window, lambda home, t: arrival(home, owner, t))
@@ -197,19 +197,13 @@ class SharedPlace:
                 self._expect("prompt", wait <= DEADLINE_MS, window, reader, kind, due, "took", wait)
                 if wait >= 0:
                     self.waits.append((kind, wait))
-            first_alone, first_joint = min(first_alone, alone), min(first_joint, joint)
-        self._check_page(side, first_alone, [page for page in pages if page["side"] == side])
-        if side == owner:
-            # A region's route passes only the breaches that its agents take part in.
-            self._check_page("any region", first_joint, pages)
-
-    def _check_page(self, where: str, provable: int, pages: list[Json]) -> None:
-        if provable < NEVER:
-            due = max(provable, self._truth.live_from)
-            self._expect("paged", bool(pages), "is never paged in", where, "though due at", due)
+            first_to_page = min(first_to_page, joint if side == owner else alone)
+        if first_to_page < NEVER:
+            due = max(first_to_page, self._truth.live_from)
+            self._expect("paged", bool(pages), "is never paged in", side, "though due at", due)
             if pages:
                 wait = pages[0]["shown"] - due
-                self._expect("prompt", wait <= DEADLINE_MS, "the page in", where, due, "took", wait)
+                self._expect("prompt", wait <= DEADLINE_MS, "the page in", side, due, "took", wait)
 
     def _check_progress(self) -> None:
         """The owner says Clear soon after all agents in range could have sent it their markers."""

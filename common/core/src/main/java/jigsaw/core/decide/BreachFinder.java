@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -33,7 +34,8 @@ final class BreachFinder {
   private Rule rule;
   private Mission mission;
   private final int place;
-  private final PlaceState state;
+  private final FleetCoverage coverage;
+ private final PlaceState state;
   private final PlaceState.Span noteChange = this::noteChange;
   private long changedFromMs;
 
@@ -66,7 +68,9 @@ final class BreachFinder {
 
   private final ForeignProofs foreign = new ForeignProofs();
 
-  private final long firstWindow;
+  private final SpareRequests spares = new SpareRequests();
+
+ private final long firstWindow;
   private long endWindow;
 
   /** Windows from this one on can be judged from memory. */
@@ -89,7 +93,8 @@ final class BreachFinder {
     }
   }
 
-  BreachFinder(Rule rule, int place) {
+  BreachFinder(Rule rule, int place, FleetCoverage coverage) {
+ this.coverage = coverage;
     this.rule = rule;
     this.mission = rule.mission();
     this.place = place;
@@ -372,7 +377,30 @@ final class BreachFinder {
         }
       }
     }
+    spares.retain(pendingRequests.keySet());
+    if (recalled != null) {
+      noteSpares(recalled.slice().judged());
+    }
     return Proofs.joined(proved.values(), settledTo);
+  }
+
+  private boolean asksGuests(EventRequest request) {
+    return request.squads().stream().anyMatch(coverage::isGuest);
+  }
+
+  /** The totals of these windows are at hand, and about to leave memory. */
+  private void noteSpares(RangeSet windows) {
+    pendingRequests.forEach(
+        (window, pending) -> {
+          if (windows.contains(window) && asksGuests(pending.eventRequest())) {
+            spares.note(window, state, coverage.guestSquadsByHome());
+          }
+        });
+  }
+
+  /** See {@link PlaceState#requestWithout}. */
+  @Nullable EventRequest requestWithout(long window, List<Integer> squads) {
+    return window >= residentFrom ? state.requestWithout(window, squads) : spares.without(window, squads);
   }
 
   private long alikeTo(long window, long end) {
@@ -390,7 +418,8 @@ final class BreachFinder {
                 reserved.contains(first)
                     ? reserved.nextAbsent(first)
                     : reserved.nextPresent(first));
-    EventRequest ofRun = state.widened(ofFirst, Math.min(end, alikeTo));
+    // A guest may be cut off. Each window must then be free to find a lookback that does without it.
+    EventRequest ofRun = asksGuests(ofFirst) ? ofFirst : state.widened(ofFirst, Math.min(end, alikeTo));
     pendingRequests.put(ofRun.window(), new PendingRequest(ofRun, first, ofRun.window() > first));
     return ofRun.window() + 1;
   }
@@ -449,7 +478,8 @@ final class BreachFinder {
 
   /** Drops from memory the state before the window, but for what lies across a cut. */
   void dropBefore(long window, RangeSet cuts) {
-    residentFrom = window;
+ noteSpares(RangeSet.of(residentFrom, window - 1));
+ residentFrom = window;
     for (long from = 0, to; from < window; from = to) {
       to = Math.min(window, cuts.nextPresent(from + 1));
       state.forget(mission.startOf(from), mission.startOf(to));
@@ -511,6 +541,7 @@ final class BreachFinder {
     out.list(pendingRequests.values(), PendingRequest::write);
     if (mission.homes().isSlice()) {
       foreign.write(out);
+ spares.write(out);
     }
   }
 
@@ -527,6 +558,7 @@ final class BreachFinder {
         .forEach(pending -> pendingRequests.put(pending.eventRequest().window(), pending));
     if (mission.homes().isSlice()) {
       foreign.restore(in);
+ spares.restore(in);
     }
   }
 }

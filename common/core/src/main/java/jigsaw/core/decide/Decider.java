@@ -162,6 +162,7 @@ public final class Decider {
 
   /** Takes a part of another region's export. Any part may come at any time, and more than once. */
   public void accept(Import part) {
+ imports.noteClock(part, now.nowMs());
     if (part.changeNumber() != mission.changeNumber()) {
       return;
     }
@@ -170,7 +171,7 @@ public final class Decider {
     for (Report report :
         List.of(
             inTurn ? part.report() : orderlessPartOf(part.report()),
-            imports.allowanceForClocks(part, now.nowMs()))) {
+            imports.allowanceForClocks(part))) {
       merge(NO_STREAM, report);
       report.facts().forEach(imports::keep);
     }

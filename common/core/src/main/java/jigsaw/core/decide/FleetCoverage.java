@@ -1,5 +1,8 @@
 package jigsaw.core.decide;
 
+import java.util.TreeMap;
+import java.util.Collection;
+import java.util.stream.Collectors;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -150,6 +153,14 @@ final class FleetCoverage {
 
   boolean isGuest(int squad) {
     return squads[squad].isGuest();
+  }
+
+  Collection<List<Integer>> guestSquadsByHome() {
+    return IntStream.range(0, squads.length)
+        .filter(this::isGuest)
+        .boxed()
+        .collect(Collectors.groupingBy(squad -> mission.homes().homeOfSquad(roster.squadName(squad)), TreeMap::new, Collectors.toList()))
+        .values();
   }
 
   int pastChangeNumber(int squad) {

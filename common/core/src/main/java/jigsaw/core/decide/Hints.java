@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -126,13 +127,10 @@ public final class Hints {
     return new Forecast(hot && !crowded.get(number), findings);
   }
 
-  /** See {@link PlaceState#requestWithout}. */
-  public @Nullable EventRequest without(EventRequest request, List<Integer> squads) {
-    return placeDeciders
-        .of(request.rule(), request.place())
-        .findings()
-        .state()
-        .requestWithout(request.window(), squads);
+  /** One that proves the same window without the regions of these guest squads, if there is one. */
+  public @Nullable EventRequest without(EventRequest request, List<Integer> silent) {
+    List<Integer> squads = coverage.guestSquadsByHome().stream().filter(ofHome -> !Collections.disjoint(ofHome, silent)).flatMap(List::stream).toList();
+    return placeDeciders.of(request.rule(), request.place()).findings().requestWithout(request.window(), squads);
   }
 
   public HotPlaces hotPlaces() {

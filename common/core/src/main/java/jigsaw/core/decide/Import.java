@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * rest is taken only by a shard that has had all that came before.
  *
  * @param changeNumber the version of this region's mission by which it was translated
- * @param lagMs the most that the region's time is behind this one's, or if negative ahead; 0 if
- *     they agree well enough
  * @param step null if it goes ahead of its turn
  * @param report has no coverage
  * @param strangers the {@link BorderNames} that this region lacked, or knew otherwise than their
@@ -32,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record Import(
     String region,
     int changeNumber,
-    long lagMs,
+    ClockLag lag,
     @Nullable Step step,
     Report report,
     List<ProvedViolation> proofs,
@@ -52,7 +50,8 @@ public record Import(
   }
 
   public void write(ByteWriter out) {
-    out.text(region).varint(changeNumber).signed(lagMs).bool(step != null);
+    lag.write(out.text(region).varint(changeNumber));
+ out.bool(step != null);
     if (step != null) {
       step.after.write(out);
       step.through.write(out);
@@ -78,7 +77,7 @@ public record Import(
     return new Import(
         in.text(),
         in.index(),
-        in.signed(),
+        ClockLag.read(in),
         in.bool() ? new Step(ExportPosition.read(in), ExportPosition.read(in)) : null,
         Report.read(rules, in),
         in.list(ProvedViolation::read),

@@ -61,10 +61,13 @@ final class Imports {
     return part.step() != null && streamOf(part).take(part.step(), part.strangers());
   }
 
+  void noteClock(Import part, long nowMs) {
+    streamOf(part).offsets.note(nowMs, part.lag());
+  }
+
   /** What else may be true of the part's facts, if its region's time has been off. */
-  Report allowanceForClocks(Import part, long nowMs) {
-    ClockOffsets offsets = streamOf(part).offsets;
-    offsets.note(nowMs, part.lagMs());
+  Report allowanceForClocks(Import part) {
+ ClockOffsets offsets = streamOf(part).offsets;
     ReportOutbox allowance = new ReportOutbox();
     part.report().facts().forEach(fact -> offsets.widen(fact, rulebook, allowance));
     return allowance.peek();

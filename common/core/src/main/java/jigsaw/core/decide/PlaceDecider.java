@@ -56,7 +56,7 @@ final class PlaceDecider {
     this.coverage = coverage;
     mission = rulebook.mission();
 
-    findings = new BreachFinder(rule, place);
+    findings = new BreachFinder(rule, place, coverage);
     doubted = new DoubtedWindows(rule, place, coverage, findings);
     past = new ArchivedPages(rulebook, rule, place, archive);
     pager = new Pager(rule, place, findings, lost, doubted, past);

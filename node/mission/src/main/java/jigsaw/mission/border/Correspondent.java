@@ -21,6 +21,7 @@ final class Correspondent {
 
   final String region;
   final int shard;
+ final LagMeter lag = new LagMeter();
   private final Crossing.Spell self;
   private final BorderMail mail;
 
@@ -34,12 +35,8 @@ final class Correspondent {
   private long sentMs;
   private long roundTripMs;
 
-  /**
-   * Bounds on how far its region's time is behind this one's. No letter arrives before it leaves.
-   */
-  private long leastLagMs;
-
-  private long mostLagMs;
+  /** The least that its region's time was behind this one's, as it last got a letter. */
+ private long leastLagMs;
 
   Correspondent(String region, int shard, Crossing.Spell self, BorderMail mail) {
     this.region = region;
@@ -67,7 +64,7 @@ final class Correspondent {
       leader = node;
       choose(node);
     }
-    mostLagMs = self.timeMs() - letter.getSentMs();
+    
     BorderEcho theirs = letter.getEcho();
     if (theirs.getSpell() == self.number() && theirs.getSentMs() != echoedSentMs) {
       echoedSentMs = theirs.getSentMs();
@@ -75,8 +72,11 @@ final class Correspondent {
       answeredMs = self.steadyMs();
       long heldMs = letter.getSentMs() - theirs.getHeardMs();
       roundTripMs = Math.clamp(self.timeMs() - theirs.getSentMs() - heldMs, 0, SILENCE_MS);
-    }
-    return true;
+ }
+ if (hasComparedClocks()) {
+ lag.take(letter, self, leastLagMs, roundTripMs);
+ }
+ return true;
   }
 
   /** Whether letters have lately passed both ways. */
@@ -88,16 +88,7 @@ final class Correspondent {
     return echoedSentMs != 0;
   }
 
-  /**
-   * The furthest that the lag can be from 0, if it surely is more than the allowance; or else 0.
-   */
-  long lagMsBeyond(long allowanceMs) {
-    // A letter that was held up says little, so the other bound is at most a usual round trip away.
-    if (leastLagMs > allowanceMs) {
-      return leastLagMs + roundTripMs;
-    }
-    return mostLagMs < -allowanceMs ? mostLagMs - roundTripMs : 0;
-  }
+  
 
   long roundTripMs() {
     return roundTripMs;
@@ -119,8 +110,9 @@ final class Correspondent {
         .setSpell(self.number())
         .setSerial(self.nextSerial())
         .setSentMs(self.timeMs())
-        .setEcho(echo);
-    if (via != NOBODY) {
+        .setSteps(self.steps()).setEcho(echo);
+    // A letter that bears no time would pass for one from a clock that is decades behind.
+ if (via != NOBODY && letter.getSentMs() != 0) {
       mail.send(region, via, letter.build(), backlog);
     }
   }

@@ -1,5 +1,6 @@
 package jigsaw.mission.border;
 
+import jigsaw.schema.border.BorderSteps;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,18 +65,20 @@ public final class Crossing {
     private final long number;
     private final LongSupplier steadyMs;
     private final LongSupplier timeMs;
-    private long letters;
+    private final ClockSteps steps;
+ private long letters;
 
     /**
      * @param number one that no other spell has, and not 0
      * @param steadyMs a clock that never steps
-     * @param timeMs the region's time
+     * @param timeMs the region's time, or 0 while its nodes do not agree
      */
     public Spell(int shard, long number, LongSupplier steadyMs, LongSupplier timeMs) {
       this.shard = shard;
       this.number = number;
       this.steadyMs = steadyMs;
       this.timeMs = timeMs;
+ steps = new ClockSteps(steadyMs, timeMs);
     }
 
     int shard() {
@@ -94,7 +97,11 @@ public final class Crossing {
       return timeMs.getAsLong();
     }
 
-    long nextSerial() {
+    BorderSteps steps() {
+ return steps.read();
+ }
+
+ long nextSerial() {
       return ++letters;
     }
   }
@@ -124,7 +131,10 @@ public final class Crossing {
    * @throws MalformedException before anything of a bad letter can reach the log
    */
   public void receive(String region, int node, BorderLetter letter) {
-    if (letter.hasExport()) {
+ if (self.timeMs() == 0) {
+ return;
+ }
+ if (letter.hasExport()) {
       laneFrom(region).hear(node, letter);
     } else if (letter.hasReceipt() && self.shard == Placement.BORDER_SHARD) {
       exporter.hear(region, node, letter);
@@ -183,6 +193,7 @@ public final class Crossing {
 
   /** Sends what is due. Call it after each commit, and ten times a second. */
   public void update() {
+ var _ = self.steps();
     Decider committed = shard.committed();
     if (committed == null) {
       return;

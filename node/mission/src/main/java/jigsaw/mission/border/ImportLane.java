@@ -1,5 +1,6 @@
 package jigsaw.mission.border;
 
+import jigsaw.core.decide.ClockLag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class ImportLane {
   private static final Logger LOG = LoggerFactory.getLogger(ImportLane.class);
   private static final long WARNING_GAP_MS = 600_000;
-  private static final long ROUNDING_MS = 5;
+  
 
   /** Beyond this many uncommitted items it drops letters, which are sent again. */
   private static final int MOST_WAITING_ITEMS = 100_000;
@@ -44,8 +45,7 @@ final class ImportLane {
   private int waitingItems;
   private long homeHasEdition;
 
-  /** See {@link Import#lagMs}. */
-  private long lagMs;
+  
 
   private long warnAgainMs = Long.MIN_VALUE;
 
@@ -69,8 +69,8 @@ final class ImportLane {
     if (home.hear(node, letter)) {
       homeHasEdition = export.getEdition();
       asked = true;
-      noteLag();
-      pressing |= wasSilent || letter.getEcho().getSpell() != self.number();
+      warnOfLag();
+ pressing |= wasSilent || letter.getEcho().getSpell() != self.number();
     }
     if (!home.hasComparedClocks()) {
       return;
@@ -96,8 +96,7 @@ final class ImportLane {
           new Import(
               home.region,
               rules.mission().changeNumber(),
-              lagMs,
-              step,
+              rules.mission().tolerance().isNone() ? ClockLag.NONE : home.lag.tell(), step,
               report,
               cargo.proofs,
               cargo.visits,
@@ -109,12 +108,10 @@ final class ImportLane {
     }
   }
 
-  /** Agents need most of the clock's tolerance for themselves, so regions may use half of it. */
-  private void noteLag() {
+  private void warnOfLag() {
     Tolerance tolerance = shard.rules().mission().tolerance();
-    long measuredMs =
-        tolerance.isNone() ? 0 : home.lagMsBeyond(Math.max(ROUNDING_MS, tolerance.clockMs() / 2));
-    if (measuredMs != 0 && self.steadyMs() >= warnAgainMs) {
+    long measuredMs = home.lag.nowMs();
+    if (!tolerance.isNone() && Math.abs(measuredMs) > tolerance.clockMs() && self.steadyMs() >= warnAgainMs) {
       warnAgainMs = self.steadyMs() + WARNING_GAP_MS;
       LOG.warn(
           "the time of region {} is up to {} ms {} this one's, so more windows of shared places are too close to call. Give all nodes one source of time",
@@ -122,7 +119,7 @@ final class ImportLane {
           Math.abs(measuredMs),
           measuredMs > 0 ? "behind" : "ahead of");
     }
-    lagMs = measuredMs;
+    
   }
 
   private void wantGuest(BorderNames.Log log) {

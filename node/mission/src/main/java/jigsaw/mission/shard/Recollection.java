@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.decide.ClockLag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,9 +61,7 @@ public record Recollection(int changeNumber, List<Verdict> records) implements S
     Report nothing = new Report(List.of(), List.of(), List.of(), List.of());
     return new Import(
         mission.homes().own(),
-        changeNumber,
-        0,
-        null,
+        changeNumber, ClockLag.NONE, null,
         nothing,
         proofs,
         List.of(),

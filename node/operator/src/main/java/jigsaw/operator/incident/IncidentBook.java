@@ -76,7 +76,7 @@ public final class IncidentBook {
       breaches.violated(
           fresh
               .apply(Incident.Kind.BREACH)
-              .covering(Covered.of(rule, record), emitters.of(mission, record)),
+              .covering(Covered.of(rule, record), answerable(mission, record)),
           RuleTypes.of(spec).lastingPieces(record.events()));
       breaches
           .openAt(rule, place)
@@ -379,5 +379,13 @@ public final class IncidentBook {
     saved.getArchiveList().stream().map(IncidentCodec::decode).forEach(book.archive::put);
     saved.getCloseCallsList().stream().map(IncidentCodec::decode).forEach(book.closeCalls::noted);
     return Optional.of(book);
+  }
+
+  /** No other region may know of a joint breach, so its owner's routes must pass it. */
+  private List<String> answerable(Mission mission, Verdict violation) {
+    List<String> emitting = emitters.of(mission, violation);
+    return !mission.homes().isSlice()
+        ? emitting
+        : Stream.concat(emitting.stream(), Stream.of(mission.homeOfPlace(violation.rule(), violation.place()))).distinct().sorted().toList();
   }
 }

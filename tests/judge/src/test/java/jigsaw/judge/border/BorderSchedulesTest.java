@@ -244,6 +244,69 @@ class BorderSchedulesTest {
     assertThat(scene.owners(ZONE, "border", 15)).startsWith(expected);
   }
 
+  /** The pieces are 10.44 s apart, which the agents' own tolerance covers, and their stamps 10.55 s. */
+  @Test
+  void norIsASiteWhereTheirTimesDifferByLittle() {
+    scene.east.aheadMs = 110;
+    scene.runTo(11, 10);
+    scene.robot("w-2").collect("a", "border");
+    scene.runTo(21.44, 10);
+    scene.robot("e-2").collect("b", "border");
+    scene.runTo(32, 10);
+    assertThat(scene.owners(SITE, "border", 21)).startsWith("unknown lost");
+  }
+
+  @Test
+  void whichCostsAZoneNoRoom() {
+    scene.east.aheadMs = 400;
+    enterFromBothSides();
+    scene.runTo(15);
+    scene.robot("e-2").emit(99);
+    scene.runTo(25);
+    assertThat(scene.owners(ZONE, "border", 15)).isEqualTo(CLEAR);
+  }
+
+  /** A region that was cut off from its source of time too is set right as the link returns. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIsASiteIfAClockWasSetRightBeforeTheCutHealed(boolean ofTheOwner) {
+    StagedRegion wrong = ofTheOwner ? scene.west : scene.east;
+    scene.runTo(5);
+    scene.cut();
+    for (double second = 5; second < 35; second += 0.1) {
+      wrong.aheadMs += 10;
+      scene.runTo(second);
+    }
+    scene.robot(ofTheOwner ? "e-2" : "w-2").collect("a", "border");
+    scene.runTo(44);
+    scene.robot(ofTheOwner ? "w-2" : "e-2").collect("b", "border");
+    scene.runTo(52);
+    wrong.aheadMs = 0;
+    scene.runTo(56);
+    scene.heal();
+    scene.runTo(65);
+    assertThat(scene.owners(SITE, "border", 45)).startsWith("unknown lost");
+  }
+
+  /** The longer jam outlasts what a shard keeps in memory. */
+  @ParameterizedTest
+  @ValueSource(ints = {95, 995})
+  void aBacklogsViolationDoesNotWaitForAGuestWhoseEarlierTotalItCanDoWithout(int jamEnds) {
+    enterFromBothSides();
+    scene.robot("w-2").jam(true);
+    scene.runTo(18);
+    scene.robot("e-2").emit(60);
+    scene.runTo(19);
+    scene.cut();
+    scene.robot("w-2").emit(50);
+    scene.runTo(23);
+    scene.robot("w-2").emit(50);
+    scene.runTo(jamEnds, 1000);
+    scene.robot("w-2").emit(1).jam(false);
+    scene.runTo(jamEnds + 2);
+    assertThat(scene.owners(ZONE, "border", 25)).isEqualTo("violation incomplete w-2");
+  }
+
   /** 15. */
   @Test
   void whatAProxyProvesAgainstAClearMarksIt() {

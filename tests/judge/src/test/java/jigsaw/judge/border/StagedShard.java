@@ -1,5 +1,6 @@
 package jigsaw.judge.border;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -100,6 +101,11 @@ final class StagedShard implements Crossing.Shard {
     for (EventRequest request : decider.eventRequests()) {
       askSquads(request);
       crossing.ask(request);
+      // As a leader does once it has waited in vain.
+      List<Integer> away = request.squads().stream().filter(this::isCutOff).toList();
+      if (!away.isEmpty()) {
+        Optional.ofNullable(decider.hints().without(request, away)).ifPresent(this::askSquads);
+      }
     }
     for (Recall recall : decider.recalls().toList()) {
       recall
@@ -108,6 +114,11 @@ final class StagedShard implements Crossing.Shard {
     }
     crossing.hint(decider.hints().hotPlaces());
     crossing.update();
+  }
+
+  private boolean isCutOff(int squad) {
+    String home = rules.mission().homes().homeOfSquad(rules.roster().squadName(squad));
+    return region.world.cuts.contains(List.of(home, region.name));
   }
 
   private List<Verdict> decide(Decider one) {

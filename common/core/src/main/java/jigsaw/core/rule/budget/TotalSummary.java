@@ -1,5 +1,6 @@
 package jigsaw.core.rule.budget;
 
+import jigsaw.core.spec.Tolerance;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Locator;
@@ -32,7 +33,13 @@ record TotalSummary(Rule rule) implements Summary {
    */
   @Override
   public @Nullable List<Near> movedByUpTo(Fact fact, long byMs) {
-    long seconds = byMs > 0 ? Math.ceilDiv(byMs, 1000) : Math.floorDiv(byMs, 1000);
+    // Totals are moved by whole seconds anyway, which is further than the agents' clocks need.
+    Tolerance tolerance = rule.mission().tolerance();
+    long beyondMs = Math.abs(byMs) - (1000 * tolerance.clockSeconds() - tolerance.clockMs());
+    if (beyondMs <= 0) {
+      return List.of();
+    }
+    long seconds = Long.signum(byMs) * Math.ceilDiv(beyondMs, 1000);
     if (Math.abs(byMs) > rule.withinMs()) {
       return null;
     }

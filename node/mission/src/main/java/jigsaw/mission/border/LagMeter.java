@@ -1,0 +1,64 @@
+package jigsaw.mission.border;
+
+import jigsaw.schema.border.BorderSteps;
+import jigsaw.core.decide.ClockLag;
+import jigsaw.schema.border.BorderLetter;
+/** Bounds how far another region's time is behind this one's. No letter arrives before it leaves. */
+final class LagMeter {
+  private static final long ROUNDING_MS = 5;
+
+  /** An earlier bound still counts, less one part in so many of its age. */
+  private static final double MS_PER_DRIFT_MS = 1000;
+
+  private double leastMs = Double.NEGATIVE_INFINITY;
+  private double mostMs = Double.POSITIVE_INFINITY;
+  private long readMs;
+  private long theirSpell;
+  private BorderSteps theirs = BorderSteps.getDefaultInstance();
+  private BorderSteps ours = BorderSteps.getDefaultInstance();
+  private ClockLag untold = ClockLag.NONE;
+
+  /** Takes the bounds that one letter, and the one that it answers, give. */
+  void take(BorderLetter letter, Crossing.Spell self, long newLeastMs, long roundTripMs) {
+    long newMostMs = self.timeMs() - letter.getSentMs();
+    BorderSteps before = letter.getSpell() == theirSpell ? theirs : BorderSteps.getDefaultInstance();
+    BorderSteps own = self.steps();
+    long risenMs = letter.getSteps().getBackMs() - before.getBackMs() + own.getAheadMs() - ours.getAheadMs();
+    long fallenMs = letter.getSteps().getAheadMs() - before.getAheadMs() + own.getBackMs() - ours.getBackMs();
+    theirSpell = letter.getSpell();
+    theirs = letter.getSteps();
+    ours = own;
+
+    double driftMs = (double) (self.steadyMs() - readMs) / MS_PER_DRIFT_MS;
+    readMs = self.steadyMs();
+    leastMs = Math.max((double) newLeastMs, leastMs - driftMs);
+    mostMs = Math.min((double) newMostMs, mostMs + driftMs);
+    if (leastMs > mostMs || risenMs + fallenMs > 0) {
+      leastMs = (double) newLeastMs;
+      mostMs = (double) newMostMs;
+    }
+    long lagMs = provedMs(roundTripMs);
+    untold = untold.then(new ClockLag(lagMs, lagMs - risenMs, lagMs + fallenMs));
+  }
+
+  /** A letter that was held up says little, so the other bound is at most a usual round trip away. */
+  private long provedMs(long roundTripMs) {
+    if (leastMs > ROUNDING_MS) {
+      return (long) Math.ceil(Math.clamp(mostMs, leastMs, leastMs + (double) roundTripMs));
+    }
+    return mostMs < -ROUNDING_MS
+        ? (long) Math.floor(Math.clamp(leastMs, mostMs - (double) roundTripMs, mostMs))
+        : 0;
+  }
+
+  long nowMs() {
+    return untold.nowMs();
+  }
+
+  /** All that it has found since the last call. */
+  ClockLag tell() {
+    ClockLag found = untold;
+    untold = found.fromNow();
+    return found;
+  }
+}

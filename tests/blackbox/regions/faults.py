@@ -5,22 +5,25 @@ import shutil
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 
 from ..cluster import now_ms, wait_until
 from ..logs import Json
 from .cluster import Regions
 from .operators import Operators
+from .robots import Robots
 
 NARROW_BYTES_A_SECOND = 8000
 
 
 class Faults:
-    def __init__(self, cluster: Regions, operators: Operators, seed: int, cut_s: int) -> None:
+    def __init__(
+        self, cluster: Regions, robots: Robots, operators: Operators, seed: int, cut_s: int
+    ) -> None:
         self.noted: list[Json] = []
         self._cluster, self._operators, self._cut_s = cluster, operators, cut_s
-        self._chance = random.Random(seed)
+        self._robots, self._chance = robots, random.Random(seed)
 
     def strike(self, name: str) -> None:
         FAULTS[name](self, self._chance.choice(list(self._cluster.nodes)))
@@ -46,8 +49,22 @@ class Faults:
     def cut(self, region: str) -> None:
         with self._cut_off(region):
             time.sleep(3)
-            with ThreadPoolExecutor() as pool:
-                list(pool.map(partial(self._operators.work, cut_off=region), self._cluster.nodes))
+            self._work(region)
+
+    def _work(self, cut_off: str) -> None:
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(partial(self._operators.work, cut_off=cut_off), self._cluster.nodes))
+
+    def siege(self, region: str) -> None:
+        """A cut in which each of its nodes restarts, then every robot, and orders follow."""
+        with self._cut_off(region):
+            self.crash(region)
+            with ExitStack() as everywhere:
+                for each in self._cluster.nodes:
+                    everywhere.enter_context(self._noting("outage", each))
+                self._robots.stop()
+                self._robots.start()
+            self._work(region)
 
     def mute(self, region: str) -> None:
         with self._cluster.links.cut(self._cluster.ways_out(region)), self._noting("mute", region):
@@ -166,6 +183,7 @@ FAULTS: dict[str, Callable[[Faults, str], None]] = {
     "narrow": Faults.narrow,
     "crash": Faults.crash,
     "crash-in-cut": Faults.crash_in_cut,
+    "siege": Faults.siege,
     "blackout": Faults.blackout,
     "pair": Faults.restart_beside_dead,
     "destroy": Faults.destroy,

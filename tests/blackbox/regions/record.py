@@ -1,14 +1,12 @@
 """Plays a small fleet into regions under faults, and writes down all that clients are told."""
 
-import os
-import subprocess
 import time
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from threading import Thread
 
-from ..cluster import JIGSAW, now_ms, wait_until
+from ..cluster import now_ms, wait_until
 from ..fleet import Fleet
 from ..record import MISHAPS
 from .clients import ROAM_S, Clients, pagers
@@ -16,6 +14,7 @@ from .cluster import PORTS, Regions
 from .faults import Faults
 from .history import History
 from .operators import Operators
+from .robots import Robots
 from .world import REGIONS, WINDOW_MS, write_world
 
 CALM_S = 15  # Before each fault.
@@ -32,7 +31,8 @@ def record(history: History, options: Namespace) -> None:
         cluster.create(files / "mission.yaml")
         cluster.command("status").check_returncode()  # It also makes later commands start sooner.
         operators, clients = Operators(cluster, history), Clients(cluster, history, agents)
-        faults = Faults(cluster, operators, options.seed, options.cut)
+        robots = Robots(cluster, history)
+        faults = Faults(cluster, robots, operators, options.seed, options.cut)
         pager = pagers(options.base_port + PORTS - 1, history)
         Thread(target=pager.serve_forever, daemon=True).start()
         operators.add_pagers(pager.server_port)
@@ -41,7 +41,7 @@ def record(history: History, options: Namespace) -> None:
         with ThreadPoolExecutor(len(jobs)) as pool:
             readers = [pool.submit(job) for job in jobs]
             try:
-                _play(history, cluster, faults, options.faults, errors)
+                _play(robots, cluster, faults, options.faults, ends, errors)
             except MISHAPS as error:
                 errors.append(str(error))
             finally:
@@ -52,32 +52,25 @@ def record(history: History, options: Namespace) -> None:
 
 
 def _play(
-    history: History, cluster: Regions, faults: Faults, script: list[str], errors: list[str]
+    robots: Robots, cluster: Regions, faults: Faults, script: list[str], ends: int, errors: list[str]
 ) -> None:
     """The load goes on after a script has failed, or the events left unsent would read as lost."""
-    trace, acks = history.folder / "fleet" / "trace.jsonl", history.folder / "acks.jsonl"
-    command = [JIGSAW, "swarm", trace, "--cluster", cluster.folder, "--acks", acks]
-    quick = {"JAVA_TOOL_OPTIONS": "-XX:TieredStopAtLevel=1"}
-    with (history.folder / "swarm.log").open("w") as log:
-        swarm = subprocess.Popen(list(map(str, command)), stderr=log, env=os.environ | quick)
     try:
-        wait_until(lambda: acks.exists() and acks.stat().st_size, "an acknowledgement", 300)
+        robots.start()
         try:
             for name in script:
                 time.sleep(CALM_S)
                 faults.strike(name)
         except MISHAPS as error:
             errors.append(str(error))
-        left_ms = Fleet(trace.parent).ends - now_ms()
-        if swarm.wait(max(0, left_ms) / 1000 + SETTLE_S) != 0:
-            raise RuntimeError(f"swarm exited {swarm.returncode}")
+        robots.await_end(max(0, ends - now_ms()) / 1000 + SETTLE_S)
     finally:
-        swarm.terminate()
-    wait_until(lambda: _is_settled(cluster), "the last verdicts", SETTLE_S)
+        robots.stop()
+    wait_until(lambda: is_settled(cluster), "the last verdicts", SETTLE_S)
     time.sleep(2 * ROAM_S)
 
 
-def _is_settled(cluster: Regions) -> bool:
+def is_settled(cluster: Regions) -> bool:
     for region in cluster.nodes:
         lines, is_whole = cluster.api(cluster.serving(region)[0]).stream("verdicts")
         if not is_whole or any('"incomplete"' in line for line in lines):

@@ -7,6 +7,7 @@ cell, a zone and some sites, and one zone of another rule spans all spots.
 import json
 import math
 import random
+import re
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from itertools import pairwise
@@ -87,7 +88,9 @@ def rfc(ms: int) -> str:
     return datetime.fromtimestamp(ms / 1000, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
 
 
-def write_world(folder: Path, regions: tuple[str, ...], span: range, seed: int) -> None:
+def write_world(
+    folder: Path, regions: tuple[str, ...], span: range, seed: int, most_sites: int = 1000
+) -> None:
     chance = random.Random(seed)
     spots = [Spot(region, i * APART_M, (region,)) for i, region in enumerate(regions)]
     spots += [
@@ -97,7 +100,8 @@ def write_world(folder: Path, regions: tuple[str, ...], span: range, seed: int) 
     (folder / "mission.yaml").write_text(
         MISSION.format(starts=rfc(span.start), ends=rfc(span.stop), wide=75 * len(spots))
     )
-    for rule, features in _places(spots, span, chance).items():
+    sites = min(most_sites, len(span) // SITE_MS + 1)
+    for rule, features in _places(spots, sites, chance).items():
         collection = {"type": "FeatureCollection", "features": features}
         (folder / f"{rule}.geojson").write_text(json.dumps(collection))
     rows = ["agent,squad,region,lat,lon,max_speed,kinds,sensor_range,range"]
@@ -110,20 +114,38 @@ def write_world(folder: Path, regions: tuple[str, ...], span: range, seed: int) 
                     f"{squad}.{number},{squad},{region},{base['lat']},{base['lon']},"
                     f"20,{' '.join(KINDS)},200,300"
                 )
-                lines += _events(f"{squad}.{number}", spot, side, span, chance)
+                lines += _events(f"{squad}.{number}", spot, side, span, sites, chance)
                 lines += _jams(f"{squad}.{number}", span, chance)
     (folder / "roster.csv").write_text("\n".join(rows) + "\n")
     lines.sort(key=lambda line: line["t"])
     (folder / "trace.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
 
 
-def _places(spots: list[Spot], span: range, chance: random.Random) -> dict[str, list[Json]]:
+def slow_down(folder: Path, span: range, times: int) -> None:
+    """Stretches a world's time backwards from its end, with its rules and speeds."""
+
+    def stretched(t: int) -> int:
+        return span.stop - (span.stop - t) * times
+
+    mission = (folder / "mission.yaml").read_text()
+    mission = re.sub(r": (\d+)s$", lambda s: f": {int(s[1]) * times}s", mission, flags=re.MULTILINE)
+    (folder / "mission.yaml").write_text(
+        mission.replace(rfc(span.start), rfc(stretched(span.start)))
+    )
+    roster = folder / "roster.csv"
+    roster.write_text(roster.read_text().replace(",20,", f",{20 / times},"))
+    trace = folder / "trace.jsonl"
+    trace.write_text(
+        re.sub(r'"t": (\d+)', lambda t: f'"t": {stretched(int(t[1]))}', trace.read_text())
+    )
+
+
+def _places(spots: list[Spot], sites: int, chance: random.Random) -> dict[str, list[Json]]:
     def place(spot: Spot, name: str, shape: Json) -> Json:
         return feature(f"{spot.name}.{name}", chance.choice(spot.regions), shape)
 
-    sites = range(len(span) // SITE_MS + 1)
     return {
-        "jigsaw": [place(s, f"site-{i}", point(s.east_m)) for s in spots for i in sites],
+        "jigsaw": [place(s, f"site-{i}", point(s.east_m)) for s in spots for i in range(sites)],
         "budget": [place(s, "zone", box(s.east_m, 2 * BASE_M, BASE_M)) for s in spots],
         "crowding": [place(s, "cell", box(s.east_m, CELL_M, CELL_M)) for s in spots],
         "wide": [
@@ -132,7 +154,9 @@ def _places(spots: list[Spot], span: range, chance: random.Random) -> dict[str, 
     }
 
 
-def _events(name: str, spot: Spot, side: int, span: range, chance: random.Random) -> Iterator[Json]:
+def _events(
+    name: str, spot: Spot, side: int, span: range, sites: int, chance: random.Random
+) -> Iterator[Json]:
     """It goes into the cell and out again, and collects and emits on its way."""
     off_m = goal_m = BASE_M
     for t in range(span.start + chance.randrange(STEP_MS), span.stop, STEP_MS):
@@ -142,7 +166,7 @@ def _events(name: str, spot: Spot, side: int, span: range, chance: random.Random
         line = {"agent": name, "t": t, "type": "position"} | at(spot.east_m + side * off_m)
         draw = chance.random() * len(spot.regions)
         if draw < 0.1:
-            site = f"{spot.name}.site-{(t - span.start) // SITE_MS}"
+            site = f"{spot.name}.site-{(t - span.start) // SITE_MS % sites}"
             line |= {"type": "collect", "kind": chance.choice(KINDS), "site": site}
         elif draw < 0.22:
             line |= {"type": "emit", "amount": chance.randrange(1, 70)}

@@ -1,5 +1,7 @@
 package jigsaw.simulation;
 
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +28,9 @@ final class RegionOrders {
   private final List<SimRegion> regions;
   private final Random random;
   private final Map<SimRegion, OrderSender> senders = new LinkedHashMap<>();
-  private int agentCount;
+  private final Set<SimRegion> ordering = new HashSet<>();
+ private @Nullable SimRegion paused;
+ private int agentCount;
 
   /** Each region amends its own places and roster twice. */
   RegionOrders(Stage whole, List<SimRegion> regions) {
@@ -69,14 +73,29 @@ final class RegionOrders {
     return agent >= 0 && home.joinsMs(agent) == slice.joinsMs(guest);
   }
 
+  /** That region's operators begin no order until this is called again. */
+  void pauseIn(@Nullable SimRegion region) {
+    paused = region;
+  }
+
+  String awaitedInPause() {
+    return ordering.contains(paused) ? "an order is open" : "";
+  }
+
   private void amend(SimRegion region, OrderSender sender, int timesLeft) {
+    if (region.equals(paused)) {
+      sender.after(500, () -> amend(region, sender, timesLeft));
+      return;
+    }
+    ordering.add(region);
     Mission own = StatedMission.latest(region.nodes().configuration().mission());
     Mission stated = RandomChange.inRegion(own, region.name(), agentCount++, random);
     sender.give(
         region.name() + " " + timesLeft,
         MissionChanges.apply(stated, MissionChanges.SOON),
         _ -> {
-          if (timesLeft > 1) {
+          ordering.remove(region);
+ if (timesLeft > 1) {
             sender.after(random.nextInt(3000), () -> amend(region, sender, timesLeft - 1));
           }
         });

@@ -1,5 +1,6 @@
 package jigsaw.simulation;
 
+import jigsaw.host.Host;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,20 +32,28 @@ final class RegionRun {
   private static final long PATIENCE_MS = 20_000;
   private static final long FOR_GOOD_MS = 3_600_000;
 
-  private final Stage stage;
+  /** Most take-overs then come while the robots still work. */
+ private static final long LOSS_LENGTH_MS = 18_000;
+
+ private final Stage stage;
   private final World world;
   private final RandomGenerator random;
   private final List<SimRegion> regions;
   private final BorderFaults borders;
   private final @Nullable RegionOrders orders;
 
-  private RegionRun(long seed, boolean changes) {
+  private final boolean losesOne;
+
+ private RegionRun(long seed, boolean changes, boolean losesOne) {
+ this.losesOne = losesOne;
     world = new World(seed);
     random = world.random();
     Setup drawn = Setup.draw(new Random(random.nextLong())).forSeed(seed);
     if (changes) {
       drawn = ChangeRun.lengthened(drawn, new Random(random.nextLong()), RegionOrders.LENGTH_MS);
-    }
+ } else if (losesOne) {
+ drawn = ChangeRun.lengthened(drawn, new Random(random.nextLong()), LOSS_LENGTH_MS);
+ }
     Founding founding = found(drawn.mission());
     stage = Stage.of(world, drawn.with(founding.whole(), drawn.actions(), drawn.placement()));
     stage.invariantChecker().note("seed", seed + ": " + drawn.severity() + ", " + founding.whole());
@@ -52,6 +61,7 @@ final class RegionRun {
     regions =
         founding.regions().stream().map(first -> new SimRegion(stage, first, supervisor)).toList();
     regions.forEach(SimRegion::addRobots);
+ regions.forEach(region -> region.nodes().tapStandInsBy(this::tapStandIn));
     orders = changes ? new RegionOrders(stage, regions) : null;
     borders = new BorderFaults(stage, regions);
     world
@@ -62,12 +72,17 @@ final class RegionRun {
   }
 
   static Simulation.Result run(long seed) {
-    return new RegionRun(seed, false).run();
+    return new RegionRun(seed, false, false).run();
   }
 
   /** The same, with orders in every region. */
   static Simulation.Result runChanging(long seed) {
-    return new RegionRun(seed, true).run();
+    return new RegionRun(seed, true, false).run();
+  }
+
+  /** A region is lost after the storm, and every fourth seed has orders too. */
+  static Simulation.Result runLosing(long seed) {
+    return new RegionRun(seed, seed % 4 == 0, true).run();
   }
 
   /** Two or three regions, with their squads mixed. Half the places name their home. */
@@ -103,10 +118,12 @@ final class RegionRun {
   }
 
   private Simulation.Result run() {
-    boolean unhindered = stage.setup().severity() == Setup.Severity.NONE;
+    boolean unhindered = stage.setup().severity() == Setup.Severity.NONE && !losesOne;
     query();
     long promptFromMs = weather(unhindered);
-    if (!unhindered && random.nextBoolean()) {
+    if (losesOne) {
+ loseOne();
+ } else if (!unhindered && random.nextBoolean()) {
       SimRegion alone = regions.get(random.nextInt(regions.size()));
       borders.cutOff(alone, FOR_GOOD_MS);
       if (random.nextBoolean()) {
@@ -145,6 +162,23 @@ final class RegionRun {
         world.fingerprint(), stage.elapsedMs(), stage.invariantChecker().counts());
   }
 
+  private Host tapStandIn(Host host, String name, String region, Placement placement) {
+    return regions.stream().filter(one -> one.name().equals(region)).findAny().orElseThrow().tapStandIn(host, name, placement);
+  }
+
+  /** The oracle needs one mission, so the region's own operators lose no order. */
+  private void loseOne() {
+    RegionLoss loss = new RegionLoss(stage, regions, borders);
+    if (orders != null) {
+      orders.pauseIn(loss.victim());
+      stage.await(Invariant.NOTHING_IS_DROPPED, 3 * PATIENCE_MS, orders::awaitedInPause);
+    }
+    loss.run();
+    if (orders != null) {
+      orders.pauseIn(null);
+    }
+  }
+
   /** Returns the time at which the storm began. */
   private long weather(boolean unhindered) {
     await(Invariant.REDUNDANCY_RETURNS, region -> region.nodes().awaited());
@@ -159,7 +193,7 @@ final class RegionRun {
       borders.begin();
     }
     long leastMs = storms.stream().mapToLong(Storm::leastMs).max().orElse(0);
-    world.runFor(Math.max(leastMs, random.nextLong(stage.mission().endsMs() - World.START_MS)));
+    world.runFor(Math.max(leastMs, random.nextLong((stage.mission().endsMs() - World.START_MS) / (losesOne ? 4 : 1))));
     storms.forEach(Storm::end);
     borders.end();
     regions.forEach(region -> region.faults().mend());

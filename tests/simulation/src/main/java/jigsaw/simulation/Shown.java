@@ -56,6 +56,11 @@ final class Shown {
     restored = true;
   }
 
+  /** The feed skips positions, but what it had shown must not go back. */
+  void takenOver() {
+    restored = true;
+  }
+
   void requireUndecidedAfter(long timeMs) {
     decided.forEach(
         (cell, verdict) -> {
@@ -119,7 +124,7 @@ final class Shown {
     for (Verdict verdict : verdicts) {
       for (Cell cell : cells(verdict.subject())) {
         Verdict before = owed.remove(cell);
-        if (before != null && isOlder(verdict, before)) {
+        if (before != null && !verdict.isUnavailable() && isOlder(verdict, before)) {
           stage
               .invariantChecker()
               .broken(Invariant.VERDICT_IS_FINAL, "%s after %s", verdict, before);

@@ -1,5 +1,6 @@
 package jigsaw.simulation;
 
+import java.util.Optional;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,7 +37,14 @@ final class SimNodes {
   private final Set<Integer> off = new HashSet<>();
   private final Map<Integer, Long> restoreMarks = new HashMap<>();
   private final RaftLeaders leaders;
+  private final Map<Integer, SimProcess> processes = new HashMap<>();
+  private SimProcess.Taps standInTaps = (host, _, _, _) -> host;
+  private @Nullable StandIns standIns;
+  private boolean burnt;
   private int size;
+
+  /** The nodes that serve the region since its take-over, and those in whose processes they run. */
+  private record StandIns(List<String> names, SimNodes hosts) {}
 
   SimNodes(Stage stage) {
     this(stage, 0);
@@ -82,6 +90,23 @@ final class SimNodes {
     leaders.forget();
   }
 
+  /** Its machines run nothing from now on. */
+  void burn() {
+    burnt = true;
+    IntStream.range(0, size).forEach(index -> machine(index).crash());
+  }
+
+  void tapStandInsBy(SimProcess.Taps taps) {
+    standInTaps = taps;
+  }
+
+  /** From now on these are its nodes. The former ones may run on, but nobody asks them. */
+  void replaceBy(List<String> names, SimNodes hosts) {
+    standIns = new StandIns(names, hosts);
+    size = names.size();
+    leaders.forget();
+  }
+
   /** Whether a restore has been taken up since then, and awaits the operator's word. */
   boolean isInDoubt(long sinceMs) {
     Configuration latest = configuration();
@@ -89,11 +114,17 @@ final class SimNodes {
   }
 
   Machine machine(int index) {
-    return stage.world().machine(stage.machineOf(index));
+    return stage.world().machine(standIns == null ? stage.machineOf(index) : SimProcess.machineOf(standIns.names.get(index)));
   }
 
   /** The node's process, or null if it is down. */
   @Nullable Node node(int index) {
+    if (standIns != null) {
+      SimProcess process = Objects.requireNonNull(standIns.hosts.processes.get(machine(index).node()));
+      Optional<Node> running = process.node(standIns.names.get(index));
+      running.ifPresent(node -> nodes[index] = node);
+      return running.orElse(null);
+    }
     return machine(index).up() && !off.contains(index) ? nodes[index] : null;
   }
 
@@ -132,9 +163,7 @@ final class SimNodes {
 
   /** The latest that any node has known. */
   Placement placement() {
-    return Arrays.stream(nodes)
-        .filter(Objects::nonNull)
-        .map(node -> node.control().current().placement())
+    return standIns != null ? configuration().placement() : Arrays.stream(nodes).filter(Objects::nonNull).map(node -> node.control().current().placement())
         .max(Comparator.comparingLong(Placement::version))
         .orElse(stage.setup().placement());
   }
@@ -219,7 +248,7 @@ final class SimNodes {
 
   private void boot(SimHost host, JournalTap tap) {
     int index = host.machine().node() - stage.firstMachine();
-    if (index >= size || off.contains(index)) {
+    if (burnt || (index >= size && standIns == null) || off.contains(index)) {
       return;
     }
     Long mark = restoreMarks.remove(index);
@@ -228,11 +257,10 @@ final class SimNodes {
     }
     Setup setup = stage.setup();
     if (first.atlas().isRegional()) {
-      nodes[index] =
-          new SimProcess(
-                  host, tap.around(host), first, first.placement(), setup.control(), setup.store())
-              .node(first.placement().nodes().get(index).name())
-              .orElse(nodes[index]);
+      SimProcess.Taps taps = (own, name, region, known) -> region.equals(first.region()) ? tap.around(own) : standInTaps.around(own, name, region, known);
+      SimProcess process = new SimProcess(host, taps, first, first.placement(), setup.control(), setup.store());
+      processes.put(host.machine().node(), process);
+      nodes[index] = process.node(first.placement().nodes().get(index).name()).orElse(nodes[index]);
       return;
     }
     Node node = new Node(tap.around(host), host.peers(), ID, first, setup.control(), setup.store());

@@ -38,8 +38,13 @@ import jigsaw.wire.Placement;
 final class SimProcess implements StandInHost {
   private record Running(Node node, String folder, AtomicBoolean stopped) {}
 
+  /** Lets a check wrap the host of the node that has that name and region. */
+  interface Taps {
+    Host around(Host host, String name, String region, Placement placement);
+  }
+
   private final SimHost host;
-  private final Host tapped;
+  private final Taps taps;
   private final ControlSettings settings;
   private final StoreSettings store;
   private final Map<String, Running> running = new TreeMap<>();
@@ -51,19 +56,18 @@ final class SimProcess implements StandInHost {
       Placement known,
       ControlSettings settings,
       StoreSettings store) {
-    this(host, host, first, known, settings, store);
+    this(host, (own, _, _, _) -> own, first, known, settings, store);
   }
 
-  /** The same, with its own node on a host that a check has wrapped. */
+  /** The same, with its nodes on hosts that a check has wrapped. */
   SimProcess(
       SimHost host,
-      Host tapped,
-      Configuration first,
+      Taps taps, Configuration first,
       Placement known,
       ControlSettings settings,
       StoreSettings store) {
     this.host = host;
-    this.tapped = tapped;
+    this.taps = taps;
     this.settings = settings;
     this.store = store;
     start("n" + (host.machine().node() + 1), "", first, known).runStandInsOn(this);
@@ -131,7 +135,7 @@ final class SimProcess implements StandInHost {
     Ports ports = new Ports(host.peers(), name);
     Node node =
         new Node(
-            folder.isEmpty() ? tapped : within(folder, stopped),
+            taps.around(folder.isEmpty() ? host : within(folder, stopped), name, first.region(), known),
             ports.among(placement),
             ports,
             SimNodes.ID,

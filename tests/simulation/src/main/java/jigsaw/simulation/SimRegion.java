@@ -1,5 +1,11 @@
 package jigsaw.simulation;
 
+import jigsaw.server.mirror.Partners;
+import jigsaw.host.Host;
+import jigsaw.mission.atlas.Atlas;
+import java.util.Map;
+import jigsaw.wire.Placement;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -23,6 +29,8 @@ final class SimRegion {
   private final Faults faults;
   private final FeedReader reader;
   private final Poller poller;
+ private final Shown shown;
+ private final Map<String, JournalTap> standInTaps = new HashMap<>();
   private final List<SimRobot> robots = new ArrayList<>();
 
   /** Adds its nodes' machines to the world. */
@@ -38,7 +46,7 @@ final class SimRegion {
     stage = whole.ofRegion(whole.setup().with(slice, actions, first.placement()));
     nodes = new SimNodes(stage, first, 0);
     faults = new Faults(stage, nodes, supervisor);
-    Shown shown = new Shown(stage, this::isForeign);
+    shown = new Shown(stage, this::isForeign);
     reader = new FeedReader(stage, nodes, shown, false);
     var _ = new FeedReader(stage, nodes, shown, true);
     poller = new Poller(stage, nodes, shown);
@@ -84,6 +92,17 @@ final class SimRegion {
         stage.invariantChecker().note("agent joins", latest.agents().get(agent));
       }
     }
+  }
+
+  /** A stand-in's syncs count as those of the node whose image it runs. */
+  Host tapStandIn(Host host, String name, Placement placement) {
+    return standInTaps.computeIfAbsent(name, _ -> new JournalTap(stage, placement.indexOf(name))).around(host);
+  }
+
+  /** Its readers and operators follow a take-over. */
+  void passTo(SimRegion partner, Atlas.Region entry) {
+    nodes.replaceBy(Partners.inService(entry).map(Placement.Node::name).toList(), partner.nodes);
+    shown.takenOver();
   }
 
   SimNodes nodes() {

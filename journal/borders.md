@@ -14,7 +14,7 @@ They were weighed on paper. Only the chosen ones were built, so there are no fig
 | Who exports | Shard 0, which has all proxies | Every shard: an owner keeps one sealed number for each agent, and one shard's seal would overtake another's facts |
 | A history | Each leader's spell | The restore's number: a rollback that nobody has noticed yet has none |
 | An unknown name | Skip it, and go back when an order brings it | Wait for it: one lost order, or one stray, would stop the border for good |
-| A stray | Doubt at the places and windows where it was | Blocking every place that its region lacks: one wild fix would end a neighbour's Clears for ever. Fetching the place and folding again would give the Violation too, and is not built |
+| A stray | Doubt at the places and windows where it was | Blocking every place that its region lacks: one wild fix would end a neighbour's Clears for ever. Fetching the place and folding again gives the Violation too, and has [replaced it](bugs/stray-gets-no-violation.md) |
 | Regions' times | Move guests' pieces as near facts, once the times provably differ | A bound that grows during a cut: at 50 ppm it is 13 s after three days, also between clocks that agree. Plain doubt: six hours of a site for each piece |
 
 ## Wrong guesses
@@ -27,4 +27,3 @@ They were weighed on paper. Only the chosen ones were built, so there are no fig
 ## Not built
 
 - A zone that spans regions still costs its owner a total for each squad and second, and an entry for each agent and window. Its proof has no pages.
-- A request for a run of past windows is not asked again without silent guests. It waits for the cut to heal.

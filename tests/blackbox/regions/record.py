@@ -52,7 +52,12 @@ def record(history: History, options: Namespace) -> None:
 
 
 def _play(
-    robots: Robots, cluster: Regions, faults: Faults, script: list[str], ends: int, errors: list[str]
+    robots: Robots,
+    cluster: Regions,
+    faults: Faults,
+    script: list[str],
+    ends: int,
+    errors: list[str],
 ) -> None:
     """The load goes on after a script has failed, or the events left unsent would read as lost."""
     try:

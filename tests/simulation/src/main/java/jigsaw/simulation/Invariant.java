@@ -77,8 +77,8 @@ public enum Invariant {
   /** A region that is cut off restarts, acknowledges, and shows what its own evidence proves. */
   HOME_IS_ENOUGH,
 
- /** A partner comes to serve a region that is gone. */
- A_REGION_CAN_BE_LOST,
+  /** A partner comes to serve a region that is gone. */
+  A_REGION_CAN_BE_LOST,
   /** An order counts once, however many nodes it is put to at the same time. */
   ORDER_COUNTS_ONCE
 }

@@ -1,15 +1,16 @@
 package jigsaw.simulation;
 
-import jigsaw.server.Node;
-import jigsaw.mission.control.Restores;
-import jigsaw.mission.atlas.Atlas;
 import java.util.List;
-import jigsaw.mission.control.Order;
-import jigsaw.host.sim.World;
-import java.util.random.RandomGenerator;
-import jigsaw.host.sim.Machine;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.World;
+import jigsaw.mission.atlas.Atlas;
+import jigsaw.mission.control.Order;
+import jigsaw.mission.control.Restores;
+import jigsaw.server.Node;
+
 /**
  * A region is cut off, and its partner takes it over. Its machines have burnt, or are down and will
  * return, or run on because the operator was mistaken.

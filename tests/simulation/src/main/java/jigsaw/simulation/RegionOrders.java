@@ -1,8 +1,7 @@
 package jigsaw.simulation;
 
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.Run;
 import jigsaw.mission.control.MissionChanges;
+import org.jspecify.annotations.Nullable;
 
 /** Orders on every side of the borders, whatever is cut, and the judgement of what they made. */
 final class RegionOrders {
@@ -29,8 +29,8 @@ final class RegionOrders {
   private final Random random;
   private final Map<SimRegion, OrderSender> senders = new LinkedHashMap<>();
   private final Set<SimRegion> ordering = new HashSet<>();
- private @Nullable SimRegion paused;
- private int agentCount;
+  private @Nullable SimRegion paused;
+  private int agentCount;
 
   /** Each region amends its own places and roster twice. */
   RegionOrders(Stage whole, List<SimRegion> regions) {
@@ -95,7 +95,7 @@ final class RegionOrders {
         MissionChanges.apply(stated, MissionChanges.SOON),
         _ -> {
           ordering.remove(region);
- if (timesLeft > 1) {
+          if (timesLeft > 1) {
             sender.after(random.nextInt(3000), () -> amend(region, sender, timesLeft - 1));
           }
         });

@@ -1,6 +1,5 @@
 package jigsaw.simulation;
 
-import jigsaw.host.Host;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +17,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Host;
 import jigsaw.host.sim.World;
 import jigsaw.judge.Run;
 import jigsaw.mission.control.Founding;
@@ -33,9 +33,9 @@ final class RegionRun {
   private static final long FOR_GOOD_MS = 3_600_000;
 
   /** Most take-overs then come while the robots still work. */
- private static final long LOSS_LENGTH_MS = 18_000;
+  private static final long LOSS_LENGTH_MS = 18_000;
 
- private final Stage stage;
+  private final Stage stage;
   private final World world;
   private final RandomGenerator random;
   private final List<SimRegion> regions;
@@ -44,16 +44,16 @@ final class RegionRun {
 
   private final boolean losesOne;
 
- private RegionRun(long seed, boolean changes, boolean losesOne) {
- this.losesOne = losesOne;
+  private RegionRun(long seed, boolean changes, boolean losesOne) {
+    this.losesOne = losesOne;
     world = new World(seed);
     random = world.random();
     Setup drawn = Setup.draw(new Random(random.nextLong())).forSeed(seed);
     if (changes) {
       drawn = ChangeRun.lengthened(drawn, new Random(random.nextLong()), RegionOrders.LENGTH_MS);
- } else if (losesOne) {
- drawn = ChangeRun.lengthened(drawn, new Random(random.nextLong()), LOSS_LENGTH_MS);
- }
+    } else if (losesOne) {
+      drawn = ChangeRun.lengthened(drawn, new Random(random.nextLong()), LOSS_LENGTH_MS);
+    }
     Founding founding = found(drawn.mission());
     stage = Stage.of(world, drawn.with(founding.whole(), drawn.actions(), drawn.placement()));
     stage.invariantChecker().note("seed", seed + ": " + drawn.severity() + ", " + founding.whole());
@@ -61,7 +61,7 @@ final class RegionRun {
     regions =
         founding.regions().stream().map(first -> new SimRegion(stage, first, supervisor)).toList();
     regions.forEach(SimRegion::addRobots);
- regions.forEach(region -> region.nodes().tapStandInsBy(this::tapStandIn));
+    regions.forEach(region -> region.nodes().tapStandInsBy(this::tapStandIn));
     orders = changes ? new RegionOrders(stage, regions) : null;
     borders = new BorderFaults(stage, regions);
     world
@@ -122,8 +122,8 @@ final class RegionRun {
     query();
     long promptFromMs = weather(unhindered);
     if (losesOne) {
- loseOne();
- } else if (!unhindered && random.nextBoolean()) {
+      loseOne();
+    } else if (!unhindered && random.nextBoolean()) {
       SimRegion alone = regions.get(random.nextInt(regions.size()));
       borders.cutOff(alone, FOR_GOOD_MS);
       if (random.nextBoolean()) {
@@ -163,7 +163,11 @@ final class RegionRun {
   }
 
   private Host tapStandIn(Host host, String name, String region, Placement placement) {
-    return regions.stream().filter(one -> one.name().equals(region)).findAny().orElseThrow().tapStandIn(host, name, placement);
+    return regions.stream()
+        .filter(one -> one.name().equals(region))
+        .findAny()
+        .orElseThrow()
+        .tapStandIn(host, name, placement);
   }
 
   /** The oracle needs one mission, so the region's own operators lose no order. */
@@ -193,7 +197,10 @@ final class RegionRun {
       borders.begin();
     }
     long leastMs = storms.stream().mapToLong(Storm::leastMs).max().orElse(0);
-    world.runFor(Math.max(leastMs, random.nextLong((stage.mission().endsMs() - World.START_MS) / (losesOne ? 4 : 1))));
+    world.runFor(
+        Math.max(
+            leastMs,
+            random.nextLong((stage.mission().endsMs() - World.START_MS) / (losesOne ? 4 : 1))));
     storms.forEach(Storm::end);
     borders.end();
     regions.forEach(region -> region.faults().mend());

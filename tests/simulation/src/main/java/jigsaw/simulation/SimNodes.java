@@ -1,6 +1,5 @@
 package jigsaw.simulation;
 
-import java.util.Optional;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -114,13 +114,19 @@ final class SimNodes {
   }
 
   Machine machine(int index) {
-    return stage.world().machine(standIns == null ? stage.machineOf(index) : SimProcess.machineOf(standIns.names.get(index)));
+    return stage
+        .world()
+        .machine(
+            standIns == null
+                ? stage.machineOf(index)
+                : SimProcess.machineOf(standIns.names.get(index)));
   }
 
   /** The node's process, or null if it is down. */
   @Nullable Node node(int index) {
     if (standIns != null) {
-      SimProcess process = Objects.requireNonNull(standIns.hosts.processes.get(machine(index).node()));
+      SimProcess process =
+          Objects.requireNonNull(standIns.hosts.processes.get(machine(index).node()));
       Optional<Node> running = process.node(standIns.names.get(index));
       running.ifPresent(node -> nodes[index] = node);
       return running.orElse(null);
@@ -163,9 +169,13 @@ final class SimNodes {
 
   /** The latest that any node has known. */
   Placement placement() {
-    return standIns != null ? configuration().placement() : Arrays.stream(nodes).filter(Objects::nonNull).map(node -> node.control().current().placement())
-        .max(Comparator.comparingLong(Placement::version))
-        .orElse(stage.setup().placement());
+    return standIns != null
+        ? configuration().placement()
+        : Arrays.stream(nodes)
+            .filter(Objects::nonNull)
+            .map(node -> node.control().current().placement())
+            .max(Comparator.comparingLong(Placement::version))
+            .orElse(stage.setup().placement());
   }
 
   /**
@@ -208,12 +218,13 @@ final class SimNodes {
     var _ = answer.thenAccept(value -> stage.world().after(0, () -> reader.accept(value)));
   }
 
-  private String awaitedAt(int index, Placement placement) {
-    Node node = node(index);
-    if (node == null || machine(index).paused()) {
+  private String awaitedAt(int position, Placement placement) {
+    Node node = node(position);
+    if (node == null || machine(position).paused()) {
       return "is not running";
     }
-    if (node.control().current().placement().version() != placement.version()) {
+    int index = standIns == null ? position : placement.indexOf(standIns.names.get(position));
+    if (index < 0 || node.control().current().placement().version() != placement.version()) {
       return "has an old placement";
     }
     if (placement.isAbsent(index)) {
@@ -257,8 +268,13 @@ final class SimNodes {
     }
     Setup setup = stage.setup();
     if (first.atlas().isRegional()) {
-      SimProcess.Taps taps = (own, name, region, known) -> region.equals(first.region()) ? tap.around(own) : standInTaps.around(own, name, region, known);
-      SimProcess process = new SimProcess(host, taps, first, first.placement(), setup.control(), setup.store());
+      SimProcess.Taps taps =
+          (own, name, region, known) ->
+              region.equals(first.region())
+                  ? tap.around(own)
+                  : standInTaps.around(own, name, region, known);
+      SimProcess process =
+          new SimProcess(host, taps, first, first.placement(), setup.control(), setup.store());
       processes.put(host.machine().node(), process);
       nodes[index] = process.node(first.placement().nodes().get(index).name()).orElse(nodes[index]);
       return;

@@ -62,7 +62,8 @@ final class SimProcess implements StandInHost {
   /** The same, with its nodes on hosts that a check has wrapped. */
   SimProcess(
       SimHost host,
-      Taps taps, Configuration first,
+      Taps taps,
+      Configuration first,
       Placement known,
       ControlSettings settings,
       StoreSettings store) {
@@ -135,7 +136,8 @@ final class SimProcess implements StandInHost {
     Ports ports = new Ports(host.peers(), name);
     Node node =
         new Node(
-            taps.around(folder.isEmpty() ? host : within(folder, stopped), name, first.region(), known),
+            taps.around(
+                folder.isEmpty() ? host : within(folder, stopped), name, first.region(), known),
             ports.among(placement),
             ports,
             SimNodes.ID,

@@ -1,22 +1,22 @@
 package jigsaw.simulation;
 
-import jigsaw.server.mirror.Partners;
-import jigsaw.host.Host;
-import jigsaw.mission.atlas.Atlas;
-import java.util.Map;
-import jigsaw.wire.Placement;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Host;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.RandomLog;
+import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.control.Configuration;
+import jigsaw.server.mirror.Partners;
+import jigsaw.wire.Placement;
 
 /**
  * One region of a {@link RegionRun}. It has a {@link Stage} of its own, in its slice's numbering,
@@ -29,8 +29,8 @@ final class SimRegion {
   private final Faults faults;
   private final FeedReader reader;
   private final Poller poller;
- private final Shown shown;
- private final Map<String, JournalTap> standInTaps = new HashMap<>();
+  private final Shown shown;
+  private final Map<String, JournalTap> standInTaps = new HashMap<>();
   private final List<SimRobot> robots = new ArrayList<>();
 
   /** Adds its nodes' machines to the world. */
@@ -94,9 +94,15 @@ final class SimRegion {
     }
   }
 
-  /** A stand-in's syncs count as those of the node whose image it runs. */
+  /**
+   * A stand-in's syncs count as those of the node whose image it runs, which it follows in the
+   * placement.
+   */
   Host tapStandIn(Host host, String name, Placement placement) {
-    return standInTaps.computeIfAbsent(name, _ -> new JournalTap(stage, placement.indexOf(name))).around(host);
+    return standInTaps
+        .computeIfAbsent(
+            name, _ -> new JournalTap(stage, placement.indexOf(name) - stage.setup().nodeCount()))
+        .around(host);
   }
 
   /** Its readers and operators follow a take-over. */

@@ -21,7 +21,7 @@ public final class Sweep {
       List.of(
           Map.entry("--region-orders", RegionRun::runChanging),
           Map.entry("--regions", RegionRun::run),
- Map.entry("--region-losses", RegionRun::runLosing),
+          Map.entry("--region-losses", RegionRun::runLosing),
           Map.entry("--restores", ArrivalRun::runRestoring),
           Map.entry("--arrivals", ArrivalRun::run),
           Map.entry("--revocations", RevocationRun::run),

@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -35,7 +34,7 @@ final class BreachFinder {
   private Mission mission;
   private final int place;
   private final FleetCoverage coverage;
- private final PlaceState state;
+  private final PlaceState state;
   private final PlaceState.Span noteChange = this::noteChange;
   private long changedFromMs;
 
@@ -70,7 +69,7 @@ final class BreachFinder {
 
   private final SpareRequests spares = new SpareRequests();
 
- private final long firstWindow;
+  private final long firstWindow;
   private long endWindow;
 
   /** Windows from this one on can be judged from memory. */
@@ -94,7 +93,7 @@ final class BreachFinder {
   }
 
   BreachFinder(Rule rule, int place, FleetCoverage coverage) {
- this.coverage = coverage;
+    this.coverage = coverage;
     this.rule = rule;
     this.mission = rule.mission();
     this.place = place;
@@ -400,7 +399,9 @@ final class BreachFinder {
 
   /** See {@link PlaceState#requestWithout}. */
   @Nullable EventRequest requestWithout(long window, List<Integer> squads) {
-    return window >= residentFrom ? state.requestWithout(window, squads) : spares.without(window, squads);
+    return window >= residentFrom
+        ? state.requestWithout(window, squads)
+        : spares.without(window, squads);
   }
 
   private long alikeTo(long window, long end) {
@@ -418,8 +419,10 @@ final class BreachFinder {
                 reserved.contains(first)
                     ? reserved.nextAbsent(first)
                     : reserved.nextPresent(first));
-    // A guest may be cut off. Each window must then be free to find a lookback that does without it.
-    EventRequest ofRun = asksGuests(ofFirst) ? ofFirst : state.widened(ofFirst, Math.min(end, alikeTo));
+    // A guest may be cut off. Each window must then be free to find a lookback that does without
+    // it.
+    EventRequest ofRun =
+        asksGuests(ofFirst) ? ofFirst : state.widened(ofFirst, Math.min(end, alikeTo));
     pendingRequests.put(ofRun.window(), new PendingRequest(ofRun, first, ofRun.window() > first));
     return ofRun.window() + 1;
   }
@@ -478,8 +481,8 @@ final class BreachFinder {
 
   /** Drops from memory the state before the window, but for what lies across a cut. */
   void dropBefore(long window, RangeSet cuts) {
- noteSpares(RangeSet.of(residentFrom, window - 1));
- residentFrom = window;
+    noteSpares(RangeSet.of(residentFrom, window - 1));
+    residentFrom = window;
     for (long from = 0, to; from < window; from = to) {
       to = Math.min(window, cuts.nextPresent(from + 1));
       state.forget(mission.startOf(from), mission.startOf(to));
@@ -541,7 +544,7 @@ final class BreachFinder {
     out.list(pendingRequests.values(), PendingRequest::write);
     if (mission.homes().isSlice()) {
       foreign.write(out);
- spares.write(out);
+      spares.write(out);
     }
   }
 
@@ -558,7 +561,7 @@ final class BreachFinder {
         .forEach(pending -> pendingRequests.put(pending.eventRequest().window(), pending));
     if (mission.homes().isSlice()) {
       foreign.restore(in);
- spares.restore(in);
+      spares.restore(in);
     }
   }
 }

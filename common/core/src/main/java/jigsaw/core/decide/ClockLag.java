@@ -1,7 +1,8 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
 /**
  * How far another region's time is behind this one's, or if negative ahead. Each figure is 0 unless
  * the two times provably differ, and is then the most that they can.
@@ -19,7 +20,8 @@ public record ClockLag(long nowMs, long leastMs, long mostMs) {
 
   /** One that covers this and a later one. */
   public ClockLag then(ClockLag later) {
-    return new ClockLag(later.nowMs, Math.min(leastMs, later.leastMs), Math.max(mostMs, later.mostMs));
+    return new ClockLag(
+        later.nowMs, Math.min(leastMs, later.leastMs), Math.max(mostMs, later.mostMs));
   }
 
   public ClockLag fromNow() {

@@ -21,14 +21,15 @@ import jigsaw.core.verdict.Missing;
  * time, so their pieces may then have happened as much earlier or later.
  *
  * <p>Nothing is measured during a cut. The difference is taken to have stayed between what it was
- * at the two ends, as that of drifting clocks does, but for the steps that either time has made meanwhile.
+ * at the two ends, as that of drifting clocks does, but for the steps that either time has made
+ * meanwhile.
  */
 final class ClockOffsets {
   /** Beyond this many, the two oldest are joined. */
   private static final int MOST_SPELLS = 64;
 
- /** A shard's time is that of its last decision, and facts may be this much newer. */
- private static final long UNDECIDED_MS = 1000;
+  /** A shard's time is that of its last decision, and facts may be this much newer. */
+  private static final long UNDECIDED_MS = 1000;
 
   /** Stamps of that span may be off by as much as these, which have 0 between them. */
   private record Offset(long fromMs, long throughMs, long leastMs, long mostMs) {
@@ -46,8 +47,8 @@ final class ClockOffsets {
   private long lagMs;
 
   void note(long nowMs, ClockLag lag) {
- long leastMs = Math.min(lagMs, lag.leastMs());
- long mostMs = Math.max(lagMs, lag.mostMs());
+    long leastMs = Math.min(lagMs, lag.leastMs());
+    long mostMs = Math.max(lagMs, lag.mostMs());
     if (leastMs < mostMs) {
       Offset next = new Offset(readMs - mostMs, nowMs + UNDECIDED_MS - leastMs, leastMs, mostMs);
       spells.add(lagMs == 0 ? next : spells.removeLast().joined(next));
@@ -92,7 +93,8 @@ final class ClockOffsets {
       return;
     }
     possible.forEach(sink::fact);
-    if (!possible.isEmpty() && rulebook.mission().windowOf(fromMs) < rulebook.mission().windowOf(fact.fromMs())) {
+    if (!possible.isEmpty()
+        && rulebook.mission().windowOf(fromMs) < rulebook.mission().windowOf(fact.fromMs())) {
       sink.doubt(Doubt.ofLatePiece(fact.rule(), fact.place(), agent, 1, fromMs, fact.fromMs()));
     }
   }

@@ -162,7 +162,7 @@ public final class Decider {
 
   /** Takes a part of another region's export. Any part may come at any time, and more than once. */
   public void accept(Import part) {
- imports.noteClock(part, now.nowMs());
+    imports.noteClock(part, now.nowMs());
     if (part.changeNumber() != mission.changeNumber()) {
       return;
     }

@@ -1,13 +1,13 @@
 package jigsaw.core.decide;
 
-import java.util.TreeMap;
-import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.DeferredWriter;
@@ -159,7 +159,11 @@ final class FleetCoverage {
     return IntStream.range(0, squads.length)
         .filter(this::isGuest)
         .boxed()
-        .collect(Collectors.groupingBy(squad -> mission.homes().homeOfSquad(roster.squadName(squad)), TreeMap::new, Collectors.toList()))
+        .collect(
+            Collectors.groupingBy(
+                squad -> mission.homes().homeOfSquad(roster.squadName(squad)),
+                TreeMap::new,
+                Collectors.toList()))
         .values();
   }
 

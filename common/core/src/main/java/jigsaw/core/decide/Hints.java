@@ -1,8 +1,8 @@
 package jigsaw.core.decide;
 
-import java.util.Collections;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -129,8 +129,15 @@ public final class Hints {
 
   /** One that proves the same window without the regions of these guest squads, if there is one. */
   public @Nullable EventRequest without(EventRequest request, List<Integer> silent) {
-    List<Integer> squads = coverage.guestSquadsByHome().stream().filter(ofHome -> !Collections.disjoint(ofHome, silent)).flatMap(List::stream).toList();
-    return placeDeciders.of(request.rule(), request.place()).findings().requestWithout(request.window(), squads);
+    List<Integer> squads =
+        coverage.guestSquadsByHome().stream()
+            .filter(ofHome -> !Collections.disjoint(ofHome, silent))
+            .flatMap(List::stream)
+            .toList();
+    return placeDeciders
+        .of(request.rule(), request.place())
+        .findings()
+        .requestWithout(request.window(), squads);
   }
 
   public HotPlaces hotPlaces() {

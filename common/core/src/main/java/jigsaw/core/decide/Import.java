@@ -51,7 +51,7 @@ public record Import(
 
   public void write(ByteWriter out) {
     lag.write(out.text(region).varint(changeNumber));
- out.bool(step != null);
+    out.bool(step != null);
     if (step != null) {
       step.after.write(out);
       step.through.write(out);

@@ -67,7 +67,7 @@ final class Imports {
 
   /** What else may be true of the part's facts, if its region's time has been off. */
   Report allowanceForClocks(Import part) {
- ClockOffsets offsets = streamOf(part).offsets;
+    ClockOffsets offsets = streamOf(part).offsets;
     ReportOutbox allowance = new ReportOutbox();
     part.report().facts().forEach(fact -> offsets.widen(fact, rulebook, allowance));
     return allowance.peek();

@@ -1,21 +1,22 @@
 package jigsaw.core.decide;
 
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import jigsaw.core.bytes.ByteReader;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.Collection;
-import jigsaw.core.report.EventRequest;
-import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
-import jigsaw.core.rule.PlaceState;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.rule.PlaceState;
 import org.jspecify.annotations.Nullable;
+
 /**
- * For windows that wait for guests' events while their totals are in the archive: the lookbacks that
- * would prove them without some region, which may be cut off.
+ * For windows that wait for guests' events while their totals are in the archive: the lookbacks
+ * that would prove them without some region, which may be cut off.
  */
 final class SpareRequests {
   private final NavigableMap<Long, List<EventRequest>> byWindow = new TreeMap<>();
@@ -47,6 +48,7 @@ final class SpareRequests {
   }
 
   void restore(ByteReader in) {
-    byWindow.putAll(in.list(EventRequest::read).stream().collect(Collectors.groupingBy(EventRequest::window)));
+    byWindow.putAll(
+        in.list(EventRequest::read).stream().collect(Collectors.groupingBy(EventRequest::window)));
   }
 }

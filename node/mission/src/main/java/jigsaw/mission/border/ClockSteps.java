@@ -1,8 +1,9 @@
 package jigsaw.mission.border;
 
-import jigsaw.schema.border.BorderSteps;
-import java.util.function.LongSupplier;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import jigsaw.schema.border.BorderSteps;
+
 /** Adds up the steps that a region's time makes against a clock that never steps. */
 final class ClockSteps {
   /** Nodes hold their times together to about this, so less is no step. */

@@ -21,7 +21,7 @@ final class Correspondent {
 
   final String region;
   final int shard;
- final LagMeter lag = new LagMeter();
+  final LagMeter lag = new LagMeter();
   private final Crossing.Spell self;
   private final BorderMail mail;
 
@@ -36,7 +36,7 @@ final class Correspondent {
   private long roundTripMs;
 
   /** The least that its region's time was behind this one's, as it last got a letter. */
- private long leastLagMs;
+  private long leastLagMs;
 
   Correspondent(String region, int shard, Crossing.Spell self, BorderMail mail) {
     this.region = region;
@@ -64,7 +64,7 @@ final class Correspondent {
       leader = node;
       choose(node);
     }
-    
+
     BorderEcho theirs = letter.getEcho();
     if (theirs.getSpell() == self.number() && theirs.getSentMs() != echoedSentMs) {
       echoedSentMs = theirs.getSentMs();
@@ -72,11 +72,11 @@ final class Correspondent {
       answeredMs = self.steadyMs();
       long heldMs = letter.getSentMs() - theirs.getHeardMs();
       roundTripMs = Math.clamp(self.timeMs() - theirs.getSentMs() - heldMs, 0, SILENCE_MS);
- }
- if (hasComparedClocks()) {
- lag.take(letter, self, leastLagMs, roundTripMs);
- }
- return true;
+    }
+    if (hasComparedClocks()) {
+      lag.take(letter, self, leastLagMs, roundTripMs);
+    }
+    return true;
   }
 
   /** Whether letters have lately passed both ways. */
@@ -87,8 +87,6 @@ final class Correspondent {
   boolean hasComparedClocks() {
     return echoedSentMs != 0;
   }
-
-  
 
   long roundTripMs() {
     return roundTripMs;
@@ -110,9 +108,10 @@ final class Correspondent {
         .setSpell(self.number())
         .setSerial(self.nextSerial())
         .setSentMs(self.timeMs())
-        .setSteps(self.steps()).setEcho(echo);
+        .setSteps(self.steps())
+        .setEcho(echo);
     // A letter that bears no time would pass for one from a clock that is decades behind.
- if (via != NOBODY && letter.getSentMs() != 0) {
+    if (via != NOBODY && letter.getSentMs() != 0) {
       mail.send(region, via, letter.build(), backlog);
     }
   }

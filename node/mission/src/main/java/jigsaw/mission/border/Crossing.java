@@ -1,6 +1,5 @@
 package jigsaw.mission.border;
 
-import jigsaw.schema.border.BorderSteps;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +22,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Homes;
 import jigsaw.schema.border.BorderLetter;
 import jigsaw.schema.border.BorderPosition;
+import jigsaw.schema.border.BorderSteps;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +66,7 @@ public final class Crossing {
     private final LongSupplier steadyMs;
     private final LongSupplier timeMs;
     private final ClockSteps steps;
- private long letters;
+    private long letters;
 
     /**
      * @param number one that no other spell has, and not 0
@@ -78,7 +78,7 @@ public final class Crossing {
       this.number = number;
       this.steadyMs = steadyMs;
       this.timeMs = timeMs;
- steps = new ClockSteps(steadyMs, timeMs);
+      steps = new ClockSteps(steadyMs, timeMs);
     }
 
     int shard() {
@@ -98,10 +98,10 @@ public final class Crossing {
     }
 
     BorderSteps steps() {
- return steps.read();
- }
+      return steps.read();
+    }
 
- long nextSerial() {
+    long nextSerial() {
       return ++letters;
     }
   }
@@ -131,10 +131,10 @@ public final class Crossing {
    * @throws MalformedException before anything of a bad letter can reach the log
    */
   public void receive(String region, int node, BorderLetter letter) {
- if (self.timeMs() == 0) {
- return;
- }
- if (letter.hasExport()) {
+    if (self.timeMs() == 0) {
+      return;
+    }
+    if (letter.hasExport()) {
       laneFrom(region).hear(node, letter);
     } else if (letter.hasReceipt() && self.shard == Placement.BORDER_SHARD) {
       exporter.hear(region, node, letter);
@@ -193,7 +193,7 @@ public final class Crossing {
 
   /** Sends what is due. Call it after each commit, and ten times a second. */
   public void update() {
- var _ = self.steps();
+    var _ = self.steps();
     Decider committed = shard.committed();
     if (committed == null) {
       return;

@@ -1,11 +1,11 @@
 package jigsaw.mission.border;
 
-import jigsaw.core.decide.ClockLag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import jigsaw.core.change.MissionItem;
+import jigsaw.core.decide.ClockLag;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.ExportPosition;
 import jigsaw.core.decide.Import;
@@ -32,7 +32,6 @@ import org.slf4j.LoggerFactory;
 final class ImportLane {
   private static final Logger LOG = LoggerFactory.getLogger(ImportLane.class);
   private static final long WARNING_GAP_MS = 600_000;
-  
 
   /** Beyond this many uncommitted items it drops letters, which are sent again. */
   private static final int MOST_WAITING_ITEMS = 100_000;
@@ -44,8 +43,6 @@ final class ImportLane {
   private final List<EventRequest> questions = new ArrayList<>();
   private int waitingItems;
   private long homeHasEdition;
-
-  
 
   private long warnAgainMs = Long.MIN_VALUE;
 
@@ -70,7 +67,7 @@ final class ImportLane {
       homeHasEdition = export.getEdition();
       asked = true;
       warnOfLag();
- pressing |= wasSilent || letter.getEcho().getSpell() != self.number();
+      pressing |= wasSilent || letter.getEcho().getSpell() != self.number();
     }
     if (!home.hasComparedClocks()) {
       return;
@@ -96,7 +93,8 @@ final class ImportLane {
           new Import(
               home.region,
               rules.mission().changeNumber(),
-              rules.mission().tolerance().isNone() ? ClockLag.NONE : home.lag.tell(), step,
+              rules.mission().tolerance().isNone() ? ClockLag.NONE : home.lag.tell(),
+              step,
               report,
               cargo.proofs,
               cargo.visits,
@@ -111,7 +109,9 @@ final class ImportLane {
   private void warnOfLag() {
     Tolerance tolerance = shard.rules().mission().tolerance();
     long measuredMs = home.lag.nowMs();
-    if (!tolerance.isNone() && Math.abs(measuredMs) > tolerance.clockMs() && self.steadyMs() >= warnAgainMs) {
+    if (!tolerance.isNone()
+        && Math.abs(measuredMs) > tolerance.clockMs()
+        && self.steadyMs() >= warnAgainMs) {
       warnAgainMs = self.steadyMs() + WARNING_GAP_MS;
       LOG.warn(
           "the time of region {} is up to {} ms {} this one's, so more windows of shared places are too close to call. Give all nodes one source of time",
@@ -119,7 +119,6 @@ final class ImportLane {
           Math.abs(measuredMs),
           measuredMs > 0 ? "behind" : "ahead of");
     }
-    
   }
 
   private void wantGuest(BorderNames.Log log) {

@@ -1,9 +1,12 @@
 package jigsaw.mission.border;
 
-import jigsaw.schema.border.BorderSteps;
 import jigsaw.core.decide.ClockLag;
 import jigsaw.schema.border.BorderLetter;
-/** Bounds how far another region's time is behind this one's. No letter arrives before it leaves. */
+import jigsaw.schema.border.BorderSteps;
+
+/**
+ * Bounds how far another region's time is behind this one's. No letter arrives before it leaves.
+ */
 final class LagMeter {
   private static final long ROUNDING_MS = 5;
 
@@ -21,10 +24,13 @@ final class LagMeter {
   /** Takes the bounds that one letter, and the one that it answers, give. */
   void take(BorderLetter letter, Crossing.Spell self, long newLeastMs, long roundTripMs) {
     long newMostMs = self.timeMs() - letter.getSentMs();
-    BorderSteps before = letter.getSpell() == theirSpell ? theirs : BorderSteps.getDefaultInstance();
+    BorderSteps before =
+        letter.getSpell() == theirSpell ? theirs : BorderSteps.getDefaultInstance();
     BorderSteps own = self.steps();
-    long risenMs = letter.getSteps().getBackMs() - before.getBackMs() + own.getAheadMs() - ours.getAheadMs();
-    long fallenMs = letter.getSteps().getAheadMs() - before.getAheadMs() + own.getBackMs() - ours.getBackMs();
+    long risenMs =
+        letter.getSteps().getBackMs() - before.getBackMs() + own.getAheadMs() - ours.getAheadMs();
+    long fallenMs =
+        letter.getSteps().getAheadMs() - before.getAheadMs() + own.getBackMs() - ours.getBackMs();
     theirSpell = letter.getSpell();
     theirs = letter.getSteps();
     ours = own;
@@ -41,7 +47,9 @@ final class LagMeter {
     untold = untold.then(new ClockLag(lagMs, lagMs - risenMs, lagMs + fallenMs));
   }
 
-  /** A letter that was held up says little, so the other bound is at most a usual round trip away. */
+  /**
+   * A letter that was held up says little, so the other bound is at most a usual round trip away.
+   */
   private long provedMs(long roundTripMs) {
     if (leastMs > ROUNDING_MS) {
       return (long) Math.ceil(Math.clamp(mostMs, leastMs, leastMs + (double) roundTripMs));

@@ -1,9 +1,9 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.decide.ClockLag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import jigsaw.core.decide.ClockLag;
 import jigsaw.core.decide.DeciderView;
 import jigsaw.core.decide.Import;
 import jigsaw.core.report.ProvedViolation;
@@ -61,7 +61,9 @@ public record Recollection(int changeNumber, List<Verdict> records) implements S
     Report nothing = new Report(List.of(), List.of(), List.of(), List.of());
     return new Import(
         mission.homes().own(),
-        changeNumber, ClockLag.NONE, null,
+        changeNumber,
+        ClockLag.NONE,
+        null,
         nothing,
         proofs,
         List.of(),

@@ -386,6 +386,11 @@ public final class IncidentBook {
     List<String> emitting = emitters.of(mission, violation);
     return !mission.homes().isSlice()
         ? emitting
-        : Stream.concat(emitting.stream(), Stream.of(mission.homeOfPlace(violation.rule(), violation.place()))).distinct().sorted().toList();
+        : Stream.concat(
+                emitting.stream(),
+                Stream.of(mission.homeOfPlace(violation.rule(), violation.place())))
+            .distinct()
+            .sorted()
+            .toList();
   }
 }

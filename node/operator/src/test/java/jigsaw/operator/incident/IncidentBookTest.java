@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
@@ -51,6 +53,13 @@ class IncidentBookTest {
 
   private IncidentBook book = new IncidentBook();
   private long nowMs = 1_000_000;
+
+  @Test
+  void aBreachByGuestsAloneConcernsItsOwner() {
+    Mission slice = MISSION.withHomes(new Homes("south", Map.of(), Map.of("squad", "north")));
+    book.accept(slice, new Names(slice), 0, violation(1), nowMs);
+    assertThat(only().concerns(List.of("south"))).isTrue();
+  }
 
   @Test
   void aBreachGoesOnThroughUnknownWindowsAndEndsOnlyAtAClear() {

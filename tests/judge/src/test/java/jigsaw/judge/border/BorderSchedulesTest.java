@@ -244,7 +244,9 @@ class BorderSchedulesTest {
     assertThat(scene.owners(ZONE, "border", 15)).startsWith(expected);
   }
 
-  /** The pieces are 10.44 s apart, which the agents' own tolerance covers, and their stamps 10.55 s. */
+  /**
+   * The pieces are 10.44 s apart, which the agents' own tolerance covers, and their stamps 10.55 s.
+   */
   @Test
   void norIsASiteWhereTheirTimesDifferByLittle() {
     scene.east.aheadMs = 110;

@@ -1,6 +1,5 @@
 package jigsaw.core.rule.budget;
 
-import jigsaw.core.spec.Tolerance;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Locator;
@@ -17,6 +16,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Summary;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.rule.Watch;
+import jigsaw.core.spec.Tolerance;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up the amounts of a zone's pieces within the lookback, by whole seconds. */

@@ -79,6 +79,15 @@ static bool add_degrees(jr_text *text, const char *name, double degrees) {
   return true;
 }
 
+static bool add_height(jr_text *text, const char *name, const double *metres) {
+  if (!metres || isnan(*metres)) return true;
+  double size = *metres < 0 ? -*metres : *metres;
+  if (size > 1e6) return false;
+  long cm = (long)(size * 100 + 0.5);
+  jr_text_format(text, ",\"%s\":%s%ld.%02ld", name, *metres < 0 ? "-" : "", cm / 100, cm % 100);
+  return true;
+}
+
 static bool is_among(const char *word, const char *const *words) {
   while (*words && strcmp(word, *words) != 0) words++;
   return *words != NULL;
@@ -92,6 +101,7 @@ bool jr_text_event(jr_text *text, const jigsaw_event *event) {
   if (fixed && !(add_degrees(text, "lat", event->lat) && add_degrees(text, "lon", event->lon))) {
     return false;
   }
+  if (!add_height(text, "agl", event->agl) || !add_height(text, "amsl", event->amsl)) return false;
   if (event->kind) add_field(text, "kind", event->kind, 0);
   if (event->site) add_field(text, "site", event->site, 0);
   if (event->amount || strcmp(event->type, "emit") == 0) {

@@ -53,6 +53,7 @@ typedef struct {
   int64_t t_ms; /* When it happened, if not now. Not for jigsaw_act. */
   const jigsaw_field *fields;
   size_t field_count;
+  const double *agl, *amsl; /* Metres above the ground, and above the sea. NaN is left out too. */
 } jigsaw_event;
 
 /* Opens a source, whether or not the agent is running. -EBUSY: it is open already. */

@@ -401,6 +401,17 @@ paths:
       responses:
         "200": {description: Entries, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/AuditEntry"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/permits:
+    get:
+      summary: The permits of the places that are in force
+      parameters:
+        - {name: region, in: query, schema: {type: string}}
+        - {name: unconfirmed, in: query, schema: {type: boolean}}
+      responses:
+        "200":
+          description: Each permit's name, rule, place, agents, times and state
+          content: {application/json: {schema: {type: object, required: [permits]}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/plans:
     get:
       summary: The changes of the mission that are still to come, in the order of their times
@@ -500,6 +511,7 @@ components:
         answer: {$ref: "#/components/schemas/Answer"}
         evidence: {enum: [incomplete, complete, lost]}
         scope: {enum: [reach, fleet]}
+        permits: {type: array, items: {type: string}, description: Those whose time overlaps these windows or their lookback}
         at_risk: {type: boolean}
         contradicted: {type: boolean}
         broke: {type: string}

@@ -55,7 +55,8 @@ final class LateEvents {
       return event.hasFix() || !action;
     }
     return Geo.distanceM(event.latE7(), event.lonE7(), assumed.latE7(), assumed.lonE7())
-        > (action ? 2 * tolerance.fixM() : 0);
+            > (action ? 2 * tolerance.fixM() : 0)
+        || event.height().metresFrom(assumed.height()) > (action ? 2 * tolerance.heightM() : 0);
   }
 
   private static Event doubt(Event since, long untilMs, Concerns concerns, Event at) {

@@ -9,6 +9,7 @@ import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Height;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.Tolerance;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,8 @@ final class Merge {
 
   /** The latest fix, if it could not be dated. It holds once its source says that it has stayed. */
   private @Nullable Line undatedFix;
+
+  private Height offHeight = Height.UNKNOWN;
 
   Merge(GroupParts group, SpooledLog log, Recorder recorder, Advice advice) {
     this.recorder = recorder;
@@ -229,7 +232,12 @@ final class Merge {
 
   /** A sign of life from where the robot has promised to stay is no return from its off. */
   private Line plain(Line line) {
-    return line.kind() == Line.Kind.FIX && off.foretells(line.event(), tolerance)
+    if (line.event().type() == EventType.OFF) {
+      offHeight = line.event().height();
+    }
+    return line.kind() == Line.Kind.FIX
+            && line.event().height().metresFrom(offHeight) <= 2 * tolerance.heightM()
+            && off.foretells(line.event(), tolerance)
         ? line.as(Line.Kind.VOUCH)
         : line;
   }
@@ -276,7 +284,9 @@ final class Merge {
         && line.timeMs() >= fix.timeMs()
         && sources.settles(line)) {
       undatedFix = null;
-      store(Event.position(line.timeMs(), fix.event().latE7(), fix.event().lonE7()));
+      store(
+          Event.position(line.timeMs(), fix.event().latE7(), fix.event().lonE7())
+              .at(fix.event().height()));
     } else if (sources.locates(line)) {
       store(new Event(0, line.timeMs(), EventType.OTHER, 0, 0, 0, STILL, "", ""));
     }

@@ -12,6 +12,7 @@ import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Height;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.rule.Urgency;
@@ -194,7 +195,7 @@ final class Recorder {
             && timeMs <= placedMs
             && timeMs < servesUntilMs;
     return vouched
-        ? Event.position(timeMs, last.latE7(), last.lonE7())
+        ? Event.position(timeMs, last.latE7(), last.lonE7()).at(last.height())
         : Event.position(timeMs, 0, 0);
   }
 
@@ -260,7 +261,7 @@ final class Recorder {
         && timeMs < servesUntilMs
         && timeMs >= log.floorMs()) {
 
-      append(Event.repeatedFix(timeMs, last.latE7(), last.lonE7()), timeMs);
+      append(Event.repeatedFix(timeMs, last.latE7(), last.lonE7()).at(last.height()), timeMs);
     }
   }
 
@@ -358,7 +359,10 @@ final class Recorder {
   private Event appendLate(Event event, long endMs) {
     Event last = lastPlace();
     Event nowhere = Event.position(endMs, 0, 0);
-    Event assumed = isPlaced(last) ? Event.position(endMs, last.latE7(), last.lonE7()) : nowhere;
+    Event assumed =
+        isPlaced(last)
+            ? Event.position(endMs, last.latE7(), last.lonE7()).at(last.height())
+            : nowhere;
     boolean displaces =
         event.timeMs() >= fixedMs && LateEvents.displaces(event, assumed, mission.tolerance());
     boolean vouched = vouchedAt(endMs).hasFix();
@@ -430,18 +434,19 @@ final class Recorder {
         timeMs = log.floorMs();
         event =
             new Event(
-                0,
-                timeMs,
-                EventType.BLIND,
-                last.latE7(),
-                last.lonE7(),
-                event.value(),
-                event.label(),
-                "",
-                event.extra());
+                    0,
+                    timeMs,
+                    EventType.BLIND,
+                    last.latE7(),
+                    last.lonE7(),
+                    event.value(),
+                    event.label(),
+                    "",
+                    event.extra())
+                .at(event.height().equals(Height.UNKNOWN) ? last.height() : Height.UNKNOWN);
       }
     }
-    if (event.type() == EventType.BLIND && !event.extra().isEmpty()) {
+    if (event.type() == EventType.BLIND && !event.extra().equals(event.height().addedTo(""))) {
       undatedUntilMs = Math.max(undatedUntilMs, event.value());
     }
     markThrough(timeMs);

@@ -202,27 +202,47 @@ public final class RobotAgent implements AutoCloseable {
     return agent.mission();
   }
 
+  public long position(Position at) {
+    return recordNow(at, (latE7, lonE7) -> Event.position(0, latE7, lonE7));
+  }
+
   public long position(double lat, double lon) {
-    return recordNow(lat, lon, (latE7, lonE7) -> Event.position(0, latE7, lonE7));
+    return position(new Position(lat, lon));
   }
 
   /** A collection of one kind of data. An empty {@code site} means all within sensor range. */
+  public long collect(Position at, String kind, String site) {
+    return recordNow(at, (latE7, lonE7) -> Event.collect(0, latE7, lonE7, kind, site));
+  }
+
   public long collect(double lat, double lon, String kind, String site) {
-    return recordNow(lat, lon, (latE7, lonE7) -> Event.collect(0, latE7, lonE7, kind, site));
+    return collect(new Position(lat, lon), kind, site);
+  }
+
+  public long emit(Position at, long amount) {
+    return recordNow(at, (latE7, lonE7) -> Event.emit(0, latE7, lonE7, amount));
   }
 
   public long emit(double lat, double lon, long amount) {
-    return recordNow(lat, lon, (latE7, lonE7) -> Event.emit(0, latE7, lonE7, amount));
+    return emit(new Position(lat, lon), amount);
   }
 
   /** Promises to stay here and do nothing until then. Keep running until this window is marked. */
+  public long off(Position at, Instant until) {
+    return recordNow(at, (latE7, lonE7) -> Event.off(0, latE7, lonE7, until.toEpochMilli()));
+  }
+
   public long off(double lat, double lon, Instant until) {
-    return recordNow(lat, lon, (latE7, lonE7) -> Event.off(0, latE7, lonE7, until.toEpochMilli()));
+    return off(new Position(lat, lon), until);
   }
 
   /** Promises to stay here and do nothing until the next event, also after {@link #close}. */
+  public long off(Position at) {
+    return recordNow(at, (latE7, lonE7) -> Event.off(0, latE7, lonE7, Event.NO_UNTIL));
+  }
+
   public long off(double lat, double lon) {
-    return recordNow(lat, lon, (latE7, lonE7) -> Event.off(0, latE7, lonE7, Event.NO_UNTIL));
+    return off(new Position(lat, lon));
   }
 
   /** Any event, with its own time by the system clock. */
@@ -392,12 +412,12 @@ public final class RobotAgent implements AutoCloseable {
     }
   }
 
-  private long recordNow(double lat, double lon, BiFunction<Integer, Integer, Event> at) {
-    boolean fixed = !Double.isNaN(lat) && !Double.isNaN(lon);
+  private long recordNow(Position at, BiFunction<Integer, Integer, Event> make) {
+    boolean fixed = !Double.isNaN(at.lat()) && !Double.isNaN(at.lon());
     Supplier<Line> line =
         () -> {
-          Event event = fixed ? at.apply(e7(lat), e7(lon)) : at.apply(0, 0);
-          return checked(Line.of(event).onArrival()).onSteadyClock(clock);
+          Event event = fixed ? make.apply(e7(at.lat()), e7(at.lon())) : make.apply(0, 0);
+          return checked(Line.of(event.at(at.height())).onArrival()).onSteadyClock(clock);
         };
     return seqOf(join(take(line, false)));
   }

@@ -46,6 +46,7 @@ export function placePage(now, rule, place, chosenMs) {
     content: [
       title,
       hint(ruleWords(now, rule, known.limit)),
+      ...terms(now, rule, place),
       removed && hint(`It was removed from ${clock(known.toMs)}, and has no verdicts since.`),
       now.states.get(key) === "contradicted" &&
         h("p", { class: "problem" }, "A Clear here was proved wrong. See its incidents below."),
@@ -55,4 +56,18 @@ export function placePage(now, rule, place, chosenMs) {
     ],
     focus,
   };
+}
+
+/** Whom the place applies to, how high and when, and who has leave to be there. */
+function terms(/** @type {Present} */ now, /** @type {string} */ rule, /** @type {string} */ name) {
+  const place = now.mission.features
+    .map(({ properties }) => properties)
+    .find((one) => one.rule === rule && one.place === name);
+  const time = (/** @type {string} */ text) => clock(Date.parse(text));
+  return [
+    place?.applies ? hint(`It applies ${place.applies}.`) : null,
+    ...(place?.permits ?? []).map(({ permit, agents, from, to }) =>
+      hint(`Permit ${permit}: ${agents.join(", ")}, from ${time(from)} to ${time(to)}.`),
+    ),
+  ];
 }

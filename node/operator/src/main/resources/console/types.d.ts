@@ -44,7 +44,14 @@ export interface Mission {
   position_error_m: number;
   features: GeoJSON.Feature<
     GeoJSON.Geometry,
-    { rule: string; place: string; limit: number; from_ms: number }
+    {
+      rule: string;
+      place: string;
+      limit: number;
+      from_ms: number;
+      applies?: string;
+      permits?: { permit: string; agents: string[]; from: string; to: string }[];
+    }
   >[];
   shards: number;
   next_offset: number | null;

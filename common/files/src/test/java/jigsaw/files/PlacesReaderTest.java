@@ -221,9 +221,8 @@ class PlacesReaderTest {
   @Test
   void publishedZoneFilesLoadWhole() throws IOException {
     Path zones = Samples.realData("zones");
-    assertThatThrownBy(() -> read(zones.resolve("swiss-ed318-national.zip")))
-        .hasMessageContainingAll("heights: ignore", "during: always")
-        .matches(refusal -> refusal.toString().lines().count() == 2);
+    assertThatThrownBy(() -> read(zones.resolve("faa-facility-map.geojson")))
+        .hasMessageContainingAll("('2')", "CEILING", "heights: ignore");
     keys = "heights: ignore, during: always";
     Map.of(
             "ed269-interuss-sample.json", List.of("LSXX"),

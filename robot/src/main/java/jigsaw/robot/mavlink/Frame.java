@@ -18,6 +18,7 @@ import io.dronefleet.mavlink.common.GlobalPositionInt;
 import io.dronefleet.mavlink.common.Gps2Raw;
 import io.dronefleet.mavlink.common.GpsRawInt;
 import io.dronefleet.mavlink.common.SystemTime;
+import io.dronefleet.mavlink.common.TerrainReport;
 import io.dronefleet.mavlink.common.Timesync;
 import io.dronefleet.mavlink.common.VideoStreamInformation;
 import io.dronefleet.mavlink.common.VideoStreamStatus;
@@ -63,6 +64,7 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
       Set.of(
           GlobalPositionInt.class,
           GpsRawInt.class,
+          TerrainReport.class,
           Gps2Raw.class,
           CameraImageCaptured.class,
           CameraFeedback.class,

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.Height;
 import jigsaw.robot.mavlink.CameraReport.Abilities;
 import jigsaw.robot.mavlink.CameraReport.Card;
 import jigsaw.robot.mavlink.CameraReport.Fault;
@@ -216,7 +217,8 @@ final class Imagery {
   }
 
   private Event collectAt(Event position) {
-    return Event.collect(position.timeMs(), position.latE7(), position.lonE7(), kind, "");
+    return Event.collect(position.timeMs(), position.latE7(), position.lonE7(), kind, "")
+        .at(position.hasFix() ? track.expectedAt(position.timeMs()).height() : Height.UNKNOWN);
   }
 
   /** A span in which imagery may have been taken. */

@@ -39,7 +39,7 @@ final class RecentTrack {
   }
 
   /** The same, and just after the last fix where its last leg leads. */
-  private Event expectedAt(long timeMs) {
+  Event expectedAt(long timeMs) {
     if (positions.isEmpty() || reaches(timeMs) || timeMs - positions.lastKey() > MAX_STEP_MS) {
       return at(timeMs);
     }
@@ -62,9 +62,10 @@ final class RecentTrack {
     double share = (double) (timeMs - from.timeMs()) / Math.max(1, to.timeMs() - from.timeMs());
     double eastE7 = Math.IEEEremainder((double) to.lonE7() - from.lonE7(), 360e7);
     return Event.position(
-        timeMs,
-        from.latE7() + (int) (share * (to.latE7() - from.latE7())),
-        (int) Math.IEEEremainder(from.lonE7() + share * eastE7, 360e7));
+            timeMs,
+            from.latE7() + (int) (share * (to.latE7() - from.latE7())),
+            (int) Math.IEEEremainder(from.lonE7() + share * eastE7, 360e7))
+        .at(from.height().towards(to.height(), share));
   }
 
   /**

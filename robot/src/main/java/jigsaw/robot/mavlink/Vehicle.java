@@ -4,13 +4,16 @@ import io.dronefleet.mavlink.common.GlobalPositionInt;
 import io.dronefleet.mavlink.common.Gps2Raw;
 import io.dronefleet.mavlink.common.GpsRawInt;
 import io.dronefleet.mavlink.common.SystemTime;
+import io.dronefleet.mavlink.common.TerrainReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Height;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one MAVLink system's dated frames into events, which need not come in order. */
@@ -36,6 +39,7 @@ final class Vehicle {
   /** The component that sends positions. */
   private int locator = Frame.AUTOPILOT;
 
+  private @Nullable TerrainReport terrain;
   private boolean believesEstimates;
   private @Nullable Quality firstWord;
 
@@ -75,10 +79,13 @@ final class Vehicle {
         doubtIfUntimed(dated, events);
         boolean stale = dated.reading() == BootClock.Reading.STALE;
         Event position = position(timeMs, stale ? 0 : at.lat(), stale ? 0 : at.lon());
+        position =
+            position.hasFix() && fixType(timeMs) > FIX_2D ? position.at(heightOf(at)) : position;
         locator = component;
         imagery.pass(position, events);
         events.add(position);
       }
+      case TerrainReport report when report.spacing() > 0 -> terrain = report;
       case GpsRawInt gps ->
           receivers.put(new Receiver(component, 1), new Quality(timeMs, gps.fixType().value()));
       case Gps2Raw gps ->
@@ -91,6 +98,21 @@ final class Vehicle {
     }
     imagery.afterFrame(false, events);
     return events;
+  }
+
+  /**
+   * Its {@code relative_alt} is the height above take-off, which says nothing of the ground here.
+   */
+  private Height heightOf(GlobalPositionInt at) {
+    // A sender that knows no altitude leaves the field at 0, which a real one hardly ever is.
+    double amslM = at.alt() == 0 ? Double.NaN : at.alt() / 1000.0;
+    double groundM =
+        terrain != null
+                && Geo.distanceM(terrain.lat(), terrain.lon(), at.lat(), at.lon())
+                    <= terrain.spacing() / 2.0
+            ? terrain.terrainHeight()
+            : Double.NaN;
+    return new Height(amslM - groundM, amslM).rounded();
   }
 
   private void doubtIfUntimed(DatedFrame position, List<Event> out) {

@@ -13,6 +13,7 @@ import io.dronefleet.mavlink.common.Gps2Raw;
 import io.dronefleet.mavlink.common.GpsFixType;
 import io.dronefleet.mavlink.common.GpsRawInt;
 import io.dronefleet.mavlink.common.MavCmd;
+import io.dronefleet.mavlink.common.TerrainReport;
 import io.dronefleet.mavlink.protocol.MavlinkPacket;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.util.Set;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Height;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +61,20 @@ class VehicleTest {
     assertThat(hear(200, image(1, 0))).as("a failed capture").isEmpty();
     assertThat(hear(900, image(3, 1)))
         .containsExactly(Imagery.doubt(200, 900), Event.collect(900, 10, 20, "imagery", ""));
+  }
+
+  @Test
+  void theGroundsHeightComesOnlyFromAReportOfTheTerrainNearby() throws IOException {
+    GlobalPositionInt.Builder aloft =
+        GlobalPositionInt.builder().lat(10).lon(20).alt(480_000).relativeAlt(30_000);
+    assertThat(hear(1, aloft.build()).getFirst().height()).isEqualTo(Height.aboveSea(480));
+    hear(2, TerrainReport.builder().lat(10).lon(20).spacing(100).terrainHeight(400).build());
+    assertThat(hear(3, aloft.build()).getFirst().height()).isEqualTo(new Height(80, 480));
+    assertThat(hear(3, image(0, 1)).getFirst().height()).isEqualTo(new Height(80, 480));
+    assertThat(hear(4, aloft.lat(10_000).build()).getFirst().height())
+        .isEqualTo(Height.aboveSea(480));
+    hear(5, gps(GpsFixType.GPS_FIX_TYPE_2D_FIX));
+    assertThat(hear(6, aloft.build()).getFirst().height()).isEqualTo(Height.UNKNOWN);
   }
 
   @Test

@@ -613,7 +613,7 @@ final class ChangedMissionCheck {
 
   /** Events count after their agent has left, too, but nothing else proves its presence then. */
   private Trace truth(Mission stated, boolean onlyDelivered, IntToLongFunction offCountsUntilMs) {
-    Trace truth = new Trace(stated);
+    Trace truth = new Trace(stated).withRowsOf(mission);
     for (int agent = 0; agent < stated.agents().size(); agent++) {
       ServicePeriod service = mission.service(agent);
       SentLog log = stage.logs().get(agent);
@@ -634,6 +634,7 @@ final class ChangedMissionCheck {
               agent,
               event.type() == EventType.OFF
                   ? Event.off(event.timeMs(), event.latE7(), event.lonE7(), parkedUntilMs)
+                      .at(event.height())
                   : event);
         }
       }

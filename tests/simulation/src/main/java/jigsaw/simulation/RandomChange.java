@@ -13,7 +13,10 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.SettingValue;
+import jigsaw.core.spec.Settings;
 import jigsaw.judge.sample.RandomMission;
+import jigsaw.judge.sample.RandomTerms;
 
 /** What an operator might state next: other limits, places, rules, squads and agents. */
 final class RandomChange {
@@ -52,17 +55,19 @@ final class RandomChange {
           changed(drawn, "agent-" + agents.size(), random)
               .withKey(Setup.key(agents.size()).publicBase64()));
     }
-    return new Mission(
-            current.name(),
-            1,
-            current.startsMs(),
-            random.nextInt(3) == 0 ? lastEndMs - 500L * random.nextInt(12) : current.endsMs(),
-            current.windowMs(),
-            current.positionErrorM(),
-            agents,
-            current.areas(),
-            rules)
-        .withTolerance(current.tolerance());
+    Mission stated =
+        new Mission(
+                current.name(),
+                1,
+                current.startsMs(),
+                random.nextInt(3) == 0 ? lastEndMs - 500L * random.nextInt(12) : current.endsMs(),
+                current.windowMs(),
+                current.positionErrorM(),
+                agents,
+                current.areas(),
+                rules)
+            .withTolerance(current.tolerance());
+    return RandomTerms.areIn(current) ? RandomTerms.changed(stated, random) : stated;
   }
 
   /** The same for a region's own places and agents. A new agent gets this number. */
@@ -92,7 +97,8 @@ final class RandomChange {
             agent.withGroups(
                 agent.squad().startsWith(region) ? agent.squad() : region + "-" + agent.squad(),
                 region));
-    return own.withAgents(agents).withRules(rules);
+    Mission stated = own.withAgents(agents).withRules(rules);
+    return RandomTerms.areIn(own) ? RandomTerms.changed(stated, random) : stated;
   }
 
   private static RuleSpec changed(RuleSpec rule, Random random) {
@@ -101,7 +107,10 @@ final class RandomChange {
     for (PlaceSpec place : rule.places()) {
       switch (sites ? 2 : random.nextInt(6)) {
         case 0 -> {}
-        case 1 -> places.add(new PlaceSpec(place.name(), place.shape(), 1 + place.limit() / 2));
+        case 1 ->
+            places.add(
+                new PlaceSpec(place.name(), place.shape(), 1 + place.limit() / 2)
+                    .withTerms(place.terms()));
         default -> places.add(place);
       }
     }
@@ -114,7 +123,10 @@ final class RandomChange {
     long withinMs =
         rule.withinMs()
             + (rule.withinMs() > 0 && random.nextInt(4) == 0 ? 1000L * random.nextInt(1, 9) : 0);
-    return new RuleSpec(rule.name(), rule.type(), rule.scope(), places, withinMs, rule.kinds());
+    RuleSpec next = rule.withPlaces(places).withDefaultLimit(RuleSpec.sharedLimit(places));
+    return withinMs == rule.withinMs()
+        ? next
+        : next.with(Settings.WITHIN, new SettingValue.Length(withinMs));
   }
 
   private static AgentSpec changed(AgentSpec agent, String name, Random random) {
@@ -132,6 +144,8 @@ final class RandomChange {
         tightened == 3 ? 0 : agent.maxEmit(),
         agent.area(),
         agent.key(),
-        agent.tether());
+        agent.tether(),
+        agent.tags(),
+        agent.maxHeightM());
   }
 }

@@ -100,7 +100,9 @@ final class ReportOrder {
           && event.timeMs() >= stage.mission().countsFromMs(agent)) {
         for (Rule rule : rulebook.rules()) {
           for (int zone :
-              rule.spec().type().equals("budget") ? rule.places().holding(event) : Places.NONE) {
+              rule.spec().type().equals("budget")
+                  ? rule.filter().placesOf(agent, event)
+                  : Places.NONE) {
             if (stage.setup().placement().shardOf(rule.index(), zone) == sender.shard) {
               emitted.merge(
                   new Cell(

@@ -13,6 +13,7 @@ import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.HandIns;
 import jigsaw.judge.sample.RandomLog;
 import jigsaw.judge.sample.RandomMission;
+import jigsaw.judge.sample.RandomTerms;
 import jigsaw.mission.control.ControlSettings;
 import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.store.StoreSettings;
@@ -49,6 +50,9 @@ record Setup(
 
   /** In lower seeds no robot hands in what it missed while it was blind. */
   static final long HANDING_IN_FROM_SEED = 4_000_000_000L;
+
+  /** From this seed on, rules also have tags, permits, hours and heights. */
+  static final long NARROWED_FROM_SEED = 20_000_000_000L;
 
   static final SigningKey REPLACEMENT_KEY = KEYS.get(KEYS.size() - 2);
   static final SigningKey NEW_LOG_KEY = KEYS.getLast();
@@ -91,6 +95,7 @@ record Setup(
     }
     Random random = new Random(~seed * 0x9E3779B97F4A7C15L);
     Mission ranged = RandomMission.ranged(mission, random);
+    ranged = seed < NARROWED_FROM_SEED ? ranged : RandomTerms.of(ranged, random);
     Trace deeds = RandomLog.trace(ranged, random, random.nextInt(6) > 0, random.nextInt(1, 6));
     return with(ranged, deeds, placement).handingIn(seed);
   }

@@ -250,7 +250,9 @@ final class SimRobot implements GroupListener {
         e.value(),
         e.label(),
         e.site(),
-        PADDING);
+        e.extra().isEmpty() || e.label().matches("late|recovered")
+            ? PADDING
+            : e.extra().replaceFirst("}$", ",") + PADDING.substring(1));
   }
 
   private void boot(SimHost host) {

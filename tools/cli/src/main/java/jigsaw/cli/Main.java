@@ -23,6 +23,7 @@ import jigsaw.cli.mission.CheckCommand;
 import jigsaw.cli.mission.ImportCommand;
 import jigsaw.cli.mission.InitCommand;
 import jigsaw.cli.mission.MissionCommand;
+import jigsaw.cli.mission.PermitCommand;
 import jigsaw.cli.shift.AcknowledgeCommand;
 import jigsaw.cli.shift.AlertsCommand;
 import jigsaw.cli.shift.AuditCommand;
@@ -77,6 +78,7 @@ public final class Main {
           ProveCommand.class,
           VerifyCommand.class,
           MissionCommand.class,
+          PermitCommand.class,
           AgentCommand.class,
           RelayCommand.class,
           KeyCommand.class,

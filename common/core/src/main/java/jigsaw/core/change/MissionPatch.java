@@ -16,6 +16,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Unicode;
 
 /**
  * Mission files as their difference from a mission, so that an order's size is that of what it
@@ -114,12 +115,22 @@ public record MissionPatch(List<MissionItem> items, Mission values) {
             .toList());
   }
 
-  /** Files need a place for each rule, and an agent for each kind. */
+  /** Files need a place for each rule, and an agent for each kind and tag. */
   private static Stream<MissionItem> enoughForSoundFiles(Mission files) {
-    Set<List<String>> kinds = new HashSet<>();
+    Set<List<List<String>>> sorts = new HashSet<>();
     return Stream.concat(
         files.agents().stream()
-            .filter(row -> kinds.add(row.kinds()))
+            .filter(
+                row ->
+                    sorts.add(
+                        List.of(
+                            row.kinds(),
+                            row.tags().stream()
+                                .filter(
+                                    tag ->
+                                        files.rules().stream()
+                                            .anyMatch(rule -> Unicode.contains(rule.tags(), tag)))
+                                .toList())))
             .map(row -> MissionItem.ofAgent(row.name())),
         files.rules().stream()
             .flatMap(

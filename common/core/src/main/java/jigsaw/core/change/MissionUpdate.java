@@ -18,6 +18,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.PlaceTerms;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.StandDowns;
@@ -42,7 +43,9 @@ public final class MissionUpdate {
       List<PlaceSpec> places = rule.places();
       int known =
           (int) places.stream().filter(p -> p.span().changeNumber() <= knownChangeNumber).count();
-      added.add(rule.withPlaces(places.subList(known, places.size())));
+      added.add(
+          rule.withPlaces(places.subList(known, places.size()))
+              .withEachPlace(place -> place.withTerms(PlaceTerms.NONE)));
       ended.list(
           IntStream.range(0, known)
               .filter(i -> !places.get(i).span().open() && places.get(i).span().toMs() >= sinceMs)
@@ -61,11 +64,11 @@ public final class MissionUpdate {
     if (!concerns(latest, knownChangeNumber, agent)) {
       return new byte[0];
     }
-    AgentSpec row = latest.agents().get(agent).withTether(null);
+    AgentSpec row = plain(latest.agents().get(agent));
     ServicePeriod alone =
         latest
             .service(agent)
-            .withRows(spec -> spec.withTether(null))
+            .withRows(MissionUpdate::plain)
             .following(ServicePeriod.FIRST_LOG)
             .with(StandDowns.NONE);
     return deflated(with(latest, List.of(row), latest.areas(), List.of(), Map.of(0, alone)));
@@ -102,12 +105,19 @@ public final class MissionUpdate {
     }
   }
 
+  /** Without what only the cluster checks, and such an agent could not read. */
+  private static AgentSpec plain(AgentSpec row) {
+    return row.withTether(null).withTags(List.of()).withMaxHeight(AgentSpec.ANY_HEIGHT);
+  }
+
   private static boolean sameLimits(AgentSpec one, AgentSpec other) {
     return one.maxSpeedMps() == other.maxSpeedMps()
         && one.kinds().equals(other.kinds())
         && one.sensorRangeM() == other.sensorRangeM()
         && one.maxEmit() == other.maxEmit()
         && one.area() == other.area()
+        && one.tags().equals(other.tags())
+        && one.maxHeightM() == other.maxHeightM()
         && Objects.equals(one.tether(), other.tether());
   }
 

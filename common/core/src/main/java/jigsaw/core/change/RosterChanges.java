@@ -87,6 +87,8 @@ record RosterChanges(MissionDraft draft, long fromMs, long joinMs) {
     compare("kinds", Unicode.composed(held.kinds()), Unicode.composed(stated.kinds()), differences);
     compare("sensor_range", held.sensorRangeM(), stated.sensorRangeM(), differences);
     compare("max_emit", emitLimit(held), emitLimit(stated), differences);
+    compare("tags", Unicode.composed(held.tags()), Unicode.composed(stated.tags()), differences);
+    compare("max_height", heightLimit(held), heightLimit(stated), differences);
     if (held.area() != stated.area()) {
       differences.add("area " + areaName(held) + " -> " + areaName(stated));
     }
@@ -131,6 +133,12 @@ record RosterChanges(MissionDraft draft, long fromMs, long joinMs) {
         : "%s m from %s, %s"
             .formatted(
                 tether.rangeM(), tether.baseLatE7() / Geo.DEGREE, tether.baseLonE7() / Geo.DEGREE);
+  }
+
+  private static String heightLimit(AgentSpec agent) {
+    return agent.maxHeightM() == AgentSpec.ANY_HEIGHT
+        ? "none"
+        : Double.toString(agent.maxHeightM());
   }
 
   private static String emitLimit(AgentSpec agent) {

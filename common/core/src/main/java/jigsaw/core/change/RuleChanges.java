@@ -1,5 +1,6 @@
 package jigsaw.core.change;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.StringJoiner;
 import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Span;
@@ -44,7 +46,12 @@ record RuleChanges(MissionDraft draft, long fromMs) {
         if (held != null) {
           end(held);
         }
-        draft.rules.add(rule.withPlaces(rule.places().stream().map(this::added).toList()));
+        draft.rules.add(
+            rule.withPlaces(
+                rule.places().stream()
+                    .map(new PermitHistory(draft.current, rule, fromMs)::continued)
+                    .map(this::added)
+                    .toList()));
         draft.note(
             "%s rule %s%s, with %d places"
                     .formatted(
@@ -121,23 +128,25 @@ record RuleChanges(MissionDraft draft, long fromMs) {
       }
     }
     Set<String> names = Unicode.composed(inForce.keySet());
+    PermitHistory permits = new PermitHistory(draft.current, rule, fromMs);
     for (PlaceSpec place : stated) {
       Integer held =
           names.contains(Unicode.composed(place.name())) ? takeOut(inForce, place.name()) : null;
       String about = " place " + place.name() + " of " + rule.name();
       if (held == null) {
-        places.add(added(place));
+        places.add(added(permits.continued(place)));
         draft.note("+" + about + limitsOf(rule, List.of(place)));
         continue;
       }
       PlaceSpec before = places.get(held);
-      boolean moved = !before.shape().equalsExact(place.shape());
-      if (moved || before.limit() != place.limit()) {
+      String differences = differences(before, place);
+      if (!differences.isEmpty()) {
         places.set(held, ended(before));
-        places.add(added(place.region().isEmpty() ? place.inRegion(before.region()) : place));
-        draft.note(
-            "~%s: %s"
-                .formatted(about, moved ? "its shape" : before.limit() + " -> " + place.limit()));
+        places.add(
+            added(
+                permits.continued(
+                    place.region().isEmpty() ? place.inRegion(before.region()) : place)));
+        draft.note("~%s: %s".formatted(about, differences));
       }
     }
     inForce.forEach(
@@ -146,6 +155,39 @@ record RuleChanges(MissionDraft draft, long fromMs) {
           draft.note("- place " + name + " of " + rule.name());
         });
     draft.rules.set(index, rule.withPlaces(List.copyOf(places)));
+  }
+
+  /** Empty if they judge alike from the change on. */
+  private String differences(PlaceSpec before, PlaceSpec after) {
+    StringJoiner found = new StringJoiner(", ");
+    if (!before.shape().equalsExact(after.shape())) {
+      found.add("its shape");
+    } else if (before.limit() != after.limit()) {
+      found.add(before.limit() + " -> " + after.limit());
+    }
+    if (!before.terms().layers().equals(after.terms().layers())) {
+      found.add("its heights");
+    }
+    if (!Objects.equals(before.terms().hours(), after.terms().hours())) {
+      found.add("its hours");
+    }
+    List<Permit> had = PermitHistory.during(before, fromMs, Mission.NO_END);
+    List<Permit> has = PermitHistory.during(after, fromMs, Mission.NO_END);
+    had.stream()
+        .filter(one -> !has.contains(one))
+        .forEach(one -> found.add("permit " + one.name() + " ends"));
+    has.stream()
+        .filter(one -> !had.contains(one))
+        .forEach(
+            one ->
+                found.add(
+                    "permit %s for %s from %s to %s"
+                        .formatted(
+                            one.name(),
+                            String.join(" ", one.agents()),
+                            Instant.ofEpochMilli(one.fromMs()),
+                            Instant.ofEpochMilli(one.toMs()))));
+    return found.toString();
   }
 
   private static @Nullable Integer takeOut(Map<String, Integer> inForce, String name) {

@@ -1,6 +1,7 @@
 package jigsaw.core.decide;
 
 import java.util.List;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Rule;
@@ -38,6 +39,10 @@ record Blocking(Rulebook rulebook) {
     if (sealedMs >= byMs) {
       return cap;
     }
+    if (rule.narrowing().narrows(place)) {
+      RangeSet counted = countedTimes(coverage, rule, place, sealedMs, byMs);
+      return counted.isEmpty() ? cap : mission.windowOf(counted.first(0));
+    }
     long firstUnsealed = mission.windowOf(sealedMs);
     if (coverage.strayed() || rule.spec().scope() == RuleSpec.Scope.FLEET) {
       return firstUnsealed;
@@ -62,6 +67,25 @@ record Blocking(Rulebook rulebook) {
     return earliestMs == Reach.NEVER
         ? cap
         : Math.max(firstUnsealed, mission.windowOf(earliestMs - 1));
+  }
+
+  /** Its unsealed times at which it could be at the place, and would count there. */
+  private RangeSet countedTimes(Coverage coverage, Rule rule, int place, long sealedMs, long byMs) {
+    long fromMs = sealedMs;
+    if (!coverage.strayed() && rule.spec().scope() == RuleSpec.Scope.REACH) {
+      AgentSpec spec =
+          rulebook
+              .mission()
+              .rosterHistory(coverage.agent())
+              .loosestSince(fromMs, coverage.anchor());
+      if (!rule.concerns(spec) || !rule.narrowing().isWithinHeightOf(spec, place)) {
+        return new RangeSet();
+      }
+      fromMs =
+          Math.max(
+              fromMs, rulebook.reach().earliestMs(spec, coverage.anchor(), rule, place, byMs) - 1);
+    }
+    return rule.possibleTimes(coverage.agent(), place, fromMs, byMs - 1);
   }
 
   /** Whether a lost agent leaves the window in doubt, and for how long that answer holds. */

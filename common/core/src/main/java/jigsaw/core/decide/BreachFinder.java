@@ -119,6 +119,13 @@ final class BreachFinder {
     return endWindow;
   }
 
+  /** Whether an unseen piece of the suspect's could bear on {@code [fromMs, toMs)}. */
+  boolean mayCount(PlaceState.Suspect suspect, long fromMs, long toMs) {
+    long sinceMs = Math.max(suspect.sinceMs(), fromMs - rule.lookbackMs());
+    return !rule.narrowing().narrows(place)
+        || !rule.possibleTimes(suspect.agent(), place, sinceMs, toMs - 1).isEmpty();
+  }
+
   PlaceState state() {
     return state;
   }

@@ -122,9 +122,10 @@ final class Doubts {
     if (arrivalMs == Reach.NEVER) {
       return;
     }
+    RangeSet times = rule.possibleTimes(doubt.agent(), place, arrivalMs, doubt.throughMs());
     boolean weighed = doubt.terms() instanceof DoubtTerms.Unplaced;
-    long lastMs =
-        weighed ? rule.lastCloseMs(doubt.throughMs()) : rule.lastDoubtedMs(doubt.throughMs());
+    long lastPieceMs = times.isEmpty() ? doubt.throughMs() : times.max();
+    long lastMs = weighed ? rule.lastCloseMs(lastPieceMs) : rule.lastDoubtedMs(lastPieceMs);
     long to = mission.windowOf(lastMs) + 1;
     long from = Math.max(mission.windowOf(arrivalMs), firstAwaited(doubt, to));
     RangeSet open = stillOpen(doubt, from, to);
@@ -148,7 +149,7 @@ final class Doubts {
               doubt.seq(),
               doubt.fromMs(),
               from,
-              RangeSet.of(arrivalMs, doubt.throughMs()),
+              times,
               Spell.NOTHING_LIFTED),
           open);
     }
@@ -210,10 +211,26 @@ final class Doubts {
     return lift;
   }
 
-  /** The doubt's first instant at which the agent could be here, or {@link Reach#NEVER}. */
+  /** The doubt's first instant at which the agent could count here, or {@link Reach#NEVER}. */
   private long arrivalMs(Doubt doubt) {
-    return Math.max(
-        doubt.fromMs(), rule.spec().scope() == RuleSpec.Scope.FLEET ? 0 : earliestMs(doubt));
+    boolean everywhere = rule.spec().scope() == RuleSpec.Scope.FLEET;
+    long arrivalMs = Math.max(doubt.fromMs(), everywhere ? 0 : earliestMs(doubt));
+    if (!rule.narrowing().narrows(place)) {
+      return arrivalMs;
+    }
+    // A shard that lagged would not have awaited the agent for hours that ended before these reach.
+    for (Fix anchor : everywhere ? List.<Fix>of() : doubt.earlierAnchors()) {
+      AgentSpec agent = mission.rosterHistory(doubt.agent()).loosestSince(anchor.timeMs());
+      arrivalMs =
+          Math.max(
+              arrivalMs,
+              rulebook.reach().earliestMs(agent, anchor, rule, place, doubt.throughMs()));
+    }
+    RangeSet times = rule.possibleTimes(doubt.agent(), place, arrivalMs, doubt.throughMs());
+    boolean highEnough =
+        everywhere
+            || rule.narrowing().isWithinHeightOf(limitsUntil(doubt, doubt.throughMs()), place);
+    return highEnough && !times.isEmpty() ? times.first(0) : Reach.NEVER;
   }
 
   /** Takes the notice of a late piece. Its windows may yet settle before its facts come. */
@@ -279,6 +296,7 @@ final class Doubts {
     long leavesMs = mission.service(since.agent()).leavesMs();
     if (earliestMs != Reach.NEVER
         && (everywhere || rule.concerns(agent))
+        && !rule.possibleTimes(since.agent(), place, since.fromMs(), since.throughMs()).isEmpty()
         && since.fromMs() < leavesMs) {
       long lastMs = rule.lastCloseMs(Math.min(since.throughMs(), leavesMs - 1));
       RangeSet windows = doubted.awaited().recoveredSince(since.agent(), since.fromMs(), rule);

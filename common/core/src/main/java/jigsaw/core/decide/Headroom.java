@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -125,9 +126,10 @@ final class Headroom {
           new PlaceState.Suspect(range.agent(), range.sinceMs()),
           (held, next) -> next.sinceMs() < held.sinceMs() ? next : held);
     }
-    List<PlaceState.Suspect> all = List.copyOf(suspects.values());
     long fromMs = mission.startOf(from);
     long toMs = mission.startOf(to);
+    List<PlaceState.Suspect> all = new ArrayList<>(suspects.values());
+    all.removeIf(suspect -> !findings.mayCount(suspect, fromMs, toMs));
     return findings.state().atRisk(fromMs, toMs, all)
         || findings.state().nearMisses().mayComeClose(fromMs, toMs, all, spells.pieces());
   }

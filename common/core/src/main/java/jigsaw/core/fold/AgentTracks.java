@@ -119,7 +119,7 @@ final class AgentTracks {
     }
     path.bridge(fix, next);
     // Its action, if any, has been counted.
-    Event position = Event.position(0, fix.latE7(), fix.lonE7()).stamped(fix.seq(), fix.timeMs());
+    Event position = fix.asPosition(fix.timeMs());
     for (Track track : tracks) {
       track.fold(DecodedRun.of(agent, position), null, next);
     }

@@ -110,15 +110,17 @@ final class LatePieces {
   /** Tells each place for which a late event is a piece, or nearly one. */
   static void announce(
       Rulebook rulebook, int agent, Event held, long stampMs, Track[] tracks, FoldSink sink) {
-    if (!rulebook.mission().tolerance().isNone()) {
-      factsOf(rulebook, agent, held).stream()
-          .map(
-              fact ->
-                  Doubt.ofLatePiece(
-                      fact.rule(), fact.place(), agent, held.seq(), held.timeMs(), held.timeMs()))
-          .distinct()
-          .forEach(sink::doubt);
-    } else if (!rulebook.mission().service(agent).standDowns().holds(held.timeMs())
+    boolean exact = rulebook.mission().tolerance().isNone();
+    factsOf(rulebook, agent, held).stream()
+        .filter(fact -> fact instanceof Near || !exact)
+        .map(
+            fact ->
+                Doubt.ofLatePiece(
+                    fact.rule(), fact.place(), agent, held.seq(), held.timeMs(), held.timeMs()))
+        .distinct()
+        .forEach(sink::doubt);
+    if (exact
+        && !rulebook.mission().service(agent).standDowns().holds(held.timeMs())
         && held.hasFix()
         && !held.hidesPosition()
         && stampMs > held.timeMs() + 1) {

@@ -13,6 +13,7 @@ import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
+import jigsaw.core.log.Height;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.RangeSet;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * Checks one agent's events against its own limits. What passes here stays within {@link Reach}.
  */
 final class LimitsCheck {
+  /** Above every time. It is added to a stored one if the state of the climb follows. */
+  private static final long HAS_CLIMB = 1L << 56;
+
   private final Rulebook rulebook;
   private final Mission mission;
   private final int agent;
@@ -57,6 +61,10 @@ final class LimitsCheck {
    */
   private long reachedBaseMs;
 
+  /** Heights are passed over until the roster or a rule asks about them. */
+  private final long heightsFromMs;
+
+  private @Nullable ClimbCheck climb;
   private long latestMs;
   private long latestSeq;
   private long offUntilMs;
@@ -91,6 +99,11 @@ final class LimitsCheck {
     this.leavesMs = rosterHistory.service().leavesMs();
     this.standDowns = rosterHistory.service().standDowns();
     this.listener = listener;
+    boolean capped =
+        rosterHistory.latest().maxHeightM() != AgentSpec.ANY_HEIGHT
+            || rosterHistory.service().earlierRows().stream()
+                .anyMatch(row -> row.spec().maxHeightM() != AgentSpec.ANY_HEIGHT);
+    this.heightsFromMs = capped ? 0 : rulebook.heightsFromMs();
     this.speed = new SpeedCheck(rosterHistory, mission.positionErrorM(), bases);
   }
 
@@ -114,6 +127,9 @@ final class LimitsCheck {
       latestSeq = run.get(passed - 1).seq();
       for (int i = 0; i < run.actionCount() && run.action(i).seq() <= latestSeq; i++) {
         checkAction(run.action(i));
+      }
+      for (int i = 0; i < passed && latestMs >= heightsFromMs; i++) {
+        checkHeight(run.get(i), true);
       }
     }
     for (int i = passed; i < run.size(); i++) {
@@ -236,6 +252,9 @@ final class LimitsCheck {
     if (event.type() == EventType.COLLECT) {
       checkCollect(event, spec);
     }
+    if (event.timeMs() >= heightsFromMs) {
+      checkHeight(event, next);
+    }
     if (!event.hasFix()) {
       return;
     }
@@ -280,6 +299,31 @@ final class LimitsCheck {
     } else if (excessM <= 0 && next) {
       reachedBaseMs = base.timeMs();
     }
+  }
+
+  private void checkHeight(EventView event, boolean next) {
+    Height height = event.height();
+    if (height.equals(Height.UNKNOWN)) {
+      return;
+    }
+    if (height.aglM()
+        > rosterHistory.at(event.timeMs()).maxHeightM() + mission.tolerance().heightM()) {
+      report(Limit.MAX_HEIGHT, event, 0);
+    }
+    long tooFarSeq =
+        event.timeMs() < rulebook.heightsFromMs()
+            ? ClimbCheck.NONE_TOO_FAR
+            : climb().check(event, next);
+    if (tooFarSeq != ClimbCheck.NONE_TOO_FAR) {
+      report(Limit.CLIMB, event, tooFarSeq);
+    }
+  }
+
+  private ClimbCheck climb() {
+    if (climb == null) {
+      climb = new ClimbCheck(mission, rosterHistory);
+    }
+    return climb;
   }
 
   private Limits limitsAt(EventView event) {
@@ -386,13 +430,21 @@ final class LimitsCheck {
 
   void write(ByteWriter out) {
     speed.write(out);
-    out.varint(latestMs).varint(latestSeq).varint(offUntilMs).varint(offSeq);
+    out.varint(climb == null ? latestMs : latestMs | HAS_CLIMB);
+    if (climb != null) {
+      climb.write(out);
+    }
+    out.varint(latestSeq).varint(offUntilMs).varint(offSeq);
     out.varint(emitWindow).varint(emitFirstSeq).varint(emitted);
   }
 
   void restore(ByteReader in) {
     speed.restore(in);
     latestMs = in.varint();
+    if ((latestMs & HAS_CLIMB) != 0) {
+      latestMs &= ~HAS_CLIMB;
+      climb().restore(in);
+    }
     latestSeq = in.varint();
     offUntilMs = in.varint();
     offSeq = in.varint();

@@ -50,8 +50,8 @@ final class StrayCheck {
     }
     boolean strays =
         switch (limit) {
-          case AREA, RANGE, SENSOR_RANGE, KIND, OFF, RESUME_RADIUS -> true;
-          case CLOCK, TWO_ACCOUNTS, RETIRED, STOOD_DOWN -> false;
+          case AREA, RANGE, MAX_HEIGHT, SENSOR_RANGE, KIND, OFF, RESUME_RADIUS -> true;
+          case CLOCK, CLIMB, TWO_ACCOUNTS, RETIRED, STOOD_DOWN -> false;
           case MAX_EMIT ->
               rulebook.mission().rosterHistory(agent).at(event.timeMs()).maxEmit() == 0;
           case SPEED -> suspects.size() >= MOST_SUSPECTS || isBeyondReach(event);

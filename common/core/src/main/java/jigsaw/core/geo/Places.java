@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import jigsaw.core.log.EventView;
@@ -75,6 +76,16 @@ public final class Places {
     int fills = shape.fillsBox() ? 1 : 0;
     return DoubleStream.of(
         box.south(), box.north(), box.west(), box.east(), corner.y, corner.x, fills);
+  }
+
+  /** Those that pass the test, in the same array if all do. */
+  public static int[] only(int[] places, IntPredicate test) {
+    for (int first = 0; first < places.length; first++) {
+      if (!test.test(places[first])) {
+        return places.length == 1 ? NONE : Arrays.stream(places).filter(test).toArray();
+      }
+    }
+    return places;
   }
 
   public int count() {

@@ -35,7 +35,10 @@ public record Event(
   public static final long NO_UNTIL = 0;
 
   /** The other fields of a repeated fix. */
-  static final String STILL = "{\"still\":true}";
+  private static final String STILL = "{\"still\":true}";
+
+  /** How they begin if a height follows. */
+  private static final String STILL_AT = "{\"still\":true,\"a";
 
   static final Set<String> BUILT_IN_TYPES = Set.of("position", "collect", "emit", "blind", "off");
 
@@ -69,7 +72,12 @@ public record Event(
 
   @Override
   public boolean isRepeatedFix() {
-    return type == EventType.POSITION && extra.equals(STILL);
+    return type == EventType.POSITION && saysStill(extra);
+  }
+
+  static boolean saysStill(String extra) {
+    return extra.equals(STILL)
+        || (extra.startsWith(STILL_AT) && extra.equals(Height.in(extra).addedTo(STILL)));
   }
 
   @Override
@@ -85,9 +93,12 @@ public record Event(
     if (timeMs >= fromMs) {
       return this;
     }
-    return hasFix() && !hidesPosition()
-        ? position(fromMs, latE7, lonE7).stamped(seq, fromMs)
-        : null;
+    return hasFix() && !hidesPosition() ? asPosition(fromMs) : null;
+  }
+
+  /** The same, which gives no height, at that one. */
+  public Event at(Height height) {
+    return new Event(seq, timeMs, type, latE7, lonE7, value, label, site, height.addedTo(extra));
   }
 
   public Event stamped(long newSeq, long newTimeMs) {

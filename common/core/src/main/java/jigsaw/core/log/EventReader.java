@@ -128,11 +128,9 @@ public final class EventReader {
     return (row.latE7 | row.lonE7) != 0 && count(EventType.BLIND) + count(EventType.OFF) == 0;
   }
 
-  /** As {@link EventView#isRepeatedFix}. Each of the three texts has a byte for its length. */
-  boolean isRepeatedFix() {
-    return row.head == (EventType.POSITION.ordinal() | EventCodec.HAS_TEXT)
-        && position() - row.textStart == 3 + Event.STILL.length()
-        && text(2).equals(Event.STILL);
+  /** Its other fields come last. With none, its last byte is their length, and no JSON ends so. */
+  boolean mayHaveExtra() {
+    return (row.head & EventCodec.HAS_TEXT) * row.bytes[row.position - 1] != 0;
   }
 
   /** 1 if it has that type, and otherwise 0. */
@@ -150,7 +148,10 @@ public final class EventReader {
       texts.skipBlob();
     }
     int length = texts.count();
-    return TextCache.of(row.bytes, texts.position(), length);
+    // Other fields seldom repeat, and would drive the names out of the cache.
+    return index == 2
+        ? new String(row.bytes, texts.position(), length, StandardCharsets.UTF_8)
+        : TextCache.of(row.bytes, texts.position(), length);
   }
 
   int head() {

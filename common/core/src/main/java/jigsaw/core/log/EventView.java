@@ -21,6 +21,19 @@ public interface EventView {
 
   String site();
 
+  /** Its other fields as one JSON object, or empty. */
+  String extra();
+
+  default Height height() {
+    return Height.in(extra());
+  }
+
+  /** A mere position, with this event's number, fix and height. */
+  default Event asPosition(long atMs) {
+    return new Event(
+        seq(), atMs, EventType.POSITION, latE7(), lonE7(), 0, "", "", height().addedTo(""));
+  }
+
   Event toEvent();
 
   default boolean hasFix() {

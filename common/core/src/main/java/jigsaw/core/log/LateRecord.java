@@ -28,6 +28,12 @@ public final class LateRecord {
   static final String FIELD = "record";
 
   private static final String CONCERNS = "concerns";
+  private static final String OTHER_FIELDS = "fields";
+
+  /** What a record states in the places that an event has for it. */
+  private static final List<String> OWN_FIELDS =
+      List.of("t", "type", "lat", "lon", CONCERNS, "still");
+
   private static final JsonFactory JSON = new JsonFactory();
 
   private LateRecord() {}
@@ -37,8 +43,8 @@ public final class LateRecord {
    * other fields if they do not fit, and is null if the rest does not.
    */
   public static @Nullable Event holding(Event held, Event at) {
-    for (String fields : List.of(held.extra(), "")) {
-      String extra = textOf(held, fields);
+    for (String fields : List.of(held.extra(), held.height().addedTo(""))) {
+      String extra = at.height().addedTo(textOf(held, fields));
       Event record =
           new Event(0, at.timeMs(), EventType.OTHER, at.latE7(), at.lonE7(), 0, TYPE, "", extra);
       if (record.defect() == null && heldBy(record) != null) {
@@ -49,9 +55,9 @@ public final class LateRecord {
   }
 
   /**
-   * What a late record holds, under the record's number and without its other fields: a collect, an
-   * emit, a blind, or else a position. An action keeps a trace of a second one, for {@link
-   * Lookalike}. Null for any other event, and for one that cannot be read.
+   * What a late record holds, under the record's number and with its plain fields as text: a
+   * collect, an emit, a blind, or else a position. An action keeps a trace of a second one, for
+   * {@link Lookalike}. Null for any other event, and for one that cannot be read.
    */
   public static @Nullable Event heldBy(Event event) {
     if (!isNamedAsOne(event) || event.value() != 0 || !event.site().isEmpty()) {
@@ -108,7 +114,7 @@ public final class LateRecord {
         out.writeEndArray();
       }
       if (!otherFields.isEmpty()) {
-        out.writeName("fields").writeRawValue(otherFields);
+        out.writeName(OTHER_FIELDS).writeRawValue(otherFields);
       }
       out.writeEndObject().writeEndObject();
     }
@@ -118,6 +124,7 @@ public final class LateRecord {
   /** The record's plain fields as text, and its concerns with spaces between them. */
   private static Map<String, String> fieldsOf(String extra) {
     Map<String, String> fields = new HashMap<>();
+    Map<String, String> others = new HashMap<>();
     try (JsonParser in = JSON.createParser(ObjectReadContext.empty(), extra)) {
       in.nextToken();
       for (String outer = in.nextName(); outer != null; outer = in.nextName()) {
@@ -127,6 +134,10 @@ public final class LateRecord {
         }
         for (String name = in.nextName(); name != null; name = in.nextName()) {
           JsonToken value = in.nextToken();
+          if (value == JsonToken.START_OBJECT && name.equals(OTHER_FIELDS)) {
+            EventFields.addPlainFields(in, others);
+            continue;
+          }
           String text =
               value == JsonToken.START_ARRAY && name.equals(CONCERNS)
                   ? wordsOf(in)
@@ -138,7 +149,14 @@ public final class LateRecord {
         }
       }
     }
+    removeOwn(others);
+    others.forEach(fields::putIfAbsent);
     return fields;
+  }
+
+  private static void removeOwn(Map<String, String> fields) {
+    OWN_FIELDS.forEach(fields::remove);
+    Lookalike.FIELDS.forEach(fields::remove);
   }
 
   static String wordsOf(JsonParser in) {
@@ -194,7 +212,17 @@ public final class LateRecord {
             yield Event.position(timeMs, lat, lon);
           }
         };
-    return event.stamped(seq, timeMs);
+    removeOwn(fields);
+    return new Event(
+        seq,
+        timeMs,
+        event.type(),
+        lat,
+        lon,
+        event.value(),
+        event.label(),
+        event.site(),
+        EventFields.extraOf(fields));
   }
 
   private static String required(Map<String, String> fields, String name) {

@@ -1,8 +1,10 @@
 package jigsaw.core.log;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * Room for one event at a time. It keeps what the rules and the limits read, so no extra fields,
- * and texts only for a collect or a blind.
+ * Room for one event at a time. It keeps what the rules and the limits read, so a label and a site
+ * only for a collect or a blind.
  */
 public final class MutableEvent implements EventView {
   private static final int COLLECT = EventType.COLLECT.ordinal();
@@ -17,9 +19,16 @@ public final class MutableEvent implements EventView {
   /** An ordinal, since storing a reference makes work for the collector. */
   private int type;
 
-  private boolean repeatedFix;
   private String label = "";
   private String site = "";
+
+  /** Whether {@link #extra} is this event's. Most have none, and then store no reference. */
+  private boolean hasExtra;
+
+  private String extra = "";
+
+  /** Read from the other fields when it is first asked for. */
+  private @Nullable Height height;
 
   /** Whether it has never been set. */
   public boolean isEmpty() {
@@ -33,20 +42,29 @@ public final class MutableEvent implements EventView {
 
   public MutableEvent set(EventView event) {
     set(event.seq(), event.timeMs(), event.type(), event.latE7(), event.lonE7(), event.value());
-    repeatedFix = event.isRepeatedFix();
     if (hasTexts()) {
       label = event.label();
       site = event.site();
+    }
+    hasExtra = !event.extra().isEmpty();
+    if (hasExtra) {
+      extra = event.extra();
+      height = null;
     }
     return this;
   }
 
   void set(EventReader event) {
     set(event.seq(), event.timeMs(), event.type(), event.latE7(), event.lonE7(), event.value());
-    repeatedFix = event.isRepeatedFix();
+
     if (hasTexts()) {
       label = event.text(0);
       site = event.text(1);
+    }
+    hasExtra = event.mayHaveExtra();
+    if (hasExtra) {
+      extra = event.text(2);
+      height = null;
     }
   }
 
@@ -105,11 +123,27 @@ public final class MutableEvent implements EventView {
 
   @Override
   public boolean isRepeatedFix() {
-    return repeatedFix;
+    return hasExtra && type() == EventType.POSITION && Event.saysStill(extra);
   }
 
   @Override
   public Event toEvent() {
-    return new Event(seq, timeMs, type(), latE7, lonE7, value, label(), site(), "");
+    return new Event(seq, timeMs, type(), latE7, lonE7, value, label(), site(), extra());
+  }
+
+  @Override
+  public String extra() {
+    return hasExtra ? extra : "";
+  }
+
+  @Override
+  public Height height() {
+    if (!hasExtra) {
+      return Height.UNKNOWN;
+    }
+    if (height == null) {
+      height = Height.in(extra);
+    }
+    return height;
   }
 }

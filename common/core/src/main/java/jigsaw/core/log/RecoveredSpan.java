@@ -43,7 +43,7 @@ public record RecoveredSpan(long fromMs, long untilMs, Concerns concerns) {
         0,
         TYPE,
         "",
-        text.toString());
+        other.height().addedTo(text.toString()));
   }
 
   /**

@@ -245,6 +245,10 @@ final class GuestCopies {
   }
 
   private static AgentSpec wider(AgentSpec one, AgentSpec other) {
+    if (!one.squad().equals(other.squad())) {
+      // A permit for a squad must follow the agent's move from the moment that it may be made.
+      return wider(one.withGroups(other.squad(), one.region()), other);
+    }
     if (Intent.covers(one, other)) {
       return one;
     }

@@ -93,8 +93,20 @@ public record Intent(String id, long fromMs, Mission items) {
             .reduce(Mission.NO_END, Math::min);
     return Stream.concat(was.service().earlierRows().stream(), is.service().earlierRows().stream())
         .mapToLong(ServicePeriod.Row::untilMs)
-        .filter(fromMs -> !covers(was.at(fromMs), is.at(fromMs)))
+        .filter(
+            fromMs ->
+                !covers(was.at(fromMs), is.at(fromMs))
+                    || changesPermits(after, was.at(fromMs), is.at(fromMs)))
         .reduce(resumedMs, Math::min);
+  }
+
+  /** Whether it moves out of, or into, a squad that a permit names. */
+  private static boolean changesPermits(Mission mission, AgentSpec was, AgentSpec is) {
+    return !was.squad().equals(is.squad())
+        && mission.rules().stream()
+            .flatMap(rule -> rule.places().stream())
+            .flatMap(place -> place.terms().permits().stream())
+            .anyMatch(permit -> permit.covers(was) != permit.covers(is));
   }
 
   /** Plans come after all else in a rule's list, so a later version may give them other indexes. */

@@ -128,14 +128,17 @@ public final class BorderNames {
 
   private static long nameOf(long rule, PlaceSpec place) {
     return switch (place) {
-      case PlaceSpec(String name, var shape, long limit, Span _, String _) ->
-          hashOf(
-              new ByteWriter()
-                  .u8('p')
-                  .int64(rule)
-                  .text(name)
-                  .varint(limit)
-                  .blob(new WKBWriter().write(shape)));
+      case PlaceSpec(String name, var shape, long limit, Span _, String _, var terms) -> {
+        ByteWriter all =
+            new ByteWriter()
+                .u8('p')
+                .int64(rule)
+                .text(name)
+                .varint(limit)
+                .blob(new WKBWriter().write(shape));
+        terms.write(all);
+        yield hashOf(all);
+      }
     };
   }
 

@@ -14,6 +14,14 @@ public record Hindsight(Mission mission, IntToLongFunction sealedSeqs, int heede
   /** In place of a version of the mission, for what holds under any. */
   public static final int ANY_VERSION = Integer.MAX_VALUE;
 
+  /** The same, for a fact whose encoding has no room for a version, since none could matter. */
+  public static final int NOT_STATED = ANY_VERSION - 1;
+
+  /** The version that a fact says after {@link Fact#under}, if it said the first before. */
+  public static int restated(int changeNumber, int next) {
+    return changeNumber == NOT_STATED ? NOT_STATED : next;
+  }
+
   /** The time from which the mission reads events differently from that version of it. */
   public long outdatedFromMs(int changeNumber) {
     return mission.history().agreesWithUntilMs(changeNumber);

@@ -7,13 +7,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import jigsaw.core.filter.Airspace;
 import jigsaw.core.filter.Filter;
+import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.DurationText;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A rule's account of its own verdicts, from the stored events. As it stands it suits any rule
@@ -27,7 +30,11 @@ public class Explanation {
   protected final Tolerance tolerance;
 
   /** An event that the filter takes, and by how much the log keeps it from counting at a place. */
-  protected record NearPiece(int agent, long timeMs, double outsideM) {}
+  protected record NearPiece(int agent, Event event, double outsideM) {
+    public long timeMs() {
+      return event.timeMs();
+    }
+  }
 
   public Explanation(Rule rule) {
     this.rule = rule;
@@ -55,9 +62,63 @@ public class Explanation {
         namedPieces(unknown, rule.lookbackMs(), lookup).stream()
             .filter(piece -> piece.outsideM <= tolerance.outerFixM())
             .toList();
+    return byTerms(pieces, unknown.place())
+        .or(
+            () ->
+                pieces.stream()
+                    .max(Comparator.comparingDouble(NearPiece::outsideM))
+                    .map(
+                        furthest ->
+                            furthest.outsideM > 0 ? byDistance(furthest, "") : bySpan(pieces)));
+  }
+
+  /**
+   * A piece lies within the place's outline, and something else keeps the log from showing that it
+   * counts.
+   */
+  protected final Optional<Measure> byTerms(List<NearPiece> pieces, int place) {
+    Airspace airspace = rule.narrowing().airspace(place);
     return pieces.stream()
-        .max(Comparator.comparingDouble(NearPiece::outsideM))
-        .map(furthest -> furthest.outsideM > 0 ? byDistance(furthest, "") : bySpan(pieces));
+        .filter(
+            piece ->
+                piece.outsideM == 0
+                    && Arrays.stream(rule.filter().placesOf(piece.agent, piece.event))
+                        .noneMatch(each -> each == place))
+        .filter(
+            piece ->
+                Arrays.stream(rule.filter().placesBeside(piece.agent, piece.event, Places.NONE))
+                    .anyMatch(each -> each == place))
+        .min(
+            Comparator.comparingDouble(
+                piece -> airspace == null ? 0 : airspace.outsideM(piece.event.height())))
+        .map(piece -> byTerms(piece, place, airspace));
+  }
+
+  private Measure byTerms(NearPiece piece, int place, @Nullable Airspace airspace) {
+    String agent = nameOf(piece.agent);
+    double offM = airspace == null ? 0 : airspace.outsideM(piece.event.height());
+    if (offM > 0) {
+      return Measure.of(
+          offM,
+          tolerance.heightM(),
+          "%s was %,.1f m above or below the layer; a height may be %,.1f m off",
+          agent,
+          offM,
+          tolerance.heightM());
+    }
+    return rule.narrowing().counts(piece.agent, place, piece.timeMs(), piece.timeMs(), 0)
+        ? Measure.of(
+            0,
+            0,
+            "event %d of %s lacks a height or a field that the rule asks about",
+            piece.event.seq(),
+            agent)
+        : Measure.of(
+            0,
+            (double) tolerance.clockMs() / 1000,
+            "%s acted just inside a permit or outside the hours; its clock may be %s off",
+            agent,
+            DurationText.of(tolerance.clockMs()));
   }
 
   /** The pieces among the events that are named as too close, from so long before the window. */
@@ -81,7 +142,7 @@ public class Explanation {
       for (Event event : events) {
         double outsideM = rule.filter().outsideM(gap.agent(), event, unknown.place());
         if (outsideM < Filter.NO_PIECE) {
-          pieces.add(new NearPiece(gap.agent(), event.timeMs(), outsideM));
+          pieces.add(new NearPiece(gap.agent(), event, outsideM));
         }
       }
     }

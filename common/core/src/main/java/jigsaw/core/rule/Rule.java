@@ -4,9 +4,11 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.filter.Filter;
+import jigsaw.core.filter.Narrowing;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -28,6 +30,7 @@ public final class Rule {
   private final int[] addedPlaces;
   private final long withinMs;
   private final long[] sinceMsAfterChangeNumber;
+  private final Narrowing narrowing;
   private final Filter filter;
   private final Summary summary;
 
@@ -58,7 +61,8 @@ public final class Rule {
             Math.min(sinceMsAfterChangeNumber[before], span.fromMs() - lookbackMs());
       }
     }
-    this.filter = type.filter(mission, index, places);
+    this.narrowing = new Narrowing(mission, spec);
+    this.filter = narrowing.appliedTo(type.filter(mission, index, places));
     this.most =
         spec.places().stream().mapToLong(place -> type.bound(spec, place.limit()).most()).toArray();
     this.summary = type.summary(this);
@@ -66,6 +70,33 @@ public final class Rule {
 
   public Filter filter() {
     return filter;
+  }
+
+  public Narrowing narrowing() {
+    return narrowing;
+  }
+
+  /**
+   * Whether a piece may count at the place though the log does not prove it. Without a tolerance,
+   * that takes an event which lacks something that the rule asks about.
+   */
+  public boolean hasUncertainPieces(int place) {
+    return !mission.tolerance().isNone() || narrowing.airspace(place) != null;
+  }
+
+  /**
+   * What a fact for the place must say of the version by which it was made: its number if the
+   * roster has a say in what counts there, and otherwise {@link Hindsight#NOT_STATED}.
+   */
+  public int changeNumberFor(int place) {
+    return narrowing.narrows(place) ? mission.changeNumber() : Hindsight.NOT_STATED;
+  }
+
+  /**
+   * The stamps in that span at which a piece that the agent has not shown could count at the place.
+   */
+  public RangeSet possibleTimes(int agent, int place, long fromMs, long throughMs) {
+    return narrowing.countedTimes(agent, place, fromMs, throughMs, filter.stampErrorMs());
   }
 
   public Summary summary() {

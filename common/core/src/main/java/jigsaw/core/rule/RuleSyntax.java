@@ -2,6 +2,7 @@ package jigsaw.core.rule;
 
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.core.spec.Settings;
 
 /**
  * The keys and places that a type of rule takes in the mission file.
@@ -18,6 +19,7 @@ public record RuleSyntax(
 
   public List<String> keys() {
     List<String> keys = new ArrayList<>(List.of("name", "type", "places", "scope"));
+    keys.addAll(List.of(Settings.AGENTS, Settings.HEIGHTS, Settings.DURING));
     settings.forEach(setting -> keys.add(setting.key()));
     if (hasLimit()) {
       keys.add(limitKey);

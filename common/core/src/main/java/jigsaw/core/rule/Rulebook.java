@@ -31,6 +31,7 @@ public final class Rulebook implements Fact.Reader {
   private final List<Rule> rules;
   private final long recentMs;
   private final long presenceRules;
+  private final long heightsFromMs;
 
   /** Made when first needed, which only a shard of a regional cluster does. */
   private volatile @Nullable BorderNames borderNames;
@@ -47,6 +48,12 @@ public final class Rulebook implements Fact.Reader {
             .filter(rule -> rule.filter().reads().position())
             .mapToLong(rule -> 1L << rule.index())
             .reduce(0, (mask, bit) -> mask | bit);
+    this.heightsFromMs =
+        rules.stream()
+            .flatMapToLong(
+                rule ->
+                    rule.narrowing().layeredPlaces().mapToLong(place -> rule.span(place).fromMs()))
+            .reduce(Mission.NO_END, Math::min);
     this.recentMs =
         2 * mission.windowMs()
             + mission.rules().stream()
@@ -85,6 +92,11 @@ public final class Rulebook implements Fact.Reader {
   /** The rules that read positions, as a hint's mask names them. A marker proves a stay. */
   public long presenceRules() {
     return presenceRules;
+  }
+
+  /** Since when a place has applied only at some heights, or {@link Mission#NO_END}. */
+  public long heightsFromMs() {
+    return heightsFromMs;
   }
 
   public List<Rule> rules() {
@@ -134,8 +146,9 @@ public final class Rulebook implements Fact.Reader {
   @Override
   public Near readNear(int rule, int place, Columns columns, ByteReader in) {
     requirePlace(rule, place);
-    // Without a tolerance, only the stay that a late fix may have begun is uncertain.
-    if (mission.tolerance().isNone() && !rules.get(rule).filter().reads().position()) {
+    // The stay that a late fix may have begun is uncertain under any rule.
+    if (!rules.get(rule).hasUncertainPieces(place)
+        && !rules.get(rule).filter().reads().position()) {
       throw new MalformedException("the mission has no tolerance");
     }
     return new Near(rules.get(rule).summary().readNearFact(place, columns, in));

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param area an index into the mission's areas, or {@link #NO_AREA}
  * @param key its Ed25519 public key in base64, or empty if it has none yet
  * @param tether its range, or null if it has none
+ * @param maxHeightM how far above the ground it can be, or {@link #ANY_HEIGHT}
  */
 public record AgentSpec(
     String name,
@@ -23,11 +24,14 @@ public record AgentSpec(
     long maxEmit,
     int area,
     String key,
-    @Nullable Tether tether) {
+    @Nullable Tether tether,
+    List<String> tags,
+    double maxHeightM) {
+  public static final double ANY_HEIGHT = Double.POSITIVE_INFINITY;
   public static final long UNLIMITED = Long.MAX_VALUE;
   public static final int NO_AREA = -1;
 
-  /** A row with no range. */
+  /** A row with no range, tags or greatest height. */
   public AgentSpec(
       String name,
       String squad,
@@ -40,6 +44,35 @@ public record AgentSpec(
       int area,
       String key) {
     this(name, squad, region, start, maxSpeedMps, kinds, sensorRangeM, maxEmit, area, key, null);
+  }
+
+  /** A row with no tags or greatest height. */
+  public AgentSpec(
+      String name,
+      String squad,
+      String region,
+      @Nullable Fix start,
+      double maxSpeedMps,
+      List<String> kinds,
+      double sensorRangeM,
+      long maxEmit,
+      int area,
+      String key,
+      @Nullable Tether tether) {
+    this(
+        name,
+        squad,
+        region,
+        start,
+        maxSpeedMps,
+        kinds,
+        sensorRangeM,
+        maxEmit,
+        area,
+        key,
+        tether,
+        List.of(),
+        ANY_HEIGHT);
   }
 
   /** Whether an area or a range keeps it from some places, however long it is unheard. */
@@ -59,7 +92,9 @@ public record AgentSpec(
         maxEmit,
         area,
         key,
-        newTether);
+        newTether,
+        tags,
+        maxHeightM);
   }
 
   public AgentSpec withStart(@Nullable Fix newStart) {
@@ -74,7 +109,9 @@ public record AgentSpec(
         maxEmit,
         area,
         key,
-        tether);
+        tether,
+        tags,
+        maxHeightM);
   }
 
   public AgentSpec withArea(int newArea) {
@@ -89,7 +126,9 @@ public record AgentSpec(
         maxEmit,
         newArea,
         key,
-        tether);
+        tether,
+        tags,
+        maxHeightM);
   }
 
   public AgentSpec withGroups(String newSquad, String newRegion) {
@@ -104,7 +143,9 @@ public record AgentSpec(
         maxEmit,
         area,
         key,
-        tether);
+        tether,
+        tags,
+        maxHeightM);
   }
 
   /** This row with the other's spelling of each name that differs only in its Unicode form. */
@@ -120,7 +161,9 @@ public record AgentSpec(
         maxEmit,
         area,
         key,
-        tether);
+        tether,
+        tags,
+        maxHeightM);
   }
 
   /** This row, as if the agent carried these kinds and could emit without limit. */
@@ -136,7 +179,9 @@ public record AgentSpec(
         UNLIMITED,
         area,
         key,
-        tether);
+        tether,
+        tags,
+        maxHeightM);
   }
 
   public AgentSpec withKey(String newKey) {
@@ -151,6 +196,51 @@ public record AgentSpec(
         maxEmit,
         area,
         newKey,
-        tether);
+        tether,
+        tags,
+        maxHeightM);
+  }
+
+  public AgentSpec withTags(List<String> newTags) {
+    return new AgentSpec(
+        name,
+        squad,
+        region,
+        start,
+        maxSpeedMps,
+        kinds,
+        sensorRangeM,
+        maxEmit,
+        area,
+        key,
+        tether,
+        newTags,
+        maxHeightM);
+  }
+
+  public AgentSpec withMaxHeight(double metres) {
+    return new AgentSpec(
+        name,
+        squad,
+        region,
+        start,
+        maxSpeedMps,
+        kinds,
+        sensorRangeM,
+        maxEmit,
+        area,
+        key,
+        tether,
+        tags,
+        metres);
+  }
+
+  public boolean hasAnyOf(List<String> wanted) {
+    for (String tag : tags) {
+      if (Unicode.contains(wanted, tag)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -33,7 +33,7 @@ final class KnownShapes {
     for (Where where : named(place.name()).reversed()) {
       if (placesOf(where.rule).get(where.place).shape().equalsExact(place.shape())) {
         out.text(place.name()).blob(new byte[0]).varint(where.rule).varint(where.place);
-        place.span().write(out.varint(place.limit()));
+        MissionCodec.writeAfterShape(place, out);
         return;
       }
     }
@@ -52,11 +52,10 @@ final class KnownShapes {
   private PlaceSpec readPlace(String name, ByteReader in) {
     byte[] shape = in.blob();
     if (shape.length > 0) {
-      return MissionCodec.readPlace(name, shape, in);
+      return MissionCodec.readPlace(name, MissionCodec.shapeOf(name, shape), in);
     }
     List<PlaceSpec> places = placesOf(in.index(known.rules().size()));
-    return new PlaceSpec(
-        name, places.get(in.index(places.size())).shape(), in.varint(), Span.read(in));
+    return MissionCodec.readPlace(name, places.get(in.index(places.size())).shape(), in);
   }
 
   private List<Where> named(String name) {

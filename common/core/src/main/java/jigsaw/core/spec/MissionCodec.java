@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKBReader;
 import org.locationtech.jts.io.WKBWriter;
@@ -28,6 +29,12 @@ public final class MissionCodec {
   // The flags of a service.
   private static final int LOST = 1;
   private static final int STOOD_DOWN = 2;
+
+  /** The same for its tags and its height, which come before that. */
+  private static final int HAS_TAGS = -3;
+
+  /** Stands where a place's span would, and puts its terms first. */
+  private static final int HAS_TERMS = 2;
 
   private MissionCodec() {}
 
@@ -50,8 +57,10 @@ public final class MissionCodec {
                 writeService(entry.getValue(), ServicePeriod.WHOLE, to.varint(entry.getKey())));
     Tolerance tolerance = mission.tolerance();
     Map<Integer, Revocation> revocations = mission.history().revocations();
+    boolean height = !tolerance.isNone() && tolerance.heightM() != Tolerance.DEFAULT.heightM();
     boolean homes =
-        !mission.homes().equals(Homes.NONE)
+        height
+            || !mission.homes().equals(Homes.NONE)
             || mission.rules().stream()
                 .flatMap(rule -> rule.places().stream())
                 .anyMatch(place -> !place.region().isEmpty());
@@ -78,6 +87,9 @@ public final class MissionCodec {
     if (homes) {
       mission.rules().forEach(rule -> rule.places().forEach(place -> out.text(place.region())));
       mission.homes().write(out);
+    }
+    if (height) {
+      out.float64(tolerance.heightM());
     }
     return out.toBytes();
   }
@@ -117,7 +129,14 @@ public final class MissionCodec {
     mission = withTail(mission, in, rule -> rule.withDefaultLimit(in.signed()));
     mission = withTail(mission, in, rule -> rule.withSettings(rule.settings().withOwn(in)));
     mission = withTail(mission, in, rule -> rule.withEachPlace(place -> place.inRegion(in.text())));
-    return in.remaining() == 0 ? mission : mission.withHomes(Homes.read(in));
+    mission = in.remaining() == 0 ? mission : mission.withHomes(Homes.read(in));
+    try {
+      return in.remaining() == 0
+          ? mission
+          : mission.withTolerance(mission.tolerance().withHeight(in.float64()));
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException(String.valueOf(e.getMessage()));
+    }
   }
 
   /** Reads something more for each rule, unless the bytes end here. */
@@ -196,6 +215,11 @@ public final class MissionCodec {
         .list(agent.kinds(), (kind, to) -> to.text(kind))
         .float64(agent.sensorRangeM())
         .varint(agent.maxEmit());
+    if (!agent.tags().isEmpty() || agent.maxHeightM() != AgentSpec.ANY_HEIGHT) {
+      out.signed(HAS_TAGS)
+          .list(agent.tags(), (tag, to) -> to.text(tag))
+          .float64(agent.maxHeightM());
+    }
     if (agent.tether() != null) {
       agent.tether().write(out.signed(HAS_TETHER));
     }
@@ -216,6 +240,10 @@ public final class MissionCodec {
             AgentSpec.NO_AREA,
             "");
     int area = (int) in.signed();
+    if (area == HAS_TAGS) {
+      unbounded = unbounded.withTags(in.list(ByteReader::text)).withMaxHeight(in.float64());
+      area = (int) in.signed();
+    }
     AgentSpec bounded =
         area == HAS_TETHER
             ? unbounded.withTether(Tether.read(in)).withArea((int) in.signed())
@@ -224,18 +252,35 @@ public final class MissionCodec {
   }
 
   static void writePlace(PlaceSpec place, ByteWriter out) {
-    out.text(place.name()).blob(new WKBWriter().write(place.shape())).varint(place.limit());
+    out.text(place.name()).blob(new WKBWriter().write(place.shape()));
+    writeAfterShape(place, out);
+  }
+
+  static void writeAfterShape(PlaceSpec place, ByteWriter out) {
+    out.varint(place.limit());
+    if (!place.terms().equals(PlaceTerms.NONE)) {
+      place.terms().write(out.u8(HAS_TERMS));
+    }
     place.span().write(out);
   }
 
   static PlaceSpec readPlace(ByteReader in) {
-    return readPlace(in.text(), in.blob(), in);
+    String name = in.text();
+    return readPlace(name, shapeOf(name, in.blob()), in);
   }
 
   /** Reads what follows the name and the shape. */
-  static PlaceSpec readPlace(String name, byte[] shape, ByteReader in) {
+  static PlaceSpec readPlace(String name, Geometry shape, ByteReader in) {
+    PlaceSpec place = new PlaceSpec(name, shape, in.varint());
+    int next = in.u8();
+    return next == HAS_TERMS
+        ? place.withTerms(PlaceTerms.read(in)).during(Span.read(in.u8(), in))
+        : place.during(Span.read(next, in));
+  }
+
+  static Geometry shapeOf(String name, byte[] shape) {
     try {
-      return new PlaceSpec(name, new WKBReader().read(shape), in.varint(), Span.read(in));
+      return new WKBReader().read(shape);
     } catch (ParseException e) {
       throw new MalformedException("the shape of " + name + ": " + e.getMessage());
     }

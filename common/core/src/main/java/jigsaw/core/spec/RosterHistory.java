@@ -115,7 +115,9 @@ public record RosterHistory(AgentSpec latest, ServicePeriod service) {
         Math.max(one.maxEmit(), other.maxEmit()),
         one.area() == other.area() ? one.area() : AgentSpec.NO_AREA,
         one.key(),
-        looser(one.tether(), other.tether()));
+        looser(one.tether(), other.tether()),
+        Stream.concat(one.tags().stream(), other.tags().stream()).distinct().toList(),
+        Math.max(one.maxHeightM(), other.maxHeightM()));
   }
 
   private static @Nullable Tether looser(@Nullable Tether one, @Nullable Tether other) {

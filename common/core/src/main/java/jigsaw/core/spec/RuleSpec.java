@@ -1,6 +1,7 @@
 package jigsaw.core.spec;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 
 /**
@@ -46,7 +47,47 @@ public record RuleSpec(
 
   /** The data kinds that it is about, if any. */
   public List<String> kinds() {
-    return settings.kinds();
+    return settings.names(Settings.KINDS);
+  }
+
+  /** An agent counts only if it has one of these tags, unless there are none. */
+  public List<String> tags() {
+    return settings.names(Settings.AGENTS);
+  }
+
+  /** The layers of one of its places: the place's own, or else the rule's. None bounds nothing. */
+  public List<PlaceTerms.Layer> layersOf(PlaceSpec place) {
+    List<PlaceTerms.Layer> own = place.terms().layers();
+    return own.isEmpty()
+            && settings.values().get(Settings.HEIGHTS)
+                instanceof SettingValue.Heights(HeightBand band)
+        ? List.of(new PlaceTerms.Layer(band, null))
+        : own;
+  }
+
+  /** The same for its hours. */
+  public Hours hoursOf(PlaceSpec place) {
+    return Objects.requireNonNullElse(
+        place.terms().hours(),
+        settings.values().get(Settings.DURING) instanceof SettingValue.During(Hours hours)
+            ? hours
+            : Hours.ALWAYS);
+  }
+
+  /** The names of the place's permits whose times overlap those, or their lookback. */
+  public List<String> permitsBearingOn(int place, long fromMs, long toMs) {
+    List<Permit> permits = places.get(place).terms().permits();
+    return permits.isEmpty()
+        ? List.of()
+        : permits.stream()
+            .filter(permit -> permit.overlaps(fromMs - withinMs(), toMs))
+            .map(Permit::name)
+            .distinct()
+            .toList();
+  }
+
+  public RuleSpec with(String key, SettingValue value) {
+    return withSettings(settings.with(key, value));
   }
 
   public RuleSpec withSettings(Settings newSettings) {

@@ -21,6 +21,8 @@ public sealed interface SettingValue {
       case Length.FORM -> new Length(in.varint());
       case Whole.FORM -> new Whole(in.varint());
       case Kinds.FORM -> new Kinds(in.list(ByteReader::text));
+      case Heights.FORM -> new Heights(HeightBand.read(in));
+      case During.FORM -> new During(Hours.read(in));
       default -> throw new MalformedException("a rule's setting has the unknown form " + form);
     };
   }
@@ -55,7 +57,7 @@ public sealed interface SettingValue {
     }
   }
 
-  /** Data kinds, as in the roster. Neither their order nor their Unicode form has a meaning. */
+  /** Kinds or tags, as in the roster. Neither their order nor their Unicode form has a meaning. */
   record Kinds(List<String> names) implements SettingValue {
     private static final int FORM = 2;
 
@@ -67,6 +69,36 @@ public sealed interface SettingValue {
     @Override
     public void write(ByteWriter out) {
       out.u8(FORM).list(names, (name, to) -> to.text(name));
+    }
+  }
+
+  /** The heights at which a rule applies. */
+  record Heights(HeightBand band) implements SettingValue {
+    private static final int FORM = 3;
+
+    @Override
+    public String inWords() {
+      return band.inWords();
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      band.write(out.u8(FORM));
+    }
+  }
+
+  /** The times at which a rule applies. */
+  record During(Hours hours) implements SettingValue {
+    private static final int FORM = 4;
+
+    @Override
+    public String inWords() {
+      return hours.inWords();
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      hours.write(out.u8(FORM));
     }
   }
 }

@@ -20,6 +20,12 @@ public record Settings(Map<String, SettingValue> values) {
   /** The data kinds that the rule is about. */
   public static final String KINDS = "kinds";
 
+  /** The tags of the agents that count. Any rule may have this and the next two. */
+  public static final String AGENTS = "agents";
+
+  public static final String HEIGHTS = "heights";
+  public static final String DURING = "during";
+
   public static final Settings NONE = new Settings(Map.of());
 
   public Settings {
@@ -42,8 +48,9 @@ public record Settings(Map<String, SettingValue> values) {
     return values.get(WITHIN) instanceof SettingValue.Length(long ms) ? ms : 0;
   }
 
-  List<String> kinds() {
-    return values.get(KINDS) instanceof SettingValue.Kinds(List<String> names) ? names : List.of();
+  /** The kinds or tags that the key lists, if any. */
+  public List<String> names(String key) {
+    return values.get(key) instanceof SettingValue.Kinds(List<String> names) ? names : List.of();
   }
 
   /** All but the two common ones, which have had places of their own in every stored mission. */

@@ -27,7 +27,8 @@ public record Span(int changeNumber, long fromMs, long toMs) {
     }
   }
 
-  static Span read(ByteReader in) {
-    return in.bool() ? new Span(in.index(), in.varint(), in.varint()) : ALWAYS;
+  /** Reads what follows its first byte. */
+  static Span read(int first, ByteReader in) {
+    return first != 0 ? new Span(in.index(), in.varint(), in.varint()) : ALWAYS;
   }
 }

@@ -6,8 +6,11 @@ package jigsaw.core.spec;
  * @param clockMs an event happened within this of its stamp
  * @param fixM the agent was within this of each fix
  * @param silenceMs an agent that gives no fix for longer has none, from its last to its next
+ * @param heightM the agent was within this of each height that it gave
  */
-public record Tolerance(long clockMs, double fixM, long silenceMs) {
+public record Tolerance(long clockMs, double fixM, long silenceMs, double heightM) {
+  private static final double DEFAULT_HEIGHT_M = 5;
+
   /** The log is judged exactly as recorded: an agent stays at a fix until its next event. */
   public static final Tolerance NONE = new Tolerance(0, 0, 0);
 
@@ -18,9 +21,10 @@ public record Tolerance(long clockMs, double fixM, long silenceMs) {
   public static final long MAX_SILENCE_MS = 3_600_000;
 
   public Tolerance {
-    boolean none = clockMs == 0 && fixM == 0 && silenceMs == 0;
+    boolean none = clockMs == 0 && fixM == 0 && silenceMs == 0 && heightM == 0;
     boolean bounded =
-        (clockMs >= 0 && clockMs <= MAX_CLOCK_MS)
+        (heightM >= 0 && heightM <= MAX_FIX_M)
+            && (clockMs >= 0 && clockMs <= MAX_CLOCK_MS)
             && (fixM >= 0 && fixM <= MAX_FIX_M)
             && (silenceMs > 0 && silenceMs <= MAX_SILENCE_MS);
     if (!none && !bounded) {
@@ -28,6 +32,15 @@ public record Tolerance(long clockMs, double fixM, long silenceMs) {
           "a tolerance of %d ms, %s m and %d ms is out of range"
               .formatted(clockMs, fixM, silenceMs));
     }
+  }
+
+  /** With the usual error of a height, unless it is none. */
+  public Tolerance(long clockMs, double fixM, long silenceMs) {
+    this(clockMs, fixM, silenceMs, silenceMs == 0 ? 0 : DEFAULT_HEIGHT_M);
+  }
+
+  public Tolerance withHeight(double newHeightM) {
+    return new Tolerance(clockMs, fixM, silenceMs, newHeightM);
   }
 
   /** The clock error, rounded up to whole seconds. */

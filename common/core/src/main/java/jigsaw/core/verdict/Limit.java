@@ -16,5 +16,8 @@ public enum Limit {
   /** It acted while it was stood down. */
   STOOD_DOWN,
   /** It cannot have been within the radius in which it was said to resume. */
-  RESUME_RADIUS
+  RESUME_RADIUS,
+  MAX_HEIGHT,
+  /** It rose or sank faster than its top speed. */
+  CLIMB
 }

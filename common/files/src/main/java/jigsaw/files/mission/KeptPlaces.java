@@ -57,7 +57,9 @@ public record KeptPlaces(Mission rest, JsonNode kept) {
     TreeMap<Integer, OptionalLong> same = new TreeMap<>();
     for (PlaceSpec place : stated) {
       Integer number = numbers.get(place.name());
-      if (number != null && held.get(number).shape().equalsExact(place.shape())) {
+      if (number != null
+          && held.get(number).shape().equalsExact(place.shape())
+          && held.get(number).terms().equals(place.terms())) {
         boolean keepsLimit = held.get(number).limit() == place.limit();
         same.put(number, keepsLimit ? OptionalLong.empty() : OptionalLong.of(place.limit()));
       } else {

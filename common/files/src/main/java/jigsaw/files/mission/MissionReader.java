@@ -2,6 +2,7 @@ package jigsaw.files.mission;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,8 @@ import jigsaw.core.rule.RuleType;
 import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.rule.Setting;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.HeightBand;
+import jigsaw.core.spec.Hours;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
@@ -23,6 +26,8 @@ import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.spec.Unicode;
+import jigsaw.files.places.HeightsJson;
+import jigsaw.files.places.HoursJson;
 import jigsaw.files.places.PlaceChoices;
 import jigsaw.files.places.PlacesReader;
 import jigsaw.files.text.Durations;
@@ -55,11 +60,13 @@ final class MissionReader {
           ToleranceYaml.KEY,
           "roster",
           "areas",
+          PermitsFile.KEY,
           "rules");
 
   private final FileProblems findings;
   private final YamlSection top;
   private final Map<String, YamlSection> ruleOfKind = new LinkedHashMap<>();
+  private final Map<String, YamlSection> ruleOfTag = new LinkedHashMap<>();
   private final Set<String> ruleNames = new HashSet<>();
   private final PlacesReader places;
 
@@ -117,13 +124,26 @@ final class MissionReader {
           new RosterReader(rosterFile, findings, startsMs, areasSound ? areas : null);
       agents = roster.read();
       stored = roster::isStored;
-      matchKinds(roster);
+      match("kind", Settings.KINDS, ruleOfKind, roster.lineOfKind(), rosterFile);
+      match("tag", Settings.AGENTS, ruleOfTag, roster.lineOfTag(), rosterFile);
       roster.requireRanges(ruleOfKind.keySet());
       places.refuseSwapped(agents);
     }
+    Path permitsFile = top.file(PermitsFile.KEY);
+    findings.throwIfAny();
+    List<RuleSpec> permitting =
+        permitsFile == null ? rules : PermitsFile.read(permitsFile, rules, agents, findings);
     findings.throwIfAny();
     return new Mission(
-            name, version, startsMs, endsMs, windowMs, errorM, agents, areas, List.copyOf(rules))
+            name,
+            version,
+            startsMs,
+            endsMs,
+            windowMs,
+            errorM,
+            agents,
+            areas,
+            List.copyOf(permitting))
         .withTolerance(tolerance)
         .withStored(stored);
   }
@@ -143,7 +163,7 @@ final class MissionReader {
     boolean typed = RULE_TYPES.contains(syntax);
     if (typed) {
       rule.allowOnly(
-          Stream.concat(syntax.keys().stream(), PlaceChoices.KEYS.stream()).toList(),
+          Stream.concat(syntax.keys().stream(), PlaceChoices.KEYS.stream()).distinct().toList(),
           syntax.type() + " rule key");
     } else {
       rule.allowOnly(
@@ -164,7 +184,7 @@ final class MissionReader {
             "scope",
             word -> Json.constant(RuleSpec.Scope.values(), word, "scope"),
             RuleSpec.Scope.REACH);
-    Settings settings = Settings.NONE;
+    Settings settings = narrowing(rule);
     for (Setting setting : syntax.settings()) {
       Optional<SettingValue> value = setting(rule, setting, windowMs);
       settings = value.isPresent() ? settings.with(setting.key(), value.get()) : settings;
@@ -194,6 +214,22 @@ final class MissionReader {
             name, syntax.type(), scope, rulePlaces, settings, syntax.hasLimit() ? limit : 0));
   }
 
+  /** The keys that any rule may have. One that bounds nothing is not kept. */
+  private Settings narrowing(YamlSection rule) {
+    Map<String, SettingValue> values = new HashMap<>();
+    if (rule.mentions(Settings.AGENTS)) {
+      values.put(
+          Settings.AGENTS, new SettingValue.Kinds(names(rule, Settings.AGENTS, "tag", ruleOfTag)));
+    }
+    rule.nested(Settings.HEIGHTS, HeightsJson::read)
+        .filter(band -> !band.equals(HeightBand.ALL))
+        .ifPresent(band -> values.put(Settings.HEIGHTS, new SettingValue.Heights(band)));
+    rule.nested(Settings.DURING, HoursJson::read)
+        .filter(hours -> !hours.equals(Hours.ALWAYS))
+        .ifPresent(hours -> values.put(Settings.DURING, new SettingValue.During(hours)));
+    return new Settings(values);
+  }
+
   /** Empty if it is left at its fallback. */
   private Optional<SettingValue> setting(YamlSection rule, Setting setting, long windowMs) {
     return switch (setting) {
@@ -204,7 +240,8 @@ final class MissionReader {
         }
         yield Optional.of(new SettingValue.Length(ms));
       }
-      case Setting.Kinds(String key) -> Optional.of(new SettingValue.Kinds(kinds(rule, key)));
+      case Setting.Kinds(String key) ->
+          Optional.of(new SettingValue.Kinds(names(rule, key, "kind", ruleOfKind)));
       case Setting.Whole(String key, long least, long fallback) -> {
         long number = rule.optional(key, text -> Values.integer(text, least), fallback);
         yield number == fallback ? Optional.empty() : Optional.of(new SettingValue.Whole(number));
@@ -212,53 +249,59 @@ final class MissionReader {
     };
   }
 
-  private List<String> kinds(YamlSection rule, String key) {
-    List<String> kinds = rule.scalars(key, MissionReader::kind);
+  /** Reads a list of kinds or tags, and notes which rule first names each. */
+  private static List<String> names(
+      YamlSection rule, String key, String what, Map<String, YamlSection> ruleOf) {
+    List<String> names = rule.scalars(key, MissionReader::word);
     if (rule.isEmptyList(key)) {
-      rule.error(key, key + ": a rule needs at least one kind");
+      rule.error(key, key + ": a rule needs at least one " + what);
     }
-    if (Unicode.composed(kinds).size() < kinds.size()) {
-      rule.error(key, key + ": a kind is listed twice");
+    if (Unicode.composed(names).size() < names.size()) {
+      rule.error(key, key + ": a " + what + " is listed twice");
     }
-    kinds.forEach(kind -> ruleOfKind.putIfAbsent(Unicode.composed(kind), rule));
-    return kinds;
+    names.forEach(name -> ruleOf.putIfAbsent(Unicode.composed(name), rule));
+    return names;
   }
 
   /**
-   * A misspelt kind would make an agent irrelevant, or a rule unbreakable: a silent false Clear.
+   * A misspelt kind or tag would make an agent irrelevant, or a rule unbreakable: a silent false
+   * Clear.
    */
-  private void matchKinds(RosterReader roster) {
-    Set<String> carried = roster.kinds();
+  private void match(
+      String what,
+      String key,
+      Map<String, YamlSection> ruleOf,
+      Map<String, Long> lineOf,
+      Path roster) {
+    Set<String> carried = lineOf.keySet();
+    List<String> spare = carried.stream().filter(each -> !ruleOf.containsKey(each)).toList();
     Set<String> blamed = new HashSet<>();
-    ruleOfKind.forEach(
-        (kind, rule) -> {
-          List<String> spare =
-              carried.stream().filter(each -> !ruleOfKind.containsKey(each)).toList();
-          String meant = carried.contains(kind) ? null : Spelling.misspelt(kind, spare);
+    ruleOf.forEach(
+        (name, rule) -> {
+          String meant = carried.contains(name) ? null : Spelling.misspelt(name, spare);
+          String nobody = "no agent carries the %s '%s'".formatted(what, name);
           if (meant != null) {
             blamed.add(meant);
-            rule.error(
-                "kinds",
-                "no agent carries the kind '"
-                    + kind
-                    + "'; did you mean '"
-                    + meant
-                    + "', as in the roster?");
-          } else if (!carried.contains(kind)) {
+            rule.error(key, nobody + "; did you mean '" + meant + "', as in the roster?");
+          } else if (!carried.contains(name)) {
             rule.note(
-                "kinds",
-                "no agent carries the kind '"
-                    + kind
-                    + "', so agents within their limits cannot break this rule");
+                key,
+                nobody
+                    + (key.equals(Settings.KINDS)
+                        ? ", so agents within their limits cannot break this rule"
+                        : ""));
           }
         });
-    for (String kind : carried) {
-      String meant = Spelling.misspelt(kind, ruleOfKind.keySet());
-      if (meant != null && !blamed.contains(kind)) {
-        roster.refuseKind(
-            kind, "no rule knows the kind '" + kind + "'; did you mean '" + meant + "'?");
-      }
-    }
+    lineOf.forEach(
+        (name, line) -> {
+          String meant = Spelling.misspelt(name, ruleOf.keySet());
+          if (meant != null && !blamed.contains(name)) {
+            findings.error(
+                roster,
+                line,
+                "no rule knows the %s '%s'; did you mean '%s'?".formatted(what, name, meant));
+          }
+        });
   }
 
   private String newRuleName(String text) {
@@ -271,7 +314,7 @@ final class MissionReader {
     return text;
   }
 
-  private static String kind(String text) {
+  private static String word(String text) {
     if (text.matches(".*" + RosterReader.KIND_SEPARATORS + ".*")) {
       throw new IllegalArgumentException(
           "'" + text + "' is not one word, so no roster could list it");

@@ -12,12 +12,16 @@ import jigsaw.core.rule.RuleSyntax;
 import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.HeightBand;
+import jigsaw.core.spec.Hours;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Tether;
-import jigsaw.files.places.GeoJson;
+import jigsaw.files.places.FeatureTerms;
+import jigsaw.files.places.HeightsJson;
+import jigsaw.files.places.HoursJson;
 import jigsaw.files.places.PlacesReader;
 import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.Degrees;
@@ -65,6 +69,9 @@ final class MissionWriter {
     if (!mission.areas().isEmpty()) {
       top.put("areas", save("areas", ".geojson", features(mission.areas(), "", 0)));
     }
+    if (!PermitsFile.rowsOf(mission.rules()).isEmpty()) {
+      top.put(PermitsFile.KEY, save("permits", ".csv", PermitsFile.write(mission)));
+    }
     ArrayNode rules = top.putArray("rules");
     for (RuleSpec rule : mission.rules()) {
       writeRule(rule, rules.addObject());
@@ -94,6 +101,8 @@ final class MissionWriter {
   private static void writeSetting(String key, SettingValue value, ObjectNode json) {
     switch (value) {
       case SettingValue.Length(long ms) -> json.put(key, Durations.format(ms));
+      case SettingValue.Heights(HeightBand band) -> json.set(key, HeightsJson.write(band));
+      case SettingValue.During(Hours hours) -> json.set(key, HoursJson.write(hours));
       case SettingValue.Whole(long number) -> json.put(key, number);
       case SettingValue.Kinds(List<String> kinds) -> kinds.forEach(json.putArray(key)::add);
     }
@@ -122,6 +131,8 @@ final class MissionWriter {
               agent.area() == AgentSpec.NO_AREA ? "" : mission.areas().get(agent.area()).name(),
               tether == null ? "" : Values.format(tether.rangeM()),
               mission.isStored(index) ? RosterReader.STORED : "",
+              String.join(" ", agent.tags()),
+              agent.maxHeightM() == AgentSpec.ANY_HEIGHT ? "" : Values.format(agent.maxHeightM()),
               agent.key()));
     }
     return CsvTable.MAPPER
@@ -143,7 +154,7 @@ final class MissionWriter {
       if (!place.region().isEmpty()) {
         properties.put(PlacesReader.REGION, place.region());
       }
-      feature.set("geometry", GeoJson.of(place.shape()));
+      FeatureTerms.write(place, feature);
       lines.add(feature.toString());
     }
     return "{\"type\":\"FeatureCollection\",\"features\":[\n"

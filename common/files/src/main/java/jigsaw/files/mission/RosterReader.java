@@ -44,6 +44,8 @@ final class RosterReader {
           "area",
           "range",
           "state",
+          "tags",
+          "max_height",
           "key");
   static final String STORED = "stored";
   static final String KIND_SEPARATORS = "[\\s,;|]+";
@@ -66,6 +68,7 @@ final class RosterReader {
   private final Map<String, Integer> columns = new HashMap<>();
   private final Map<String, Long> lineOfAgent = new HashMap<>();
   private final Map<String, Long> lineOfKind = new LinkedHashMap<>();
+  private final Map<String, Long> lineOfTag = new LinkedHashMap<>();
   private final Map<Long, List<String>> kindsWithNoRange = new LinkedHashMap<>();
   private final Map<String, String> groupSpellings = new HashMap<>();
   private final Set<String> otherStates = new HashSet<>();
@@ -140,9 +143,13 @@ final class RosterReader {
     return state.equalsIgnoreCase(STORED);
   }
 
-  /** The kinds that the agents carry, composed. */
-  Set<String> kinds() {
-    return lineOfKind.keySet();
+  /** The kinds that the agents carry, composed, each with the line that first names it. */
+  Map<String, Long> lineOfKind() {
+    return lineOfKind;
+  }
+
+  Map<String, Long> lineOfTag() {
+    return lineOfTag;
   }
 
   /** A range may be left out only while no rule asks what the sensor can reach. */
@@ -154,10 +161,6 @@ final class RosterReader {
                 file, line, "'sensor_range' is empty, and a rule counts what this agent collects");
           }
         });
-  }
-
-  void refuseKind(String kind, String cause) {
-    findings.error(file, lineOfKind.getOrDefault(kind, 0L), cause);
   }
 
   private boolean readHeader(CsvTable.Row header) {
@@ -200,6 +203,8 @@ final class RosterReader {
     if (cell(row, "sensor_range").isEmpty()) {
       kindsWithNoRange.put(row.line(), kinds);
     }
+    List<String> tags = optional(row, "tags", RosterReader::splitKinds, List.of());
+    tags.forEach(tag -> lineOfTag.putIfAbsent(Unicode.composed(tag), row.line()));
     Fix start = start(row);
     double rangeM = optional(row, "range", size, -1.0);
     if (rangeM >= 0 && start == null) {
@@ -216,7 +221,9 @@ final class RosterReader {
         optional(row, "max_emit", text -> Values.integer(text, 0), AgentSpec.UNLIMITED),
         optional(row, "area", this::area, AgentSpec.NO_AREA),
         optional(row, "key", RosterReader::key, ""),
-        rangeM < 0 || start == null ? null : new Tether(start.latE7(), start.lonE7(), rangeM));
+        rangeM < 0 || start == null ? null : new Tether(start.latE7(), start.lonE7(), rangeM),
+        tags,
+        optional(row, "max_height", size, AgentSpec.ANY_HEIGHT));
   }
 
   /** A squad or a region, as it was first spelt. */

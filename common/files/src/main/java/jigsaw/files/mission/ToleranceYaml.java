@@ -7,7 +7,7 @@ import jigsaw.files.text.Values;
 import jigsaw.files.text.YamlSection;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The mission file's {@code tolerance}: the word {@code none}, or any of its three settings. */
+/** The mission file's {@code tolerance}: the word {@code none}, or any of its settings. */
 final class ToleranceYaml {
   static final String KEY = "tolerance";
 
@@ -19,14 +19,18 @@ final class ToleranceYaml {
     if (settings == null) {
       return top.optional(KEY, ToleranceYaml::none, usual);
     }
-    settings.allowOnly(List.of("clock", "fix", "silence"), "tolerance key");
+    settings.allowOnly(List.of("clock", "fix", "silence", "height"), "tolerance key");
     return new Tolerance(
         settings.optional(
             "clock", text -> duration(text, 0, Tolerance.MAX_CLOCK_MS), usual.clockMs()),
         settings.optional(
             "fix", text -> Values.atMost(Values.metres(text), Tolerance.MAX_FIX_M), usual.fixM()),
         settings.optional(
-            "silence", text -> duration(text, 1, Tolerance.MAX_SILENCE_MS), usual.silenceMs()));
+            "silence", text -> duration(text, 1, Tolerance.MAX_SILENCE_MS), usual.silenceMs()),
+        settings.optional(
+            "height",
+            text -> Values.atMost(Values.metres(text), Tolerance.MAX_FIX_M),
+            usual.heightM()));
   }
 
   static void write(Tolerance tolerance, ObjectNode top) {
@@ -37,13 +41,16 @@ final class ToleranceYaml {
           .put("clock", Durations.format(tolerance.clockMs()))
           .put("fix", Values.format(tolerance.fixM()) + "m")
           .put("silence", Durations.format(tolerance.silenceMs()));
+      if (tolerance.heightM() != Tolerance.DEFAULT.heightM()) {
+        top.withObjectProperty(KEY).put("height", Values.format(tolerance.heightM()) + "m");
+      }
     }
   }
 
   private static Tolerance none(String text) {
     if (!text.equalsIgnoreCase("none")) {
       throw new IllegalArgumentException(
-          "expected 'none', or the keys clock, fix and silence, not '" + text + "'");
+          "expected 'none', or the keys clock, fix, silence and height, not '" + text + "'");
     }
     return Tolerance.NONE;
   }

@@ -1,5 +1,6 @@
 package jigsaw.files.places;
 
+import java.util.Map;
 import java.util.stream.Stream;
 import jigsaw.files.text.Degrees;
 import jigsaw.files.text.Json;
@@ -16,6 +17,20 @@ final class Geozones {
 
   /** Marks the extent of a circle whose zone gives its heights in feet. */
   static final String BESIDE_FEET = "besideFeet";
+
+  /** Each key of an ED-318 layer, with its name in ED-269. */
+  private static final Map<String, String> LAYER_KEYS =
+      Map.of(
+          "uom",
+          "uomDimensions",
+          "lower",
+          "lowerLimit",
+          "lowerReference",
+          "lowerVerticalReference",
+          "upper",
+          "upperLimit",
+          "upperReference",
+          "upperVerticalReference");
 
   private static final double MAX_RADIUS_M = 500_000;
   private static final int CIRCLE_CORNERS = 128;
@@ -45,7 +60,8 @@ final class Geozones {
     if (!zone.has("identifier") || !zone.path("geometry").isArray()) {
       return zone;
     }
-    ObjectNode feature = Json.MAPPER.createObjectNode().set("properties", zone);
+    ObjectNode feature = Json.MAPPER.createObjectNode();
+    feature.putObject("properties").setAll((ObjectNode) zone).remove("geometry");
     ArrayNode layers =
         feature.putObject("geometry").put("type", "GeometryCollection").putArray("geometries");
     for (JsonNode volume : zone.path("geometry")) {
@@ -61,8 +77,22 @@ final class Geozones {
       } else {
         layers.add(outline);
       }
+      if (layers.get(layers.size() - 1) instanceof ObjectNode added) {
+        added.set(FeatureTerms.LAYER, layerOf(volume));
+      }
     }
     return feature;
+  }
+
+  private static ObjectNode layerOf(JsonNode volume) {
+    ObjectNode layer = Json.MAPPER.createObjectNode();
+    LAYER_KEYS.forEach(
+        (key, former) -> {
+          if (volume.hasNonNull(former)) {
+            layer.set(key, volume.get(former));
+          }
+        });
+    return layer;
   }
 
   /** The coordinates of a Polygon round a circle. Throws IllegalArgumentException. */

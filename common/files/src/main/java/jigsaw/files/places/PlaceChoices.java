@@ -1,6 +1,7 @@
 package jigsaw.files.places;
 
 import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.YamlSection;
 
@@ -11,7 +12,8 @@ import jigsaw.files.text.YamlSection;
  * @param atAllHeights whether a place that states heights applies at all of them
  * @param always whether a place that states hours or dates applies at all times
  * @param axesAsWritten whether a place that looks as if its axes were swapped is where it says
- * @param ignored properties that may be a site's size, and are not
+ * @param ignored properties that may be a site's size, heights or hours, and are not
+ * @param ruleKeys those of {@code heights} and {@code during} for which the rule states bounds
  */
 public record PlaceChoices(
     boolean atAllHeights,
@@ -20,13 +22,15 @@ public record PlaceChoices(
     NamedBy namedBy,
     LongEdges longEdges,
     RadiusUnit radiusUnit,
-    List<String> ignored) {
+    List<String> ignored,
+    List<String> ruleKeys) {
   /** The keys that give these, beside a rule's or the areas' {@code places}. */
   public static final List<String> KEYS =
       List.of("heights", "during", "axes", "named_by", "long_edges", "radius_unit", "ignore");
 
   public static final PlaceChoices NONE =
-      new PlaceChoices(false, false, false, NamedBy.ASK, LongEdges.ASK, RadiusUnit.ASK, List.of());
+      new PlaceChoices(
+          false, false, false, NamedBy.ASK, LongEdges.ASK, RadiusUnit.ASK, List.of(), List.of());
 
   /** Whether a feature's own {@code id} names it, or its properties. */
   public enum NamedBy {
@@ -51,18 +55,20 @@ public record PlaceChoices(
 
   public static PlaceChoices of(YamlSection rule) {
     return new PlaceChoices(
-        says(rule, "heights", "ignore"),
-        says(rule, "during", "always"),
+        rule.mentions("heights") && !rule.isNested("heights"),
+        rule.mentions("during") && !rule.isNested("during"),
         says(rule, "axes", "lon_lat"),
         oneOf(rule, "named_by", NamedBy.ASK, NamedBy.ID, NamedBy.PROPERTY),
         oneOf(rule, "long_edges", LongEdges.ASK, LongEdges.SHORT, LongEdges.LONG),
         oneOf(rule, "radius_unit", RadiusUnit.ASK, RadiusUnit.M, RadiusUnit.FT),
-        rule.mentions("ignore") ? rule.scalars("ignore", name -> name) : List.of());
+        rule.mentions("ignore") ? rule.scalars("ignore", name -> name) : List.of(),
+        Stream.of("heights", "during").filter(rule::isNested).toList());
   }
 
   /** An area that holds at all heights and times only widens its agents' reach, which is safe. */
   public PlaceChoices forAreas() {
-    return new PlaceChoices(true, true, axesAsWritten, namedBy, longEdges, radiusUnit, ignored);
+    return new PlaceChoices(
+        true, true, axesAsWritten, namedBy, longEdges, radiusUnit, ignored, List.of());
   }
 
   private static boolean says(YamlSection rule, String key, String word) {

@@ -4,11 +4,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import jigsaw.core.rule.RuleSyntax;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.PlaceTerms;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.files.text.FileProblems;
 import jigsaw.files.text.InputException;
@@ -72,7 +74,7 @@ public final class PlacesReader {
             continue;
           }
         }
-        StatedBounds.requireWaived(feature.json(), choices);
+
         ShapeReader shapes =
             new ShapeReader(
                 choices, remark -> findings.note(file, feature.line(), subject + remark));
@@ -81,13 +83,29 @@ public final class PlacesReader {
           throw new IllegalArgumentException(
               "it is a point, and the places of %s rules must have an area".formatted(rule.type()));
         }
+        ShapeReader parts = new ShapeReader(choices, _ -> {});
+        PlaceTerms terms =
+            FeatureTerms.read(
+                feature.json(),
+                choices,
+                part -> Shapes.widened(parts.area(part), feature.datumErrorM()));
+        // An export states only the layers' outlines, which must give the very same shape.
+        shape =
+            terms.layers().size() > 1
+                ? Shapes.union(
+                    terms.layers().stream()
+                        .map(layer -> Objects.requireNonNull(layer.outline()))
+                        .toList())
+                : Shapes.widened(shape, feature.datumErrorM());
         places.add(
-            new PlaceSpec(name.text(), Shapes.widened(shape, feature.datumErrorM()), limit)
+            new PlaceSpec(name.text(), shape, limit)
+                .withTerms(terms)
                 .inRegion(regionOf(properties)));
         properties.propertyNames().stream()
             .filter(key -> !key.equals(name.property()) && !key.equals(rule.limitKey()))
             .filter(key -> !key.equals(REGION) || regionOf(properties).isEmpty())
             .filter(key -> !shapes.used(key) && !choices.ignored().contains(key))
+            .filter(key -> !FeatureTerms.reads(key, choices))
             .forEach(leftOut::add);
         if (!choices.axesAsWritten()) {
           unplaced.add(new Unplaced(file, feature.line(), label, shape.getEnvelopeInternal()));

@@ -43,6 +43,11 @@ final class ShapeReader {
           ? polygon(Geozones.circle(centre, radiusM), LongEdges.SHORT)
           : Shapes.FACTORY.createPoint(centre);
     }
+    return area(geometry);
+  }
+
+  /** A geometry that is no point. */
+  Geometry area(JsonNode geometry) {
     List<Geometry> parts = new ArrayList<>();
     addPolygons(geometry, parts);
     return Shapes.union(parts);

@@ -1,13 +1,15 @@
 package jigsaw.files.places;
 
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import jigsaw.core.spec.HeightBand;
 import jigsaw.files.text.Spelling;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The heights and hours to which a feature limits itself. A rule judges every height at every time,
- * so lawful work above, below or after such a place would be a Violation.
+ * Finds heights and hours that a feature states in words of its own. Their unit, datum or time zone
+ * would be a guess, and to pass over them would make lawful work a Violation.
  */
 final class StatedBounds {
   private static final String UNIT = "(val|m|ft|feet|met(er|re)s|agl|a?msl)*";
@@ -21,60 +23,48 @@ final class StatedBounds {
       Pattern.compile(
           "during|(active|opening)?(hours|times)|schedule|(valid|active)(from|to|until)|(start|end)(date|time|datetime)?");
 
-  /** What geozones write for no ceiling. */
-  private static final double UNBOUNDED = 99_999;
-
   private StatedBounds() {}
 
-  /** Throws IllegalArgumentException if the feature has bounds that the user has not waived. */
-  static void requireWaived(JsonNode feature, PlaceChoices choices) {
-    if (!choices.atAllHeights() && hasHeights(feature)) {
-      throw new IllegalArgumentException(
-          "it applies only at some heights, and rules judge all. Add 'heights: ignore' to the rule if"
-              + " an agent at any height is to count, or else take the feature out");
-    }
-    if (!choices.always() && hasHours(feature.path("properties"))) {
-      throw new IllegalArgumentException(
-          "it applies only at some times, and rules judge all. Add 'during: always' to the rule if"
-              + " an agent at any time is to count, or else take the feature out");
-    }
-  }
-
-  /** Looks through the properties, and through the layers of either kind of geozone. */
-  private static boolean hasHeights(JsonNode json) {
+  /** Throws IllegalArgumentException if the feature has any, outside a geozone's layers. */
+  static void refuseOtherHeights(JsonNode json, List<String> ignored) {
     for (Map.Entry<String, JsonNode> field : json.properties()) {
       String key = Spelling.plain(field.getKey());
       JsonNode value = field.getValue();
-      if ((FLOOR.matcher(key).matches() && isStated(value) && !(number(value) <= 0))
-          || (CEILING.matcher(key).matches() && isStated(value) && !(number(value) >= UNBOUNDED))
-          || (!key.equals("coordinates") && hasHeights(value))) {
-        return true;
+      if (ignored.contains(field.getKey())
+          || key.equals("coordinates")
+          || (field.getKey().equals(FeatureTerms.LAYER)
+              && (json.has("coordinates") || json.has("geometries")))) {
+        continue;
+      }
+      if (isStated(value)
+          && ((FLOOR.matcher(key).matches() && !(number(value) <= 0))
+              || (CEILING.matcher(key).matches()
+                  && !(number(value) >= HeightBand.STATED_NO_CEILING)))) {
+        throw new IllegalArgumentException(
+            "'%s' must be restated as a 'heights' property".formatted(field.getKey()));
+      }
+      refuseOtherHeights(value, ignored);
+    }
+    if (json.isArray()) {
+      json.forEach(item -> refuseOtherHeights(item, ignored));
+    }
+  }
+
+  /** The same for hours. */
+  static void refuseOtherHours(JsonNode properties, List<String> ignored) {
+    for (Map.Entry<String, JsonNode> field : properties.properties()) {
+      boolean hours =
+          HOURS.matcher(Spelling.plain(field.getKey())).matches()
+              || (field.getKey().equals("active")
+                  && field.getValue().asString("").matches(".*\\d:\\d.*"));
+      if (hours && isStated(field.getValue()) && !ignored.contains(field.getKey())) {
+        throw new IllegalArgumentException(
+            "'%s' must be restated as a 'during' property".formatted(field.getKey()));
       }
     }
-    return json.isArray() && json.valueStream().anyMatch(StatedBounds::hasHeights);
   }
 
-  private static boolean hasHours(JsonNode properties) {
-    JsonNode ed269 = properties.path("applicability");
-    return isStated(properties.path("limitedApplicability"))
-        || (ed269.isArray()
-            && !ed269.isEmpty()
-            && ed269.valueStream().noneMatch(StatedBounds::isPermanent))
-        || (properties.path("active").isString()
-            && properties.path("active").asString().matches(".*\\d:\\d.*"))
-        || properties
-            .propertyStream()
-            .anyMatch(
-                field ->
-                    HOURS.matcher(Spelling.plain(field.getKey())).matches()
-                        && isStated(field.getValue()));
-  }
-
-  private static boolean isPermanent(JsonNode period) {
-    return period.path("permanent").asString("").matches("(?i)yes|true");
-  }
-
-  private static boolean isStated(JsonNode value) {
+  static boolean isStated(JsonNode value) {
     return value.isContainer()
         ? !value.isEmpty()
         : !value.asString("").isBlank() && !value.isNull();

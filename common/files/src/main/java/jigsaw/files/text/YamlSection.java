@@ -22,10 +22,15 @@ import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;
 import org.snakeyaml.engine.v2.nodes.ScalarNode;
 import org.snakeyaml.engine.v2.nodes.SequenceNode;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A YAML mapping that knows its lines. A bad value is reported, and a stand-in is returned. */
 public final class YamlSection {
   private static final Set<String> NULLS = Set.of("", "~", "null");
+
+  private static final int MOST_NESTING = 3;
 
   private final Path file;
   private final FileProblems findings;
@@ -112,6 +117,46 @@ public final class YamlSection {
     return value(key) instanceof MappingNode mapping
         ? new YamlSection(file, mapping, findings)
         : null;
+  }
+
+  /** Whether the key holds a list, or keys of its own. */
+  public boolean isNested(String key) {
+    return value(key) instanceof MappingNode || value(key) instanceof SequenceNode;
+  }
+
+  /** Parses a value of any form as JSON, whose single values are all strings. */
+  public <T> Optional<T> nested(String key, Function<JsonNode, T> parse) {
+    Node value = value(key);
+    try {
+      return value == null ? Optional.empty() : Optional.of(parse.apply(jsonOf(value, 0)));
+    } catch (IllegalArgumentException e) {
+      error(key, key + ": " + e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private static JsonNode jsonOf(Node node, int depth) {
+    if (node instanceof ScalarNode scalar) {
+      return scalar.isPlain() && NULLS.contains(scalar.getValue())
+          ? Json.MAPPER.nullNode()
+          : Json.MAPPER.getNodeFactory().stringNode(scalar.getValue());
+    }
+    if (depth < MOST_NESTING && node instanceof SequenceNode list) {
+      ArrayNode items = Json.MAPPER.createArrayNode();
+      list.getValue().forEach(item -> items.add(jsonOf(item, depth + 1)));
+      return items;
+    }
+    if (depth < MOST_NESTING && node instanceof MappingNode mapping) {
+      ObjectNode fields = Json.MAPPER.createObjectNode();
+      for (NodeTuple entry : mapping.getValue()) {
+        String key = entry.getKeyNode() instanceof ScalarNode scalar ? scalar.getValue() : "?";
+        if (fields.replace(key, jsonOf(entry.getValueNode(), depth + 1)) != null) {
+          throw new IllegalArgumentException("'" + key + "' is given twice");
+        }
+      }
+      return fields;
+    }
+    throw new IllegalArgumentException("it is nested too deeply");
   }
 
   public boolean isEmptyList(String key) {

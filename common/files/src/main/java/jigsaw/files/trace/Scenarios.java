@@ -22,6 +22,7 @@ import jigsaw.files.text.Json;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.TextFile;
 import jigsaw.files.text.Values;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Runs a text file of events, jams and expected answers on the real engine. */
 public final class Scenarios {
@@ -117,18 +118,36 @@ public final class Scenarios {
     Degrees.check(lat, lon);
     int latE7 = Degrees.toE7(lat);
     int lonE7 = Degrees.toE7(lon);
-    return switch (type) {
-      case "collect" ->
-          Event.collect(
-              nowMs,
-              latE7,
-              lonE7,
-              kinds.get(index(words, "kind", kinds)),
-              words.isEmpty() ? "" : words.removeFirst());
-      case "emit" -> Event.emit(nowMs, latE7, lonE7, Values.integer(take(words, "an amount"), 0));
-      case "off" -> Event.off(nowMs, latE7, lonE7, words.isEmpty() ? Event.NO_UNTIL : until(words));
-      default -> Event.position(nowMs, latE7, lonE7);
-    };
+    ObjectNode fields = Json.MAPPER.createObjectNode();
+    while (!words.isEmpty() && words.getLast().matches("\\w+=.+")) {
+      String[] field = words.removeLast().split("=", 2);
+      fields.put(field[0], field[1]);
+    }
+    Event event =
+        switch (type) {
+          case "collect" ->
+              Event.collect(
+                  nowMs,
+                  latE7,
+                  lonE7,
+                  kinds.get(index(words, "kind", kinds)),
+                  words.isEmpty() ? "" : words.removeFirst());
+          case "emit" ->
+              Event.emit(nowMs, latE7, lonE7, Values.integer(take(words, "an amount"), 0));
+          case "off" ->
+              Event.off(nowMs, latE7, lonE7, words.isEmpty() ? Event.NO_UNTIL : until(words));
+          default -> Event.position(nowMs, latE7, lonE7);
+        };
+    return new Event(
+        0,
+        nowMs,
+        event.type(),
+        latE7,
+        lonE7,
+        event.value(),
+        event.label(),
+        event.site(),
+        fields.isEmpty() ? "" : fields.toString());
   }
 
   private void expect(Deque<String> words) {

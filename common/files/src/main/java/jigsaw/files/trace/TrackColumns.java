@@ -11,10 +11,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.Height;
 import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.Degrees;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Spelling;
+import jigsaw.files.text.Values;
 import org.jspecify.annotations.Nullable;
 
 /** Which column of a table of positions holds what, by its heading or by the user's choice. */
@@ -35,6 +37,10 @@ final class TrackColumns {
           words("lat latitude"),
           "lon",
           words("lon longitude lng long"),
+          "agl",
+          words("agl aglm heightagl altagl altitudeagl"),
+          "amsl",
+          words("amsl amslm altmsl altamsl altitudemsl altitudeamsl"),
           "fix",
           List.of(),
           "ns",
@@ -50,6 +56,8 @@ final class TrackColumns {
   private final int agent;
   private final int time;
   private final int date;
+  private final int agl;
+  private final int amsl;
   private final Coordinate north;
   private final Coordinate east;
   private final List<FixColumn> fixes;
@@ -61,6 +69,8 @@ final class TrackColumns {
     this.chosen = chosen;
     agent = column("agent", false);
     time = column("time", true);
+    agl = column("agl", false);
+    amsl = column("amsl", false);
     int day = column("date", false);
     boolean timeHasDate =
         table.stream().limit(1).allMatch(row -> TrackTimes.looksDated(row.cell(time)));
@@ -137,7 +147,7 @@ final class TrackColumns {
 
   private IntStream used() {
     return Stream.of(
-            IntStream.of(agent, time, date),
+            IntStream.of(agent, time, date, agl, amsl),
             north.columns(),
             east.columns(),
             fixes.stream().mapToInt(FixColumn::index))
@@ -184,7 +194,23 @@ final class TrackColumns {
     double lat = north.degrees(row);
     double lon = east.degrees(row);
     Degrees.check(lat, lon);
-    return Event.position(timeMs, Degrees.toE7(lat), Degrees.toE7(lon));
+    return Event.position(timeMs, Degrees.toE7(lat), Degrees.toE7(lon))
+        .at(new Height(metres(agl, row), metres(amsl, row)));
+  }
+
+  /** A height is in metres, unless its heading says feet. */
+  private double metres(int column, CsvTable.Row row) {
+    if (column == ABSENT || row.cell(column).matches("(?i)|nan")) {
+      return Double.NaN;
+    }
+    double height =
+        Values.number(
+            row.cell(column).contains(",")
+                ? Values.withOneReading(row.cell(column)).replace(',', '.')
+                : row.cell(column));
+    return heading(column).matches("(?i).*[^a-z](ft|feet)\\W*")
+        ? Math.rint(30.48 * height) / 100
+        : height;
   }
 
   /** Accounts for every column. */
@@ -194,7 +220,7 @@ final class TrackColumns {
             .map(this::heading)
             .filter(each -> !each.isEmpty())
             .collect(Collectors.joining(", "));
-    return "%s; times from %s'%s'; positions from %s and %s%s%s"
+    return "%s; times from %s'%s'; positions from %s and %s%s%s%s"
         .formatted(
             agent == ABSENT
                 ? "one agent, as no column names any (see --column)"
@@ -205,6 +231,12 @@ final class TrackColumns {
             east.source(table.header()),
             fixes.stream()
                 .map(column -> ", if '" + column.heading() + "' allows")
+                .collect(Collectors.joining()),
+            IntStream.of(agl, amsl)
+                .filter(column -> column != ABSENT)
+                .mapToObj(
+                    column ->
+                        "; " + (column == agl ? "agl" : "amsl") + " from '" + heading(column) + "'")
                 .collect(Collectors.joining()),
             leftOut.isEmpty() ? "" : "; left out: " + leftOut);
   }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a table of positions, one to a row, in any order.
  *
- * @param headings the user's choice of a column for agent, time, date, lat, lon, ns, ew or fix
+ * @param headings the user's choice of a column for agent, time, date, lat, lon, agl, amsl, ns, ew
+ *     or fix
  */
 public record TrackCsv(
     Map<String, String> headings, @Nullable ZoneId zone, TrackTimes.@Nullable DateOrder dateOrder) {

@@ -1,6 +1,7 @@
 package jigsaw.files.verdict;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import jigsaw.core.spec.Mission;
@@ -93,6 +94,16 @@ public final class VerdictJson {
       if (verdict.place() != ALL_PLACES) {
         Span span = mission.rules().get(verdict.rule()).places().get(verdict.place()).span();
         out.writeNumberProperty("version", mission.versionOf(span.changeNumber()));
+        List<String> permits =
+            mission
+                .rules()
+                .get(verdict.rule())
+                .permitsBearingOn(verdict.place(), verdict.fromMs(), verdict.toMs());
+        if (!permits.isEmpty()) {
+          out.writeArrayPropertyStart("permits");
+          permits.forEach(out::writeString);
+          out.writeEndArray();
+        }
       }
     }
     if (verdict.answer() == Answer.UNKNOWN) {

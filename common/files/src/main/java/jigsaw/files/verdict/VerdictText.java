@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import jigsaw.core.filter.Narrowing;
 import jigsaw.core.region.WithheldMission;
 import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.AgentSpec;
@@ -65,6 +66,9 @@ public final class VerdictText {
     if (!meaning.isEmpty()) {
       text.append(INDENT).append(meaning);
     }
+    if (verdict.rule() >= 0 && verdict.place() >= 0) {
+      addTerms(verdict, text);
+    }
     if (!verdict.events().isEmpty()) {
       text.append(INDENT).append("by ").append(list(verdict.events(), this::describe, ", "));
     }
@@ -83,6 +87,18 @@ public final class VerdictText {
       text.append(INDENT).append(describe(verdict.awaits()));
     }
     return text.toString();
+  }
+
+  private void addTerms(Verdict verdict, StringBuilder text) {
+    RuleSpec rule = mission.rules().get(verdict.rule());
+    String terms = Narrowing.inWords(rule, rule.places().get(verdict.place()));
+    if (!terms.isEmpty() && !verdict.isAllClear()) {
+      text.append(INDENT).append("it applies ").append(terms);
+    }
+    List<String> permits = rule.permitsBearingOn(verdict.place(), verdict.fromMs(), verdict.toMs());
+    if (!permits.isEmpty()) {
+      text.append(INDENT).append("permits: ").append(String.join(", ", permits));
+    }
   }
 
   private static String describe(Awaited awaits) {
@@ -211,6 +227,8 @@ public final class VerdictText {
     return switch (limit) {
       case SPEED -> "it moved faster than its max_speed of " + agent.maxSpeedMps() + " m/s";
       case RANGE -> "it went beyond its range";
+      case MAX_HEIGHT -> "it went above its max_height of " + agent.maxHeightM() + " m";
+      case CLIMB -> "it rose or sank faster than its max_speed of " + agent.maxSpeedMps() + " m/s";
       case AREA -> "it left its area";
       case SENSOR_RANGE ->
           "it collected from beyond its sensor_range of " + agent.sensorRangeM() + " m";

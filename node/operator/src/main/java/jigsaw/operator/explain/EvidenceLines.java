@@ -40,7 +40,7 @@ final class EvidenceLines {
     return event.set("late", line.path("t"));
   }
 
-  /** An action with its fields, or else only when and where the event was. */
+  /** The event as a rule reads it. Its other fields are the whole line's. */
   static Event eventOf(JsonNode line) {
     long timeMs = line.path("t").asLong(0);
     int lat = Degrees.toE7(line.path("lat").asDouble(0));
@@ -53,6 +53,18 @@ final class EvidenceLines {
                   timeMs, lat, lon, line.path("kind").asString(""), line.path("site").asString(""));
           default -> Event.position(timeMs, lat, lon);
         };
-    return event.stamped(line.path("seq").asLong(0), timeMs);
+    // A late record that an agent wrote keeps the event's other fields apart.
+    ObjectNode fields = ((ObjectNode) line).deepCopy();
+    line.path("fields").forEachEntry(fields::putIfAbsent);
+    return new Event(
+        line.path("seq").asLong(0),
+        timeMs,
+        event.type(),
+        lat,
+        lon,
+        event.value(),
+        event.label(),
+        event.site(),
+        fields.toString());
   }
 }

@@ -5,20 +5,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.filter.Narrowing;
 import jigsaw.core.rule.RuleType;
 import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
 import jigsaw.files.places.GeoJson;
 import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.query.Focus;
 import jigsaw.mission.query.Selector;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -39,6 +43,39 @@ public record MissionMap(List<Sheet> sheets) {
     int total = spots.size();
     long next = (long) offset + limit;
     return map.put("total", total).put("next_offset", next < total ? Long.valueOf(next) : null);
+  }
+
+  /** Those of the places that are in force. */
+  public ObjectNode permits(long nowMs) {
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    ArrayNode permits = document.putArray("permits");
+    sheets.stream()
+        .flatMap(MissionMap::spots)
+        .filter(spot -> spot.rule != Verdict.LIMITS)
+        .forEach(
+            spot -> {
+              RuleSpec rule = spot.selector.mission().rules().get(spot.rule);
+              PlaceSpec place = rule.places().get(spot.place);
+              for (Permit permit :
+                  place.span().open() ? place.terms().permits() : List.<Permit>of()) {
+                permits.add(
+                    jsonOf(permit)
+                        .put("rule", rule.name())
+                        .put("place", place.name())
+                        .put(
+                            "state",
+                            nowMs < permit.fromMs()
+                                ? "ahead"
+                                : nowMs < permit.toMs() ? "in_force" : "over"));
+              }
+            });
+    return document;
+  }
+
+  private static ObjectNode jsonOf(Permit permit) {
+    ObjectNode json = Json.MAPPER.createObjectNode().put("permit", permit.name());
+    permit.agents().forEach(json.putArray("agents")::add);
+    return json.put("from", Times.format(permit.fromMs())).put("to", Times.format(permit.toMs()));
   }
 
   private ObjectNode heading() {
@@ -118,6 +155,14 @@ public record MissionMap(List<Sheet> sheets) {
           .put("rule_type", rule.type())
           .put("limit", place.limit())
           .put("from_ms", place.span().fromMs());
+      String applies = Narrowing.inWords(rule, place);
+      if (!applies.isEmpty()) {
+        named.put("applies", applies);
+      }
+      place
+          .terms()
+          .permits()
+          .forEach(permit -> named.withArrayProperty("permits").add(jsonOf(permit)));
       map.withArrayProperty("features")
           .addObject()
           .put("type", "Feature")

@@ -73,7 +73,19 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
       return "it was stood down from " + standDown.describeStart();
     }
     AgentSpec agent = limitsOf(coverage);
-    if (!rulebook.rules().get(verdict.rule()).concerns(agent)) {
+    Rule rule = rulebook.rules().get(verdict.rule());
+    if (!rule.narrowing().isTagged(agent)) {
+      return "it has none of the rule's tags";
+    }
+    if (!rule.narrowing()
+        .counts(
+            coverage.agent(), verdict.place(), coverage.sealedThroughMs(), verdict.toMs() - 1, 0)) {
+      return "all its unsealed time is under a permit, or outside the rule's hours";
+    }
+    if (!rule.narrowing().isWithinHeightOf(agent, verdict.place())) {
+      return "its max_height keeps it below this place";
+    }
+    if (!rule.concerns(agent)) {
       return "its limits allow it no piece for this rule";
     }
     return reach(coverage)

@@ -35,7 +35,8 @@ public final class ReportRows {
           "at_risk",
           "contradicted",
           "events",
-          "missing");
+          "missing",
+          "permits");
 
   private static final CsvMapper CSV =
       CsvMapper.builder().enable(CsvWriteFeature.STRICT_CHECK_FOR_QUOTING).build();
@@ -129,11 +130,13 @@ public final class ReportRows {
             .valueStream()
             .map(
                 range ->
-                    logOf(range, names)
-                        + ":"
-                        + range.path("first").asString()
-                        + "-"
-                        + (range.hasNonNull("last") ? range.path("last").asString() : ""))
+                    range.isString()
+                        ? range.asString()
+                        : logOf(range, names)
+                            + ":"
+                            + range.path("first").asString()
+                            + "-"
+                            + (range.hasNonNull("last") ? range.path("last").asString() : ""))
             .collect(Collectors.joining(" "))
         : value.asString("");
   }

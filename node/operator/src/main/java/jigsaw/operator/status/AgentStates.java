@@ -91,6 +91,7 @@ public final class AgentStates {
     }
     json.put("region", row.spec().region()).put("state", Json.word(row.state()));
     row.spec().kinds().forEach(json.putArray("kinds")::add);
+    row.spec().tags().forEach(json.putArray("tags")::add);
     List<JsonNode> heard = heard(row.spec());
     json.put("connected", heard.stream().anyMatch(one -> one.path("connected").asBoolean()));
     JsonNode last =

@@ -209,6 +209,7 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/audit", () -> lists::audit);
     MapEndpoints ground = new MapEndpoints(gateway, confirmed, services.clusterTimeMs());
     get.accept("/v1/map", () -> ground::map);
+    get.accept("/v1/permits", () -> ground::permits);
     get.accept("/v1/situation", () -> ground::situation);
     get.accept("/v1/cluster", () -> status::cluster);
     get.accept("/v1/attention", () -> status::attention);

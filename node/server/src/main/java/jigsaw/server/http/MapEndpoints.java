@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import jigsaw.mission.query.Selector;
 import jigsaw.mission.query.Situation;
@@ -45,6 +46,19 @@ final class MapEndpoints {
     Parameters parameters =
         new Parameters(request, ConfirmedAnswers.UNCONFIRMED, Gateway.REGION, "offset", "limit");
     Paging paging = Paging.of(parameters);
+    int limit = parameters.text("limit").isEmpty() ? Integer.MAX_VALUE : paging.limit();
+    answer(parameters, reply, map -> map.page(paging.offset(), limit));
+  }
+
+  void permits(Context request, Reply reply) throws IOException {
+    answer(
+        new Parameters(request, ConfirmedAnswers.UNCONFIRMED, Gateway.REGION),
+        reply,
+        map -> map.permits(clockMs.getAsLong()));
+  }
+
+  private void answer(Parameters parameters, Reply reply, Function<MissionMap, ObjectNode> part)
+      throws IOException {
     ReaderScope scope = gateway.scope(parameters);
     CompletableFuture<List<String>> looking =
         OperatorEndpoints.inBackground(() -> gateway.known().lookAt(scope.regions()));
@@ -60,10 +74,7 @@ final class MapEndpoints {
                         new MissionMap.Sheet(
                             new Selector(view.mission(), view.slice().placement()), view))
                 .toList());
-    ObjectNode page =
-        map.page(
-            paging.offset(),
-            parameters.text("limit").isEmpty() ? Integer.MAX_VALUE : paging.limit());
+    ObjectNode page = part.apply(map);
     if (scope.isRegional()) {
       away.forEach(page.putArray(RegionPart.UNAVAILABLE_REGIONS)::add);
     }

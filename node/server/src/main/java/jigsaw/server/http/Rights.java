@@ -53,6 +53,7 @@ final class Rights {
           "metrics/mission",
           "openapi",
           "overview",
+          "permits",
           "plans",
           "ready",
           "regions",

@@ -76,9 +76,10 @@ public final class Closeness {
                 .toList());
   }
 
-  /** Without a tolerance, only the stay after a late fix is unsure. */
+  /** Without a tolerance, only a missing height and the stay after a late fix are unsure. */
   private static boolean hasLeeway(Oracle oracle, OracleRule rule) {
     return !oracle.mission().tolerance().isNone()
+        || IntStream.range(0, rule.spec().places().size()).anyMatch(rule.terms()::isLayered)
         || (rule.type() == OracleRule.Type.OCCUPANCY && oracle.hasLateRecords());
   }
 
@@ -99,8 +100,17 @@ public final class Closeness {
         && reaching(
                 place,
                 during(place, window, 0).filter(one -> awaited.test(one.agent())),
-                Leeway::surely)
+                one -> inReach(one))
             .get(offset);
+  }
+
+  /**
+   * Hours may be over before an agent's reach gets to a place that its tolerance touched in them.
+   */
+  private List<WeightedSpans.Span> inReach(Leeway one) {
+    return one.surely().stream()
+        .filter(span -> blockers.alwaysReachedBy(one.agent(), one.place(), span.fromMs()))
+        .toList();
   }
 
   /** The windows that some history surely breaks, whatever the agents' limits. */

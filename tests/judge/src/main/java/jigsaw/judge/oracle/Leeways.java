@@ -3,6 +3,7 @@ package jigsaw.judge.oracle;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -119,14 +120,37 @@ final class Leeways {
     if (kind < 0) {
       return;
     }
-    long lastMs = event.timeMs() + clockMs + rule.spec().withinMs();
+    long withinMs = rule.spec().withinMs();
+    long lastMs = event.timeMs() + clockMs + withinMs;
     double rangeM = spec.sensorRangeM() + tolerance.fixM();
     for (int site : rule.sitesOf(event, rangeM - INWARD_M)) {
-      addSure(site, earliestMs(event), lastMs + 1, kind, 1);
+      witness(site, event, rule.layerRangeM(event, rangeM - INWARD_M))
+          .ifPresent(at -> addSure(site, at.fromMs(), at.toMs() + withinMs, kind, 1));
     }
     for (int site : rule.sitesOf(event, rangeM * 1.001 + OUTWARD_M)) {
-      addPossible(site, event.timeMs() - clockMs, lastMs + clockMs + 1, kind, 1);
+      if (mayCount(site, event, rule.layerRangeM(event, rangeM * 1.001 + OUTWARD_M))) {
+        addPossible(site, event.timeMs() - clockMs, lastMs + clockMs + 1, kind, 1);
+      }
     }
+  }
+
+  /** Some times at which the action could have happened and counted. */
+  private Optional<OracleTerms.Stretch> witness(int place, Event event, double rangeM) {
+    long t = event.timeMs();
+    return surelyHigh(place, event, rangeM)
+        ? rule.terms().countedAround(agent, place, t, earliestMs(event), t + clockMs + 1).stream()
+            .findFirst()
+        : Optional.empty();
+  }
+
+  private boolean surelyHigh(int place, Event event, double rangeM) {
+    return rule.terms().mayHold(agent, place, event, rangeM, tolerance.heightM() - INWARD_M);
+  }
+
+  private boolean mayCount(int place, Event event, double rangeM) {
+    long t = event.timeMs();
+    return rule.terms().mayHold(agent, place, event, rangeM, tolerance.heightM() + INWARD_M)
+        && !rule.terms().counted(agent, place, t - clockMs, t + clockMs + 1).isEmpty();
   }
 
   private void addEmit(Event event) {
@@ -137,6 +161,9 @@ final class Leeways {
     long withinMs = rule.spec().withinMs();
     long roundedMs = (clockMs + 999) / 1000 * 1000;
     for (int zone : placesWithin(tolerance.fixM() + OUTWARD_M, event)) {
+      if (!mayCount(zone, event, tolerance.fixM() + OUTWARD_M)) {
+        continue;
+      }
       addPossible(
           zone,
           second(t - clockMs),
@@ -145,12 +172,15 @@ final class Leeways {
           event.value());
       if (rule.shape(zone).holds(event.latE7(), event.lonE7())
           || isWithin(tolerance.fixM() - INWARD_M, zone, event)) {
-        addSure(
-            zone,
-            second(earliestMs(event)),
-            second(t + clockMs) + withinMs,
-            WeightedSpans.ADDS_UP,
-            event.value());
+        witness(zone, event, tolerance.fixM() - INWARD_M)
+            .ifPresent(
+                at ->
+                    addSure(
+                        zone,
+                        second(at.fromMs()),
+                        second(at.toMs() - 1) + withinMs,
+                        WeightedSpans.ADDS_UP,
+                        event.value()));
       }
     }
   }
@@ -195,19 +225,30 @@ final class Leeways {
         !off
             ? metresPerMs * (double) Math.min(nextMs - t, tolerance.silenceMs())
             : next != null && next.hasFix()
-                ? metres(event, next.latE7(), next.lonE7()) + metresPerMs
+                ? metres(event, next.latE7(), next.lonE7())
+                    + metresPerMs
+                    + event.height().metresFrom(next.height())
                 : 0;
     double radiusM = tolerance.fixM() + metresPerMs * (double) clockMs + travelM;
     for (int cell : placesWithin(radiusM * 1.001 + OUTWARD_M, event)) {
-      addPossible(cell, t - clockMs, nextMs + clockMs + 1, agent, 1);
-      if (!counts) {
+      double outwardM = radiusM * 1.001 + OUTWARD_M;
+      if (rule.terms()
+          .mayHold(
+              agent, cell, event, outwardM, outwardM - tolerance.fixM() + tolerance.heightM())) {
+        addPossible(cell, t - clockMs, nextMs + clockMs + 1, agent, 1);
+      }
+      if (!counts || !surelyHigh(cell, event, tolerance.fixM() - INWARD_M)) {
         continue;
       }
       if (rule.shape(cell).holds(event.latE7(), event.lonE7())
           || isWithin(tolerance.fixM() - INWARD_M, cell, event)) {
         addSure(cell, earliestMs(event), t + clockMs + 1, agent, 1);
       }
-      if (!off && next != null && next.hasFix() && nextMs - t <= tolerance.silenceMs()) {
+      if (!off
+          && next != null
+          && next.hasFix()
+          && nextMs - t <= tolerance.silenceMs()
+          && surelyHigh(cell, next, tolerance.fixM() - INWARD_M)) {
         addDetour(event, next, cell);
       }
     }
@@ -219,7 +260,7 @@ final class Leeways {
     long untilMs = Loss.names(event, "position") ? t + 1 : Math.max(t + 1, nextMs);
     long promisedMs = event.type() == EventType.OFF ? event.value() : 0;
     for (int cell : placesWithin(OUTWARD_M, event)) {
-      if (rule.shape(cell).holds(event.latE7(), event.lonE7())) {
+      if (rule.shape(cell).holds(event.latE7(), event.lonE7()) && surelyHigh(cell, event, 0)) {
         addSure(cell, Math.max(t, mission.startsMs()), untilMs, agent, 1);
         addPossible(cell, t, Math.max(untilMs, promisedMs), agent, 1);
       }
@@ -276,11 +317,26 @@ final class Leeways {
   }
 
   private void addSure(int place, long fromMs, long toMs, int key, long weight) {
-    of(place).surely.add(inStint(Math.max(fromMs, sureFromMs)), inStint(toMs), key, weight);
+    if (lateSeq > 0 && !sureOfLate && rule.terms().narrows(place)) {
+      // Its agent may not count when the record is stamped, and then no seal is awaited.
+      return;
+    }
+    counted(place, inStint(Math.max(fromMs, sureFromMs)), inStint(toMs))
+        .forEach(part -> of(place).surely.add(part.fromMs(), part.toMs(), key, weight));
+  }
+
+  /**
+   * An action that counts goes on doing so for its lookback. A presence counts instant by instant.
+   */
+  private List<OracleTerms.Stretch> counted(int place, long fromMs, long toMs) {
+    return rule.type() == OracleRule.Type.OCCUPANCY
+        ? rule.terms().counted(agent, place, fromMs, toMs)
+        : List.of(new OracleTerms.Stretch(fromMs, toMs));
   }
 
   private void addPossible(int place, long fromMs, long toMs, int key, long weight) {
-    of(place).possibly.add(inStint(fromMs), inStint(toMs), key, weight);
+    counted(place, inStint(fromMs), inStint(toMs))
+        .forEach(part -> of(place).possibly.add(part.fromMs(), part.toMs(), key, weight));
     if (lateSeq > 0) {
       of(place).late.add(fromMs, toMs, lateSeq, weight);
     }

@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Height;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.AgentSpec;
@@ -41,6 +43,7 @@ public final class Limits {
   private OracleStint stint = new OracleStint(0, Mission.NO_END, null);
   private final Map<Long, Long> emittedByWindow = new HashMap<>();
   private final List<Breach> breaches = new ArrayList<>();
+  private final List<Event> withHeights = new ArrayList<>();
   private @Nullable Fix lastFix;
   private long latestMs;
   private long offUntilMs;
@@ -89,6 +92,7 @@ public final class Limits {
       if (event.hasFix()) {
         checkFix(event, first);
       }
+      checkHeight(event, first);
       if (event.type() == EventType.COLLECT) {
         checkCollect(event, first, events);
       } else if (event.type() == EventType.EMIT) {
@@ -109,11 +113,42 @@ public final class Limits {
     OracleStint then = OracleStint.at(mission, index, event.timeMs());
     if (then != null && then.fromMs() > stint.fromMs()) {
       stint = then;
+      withHeights.clear();
       track = new FixSequence(agent.maxSpeedMps());
       lastFix = then.base();
       offUntilMs = 0;
     }
     return then != null;
+  }
+
+  private void checkHeight(Event event, boolean first) {
+    double errorM = mission.tolerance().heightM();
+    if (event.height().aglM() > agent.maxHeightM() + errorM) {
+      add(Limit.MAX_HEIGHT, event, true);
+    }
+    if (event.height().equals(Height.UNKNOWN)) {
+      return;
+    }
+    double beyondM =
+        withHeights.stream()
+                .mapToDouble(
+                    earlier ->
+                        earlier.height().metresFrom(event.height())
+                            - agent.maxSpeedMps()
+                                * (double) Math.max(0, event.timeMs() - earlier.timeMs())
+                                / 1000)
+                .max()
+                .orElse(0)
+            - Math.max(mission.positionErrorM(), 2 * errorM);
+    if (beyondM > -0.01
+        && rules.stream()
+            .anyMatch(
+                rule ->
+                    IntStream.range(0, rule.spec().places().size())
+                        .anyMatch(rule.terms()::isLayered))) {
+      add(Limit.CLIMB, event, first && beyondM > 0.01 && event.timeMs() >= latestMs);
+    }
+    withHeights.add(event);
   }
 
   private void checkFix(Event event, boolean first) {

@@ -46,7 +46,11 @@ record LostFixes(
               toMs,
               ms -> !afterwards.possiblyLeaves(agent, binding, ms - slackMs, place));
     }
-    if (mayFromMs >= mayToMs) {
+    long clockMs = slackMs == 0 ? 0 : oracle.mission().tolerance().clockMs();
+    if (mayFromMs >= mayToMs
+        || rule.terms()
+            .counted(agent, place, mayFromMs - slackMs - clockMs, mayToMs + 1 + slackMs + clockMs)
+            .isEmpty()) {
       return null;
     }
     Fix later = afterwards.laterFix(loss, loss.toMs() - 1, Held.EVERYTHING);
@@ -60,8 +64,10 @@ record LostFixes(
     return new Leeway(
         place,
         agent,
-        sureFromMs < sureToMs && (inTheEnd || !loss.late())
-            ? List.of(surely(loss, sureFromMs, sureToMs))
+        inTheEnd || !loss.late()
+            ? rule.terms().counted(agent, place, sureFromMs, sureToMs).stream()
+                .map(part -> surely(loss, part.fromMs(), part.toMs()))
+                .toList()
             : List.of(),
         List.of(possibly),
         loss.late()

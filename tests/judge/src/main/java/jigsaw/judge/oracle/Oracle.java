@@ -43,7 +43,7 @@ public final class Oracle {
                         .filter(e -> LateRecord.heldBy(e) != null)
                         .map(e -> new EventRange(a, e.seq(), e.seq())))
             .toList();
-    rules = trace.mission().rules().stream().map(OracleRule::new).toList();
+    rules = trace.mission().rules().stream().map(spec -> new OracleRule(trace, spec)).toList();
     areas = trace.mission().areas().stream().map(area -> new OracleShape(area.shape())).toList();
     pieces = rules.stream().map(rule -> new Pieces(trace, markers, rule)).toList();
     blockers = rules.stream().map(rule -> new OracleBlockers(this, rule)).toList();

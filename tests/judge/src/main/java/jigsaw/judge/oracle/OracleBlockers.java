@@ -6,6 +6,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
@@ -122,7 +123,15 @@ public final class OracleBlockers {
                                   || breach.limit() == Limit.KIND)
                       .anyMatch(breach -> hearing.knows(agent, breach.seq(), endMs));
                 });
-    return IntStream.concat(returned, unsealed);
+    return IntStream.concat(returned, unsealed)
+        .filter(
+            agent ->
+                !unsealedTimes(
+                        agent,
+                        Math.min(window - 1, earliest.sealedThrough(agent, atMs)),
+                        place,
+                        window)
+                    .isEmpty());
   }
 
   /** Whether a fix has been heard of that lies beyond the reach from that window's anchor. */
@@ -213,7 +222,7 @@ public final class OracleBlockers {
   /** The losses that could hide a piece for this verdict, whatever the rest of the logs may say. */
   public Stream<Loss> mustDoubt(int place, long window) {
     return blocking(place, window, Held.EVERYTHING)
-        .filter(loss -> !loss.late() || precedesClear(loss, window));
+        .filter(loss -> !loss.late() || precedesClear(loss, place, window));
   }
 
   /** The same by what is sealed, with the late ones that were heard of before the window's end. */
@@ -222,7 +231,7 @@ public final class OracleBlockers {
         .filter(
             loss ->
                 !loss.late()
-                    || precedesClear(loss, window)
+                    || precedesClear(loss, place, window)
                     || hearing.knows(loss.agent(), loss.seq(), mission.endOf(window)));
   }
 
@@ -231,10 +240,14 @@ public final class OracleBlockers {
     return blocking(place, window, Held.EVERYTHING).filter(Loss::late);
   }
 
-  /** Whether the window's seal needs the event that tells of the loss. An off can seal without. */
-  private boolean precedesClear(Loss loss, long window) {
+  /**
+   * Whether the window's seal needs the event that tells of the loss. An off can seal without, and
+   * an agent that does not count in the window is not awaited.
+   */
+  private boolean precedesClear(Loss loss, int place, long window) {
     OracleLog log = oracle.trace().log(loss.agent());
     return loss.seq() <= markers.lastSeq(loss.agent(), window)
+        && reaches(loss.agent(), window - 1, place, window)
         && log.events(1, (int) loss.seq()).stream()
             .noneMatch(e -> e.type() == EventType.OFF && e.value() >= mission.endOf(window));
   }
@@ -269,7 +282,9 @@ public final class OracleBlockers {
                   .anyMatch(b -> b.limit() == Limit.CLOCK || b.limit() == Limit.OFF)) {
                 return true;
               }
-              if (loss.fromMs() >= endMs || toMs <= countsFromMs) {
+              if (loss.fromMs() >= endMs
+                  || toMs <= countsFromMs
+                  || !mayCount(agent, place, Math.max(loss.fromMs(), countsFromMs), toMs)) {
                 return false;
               }
               long arrivesMs =
@@ -326,13 +341,29 @@ public final class OracleBlockers {
             Math.max(loss.fromMs(), countsFromMs),
             toMs,
             ms -> reach.surely(agent, loss.anchor(), ms, place));
-    if (arrivesMs >= toMs) {
-      return false;
+    for (OracleTerms.Stretch part : rule.terms().counted(agent, place, arrivesMs, toMs)) {
+      long atMs = afterwards.unrecovered(loss, toMs, held).nextPresent(part.fromMs());
+      if (atMs < part.toMs()) {
+        return afterwards.surelyLeaves(
+                agent, afterwards.laterFix(loss, loss.toMs() - 1, held), atMs, place)
+            && alwaysReachedBy(agent, place, atMs);
+      }
     }
-    long atMs = afterwards.unrecovered(loss, toMs, held).nextPresent(arrivesMs);
-    return atMs < toMs
-        && afterwards.surelyLeaves(
-            agent, afterwards.laterFix(loss, loss.toMs() - 1, held), atMs, place);
+    return false;
+  }
+
+  /**
+   * Where an agent counts only at times, it must be in reach by then, and not just by a window's
+   * end.
+   */
+  boolean alwaysReachedBy(int agent, int place, long timeMs) {
+    return !rule.terms().narrows(place)
+        || LongStream.range(
+                markers.firstWindow() - 1,
+                Math.max(
+                    markers.firstWindow(),
+                    Math.min(markers.lastWindow(), mission.windowOf(timeMs))))
+            .allMatch(w -> reach.surely(agent, markers.anchor(agent, w), timeMs, place));
   }
 
   /** By how much a hidden action may be later than the agent's clock said. */
@@ -342,7 +373,7 @@ public final class OracleBlockers {
 
   boolean alwaysReached(int agent, long throughWindow, int place, long window) {
     for (long w = throughWindow; w >= markers.firstWindow() - 1; w--) {
-      if (!reaches(agent, w, place, window)) {
+      if (!isInReach(agent, w, place, window)) {
         return false;
       }
     }
@@ -356,7 +387,46 @@ public final class OracleBlockers {
         anchorWindow,
         window,
         surelyCountsFromMs(window),
+        (stint, byMs) ->
+            unsealedTimes(agent, anchorWindow, place, window).stream()
+                .filter(part -> part.toMs() > stint.fromMs() && part.fromMs() < byMs)
+                .anyMatch(
+                    part ->
+                        reach.surely(
+                            agent, stint.anchor(anchor), Math.min(byMs, part.toMs()), place)));
+  }
+
+  /** The same, whenever the agent counts. */
+  private boolean isInReach(int agent, long anchorWindow, int place, long window) {
+    Fix anchor = markers.anchor(agent, anchorWindow);
+    return anyOwed(
+        agent,
+        anchorWindow,
+        window,
+        surelyCountsFromMs(window),
         (stint, byMs) -> reach.surely(agent, stint.anchor(anchor), byMs, place));
+  }
+
+  /** When the agent counts, after what that window's marker seals and up to the other's end. */
+  private List<OracleTerms.Stretch> unsealedTimes(
+      int agent, long sealedWindow, int place, long window) {
+    if (!rule.terms().narrows(place)) {
+      return List.of(new OracleTerms.Stretch(0, mission.endOf(window)));
+    }
+    int seq = markers.lastSeq(agent, sealedWindow);
+    Event last = seq == 0 ? null : oracle.trace().log(agent).event(seq);
+    long offUntilMs = last != null && last.type() == EventType.OFF ? last.value() : 0;
+    return rule.terms()
+        .counted(
+            agent,
+            place,
+            Math.max(mission.startsMs(), Math.max(offUntilMs, mission.endOf(sealedWindow))),
+            mission.endOf(window));
+  }
+
+  private boolean mayCount(int agent, int place, long fromMs, long toMs) {
+    return !rule.terms().narrows(place)
+        || !rule.terms().counted(agent, place, fromMs - lateMs(), toMs + lateMs()).isEmpty();
   }
 
   private boolean mayReach(int agent, long anchorWindow, int place, long window) {
@@ -368,7 +438,9 @@ public final class OracleBlockers {
         anchorWindow,
         window,
         countsFromMs,
-        (stint, byMs) -> reach.possibly(agent, stint.anchor(anchor), byMs, place));
+        (stint, byMs) ->
+            reach.possibly(agent, stint.anchor(anchor), byMs, place)
+                && mayCount(agent, place, mission.endOf(anchorWindow), byMs));
   }
 
   /** Tests each stint that is unsealed in the window or its lookback, with the end of that part. */

@@ -48,7 +48,9 @@ final class OracleReach {
    * True only with a witness: a point of the disc and the area from which the place is in range.
    */
   boolean surely(int agent, @Nullable Fix anchor, long byMs, int place) {
-    if (everywhere() || !able(agent)) {
+    if (everywhere()
+        || !able(agent)
+        || !rule.terms().canRiseTo(agent, place, oracle.mission().tolerance().heightM())) {
       return everywhere();
     }
     OracleShape shape = rule.shape(place);
@@ -83,7 +85,9 @@ final class OracleReach {
 
   /** The place is within the rounded disc and, tested apart from that, the rounded area. */
   boolean possibly(int agent, @Nullable Fix anchor, long byMs, int place) {
-    if (everywhere() || !able(agent)) {
+    if (everywhere()
+        || !able(agent)
+        || !rule.terms().canRiseTo(agent, place, oracle.mission().tolerance().heightM())) {
       return everywhere();
     }
     OracleShape shape = rule.shape(place);

@@ -22,11 +22,13 @@ public final class OracleRule {
 
   private final RuleSpec spec;
   private final Type type;
+  private final OracleTerms terms;
   private final List<OracleShape> shapes;
   private final Map<String, Integer> placesByName = new HashMap<>();
   private final STRtree boxes = new STRtree();
 
-  OracleRule(RuleSpec spec) {
+  OracleRule(Trace trace, RuleSpec spec) {
+    terms = new OracleTerms(trace, spec);
     this.spec = spec;
     type = Type.valueOf(spec.type().toUpperCase(Locale.ROOT));
     shapes = spec.places().stream().map(place -> new OracleShape(place.shape())).toList();
@@ -43,6 +45,18 @@ public final class OracleRule {
 
   public Type type() {
     return type;
+  }
+
+  public OracleTerms terms() {
+    return terms;
+  }
+
+  /**
+   * From how far a collect counts for a layer, given the range from which it does if it names no
+   * site.
+   */
+  double layerRangeM(Event collect, double rangeM) {
+    return placeNamed(collect.site()) >= 0 ? Double.POSITIVE_INFINITY : rangeM;
   }
 
   public OracleShape shape(int place) {

@@ -55,7 +55,9 @@ public final class Pieces {
     WeightedSpans tally =
         (huge ? visits.parallel() : visits)
             .collect(
-                WeightedSpans::new, (own, visit) -> weigh(visit, held, own), WeightedSpans::addAll);
+                WeightedSpans::new,
+                (own, visit) -> weigh(place, visit, held, own),
+                WeightedSpans::addAll);
     BitSet windows = new BitSet();
     for (WeightedSpans.Span span : tally.reaching(rule.threshold(place))) {
       long first = Math.max(fromWindow, mission.windowOf(span.fromMs()));
@@ -169,7 +171,7 @@ public final class Pieces {
 
   private void addBounded(int place, Visit visit, List<Bounded> visits) {
     WeightedSpans alone = new WeightedSpans();
-    weigh(visit, Held.EVERYTHING.withReturns(Held.NOTHING), alone);
+    weigh(place, visit, Held.EVERYTHING.withReturns(Held.NOTHING), alone);
     long fromMs = Long.MAX_VALUE;
     long toMs = Long.MIN_VALUE;
     for (WeightedSpans.Span span : alone.spans()) {
@@ -181,14 +183,31 @@ public final class Pieces {
     }
   }
 
-  private void weigh(Visit visit, Held held, WeightedSpans tally) {
+  private boolean counts(int agent, int place, Event event) {
+    double rangeM =
+        rule.type() == OracleRule.Type.COLLECTION
+            ? rule.layerRangeM(event, mission.agents().get(agent).sensorRangeM())
+            : 0;
+    return (rule.type() == OracleRule.Type.OCCUPANCY
+            || rule.terms().counts(agent, place, event.timeMs()))
+        && rule.terms().holds(agent, place, event, rangeM);
+  }
+
+  private void addStay(int agent, int place, long fromMs, long toMs, WeightedSpans tally) {
+    rule.terms()
+        .counted(agent, place, fromMs, toMs)
+        .forEach(part -> tally.add(part.fromMs(), part.toMs(), agent, 1));
+  }
+
+  private void weigh(int place, Visit visit, Held held, WeightedSpans tally) {
     long withinMs = rule.spec().withinMs();
     OracleLog log = trace.log(visit.agent);
     for (int seq = visit.firstSeq; seq <= visit.lastSeq; seq++) {
       Event event = visit.late ? LateRecord.unwrapped(log.event(seq)) : log.event(seq);
       if ((rule.type() == OracleRule.Type.BUDGET && event.type() != EventType.EMIT)
           || (visit.late && !held.lateRecords())
-          || !held.event(visit.agent, seq)) {
+          || !held.event(visit.agent, seq)
+          || !counts(visit.agent, place, event)) {
         continue;
       }
       long t = event.timeMs();
@@ -196,7 +215,7 @@ public final class Pieces {
         long untilMs =
             rule.type() == OracleRule.Type.OCCUPANCY ? stayedUntilMs(visit, event, held) : 0;
         if (untilMs > mission.startsMs()) {
-          tally.add(mission.startsMs(), untilMs, visit.agent, 1);
+          addStay(visit.agent, place, mission.startsMs(), untilMs, tally);
         }
         continue;
       }
@@ -209,7 +228,7 @@ public final class Pieces {
             tally.add(t - t % 1000, t - t % 1000 + withinMs, WeightedSpans.ADDS_UP, event.value());
           }
         }
-        case OCCUPANCY -> tally.add(t, stayedUntilMs(visit, event, held), visit.agent, 1);
+        case OCCUPANCY -> addStay(visit.agent, place, t, stayedUntilMs(visit, event, held), tally);
       }
     }
   }

@@ -4,11 +4,15 @@ import java.util.List;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.Lookalike;
 import jigsaw.core.log.RecoveredSpan;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
+import org.jspecify.annotations.Nullable;
 
 /** What the agents really recorded: the truth that a run is judged against. */
 public final class Trace {
   private final Mission mission;
+  private @Nullable Mission changing;
   private final List<OracleLog> logs;
 
   public Trace(Mission mission) {
@@ -69,5 +73,21 @@ public final class Trace {
       }
     }
     return mission.windowOf(lastMs);
+  }
+
+  /** Takes its agents' tags and squads, at each time, from a mission whose roster has changed. */
+  public Trace withRowsOf(Mission changed) {
+    changing = changed;
+    return this;
+  }
+
+  AgentSpec rowAt(int agent, long timeMs) {
+    return (changing == null ? mission : changing).rosterHistory(agent).at(timeMs);
+  }
+
+  List<Long> rowChangesMs(int agent) {
+    return changing == null
+        ? List.of()
+        : changing.service(agent).earlierRows().stream().map(ServicePeriod.Row::untilMs).toList();
   }
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Random;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Height;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
@@ -34,6 +35,11 @@ public final class RandomLog {
   private double eastM;
   private double northM;
 
+  /** Not a number if the mission has no use for heights. */
+  private double heightM = Double.NaN;
+
+  private long heightMs;
+
   private RandomLog(Mission mission, int agent, Random random, boolean honest) {
     this.mission = mission;
     this.agent = agent;
@@ -43,6 +49,10 @@ public final class RandomLog {
     this.honest = honest;
     flaky = random.nextInt(4) == 0;
     nowMs = mission.startsMs();
+    if (RandomTerms.areIn(mission)) {
+      heightM = Math.min(spec.maxHeightM(), random.nextInt(40));
+      heightMs = nowMs;
+    }
     Fix start = spec.start();
     eastM = start == null ? 20 : Field.eastM(start.lonE7());
     northM = start == null ? 20 : Field.northM(start.latE7());
@@ -60,7 +70,7 @@ public final class RandomLog {
       for (log.move(pace); log.nowMs < mission.endsMs(); log.move(pace)) {
         Event event = log.next();
         if (event != null) {
-          trace.add(agent, event);
+          trace.add(agent, log.raised(event));
         }
       }
     }
@@ -117,6 +127,23 @@ public final class RandomLog {
       northM = place[1];
     }
     return act();
+  }
+
+  /** The event with both heights, one or none. */
+  private Event raised(Event event) {
+    if (Double.isNaN(heightM)) {
+      return event;
+    }
+    double mostM =
+        Math.floor(spec.maxSpeedMps() * (double) Math.max(0, event.timeMs() - heightMs) / 1000);
+    double goalM = Math.min(spec.maxHeightM(), 5 * random.nextInt(10));
+    heightM = cheats() ? random.nextInt(60) : heightM + Math.clamp(goalM - heightM, -mostM, mostM);
+    heightMs = Math.max(event.timeMs(), nowMs);
+    int given = random.nextInt(flaky ? 4 : 24);
+    return event.at(
+        new Height(
+            given < 2 ? Double.NaN : heightM,
+            given % 2 == 0 && given < 4 ? Double.NaN : heightM + RandomTerms.GROUND_M));
   }
 
   private Event act() {

@@ -35,6 +35,7 @@ import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.HandIns;
 import jigsaw.judge.sample.RandomLog;
 import jigsaw.judge.sample.RandomMission;
+import jigsaw.judge.sample.RandomTerms;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Geometry;
 
@@ -179,6 +180,34 @@ public class EnginePropertyTest {
             "CLEAR COMPLETE",
             "UNKNOWN INCOMPLETE",
             "UNKNOWN became CLEAR COMPLETE");
+  }
+
+  @Test
+  void tagsPermitsHoursAndHeightsDecideWhatCountsAndWhoBlocks() {
+    Set<String> seen =
+        forEachSeed(
+            2 * SEEDS,
+            random -> {
+              Mission mission =
+                  RandomTerms.of(
+                      random.nextBoolean() ? tolerant(random) : RandomMission.of(random), random);
+              return switch (random.nextInt(4)) {
+                case 0 -> checkAndJudge(mission, random);
+                case 1 ->
+                    playAndJudge(
+                        LateLogs.of(RandomLog.trace(mission, random, true), random), random);
+                default -> playAndJudge(mission, random, random.nextBoolean());
+              };
+            });
+    assertThat(seen)
+        .contains(
+            "limits MAX_HEIGHT",
+            "limits CLIMB",
+            "contradicted",
+            "CLEAR COMPLETE",
+            "VIOLATION COMPLETE",
+            "UNKNOWN INCOMPLETE")
+        .contains("too close 0", "too close 1", "too close 2");
   }
 
   private static Mission tolerant(Random random) {

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Height;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
@@ -18,10 +19,13 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tether;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.OracleRule;
 import jigsaw.judge.oracle.OracleShape;
 import jigsaw.judge.oracle.OracleStint;
+import jigsaw.judge.oracle.OracleTerms;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.RandomMission;
+import jigsaw.judge.sample.RandomTerms;
 import org.jspecify.annotations.Nullable;
 
 /** What agents really did, in steps of 10 ms, and the noisy logs that they wrote of it. */
@@ -40,7 +44,7 @@ final class TrueMotion {
   private final Tolerance tolerance;
   private final Random random;
   private final List<Act> acts = new ArrayList<>();
-  private final List<List<Fix>> paths = new ArrayList<>();
+  private final List<List<Event>> paths = new ArrayList<>();
   private final List<Map.Entry<Integer, Event>> lines = new ArrayList<>();
 
   /** {@code lapses} allows lost fixes and silences that are too long. */
@@ -75,7 +79,11 @@ final class TrueMotion {
    * If the rule is really broken at that step, a time by which the breach must show: the step's, or
    * the stamp of its last piece if that is later. Otherwise 0.
    */
-  long showsByMs(RuleSpec rule, OracleShape place, long limit, long timeMs) {
+  long showsByMs(OracleRule judged, int index, long timeMs) {
+    RuleSpec rule = judged.spec();
+    OracleShape place = judged.shape(index);
+    OracleTerms terms = judged.terms();
+    long limit = rule.places().get(index).limit();
     if (rule.type().equals("occupancy")) {
       int step = (int) ((timeMs - mission.startsMs()) / STEP_MS);
       int[] inside =
@@ -85,6 +93,10 @@ final class TrueMotion {
                   agent ->
                       place.holds(
                           paths.get(agent).get(step).latE7(), paths.get(agent).get(step).lonE7()))
+              .filter(
+                  agent ->
+                      terms.counts(agent, index, timeMs)
+                          && terms.holds(agent, index, paths.get(agent).get(step), 0))
               .toArray();
       return inside.length > limit
           ? IntStream.of(inside)
@@ -109,6 +121,14 @@ final class TrueMotion {
                         budget ? 0 : mission.agents().get(act.agent).sensorRangeM(),
                         act.truth.latE7(),
                         act.truth.lonE7()))
+            .filter(act -> terms.counts(act.agent, index, act.truth.timeMs()))
+            .filter(
+                act ->
+                    terms.holds(
+                        act.agent,
+                        index,
+                        act.truth,
+                        budget ? 0 : mission.agents().get(act.agent).sensorRangeM()))
             .toList();
     boolean broken =
         budget
@@ -143,8 +163,11 @@ final class TrueMotion {
     long stampMs = mission.startsMs();
     long nextMs = mission.startsMs();
     long offUntilMs = 0;
+    List<Event> path = new ArrayList<>();
     long resumedMs = 0;
-    List<Fix> path = new ArrayList<>();
+    boolean flies = RandomTerms.areIn(mission);
+    double heightM = flies ? Math.min(spec.maxHeightM(), random.nextInt(40)) : Double.NaN;
+    double goalM = heightM;
     for (long nowMs = mission.startsMs(); nowMs < mission.endsMs() + clockMs; nowMs += STEP_MS) {
       OracleStint stint = OracleStint.at(mission, agent, nowMs);
       if (stint == null) {
@@ -154,14 +177,14 @@ final class TrueMotion {
         at = RandomMission.placeAtStartOf(stint, random);
       }
       Fix here = new Fix(nowMs, Field.lat(at[1]), Field.lon(at[0]));
-      path.add(here);
+      Height height = new Height(heightM, heightM + RandomTerms.GROUND_M);
+      path.add(Event.position(nowMs, here.latE7(), here.lonE7()).at(height));
       if (nowMs >= nextMs) {
         aheadMs = random.nextInt(4) > 0 ? aheadMs : random.nextLong(-clockMs, clockMs + 1);
         stampMs = Math.max(stampMs, nowMs + aheadMs);
         long mostGapMs = lapses ? 2 * tolerance.silenceMs() : tolerance.silenceMs() - 2 * clockMs;
         nextMs = nowMs + random.nextLong(Math.max(1, mostGapMs - STEP_MS));
-        Event truth =
-            stint == null ? Event.position(nowMs, here.latE7(), here.lonE7()) : act(spec, here);
+        Event truth = stint == null ? path.getLast() : act(spec, here).at(height);
         // An order goes by stamps, so a robot keeps quiet while its clock may be on the other side.
         if (!Objects.equals(stint, OracleStint.at(mission, agent, stampMs))) {
           continue;
@@ -181,6 +204,11 @@ final class TrueMotion {
         };
         at = stint == null || isInRange(next, stint.tether(spec.tether())) ? next : at;
       }
+      heightM += Math.clamp(goalM - heightM, -stepM, stepM);
+      goalM =
+          flies && random.nextInt(50) == 0
+              ? Math.min(spec.maxHeightM(), random.nextInt(50))
+              : goalM;
       goal = random.nextInt(100) == 0 ? goals.next(agent) : goal;
     }
     paths.add(path);
@@ -213,14 +241,23 @@ final class TrueMotion {
     double angle = random.nextDouble(2 * Math.PI);
     boolean lost = lapses && random.nextInt(6) == 0;
     return new Event(
-        0,
-        stampMs,
-        truth.type(),
-        lost ? 0 : Field.lat(at[1] + errorM * Math.sin(angle)),
-        lost ? 0 : Field.lon(at[0] + errorM * Math.cos(angle)),
-        truth.value(),
-        truth.label(),
-        "",
-        "");
+            0,
+            stampMs,
+            truth.type(),
+            lost ? 0 : Field.lat(at[1] + errorM * Math.sin(angle)),
+            lost ? 0 : Field.lon(at[0] + errorM * Math.cos(angle)),
+            truth.value(),
+            truth.label(),
+            "",
+            "")
+        .at(logged(truth.height(), lapses));
+  }
+
+  private Height logged(Height truth, boolean lapses) {
+    if (truth.equals(Height.UNKNOWN) || (lapses && random.nextInt(4) == 0)) {
+      return Height.UNKNOWN;
+    }
+    double errorM = 0.995 * tolerance.heightM() * (random.nextInt(3) - 1);
+    return new Height(truth.aglM() + errorM, truth.amslM() - errorM);
   }
 }

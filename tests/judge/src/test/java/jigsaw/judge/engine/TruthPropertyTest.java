@@ -21,10 +21,11 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.judge.oracle.OracleShape;
+import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.HandIns;
 import jigsaw.judge.sample.RandomMission;
+import jigsaw.judge.sample.RandomTerms;
 import org.junit.jupiter.api.Test;
 
 /** The verdicts on noisy logs, against the continuous truth behind them. */
@@ -56,6 +57,15 @@ class TruthPropertyTest {
         .contains("collection UNKNOWN", "budget UNKNOWN", "occupancy UNKNOWN")
         .contains("collection VIOLATION", "budget VIOLATION", "occupancy VIOLATION")
         .contains("a hand-in made a Clear");
+  }
+
+  @Test
+  void norDoesOneAtTheEdgeOfALayerAnHourOrAPermit() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                random -> breachesAreNeverClear(narrowed(random), random, random.nextBoolean())))
+        .contains("collection UNKNOWN", "budget UNKNOWN", "occupancy UNKNOWN")
+        .contains("collection VIOLATION", "budget VIOLATION", "occupancy VIOLATION");
   }
 
   @Test
@@ -120,6 +130,20 @@ class TruthPropertyTest {
     Mission free = mission(drawn, drawn.agents(), drawn.rules(), RandomMission.tolerance(random));
     Mission mission =
         standsDown ? RandomMission.stoodDown(RandomMission.ranged(free, random), random) : free;
+    return breachesAreNeverClear(mission, random, handsIn);
+  }
+
+  private static Mission narrowed(Random random) {
+    Mission drawn = RandomMission.of(random);
+    Tolerance tolerance = RandomMission.tolerance(random);
+    return RandomTerms.of(
+        mission(drawn, drawn.agents(), drawn.rules(), tolerance.withHeight(tolerance.fixM())),
+        random);
+  }
+
+  private static Stream<String> breachesAreNeverClear(
+      Mission mission, Random random, boolean handsIn) {
+    Oracle terms = new Oracle(new Trace(mission));
     TrueMotion world = new TrueMotion(mission, roaming(random), true, random);
     Trace trace = handsIn ? HandIns.of(world.trace(), random, true) : world.trace();
     List<Verdict> records = TrueMotion.check(trace);
@@ -130,12 +154,11 @@ class TruthPropertyTest {
     }
     for (Verdict record : records) {
       RuleSpec rule = mission.rules().get(record.rule());
-      PlaceSpec place = rule.places().get(record.place());
-      OracleShape shape = new OracleShape(place.shape());
+
       for (long ms = Math.max(record.fromMs(), mission.startsMs());
           ms < record.toMs();
           ms += TrueMotion.STEP_MS) {
-        long byMs = world.showsByMs(rule, shape, place.limit(), ms);
+        long byMs = world.showsByMs(terms.rule(record.rule()), record.place(), ms);
         if (byMs > 0 && !record.isAllClear()) {
           seen.add(rule.type() + " " + record.answer());
           break;

@@ -2,6 +2,7 @@ package jigsaw.core.rule.budget;
 
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -31,6 +32,9 @@ final class EmissionReducer implements Reducer {
   /** Over an hour of one zone, for a squad with a dark agent. Older totals are counted again. */
   private static final int MOST_TALLIES = 4096;
 
+  /** Above every second. Without a tolerance, it is added to a stored one if near totals follow. */
+  private static final long HAS_NEAR = 1L << 48;
+
   private final Rule rule;
   private final Filter filter;
   private final int squad;
@@ -48,7 +52,11 @@ final class EmissionReducer implements Reducer {
     this.filter = rule.filter();
     this.squad = squad;
     this.sink = sink;
-    this.near = rule.mission().tolerance().isNone() ? null : new NearEmissions(rule, squad, sink);
+    this.near =
+        IntStream.range(0, rule.places().count()).noneMatch(rule::hasUncertainPieces)
+                && rule.mission().tolerance().isNone()
+            ? null
+            : new NearEmissions(rule, squad, sink);
     this.subtotals = new Subtotals(rule);
   }
 
@@ -84,7 +92,7 @@ final class EmissionReducer implements Reducer {
         return;
       }
       int[] zones = locator.holdingAll(run.first(), run, marginM);
-      if (zones != null) {
+      if (zones != null && (zones.length == 0 || !rule.narrowing().narrowsAny())) {
         for (int i = 0; i < zones.length; i++) {
           countAll(run, zones[i], cursors[Math.min(i, cursors.length - 1)]);
         }
@@ -132,7 +140,14 @@ final class EmissionReducer implements Reducer {
     subtotals.invalidate(agent, tally.second, firstSeq, lastSeq);
     latestSecond = Math.max(latestSecond, tally.second);
     sink.fact(
-        new SquadTotal(rule.index(), tally.zone, squad, tally.second, tally.total, tally.large));
+        new SquadTotal(
+            rule.index(),
+            tally.zone,
+            squad,
+            tally.second,
+            tally.total,
+            tally.large,
+            rule.changeNumberFor(tally.zone)));
   }
 
   @Override
@@ -168,7 +183,9 @@ final class EmissionReducer implements Reducer {
     if (large) {
       tally.large = Amounts.plus(tally.large, emit.value());
     }
-    if (near != null && (large || tally.total == emit.value())) {
+    if (near != null
+        && (large || tally.total == emit.value())
+        && rule.hasUncertainPieces(tally.zone)) {
       near.counted(agent, emit, tally);
     }
   }
@@ -232,7 +249,8 @@ final class EmissionReducer implements Reducer {
   @Override
   public void write(ByteWriter out) {
     tallies.write(out.varint(latestSecond));
-    out.varint(wholeFromSecond);
+    out.varint(
+        wholeFromSecond | (near != null && rule.mission().tolerance().isNone() ? HAS_NEAR : 0));
     if (near != null) {
       near.write(out);
     }
@@ -246,8 +264,9 @@ final class EmissionReducer implements Reducer {
       throw new MalformedException("no event can be dated at second " + latestSecond);
     }
     tallies.restore(in);
-    wholeFromSecond = in.varint();
-    if (near != null) {
+    long flagged = in.varint();
+    wholeFromSecond = flagged & ~HAS_NEAR;
+    if (near != null && (flagged != wholeFromSecond || !rule.mission().tolerance().isNone())) {
       near.restore(in);
     }
     subtotals.restore(in);

@@ -39,7 +39,16 @@ final class NearEmissions {
   /** Counts an emit just outside the zone. */
   void count(int agent, EventView emit, int zone) {
     Tallies.Tally tally = outside.add(zone, agent, emit);
-    sink.fact(new Near(new SquadTotal(rule.index(), zone, squad, tally.second, tally.total, 0)));
+    sink.fact(
+        new Near(
+            new SquadTotal(
+                rule.index(),
+                zone,
+                squad,
+                tally.second,
+                tally.total,
+                0,
+                rule.changeNumberFor(zone))));
     name(agent, emit, tally, namedOutside);
   }
 

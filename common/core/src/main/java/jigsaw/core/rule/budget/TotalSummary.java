@@ -9,6 +9,7 @@ import jigsaw.core.report.Columns;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Near;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Reducer;
@@ -16,6 +17,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Summary;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.rule.Watch;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +62,13 @@ record TotalSummary(Rule rule) implements Summary {
     return List.of(
         new Near(
             new SquadTotal(
-                total.rule(), total.place(), standIn, total.second() + seconds, total.total(), 0)));
+                total.rule(),
+                total.place(),
+                standIn,
+                total.second() + seconds,
+                total.total(),
+                0,
+                total.changeNumber())));
   }
 
   @Override
@@ -78,11 +86,20 @@ record TotalSummary(Rule rule) implements Summary {
     return rule.withinMs();
   }
 
+  /** A change takes back the totals in which the roster has a say. */
+  @Override
+  public long owedFromMs(long changeMs) {
+    return rule.narrowing().narrowsAny() ? changeMs : Mission.NO_END;
+  }
+
   @Override
   public Watch newWatch(int agent) {
     Locator locator = new Locator(rule.places());
     return (event, hot) -> {
       int[] zones = rule.filter().takes(event) ? locator.holding(event) : Places.NONE;
+      if (zones.length > 0 && rule.narrowing().narrowsAny()) {
+        zones = rule.filter().placesOf(agent, event);
+      }
       for (int zone : zones) {
         if (hot || isLarge(rule, event, zone)) {
           return Urgency.NOW;
@@ -99,7 +116,7 @@ record TotalSummary(Rule rule) implements Summary {
 
   @Override
   public PlaceState newPlaceState(int place) {
-    return rule.mission().tolerance().isNone()
+    return !rule.hasUncertainPieces(place)
         ? new ZoneState(rule, place)
         : new TolerantZone(rule, place);
   }
@@ -129,7 +146,8 @@ record TotalSummary(Rule rule) implements Summary {
         squad,
         second,
         total,
-        (flagged & 1) == 0 ? 0 : Math.clamp(in.varint(), 0, total));
+        (flagged & 1) == 0 ? 0 : Math.clamp(in.varint(), 0, total),
+        rule.narrowing().narrows(place) ? in.index() : Hindsight.NOT_STATED);
   }
 
   static boolean isLarge(Rule rule, EventView emit, int zone) {

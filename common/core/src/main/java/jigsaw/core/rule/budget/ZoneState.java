@@ -9,6 +9,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.NearMisses;
 import jigsaw.core.rule.Outlook;
@@ -102,6 +103,22 @@ final class ZoneState implements PlaceState, Outlook {
   @Override
   public boolean knows(Fact fact) {
     return gainFrom((SquadTotal) fact) <= 0;
+  }
+
+  /** A replica that had counted any of them folds anew, and reports what still counts. */
+  @Override
+  public boolean withdraw(Hindsight hindsight, int changeNumber) {
+    long fromMs = hindsight.outdatedFromMs(changeNumber);
+    if (!rule.narrowing().narrows(zone) || nextSecond(fromMs / 1000 - 1) == Long.MAX_VALUE) {
+      return false;
+    }
+    long minute = minuteOf(fromMs / 1000);
+    List<Fact> kept = facts(rule.index(), zone, 1000 * minute, fromMs);
+    minutes.removeKeys(minute, Long.MAX_VALUE);
+    large.removeKeys(minute, Long.MAX_VALUE);
+    hours.removeKeys(minute - HOUR, Long.MAX_VALUE);
+    kept.forEach(total -> merge(total, (_, _) -> {}));
+    return true;
   }
 
   private long gainFrom(SquadTotal total) {
@@ -324,7 +341,15 @@ final class ZoneState implements PlaceState, Outlook {
               from - start,
               to - start,
               (squad, second, total) ->
-                  facts.add(new SquadTotal(ruleIndex, place, squad, start + second, total, 0)));
+                  facts.add(
+                      new SquadTotal(
+                          ruleIndex,
+                          place,
+                          squad,
+                          start + second,
+                          total,
+                          0,
+                          Hindsight.restated(rule.changeNumberFor(zone), Hindsight.ANY_VERSION))));
     }
     return facts;
   }

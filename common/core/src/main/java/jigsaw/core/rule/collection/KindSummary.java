@@ -87,7 +87,7 @@ record KindSummary(Rule rule, List<String> kinds) implements Summary {
 
   @Override
   public PlaceState newPlaceState(int place) {
-    return rule.mission().tolerance().isNone()
+    return !rule.hasUncertainPieces(place)
         ? new SiteState(this, rule.bound(place))
         : new TolerantSite(this, rule.bound(place));
   }

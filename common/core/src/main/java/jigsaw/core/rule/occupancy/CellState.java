@@ -13,6 +13,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Fact;
@@ -28,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Every agent's proved stays in one cell. */
 final class CellState implements PlaceState, Outlook {
+  private Rule rule;
   private Mission mission;
+  private final int cell;
   private final long atMost;
 
   /** Each agent's stays, in order of their ends. */
@@ -39,14 +42,17 @@ final class CellState implements PlaceState, Outlook {
   /** Whether its stays are only possible. */
   private final boolean near;
 
-  CellState(Mission mission, long atMost, boolean near) {
+  CellState(Rule rule, int cell, boolean near) {
     this.near = near;
-    this.mission = mission;
-    this.atMost = atMost;
+    this.rule = rule;
+    this.mission = rule.mission();
+    this.cell = cell;
+    this.atMost = rule.bound(cell).most();
   }
 
   @Override
   public void follow(Rule next) {
+    rule = next;
     mission = next.mission();
   }
 
@@ -92,9 +98,25 @@ final class CellState implements PlaceState, Outlook {
 
   @Override
   public boolean withdraw(Hindsight hindsight, int changeNumber) {
+    boolean amended = rule.narrowing().narrows(cell) && withdrawAmended(hindsight, changeNumber);
     return shorten(
-        mission.history().revocations()::containsKey,
-        (agent, stay) -> stay.standing(agent, hindsight));
+            mission.history().revocations()::containsKey,
+            (agent, stay) -> stay.standing(agent, hindsight))
+        || amended;
+  }
+
+  /** An agent's squad reports its stays again under its new roster row. */
+  private boolean withdrawAmended(Hindsight hindsight, int changeNumber) {
+    boolean withdrawn = false;
+    for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
+      long amendedMs = Presence.amendedFromMs(entry.getKey(), hindsight, changeNumber);
+      if (entry.getValue().getLast().toMs() > amendedMs) {
+        entry.setValue(Stay.before(amendedMs, entry.getValue()));
+        withdrawn = true;
+      }
+    }
+    agents.values().removeIf(List::isEmpty);
+    return withdrawn;
   }
 
   @Override
@@ -178,7 +200,11 @@ final class CellState implements PlaceState, Outlook {
   @Override
   public long alikeTo(long window) {
     long to = Long.MAX_VALUE;
-    for (Visit visit : visits(mission.startOf(window), Long.MAX_VALUE, Set.of())) {
+    for (Visit visit : wholeVisits(mission.startOf(window), Long.MAX_VALUE, Set.of())) {
+      if (rule.narrowing().narrows(cell)) {
+        long changeMs = rule.narrowing().nextChangeMs(visit.agent(), cell, mission.startOf(window));
+        to = Math.min(to, Math.max(window + 1, mission.windowOf(changeMs)));
+      }
       long first = mission.windowOf(visit.stay().fromMs());
       to = Math.min(to, first > window ? first : mission.windowOf(visit.stay().toMs() - 1) + 1);
     }
@@ -208,7 +234,7 @@ final class CellState implements PlaceState, Outlook {
     long unprovedFromMs = Long.MAX_VALUE;
     List<Visit> visits = new ArrayList<>();
     for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
-      List<Stay> stays = entry.getValue();
+      List<Stay> stays = countsAt(entry.getKey(), nowMs) ? entry.getValue() : List.of();
       long untilMs = Long.MAX_VALUE;
       for (int i = stays.size() - 1; i >= 0 && untilMs > heldFromMs; i--) {
         Stay stay = stays.get(i);
@@ -222,7 +248,8 @@ final class CellState implements PlaceState, Outlook {
     if (visits.isEmpty()) {
       return false;
     }
-    visits.addAll(visits(Math.max(unprovedFromMs, heldFromMs), Long.MAX_VALUE, Set.of()));
+    visits.addAll(wholeVisits(Math.max(unprovedFromMs, heldFromMs), Long.MAX_VALUE, Set.of()));
+    visits.removeIf(visit -> !countsAt(visit.agent(), nowMs));
     return !firstCrowd(atMost, visits).isEmpty();
   }
 
@@ -237,7 +264,12 @@ final class CellState implements PlaceState, Outlook {
 
   @Override
   public Usage usage(long nowMs) {
-    long inside = countInside();
+    long inside =
+        agents.entrySet().stream()
+            .filter(
+                own ->
+                    isOpen(own.getKey(), own.getValue().getLast()) && countsAt(own.getKey(), nowMs))
+            .count();
     return new Usage(inside, atMost + 1, inside > 0 && inside >= atMost);
   }
 
@@ -247,7 +279,7 @@ final class CellState implements PlaceState, Outlook {
       return null;
     }
     long fromMs = nowMs - PREVIEW_MS;
-    CellState ahead = new CellState(mission, atMost, near);
+    CellState ahead = new CellState(rule, cell, near);
     agents.forEach(
         (agent, stays) -> {
           if (stays.getLast().open() || stays.getLast().toMs() > fromMs) {
@@ -263,13 +295,14 @@ final class CellState implements PlaceState, Outlook {
   }
 
   @Override
-  public List<Fact> facts(int rule, int place, long fromMs, long toMs) {
+  public List<Fact> facts(int ruleIndex, int place, long fromMs, long toMs) {
+    int version = Hindsight.restated(rule.changeNumberFor(cell), Hindsight.ANY_VERSION);
     List<Fact> facts = new ArrayList<>();
     agents.forEach(
         (agent, stays) -> {
           for (Stay stay : stays) {
             if (fromMs < stay.toMs() && stay.toMs() <= toMs) {
-              facts.add(new Presence(rule, place, agent, List.of(stay)));
+              facts.add(new Presence(ruleIndex, place, agent, List.of(stay), version));
             }
           }
         });
@@ -345,7 +378,36 @@ final class CellState implements PlaceState, Outlook {
     return agents.size() <= room ? List.of() : firstCrowd(room, visits(fromMs, toMs, ignored));
   }
 
+  private boolean countsAt(int agent, long timeMs) {
+    return rule.narrowing().counts(agent, cell, timeMs, timeMs, 0);
+  }
+
+  /** The parts of stays that count in {@code [fromMs, toMs)}. Some may go on outside it. */
   List<Visit> visits(long fromMs, long toMs, Set<Integer> ignored) {
+    List<Visit> whole = wholeVisits(fromMs, toMs, ignored);
+    return rule.narrowing().narrows(cell) ? counted(whole, fromMs, toMs) : whole;
+  }
+
+  private List<Visit> counted(List<Visit> whole, long fromMs, long toMs) {
+    List<Visit> parts = new ArrayList<>();
+    for (Visit visit : whole) {
+      Stay stay = visit.stay();
+      RangeSet times =
+          rule.narrowing()
+              .countedTimes(
+                  visit.agent(),
+                  cell,
+                  Math.max(fromMs, stay.fromMs()),
+                  Math.min(toMs, stay.toMs()) - 1,
+                  0);
+      for (int i = 0; i < times.rangeCount(); i++) {
+        parts.add(new Visit(visit.agent(), stay.cutTo(times.first(i), times.last(i) + 1)));
+      }
+    }
+    return parts;
+  }
+
+  private List<Visit> wholeVisits(long fromMs, long toMs, Set<Integer> ignored) {
     List<Visit> visits = new ArrayList<>();
     agents.forEach(
         (agent, stays) -> {

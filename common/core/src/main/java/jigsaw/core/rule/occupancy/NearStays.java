@@ -2,6 +2,7 @@ package jigsaw.core.rule.occupancy;
 
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.core.filter.Airspace;
 import jigsaw.core.geo.Box;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.geo.Shape;
@@ -13,6 +14,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds when an agent could have been in a cell. At any instant it is no further from a fix than
@@ -88,10 +90,9 @@ final class NearStays {
     double radiusM = radiusM(tolerance, metresPerMs, longestMs);
     Box flown = new Box(south, north, west, east).grown(radiusM);
     for (int cell : rule.places().touching(flown, firstMs)) {
-      List<Stay> stays =
-          new Walk(agent, cell, metresPerMs, radiusM).along(events, untilMs, opening);
+      List<Stay> stays = new Walk(agent, cell, limits, radiusM).along(events, untilMs, opening);
       if (!stays.isEmpty() && !summary.isFencedOff(cell, limits, events)) {
-        sink.fact(new Near(new Presence(rule.index(), cell, agent, stays)));
+        sink.fact(new Near(Presence.of(rule, cell, agent, stays)));
       }
     }
   }
@@ -101,17 +102,22 @@ final class NearStays {
   }
 
   /** An agent that is off stays for as long as it can and still be where it comes back. */
-  private static long departureMs(EventView off, EventView next, double metresPerMs) {
+  private long departureMs(EventView off, EventView next, double metresPerMs) {
     if (!next.hasFix() || metresPerMs == 0) {
       return next.timeMs();
     }
     double movedM = Geo.distanceM(off.latE7(), off.lonE7(), next.latE7(), next.lonE7());
+    if (rule.narrowing().layeredPlaces().findAny().isPresent()) {
+      movedM = Math.max(movedM, off.height().metresFrom(next.height()));
+    }
     return Math.max(off.timeMs(), next.timeMs() - (long) Math.ceil(movedM / metresPerMs));
   }
 
   /** One pass over the events, for one cell. */
   private final class Walk {
     private final Shape cell;
+    private final @Nullable Airspace airspace;
+    private final AgentSpec limits;
     private final Box surroundings;
     private final double metresPerMs;
     private final long countsFromMs;
@@ -123,10 +129,12 @@ final class NearStays {
     /** Whether it has come to the end of a path that ends with an off. */
     private boolean parked;
 
-    Walk(int agent, int place, double metresPerMs, double radiusM) {
+    Walk(int agent, int place, AgentSpec limits, double radiusM) {
+      this.limits = limits;
+      this.airspace = rule.narrowing().airspace(place);
       this.cell = rule.places().shape(place);
       this.surroundings = cell.box().grown(radiusM);
-      this.metresPerMs = metresPerMs;
+      this.metresPerMs = limits.maxSpeedMps() / 1000;
       this.countsFromMs = mission.countsFromMs(agent);
     }
 
@@ -164,7 +172,11 @@ final class NearStays {
       if (!event.hasFix() || !surroundings.intersects(new Box(lat, lat, lon, lon))) {
         return FAR;
       }
-      double outsideM = cell.distanceM(lat, lon) - tolerance.outerFixM();
+      double asideM = cell.distanceM(lat, lon);
+      double outsideM =
+          airspace == null
+              ? asideM - tolerance.outerFixM()
+              : airspace.leastWayM(event, limits, asideM, tolerance.outerFixM());
       return outsideM <= 0 ? 0 : outsideM / metresPerMs;
     }
 

@@ -8,12 +8,41 @@ import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Renumbering;
+import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
 
-/** Some of one agent's stays in one cell, in order of their ends. */
-record Presence(int rule, int place, int agent, List<Stay> stays) implements Fact {
+/**
+ * Some of one agent's stays in one cell, in order of their ends. They are whole, whatever the
+ * cell's hours and permits, since an agent's early return must find the stay that it cuts short.
+ *
+ * @param changeNumber see {@link Rule#changeNumberFor}
+ */
+record Presence(int rule, int place, int agent, List<Stay> stays, int changeNumber)
+    implements Fact {
   private static final int RUN_BITS = 10;
   private static final int AGENT_BITS = 24;
+
+  static Presence of(Rule rule, int cell, int agent, List<Stay> stays) {
+    return new Presence(rule.index(), cell, agent, stays, rule.changeNumberFor(cell));
+  }
+
+  /** From when the agent has a roster row that the version lacked, or {@link Mission#NO_END}. */
+  static long amendedFromMs(int agent, Hindsight hindsight, int changeNumber) {
+    long outdatedMs = hindsight.outdatedFromMs(changeNumber);
+    return outdatedMs == Mission.NO_END
+        ? outdatedMs
+        : hindsight.mission().rosterHistory(agent).rowAt(outdatedMs - 1).untilMs();
+  }
+
+  private Presence with(List<Stay> others) {
+    return new Presence(rule, place, agent, others, changeNumber);
+  }
+
+  @Override
+  public Fact under(int version) {
+    return new Presence(rule, place, agent, stays, Hindsight.restated(changeNumber, version));
+  }
 
   @Override
   public long fromMs() {
@@ -38,23 +67,32 @@ record Presence(int rule, int place, int agent, List<Stay> stays) implements Fac
   public long key() {
     // Coalescing stays within a run of numbers, so no fact outgrows a report.
     long run = stays.isEmpty() ? 0 : stays.getFirst().firstSeq() >>> RUN_BITS;
-    return run << AGENT_BITS | agent;
+    // Those of different versions stay apart. Only a few can be on their way at once.
+    return (changeNumber == Hindsight.NOT_STATED ? run : run << 4 | (changeNumber & 15))
+            << AGENT_BITS
+        | agent;
   }
 
   @Override
   public Fact merge(Fact other) {
     List<Stay> merged = new ArrayList<>(stays);
     ((Presence) other).stays.forEach(stay -> Stay.addTo(merged, stay));
-    return new Presence(rule, place, agent, merged);
+    return new Presence(
+        rule, place, agent, merged, Math.max(changeNumber, ((Presence) other).changeNumber));
   }
 
   @Override
-  public Fact standing(Hindsight hindsight) {
+  public @Nullable Fact standing(Hindsight hindsight) {
+    long amendedMs = amendedFromMs(agent, hindsight, changeNumber);
+    if (amendedMs != Mission.NO_END && throughMs() >= amendedMs) {
+      List<Stay> earlier = Stay.before(amendedMs, stays);
+      return earlier.isEmpty() ? null : with(earlier).standing(hindsight);
+    }
     for (Stay stay : stays) {
       if (!stay.standing(agent, hindsight).equals(stay)) {
         List<Stay> left = new ArrayList<>();
         stays.forEach(each -> Stay.addTo(left, each.standing(agent, hindsight)));
-        return new Presence(rule, place, agent, left);
+        return with(left);
       }
     }
     return this;
@@ -66,24 +104,23 @@ record Presence(int rule, int place, int agent, List<Stay> stays) implements Fac
         to.rule(),
         to.place(),
         to.agent(agent),
-        each(stay -> stay.vouchedIn(to.vouchedIn(agent, stay.vouchedIn()))));
+        each(stay -> stay.vouchedIn(to.vouchedIn(agent, stay.vouchedIn()))),
+        Hindsight.restated(changeNumber, Hindsight.ANY_VERSION));
   }
 
   @Override
   public Fact promisedOnlyUntil(long timeMs) {
-    return throughMs() < timeMs
-        ? this
-        : new Presence(rule, place, agent, each(stay -> stay.promisedOnlyUntil(timeMs)));
+    return throughMs() < timeMs ? this : with(each(stay -> stay.promisedOnlyUntil(timeMs)));
   }
 
   @Override
   public Fact inService(Mission mission) {
-    return new Presence(rule, place, agent, each(stay -> stay.inService(mission, agent)));
+    return with(each(stay -> stay.inService(mission, agent)));
   }
 
   /** With each stay that much longer at its end, or if it is negative at its start. */
   Presence stretchedBy(long ms) {
-    return new Presence(rule, place, agent, each(stay -> stay.stretchedBy(ms)));
+    return with(each(stay -> stay.stretchedBy(ms)));
   }
 
   private List<Stay> each(UnaryOperator<Stay> change) {
@@ -96,5 +133,8 @@ record Presence(int rule, int place, int agent, List<Stay> stays) implements Fac
   public void write(Columns columns, ByteWriter out) {
     columns.source.write(agent, out);
     out.list(stays, (stay, to) -> stay.write(columns, to));
+    if (changeNumber != Hindsight.NOT_STATED) {
+      out.varint(changeNumber);
+    }
   }
 }

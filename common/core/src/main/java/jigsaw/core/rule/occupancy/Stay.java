@@ -1,5 +1,6 @@
 package jigsaw.core.rule.occupancy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
@@ -53,6 +54,28 @@ record Stay(
       at--;
     }
     stays.add(at, added);
+  }
+
+  /** What lies before that time of stays that are in order. */
+  static List<Stay> before(long timeMs, List<Stay> stays) {
+    List<Stay> earlier = new ArrayList<>();
+    stays.stream()
+        .filter(stay -> stay.fromMs < timeMs)
+        .forEach(stay -> addTo(earlier, stay.cutTo(stay.fromMs, timeMs)));
+    return earlier;
+  }
+
+  /** Its part in {@code [firstMs, endMs)}, which must begin within it. */
+  Stay cutTo(long firstMs, long endMs) {
+    return new Stay(
+        firstMs,
+        Math.clamp(seenToMs, firstMs + 1, endMs),
+        Math.clamp(provedToMs, firstMs + 1, endMs),
+        Math.min(toMs, endMs),
+        firstSeq,
+        lastSeq,
+        open,
+        vouchedIn);
   }
 
   Stay prolongedTo(long untilMs) {

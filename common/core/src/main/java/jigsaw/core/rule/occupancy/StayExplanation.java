@@ -86,7 +86,7 @@ final class StayExplanation extends Explanation {
     DoubleSummaryStatistics depthsM = new DoubleSummaryStatistics();
     Consumer<Event> take =
         fix -> {
-          if (fix.timeMs() < violation.toMs() && rule.filter().outsideM(agent, fix, cell) == 0) {
+          if (fix.timeMs() < violation.toMs() && super.tells(agent, fix, cell)) {
             depthsM.accept(rule.places().shape(cell).edgeDistanceM(fix.latE7(), fix.lonE7()));
           }
         };
@@ -142,6 +142,19 @@ final class StayExplanation extends Explanation {
         .filter(nearest -> nearest.outsideM() > 0)
         .min(nearestFirst)
         .map(this::byApproach)
+        .or(
+            () ->
+                byTerms(
+                    byAgent.stream()
+                        .filter(
+                            fixes ->
+                                fixes.stream()
+                                    .noneMatch(
+                                        fix ->
+                                            super.tells(fix.agent(), fix.event(), unknown.place())))
+                        .flatMap(List::stream)
+                        .toList(),
+                    unknown.place()))
         .or(() -> Optional.of(byTimeApart(byAgent)));
   }
 

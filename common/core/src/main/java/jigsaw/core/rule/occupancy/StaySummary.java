@@ -10,6 +10,7 @@ import jigsaw.core.log.EventView;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Near;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Reach;
@@ -19,6 +20,7 @@ import jigsaw.core.rule.Summary;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.rule.Watch;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 
 /** Counts the different agents whose stays in a cell share an instant. */
@@ -52,6 +54,12 @@ record StaySummary(Rule rule, Reach reach) implements Summary {
     return pieceMs;
   }
 
+  /** Under a new roster row an agent may count where it did not. */
+  @Override
+  public long owedFromMs(long changeMs) {
+    return rule.narrowing().narrowsAny() ? changeMs : Mission.NO_END;
+  }
+
   @Override
   public Watch newWatch(int agent) {
     return new Watch() {
@@ -61,6 +69,9 @@ record StaySummary(Rule rule, Reach reach) implements Summary {
       @Override
       public Urgency observe(Event event, boolean hot) {
         int[] cells = locator.holding(event);
+        if (cells.length > 0 && rule.narrowing().narrowsAny()) {
+          cells = rule.filter().placesOf(agent, event);
+        }
         boolean moved = !Arrays.equals(cells, lastCells);
         if (moved) {
           lastCells = cells;
@@ -74,12 +85,18 @@ record StaySummary(Rule rule, Reach reach) implements Summary {
   /** A squad shares no state about cells, so all the work is its agents' tracks'. */
   @Override
   public Reducer newReducer(int squad, FoldSink sink) {
-    return agent -> new StayTrack(this, agent, sink);
+    boolean unsure =
+        rule.mission().tolerance().isNone()
+            && rule.narrowing().layeredPlaces().findAny().isPresent();
+    return agent ->
+        rule.concerns(rule.mission().rosterHistory(agent).loosestSince(0))
+            ? new StayTrack(this, agent, sink, unsure)
+            : (_, _, _) -> {};
   }
 
   @Override
   public PlaceState newPlaceState(int place) {
-    return new TolerantCell(rule, rule.bound(place).most());
+    return new TolerantCell(rule, place);
   }
 
   @Override
@@ -88,6 +105,7 @@ record StaySummary(Rule rule, Reach reach) implements Summary {
         rule.index(),
         place,
         columns.source.readIndex(in),
-        in.list(from -> Stay.read(columns, from)));
+        in.list(from -> Stay.read(columns, from)),
+        rule.narrowing().narrows(place) ? in.index() : Hindsight.NOT_STATED);
   }
 }

@@ -3,6 +3,7 @@ package jigsaw.core.rule.occupancy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import jigsaw.core.filter.Airspace;
 import jigsaw.core.geo.Locator;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.DecodedRun;
@@ -15,6 +16,7 @@ import jigsaw.core.report.Near;
 import jigsaw.core.rule.Promise;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Track;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.Tolerance;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,12 @@ final class StayTrack implements Track {
   private final long amendedMs;
   private final double metresPerMs;
 
+  /** Whether this track finds the stays that are uncertain, and not those that are proved. */
+  private final boolean near;
+
+  /** Such a track, where there is no tolerance and so no path to find them by. */
+  private final @Nullable StayTrack unsure;
+
   /** The cells that it has been well inside, and could have been in, since the last flush. */
   private int[] heldCells = Places.NONE;
 
@@ -37,7 +45,20 @@ final class StayTrack implements Track {
   private long heldFirstSeq;
   private long heldLastSeq;
 
-  StayTrack(StaySummary summary, int agent, FoldSink sink) {
+  /** {@code unsure} asks also for the stays of events that lack a height, as near facts. */
+  StayTrack(StaySummary summary, int agent, FoldSink sink, boolean unsure) {
+    this(
+        summary,
+        agent,
+        sink,
+        false,
+        unsure ? new StayTrack(summary, agent, sink, true, null) : null);
+  }
+
+  private StayTrack(
+      StaySummary summary, int agent, FoldSink sink, boolean near, @Nullable StayTrack unsure) {
+    this.near = near;
+    this.unsure = unsure;
     this.summary = summary;
     this.rule = summary.rule();
     this.agent = agent;
@@ -55,16 +76,19 @@ final class StayTrack implements Track {
 
   @Override
   public void fold(DecodedRun run, @Nullable EventView before, @Nullable EventView after) {
+    if (unsure != null) {
+      unsure.fold(run, before, after);
+    }
     EventView entry = before != null ? before : run.first();
-    int[] throughout = leadsInto(entry, run) ? locator.holdingAll(entry, run, 0) : null;
-    int[] cells = throughout != null ? throughout : rule.filter().placesOf(agent, entry);
+    int[] throughout = leadsInto(entry, run) ? ifFlat(locator.holdingAll(entry, run, 0)) : null;
+    int[] cells = throughout != null && !near ? throughout : cellsOf(entry);
     EventView latest = throughout != null ? run.last() : entry;
     for (int i = throughout != null ? run.size() : before != null ? 0 : 1; i <= run.size(); i++) {
       EventView next = i < run.size() ? run.get(i) : after;
       if (next == null) {
         break;
       }
-      int[] nextCells = rule.filter().placesOf(agent, next);
+      int[] nextCells = cellsOf(next);
       boolean stayed = !latest.hidesPosition() && next.timeMs() >= latest.timeMs();
       if (!stayed || !Arrays.equals(cells, nextCells)) {
         long toMs = Math.max(latest.timeMs() + 1, stayed ? next.timeMs() : 0);
@@ -84,10 +108,13 @@ final class StayTrack implements Track {
 
   @Override
   public void foldLate(DecodedRun run) {
+    if (unsure != null) {
+      unsure.foldLate(run);
+    }
     EventView event = run.first();
     if (event.hasFix()) {
       report(
-          rule.filter().placesOf(agent, event),
+          cellsOf(event),
           new Stay(event.timeMs(), event.timeMs() + 1, event.seq(), event.seq(), false),
           false);
       if (!rule.mission().tolerance().isNone()) {
@@ -98,14 +125,49 @@ final class StayTrack implements Track {
 
   @Override
   public void mayHaveStayed(Event late, long untilMs) {
+    if (unsure != null) {
+      unsure.mayHaveStayed(late, untilMs);
+    }
     long seenToMs = late.timeMs() + 1;
     Stay stay =
         new Stay(late.timeMs(), seenToMs, untilMs, untilMs, late.seq(), late.seq(), false, 0);
-    for (int cell : rule.filter().placesOf(agent, late)) {
-      sink.fact(new Near(new Presence(rule.index(), cell, agent, List.of(stay))));
+    for (int cell : cellsOf(late)) {
+      sink.fact(new Near(Presence.of(rule, cell, agent, List.of(stay))));
       sink.doubt(
           Doubt.ofLatePiece(rule.index(), cell, agent, late.seq(), late.timeMs(), untilMs - 1));
     }
+  }
+
+  private int[] cellsOf(EventView event) {
+    int[] shown = rule.filter().placesOf(agent, event);
+    if (!near) {
+      return shown;
+    }
+    AgentSpec row = rule.mission().rosterHistory(agent).at(event.timeMs());
+    return Places.only(
+        rule.places().holding(event),
+        cell -> {
+          Airspace airspace = rule.narrowing().airspace(cell);
+          return airspace != null
+              && !airspace.holds(event, row, 0)
+              && airspace.leastWayM(event, row, 0, 0) == 0;
+        });
+  }
+
+  /** The same, and quicker for an agent that is far from every edge. */
+  private int[] cellsAround(EventView event) {
+    int[] cells = ifFlat(locator.holding(event));
+    return cells != null && !near ? cells : cellsOf(event);
+  }
+
+  /** The locator knows only outlines, so its answer does not hold for a cell that has layers. */
+  private int @Nullable [] ifFlat(int @Nullable [] cells) {
+    for (int i = 0; cells != null && i < cells.length; i++) {
+      if (rule.narrowing().airspace(cells[i]) != null) {
+        return null;
+      }
+    }
+    return cells;
   }
 
   private static boolean leadsInto(EventView first, DecodedRun run) {
@@ -114,10 +176,13 @@ final class StayTrack implements Track {
 
   @Override
   public void stayed(Event last, Promise promise) {
+    if (unsure != null) {
+      unsure.stayed(last, promise);
+    }
     if (!last.hidesPosition() && promise.untilMs() > last.timeMs()) {
       long seenToMs = last.timeMs() + 1;
       report(
-          locator.holding(last),
+          cellsAround(last),
           new Stay(
               last.timeMs(),
               seenToMs,
@@ -134,10 +199,13 @@ final class StayTrack implements Track {
   /** The stay names the missing event, since only a later event ends what an off has promised. */
   @Override
   public void returned(Event off, Promise promise) {
+    if (unsure != null) {
+      unsure.returned(off, promise);
+    }
     long seenToMs = off.timeMs() + 1;
     long toMs = Math.max(seenToMs, promise.untilMs());
     report(
-        locator.holding(off),
+        cellsAround(off),
         new Stay(
             off.timeMs(),
             seenToMs,
@@ -156,19 +224,43 @@ final class StayTrack implements Track {
    *
    * @param continues whether the agent was already reported as still inside
    */
-  private void report(int[] cells, Stay stay, boolean continues) {
+  private void report(int[] cells, Stay whole, boolean continues) {
+    Stay stay = cells.length == 0 ? null : whileTagged(whole);
+    if (stay == null) {
+      return;
+    }
     for (int cell : cells) {
       long sinceMs = rule.span(cell).fromMs() - rule.lookbackMs();
       if (stay.toMs() <= sinceMs) {
         continue;
       }
-      Fact fact = new Presence(rule.index(), cell, agent, List.of(stay));
-      if (continues && stay.fromMs() >= sinceMs) {
+      Fact fact = Presence.of(rule, cell, agent, List.of(stay));
+      if (near) {
+        sink.fact(new Near(fact));
+      } else if (continues && stay.fromMs() >= sinceMs) {
         sink.continuation(fact);
       } else {
         sink.fact(fact);
       }
     }
+  }
+
+  /**
+   * Another region may not have heard yet that the agent has lost its tag, so the stay ends there.
+   */
+  private @Nullable Stay whileTagged(Stay stay) {
+    if (amendedMs == 0) {
+      return stay;
+    }
+    RosterHistory rows = rule.mission().rosterHistory(agent);
+    long endMs = stay.fromMs();
+    for (long atMs = endMs; atMs < stay.toMs(); atMs = rows.rowAt(atMs).untilMs()) {
+      endMs = rule.concerns(rows.at(atMs)) ? rows.rowAt(atMs).untilMs() : endMs;
+    }
+    // An earlier stay may yet have to cut short an off that was promised into a later tag.
+    return rule.concerns(rows.loosestSince(stay.toMs()))
+        ? stay
+        : endMs > stay.fromMs() ? stay.cutTo(stay.fromMs(), endMs) : null;
   }
 
   @Override
@@ -206,7 +298,8 @@ final class StayTrack implements Track {
     if (!leadsInto(first, run) || stepMs > tolerance.silenceMs() || first.timeMs() < amendedMs) {
       return false;
     }
-    int[] cells = locator.holdingAll(first, run, NearStays.radiusM(tolerance, metresPerMs, stepMs));
+    int[] cells =
+        ifFlat(locator.holdingAll(first, run, NearStays.radiusM(tolerance, metresPerMs, stepMs)));
     if (cells != null && cells.length > 0) {
       if (heldLastSeq != first.seq() || !Arrays.equals(cells, heldCells)) {
         flush();
@@ -226,7 +319,7 @@ final class StayTrack implements Track {
   public void flush() {
     for (int cell : heldCells) {
       Stay stay = new Stay(heldFromMs, heldToMs, heldFirstSeq, heldLastSeq, false);
-      sink.fact(new Near(new Presence(rule.index(), cell, agent, List.of(stay))));
+      sink.fact(new Near(Presence.of(rule, cell, agent, List.of(stay))));
     }
     heldCells = Places.NONE;
   }

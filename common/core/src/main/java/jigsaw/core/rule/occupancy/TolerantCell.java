@@ -19,12 +19,9 @@ import jigsaw.core.verdict.Missing;
 final class TolerantCell extends TolerantState<CellState> {
   private final long atMost;
 
-  TolerantCell(Rule rule, long atMost) {
-    super(
-        rule,
-        new CellState(rule.mission(), atMost, false),
-        new CellState(rule.mission(), atMost, true));
-    this.atMost = atMost;
+  TolerantCell(Rule rule, int cell) {
+    super(rule, new CellState(rule, cell, false), new CellState(rule, cell, true));
+    this.atMost = rule.bound(cell).most();
   }
 
   @Override

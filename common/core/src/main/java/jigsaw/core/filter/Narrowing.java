@@ -1,0 +1,188 @@
+package jigsaw.core.filter;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.HeightBand;
+import jigsaw.core.spec.Hours;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Period;
+import jigsaw.core.spec.Permit;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.PlaceTerms;
+import jigsaw.core.spec.RosterHistory;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.ServicePeriod;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who counts at each of one rule's places, when and how high: its tags, hours, permits and heights.
+ * They mean the same to every type of rule. Thread-safe.
+ */
+public final class Narrowing {
+  private record Terms(
+      @Nullable Airspace airspace, @Nullable Timetable hours, List<Permit> permits) {}
+
+  private final Mission mission;
+  private final List<String> tags;
+
+  /** By place, null where nothing narrows the rule. */
+  private final @Nullable Terms[] places;
+
+  private final int narrowedCount;
+
+  public Narrowing(Mission mission, RuleSpec rule) {
+    this.mission = mission;
+    tags = rule.tags();
+    places = new Terms[rule.places().size()];
+    Map<Hours, Timetable> timetables = new HashMap<>();
+    int count = 0;
+    for (int index = 0; index < places.length; index++) {
+      PlaceSpec place = rule.places().get(index);
+      List<PlaceTerms.Layer> layers = rule.layersOf(place);
+      Hours hours = rule.hoursOf(place);
+      boolean flat =
+          layers.isEmpty() || layers.stream().allMatch(one -> one.band().equals(HeightBand.ALL));
+      boolean always = hours.equals(Hours.ALWAYS);
+      if (!flat || !always || !tags.isEmpty() || !place.terms().permits().isEmpty()) {
+        count++;
+        places[index] =
+            new Terms(
+                flat ? null : new Airspace(layers, mission.tolerance()),
+                always ? null : timetables.computeIfAbsent(hours, Timetable::new),
+                place.terms().permits());
+      }
+    }
+    narrowedCount = count;
+  }
+
+  /**
+   * The type's filter, less what does not count. With nothing to narrow, it is that very filter.
+   */
+  public Filter appliedTo(Filter filter) {
+    return narrowedCount == 0 ? filter : new NarrowedFilter(filter, this);
+  }
+
+  public boolean narrowsAny() {
+    return narrowedCount > 0;
+  }
+
+  /** It is the same in every version of the mission, since a place's terms never change. */
+  public boolean narrows(int place) {
+    return narrowedCount > 0 && places[place] != null;
+  }
+
+  /** The place's layers, or null if it applies at every height. */
+  public @Nullable Airspace airspace(int place) {
+    Terms terms = narrowedCount == 0 ? null : places[place];
+    return terms == null ? null : terms.airspace;
+  }
+
+  /** Those that apply only at some heights. */
+  public IntStream layeredPlaces() {
+    return IntStream.range(0, narrowedCount == 0 ? 0 : places.length)
+        .filter(place -> airspace(place) != null);
+  }
+
+  public boolean isTagged(AgentSpec agent) {
+    return tags.isEmpty() || agent.hasAnyOf(tags);
+  }
+
+  /** Whether an agent that keeps to these limits can be high enough to count at the place. */
+  public boolean isWithinHeightOf(AgentSpec agent, int place) {
+    Airspace airspace = airspace(place);
+    return airspace == null || airspace.isWithinHeightOf(agent);
+  }
+
+  /**
+   * The milliseconds of a span at which what the agent does at the place counts.
+   *
+   * @param errorMs by how much the times may be off. The roster goes by an event's stamp, so this
+   *     widens only hours and the time outside permits
+   */
+  public RangeSet countedTimes(int agent, int place, long fromMs, long throughMs, long errorMs) {
+    Terms terms = places[place];
+    if (terms == null) {
+      return RangeSet.of(fromMs, throughMs);
+    }
+    RangeSet counted = new RangeSet();
+    RosterHistory rows = mission.rosterHistory(agent);
+    for (long atMs = fromMs; atMs <= Math.min(throughMs, Event.MAX_TIME_MS); ) {
+      ServicePeriod.Row row = rows.rowAt(atMs);
+      long lastMs = Math.min(throughMs, row.untilMs() - 1);
+      if (isTagged(row.spec())) {
+        // What happened before the mission began counts for nothing, with or without a permit.
+        long firstMs = Math.max(atMs - errorMs, Math.min(atMs, mission.startsMs()));
+        RangeSet open = openTimes(terms, row.spec(), firstMs, lastMs + errorMs);
+        for (int i = 0; i < open.rangeCount(); i++) {
+          counted.add(
+              Math.max(atMs, open.first(i) - errorMs), Math.min(lastMs, open.last(i) + errorMs));
+        }
+      }
+      atMs = row.untilMs();
+    }
+    return counted;
+  }
+
+  private static RangeSet openTimes(Terms terms, AgentSpec agent, long fromMs, long throughMs) {
+    RangeSet open =
+        terms.hours == null
+            ? RangeSet.of(fromMs, throughMs)
+            : terms.hours.within(fromMs, throughMs);
+    for (Permit permit : terms.permits) {
+      if (permit.overlaps(fromMs, throughMs + 1) && permit.covers(agent)) {
+        open.remove(permit.fromMs(), permit.toMs() - 1);
+      }
+    }
+    return open;
+  }
+
+  /** For a person: who counts at a place, how high and when. Empty if all do, always. */
+  public static String inWords(RuleSpec rule, PlaceSpec place) {
+    StringJoiner words = new StringJoiner(", ");
+    if (!rule.tags().isEmpty()) {
+      words.add("for agents tagged " + String.join(" or ", rule.tags()));
+    }
+    if (!rule.layersOf(place).isEmpty()) {
+      words.add(
+          rule.layersOf(place).stream()
+              .map(one -> one.band().inWords())
+              .distinct()
+              .collect(Collectors.joining(" and ")));
+    }
+    if (!rule.hoursOf(place).equals(Hours.ALWAYS)) {
+      words.add(rule.hoursOf(place).inWords());
+    }
+    return words.toString();
+  }
+
+  /** Whether any of {@link #countedTimes} does. */
+  public boolean counts(int agent, int place, long fromMs, long throughMs, long errorMs) {
+    return !narrows(place) || !countedTimes(agent, place, fromMs, throughMs, errorMs).isEmpty();
+  }
+
+  /** A later time, before which the agent counts at the place just as it does at this one. */
+  public long nextChangeMs(int agent, int place, long timeMs) {
+    Terms terms = places[place];
+    if (terms == null) {
+      return Mission.NO_END;
+    }
+    long nextMs = mission.rosterHistory(agent).rowAt(timeMs).untilMs();
+    if (terms.hours != null) {
+      Period.Occurrence next = terms.hours.next(timeMs);
+      nextMs = Math.min(nextMs, next.fromMs() > timeMs ? next.fromMs() : next.toMs());
+    }
+    for (Permit permit : terms.permits) {
+      if (permit.toMs() > timeMs) {
+        nextMs = Math.min(nextMs, permit.fromMs() > timeMs ? permit.fromMs() : permit.toMs());
+      }
+    }
+    return nextMs;
+  }
+}

@@ -1,0 +1,83 @@
+package jigsaw.core.log;
+
+import java.math.BigDecimal;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How high an event says that its agent was, in metres above the ground and above the sea. Neither
+ * gives the other, and one that is not given is NaN. They travel among the event's other fields, so
+ * its signed encoding is the same with and without them.
+ */
+public record Height(double aglM, double amslM) {
+  public static final String AGL = "agl";
+  public static final String AMSL = "amsl";
+  public static final Height UNKNOWN = new Height(Double.NaN, Double.NaN);
+
+  public Height {
+    aglM = Double.isFinite(aglM) ? aglM : Double.NaN;
+    amslM = Double.isFinite(amslM) ? amslM : Double.NaN;
+  }
+
+  public static Height aboveGround(double metres) {
+    return new Height(metres, Double.NaN);
+  }
+
+  public static Height aboveSea(double metres) {
+    return new Height(Double.NaN, metres);
+  }
+
+  static Height in(String extra) {
+    // A name could be written with escapes.
+    if (!extra.contains(AGL) && !extra.contains(AMSL) && !extra.contains("\\u")) {
+      return UNKNOWN;
+    }
+    Map<String, String> fields = EventFields.of(extra);
+    return new Height(metres(fields.get(AGL)), metres(fields.get(AMSL)));
+  }
+
+  private static double metres(@Nullable String text) {
+    BigDecimal number = EventFields.numberOf(text);
+    return number == null ? Double.NaN : number.doubleValue();
+  }
+
+  /** To the decimetre, which keeps an event short. */
+  public Height rounded() {
+    return new Height(Math.rint(10 * aglM) / 10, Math.rint(10 * amslM) / 10);
+  }
+
+  /** The height after that share of the way to another. */
+  public Height towards(Height other, double share) {
+    return new Height(aglM + share * (other.aglM - aglM), amslM + share * (other.amslM - amslM))
+        .rounded();
+  }
+
+  /** How far apart the two are at least. It is 0 if they share no measure. */
+  public double metresFrom(Height other) {
+    return DoubleStream.of(aglM - other.aglM, amslM - other.amslM)
+        .filter(Double::isFinite)
+        .map(Math::abs)
+        .max()
+        .orElse(0);
+  }
+
+  /** An event's other fields, which give no height, with these added. */
+  public String addedTo(String extra) {
+    StringJoiner fields = new StringJoiner(",", "{", "}");
+    if (extra.indexOf('"') >= 0) {
+      fields.add(extra.substring(extra.indexOf('{') + 1, extra.lastIndexOf('}')));
+    }
+    add(AGL, aglM, fields);
+    add(AMSL, amslM, fields);
+    return equals(UNKNOWN) ? extra : fields.toString();
+  }
+
+  private static void add(String name, double metres, StringJoiner fields) {
+    if (!Double.isNaN(metres)) {
+      fields.add(
+          '"' + name + "\":" + BigDecimal.valueOf(metres).stripTrailingZeros().toPlainString());
+    }
+  }
+}

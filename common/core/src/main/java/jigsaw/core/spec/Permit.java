@@ -1,0 +1,71 @@
+package jigsaw.core.spec;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * Leave for some agents at one place: what they do there in {@code [fromMs, toMs)} never counts
+ * against its rule.
+ *
+ * @param agents names of agents or squads, sorted
+ */
+public record Permit(String name, List<String> agents, long fromMs, long toMs) {
+  public Permit {
+    agents = List.copyOf(Unicode.composed(agents));
+  }
+
+  public boolean covers(AgentSpec row) {
+    return names(row.name()) || names(row.squad());
+  }
+
+  public boolean names(String agentOrSquad) {
+    return Collections.binarySearch(agents, Unicode.composed(agentOrSquad)) >= 0;
+  }
+
+  public boolean overlaps(long firstMs, long endMs) {
+    return fromMs < endMs && firstMs < toMs;
+  }
+
+  /** What is left of it in those times, if anything. */
+  public Optional<Permit> cutTo(long firstMs, long endMs) {
+    Permit cut = new Permit(name, agents, Math.max(fromMs, firstMs), Math.min(toMs, endMs));
+    return cut.fromMs < cut.toMs ? Optional.of(cut) : Optional.empty();
+  }
+
+  /** In one order, with those joined that differ only in times which meet. */
+  static List<Permit> joined(List<Permit> permits) {
+    List<Permit> sorted = new ArrayList<>(permits);
+    sorted.sort(
+        Comparator.comparing(Permit::name)
+            .thenComparing(permit -> permit.agents.toString())
+            .thenComparingLong(Permit::fromMs));
+    List<Permit> joined = new ArrayList<>();
+    for (Permit next : sorted) {
+      Permit last = joined.isEmpty() ? null : joined.getLast();
+      if (last != null
+          && last.name.equals(next.name)
+          && last.agents.equals(next.agents)
+          && next.fromMs <= last.toMs) {
+        joined.set(
+            joined.size() - 1,
+            new Permit(last.name, last.agents, last.fromMs, Math.max(last.toMs, next.toMs)));
+      } else {
+        joined.add(next);
+      }
+    }
+    return List.copyOf(joined);
+  }
+
+  void write(ByteWriter out) {
+    out.text(name).list(agents, (agent, to) -> to.text(agent)).varint(fromMs).varint(toMs);
+  }
+
+  static Permit read(ByteReader in) {
+    return new Permit(in.text(), in.list(ByteReader::text), in.varint(), in.varint());
+  }
+}

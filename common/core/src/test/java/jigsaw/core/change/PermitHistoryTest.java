@@ -1,0 +1,42 @@
+package jigsaw.core.change;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Permit;
+import org.junit.jupiter.api.Test;
+
+class PermitHistoryTest {
+  private static final long T = Field.START_MS;
+  private final Mission plain = Field.mission(Field.agent("a", 0));
+  private final Mission permitting =
+      plain.withRules(
+          plain.rules().stream()
+              .map(
+                  rule ->
+                      rule.withEachPlace(
+                          place -> place.withPermits(List.of(permit(T, T + 40_000)))))
+              .toList());
+
+  @Test
+  void neitherGivingNorEndingAPermitReachesBack() {
+    Mission given = Amendment.apply(plain, permitting, T + 10_000).mission();
+    assertThat(latest(given)).containsExactly(permit(T + 10_000, T + 40_000));
+    assertThat(Amendment.ifAny(given, permitting, T + 20_000)).as("the same files again").isEmpty();
+
+    Mission ended = Amendment.apply(given, plain, T + 20_000).mission();
+    assertThat(latest(ended)).containsExactly(permit(T + 10_000, T + 20_000));
+    assertThat(latest(Amendment.apply(ended, permitting, T + 30_000).mission()))
+        .containsExactly(permit(T + 10_000, T + 20_000), permit(T + 30_000, T + 40_000));
+  }
+
+  private static List<Permit> latest(Mission mission) {
+    return mission.rules().getFirst().places().getLast().terms().permits();
+  }
+
+  private static Permit permit(long fromMs, long toMs) {
+    return new Permit("p", List.of("a"), fromMs, toMs);
+  }
+}

@@ -1,0 +1,232 @@
+package jigsaw.files.places;
+
+import java.time.DateTimeException;
+import java.time.DayOfWeek;
+import java.time.LocalTime;
+import java.time.OffsetTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.Hours;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Period;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Spelling;
+import jigsaw.files.text.Times;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Hours as a rule, a feature's {@code during} property and a geozone state them. Reading throws
+ * IllegalArgumentException, with the cause.
+ */
+public final class HoursJson {
+  private static final String EXAMPLE =
+      "[{days: [sat], from: \"20:00\", to: \"23:00\", zone: Europe/London}]";
+  private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d?:\\d\\d(:[\\d.]+)?");
+
+  private HoursJson() {}
+
+  public static Hours read(JsonNode json) {
+    if (json.stringValue("").equalsIgnoreCase("always")) {
+      return Hours.ALWAYS;
+    }
+    List<JsonNode> entries = itemsOf(json);
+    if (entries.isEmpty() || !entries.stream().allMatch(JsonNode::isObject)) {
+      throw new IllegalArgumentException("expected 'always', or a list such as " + EXAMPLE);
+    }
+    return new Hours(entries.stream().map(HoursJson::period).toList());
+  }
+
+  private static Period period(JsonNode entry) {
+    allowOnly(entry, List.of("days", "from", "to", "zone", "starts", "ends"));
+    String from = required(entry, "from");
+    String to = required(entry, "to");
+    if (!TIME_OF_DAY.matcher(from).matches()) {
+      if (Stream.of("days", "starts", "ends").anyMatch(entry::has)) {
+        throw new IllegalArgumentException(
+            "with 'days', 'starts' or 'ends', 'from' is a time of day such as \"20:00\"");
+      }
+      return dated(instant(from), endOf(to), null);
+    }
+    return dated(
+        entry.hasNonNull("starts") ? instant(required(entry, "starts")) : 0,
+        entry.hasNonNull("ends") ? endOf(required(entry, "ends")) : Mission.NO_END,
+        new Period.Weekly(
+            entry.has("days") ? days(entry.get("days")) : EnumSet.allOf(DayOfWeek.class),
+            timeOfDay(from),
+            timeOfDay(to),
+            zone(required(entry, "zone"))));
+  }
+
+  public static JsonNode write(Hours hours) {
+    ArrayNode entries = Json.MAPPER.createArrayNode();
+    for (Period period : hours.periods()) {
+      ObjectNode entry = entries.addObject();
+      Period.Weekly weekly = period.weekly();
+      if (weekly != null) {
+        weekly.days().stream().map(Period::nameOf).forEach(entry.putArray("days")::add);
+        entry.put("from", weekly.from().toString()).put("to", weekly.to().toString());
+        entry.put("zone", weekly.zone().getId());
+      }
+      if (weekly == null || period.fromMs() > 0) {
+        entry.put(weekly == null ? "from" : "starts", Times.format(period.fromMs()));
+      }
+      if (weekly == null || period.toMs() < Mission.NO_END) {
+        entry.put(
+            weekly == null ? "to" : "ends",
+            Times.format(Math.min(period.toMs(), Event.MAX_TIME_MS)));
+      }
+    }
+    return entries.isEmpty() ? entries.stringNode("always") : entries;
+  }
+
+  /** Reads ED-318's {@code limitedApplicability}, or ED-269's {@code applicability}. */
+  static Hours readApplicability(JsonNode json) {
+    List<Period> periods = new ArrayList<>();
+    for (JsonNode entry : itemsOf(json)) {
+      if (entry.path("permanent").asString("").matches("(?i)yes|true")) {
+        return Hours.ALWAYS;
+      }
+      allowOnly(
+          entry, List.of("permanent", "startDateTime", "endDateTime", "schedule", "dailyPeriod"));
+      long fromMs = isGiven(entry, "startDateTime") ? instant(required(entry, "startDateTime")) : 0;
+      long toMs =
+          isGiven(entry, "endDateTime") ? endOf(required(entry, "endDateTime")) : Mission.NO_END;
+      List<JsonNode> schedule =
+          Stream.of("schedule", "dailyPeriod")
+              .flatMap(key -> itemsOf(entry.path(key)).stream())
+              .filter(
+                  daily ->
+                      !daily.isObject() || daily.valueStream().anyMatch(StatedBounds::isStated))
+              .toList();
+      if (schedule.isEmpty() && fromMs == 0 && toMs == Mission.NO_END) {
+        throw new IllegalArgumentException("it is not permanent, and gives no dates or schedule");
+      }
+      if (schedule.isEmpty()) {
+        periods.add(dated(fromMs, toMs, null));
+      }
+      schedule.forEach(daily -> periods.add(dated(fromMs, toMs, weekly(daily))));
+    }
+    return new Hours(List.copyOf(periods));
+  }
+
+  private static Period.Weekly weekly(JsonNode daily) {
+    if (isGiven(daily, "startEvent") || isGiven(daily, "endEvent")) {
+      throw new IllegalArgumentException(
+          "its schedule goes by daylight, whose times only its authority's tables give");
+    }
+    try {
+      OffsetTime from = OffsetTime.parse(required(daily, "startTime"));
+      OffsetTime to = OffsetTime.parse(required(daily, "endTime").replaceFirst("^24:00", "00:00"));
+      return new Period.Weekly(
+          days(daily.path("day")),
+          from.toLocalTime(),
+          to.withOffsetSameInstant(from.getOffset()).toLocalTime(),
+          from.getOffset());
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException(
+          "its schedule needs times with a zone, such as 16:00:00Z", e);
+    }
+  }
+
+  private static Period dated(long fromMs, long toMs, Period.@Nullable Weekly weekly) {
+    if (toMs <= fromMs) {
+      throw new IllegalArgumentException("a period must end after it starts");
+    }
+    return new Period(fromMs, toMs, weekly);
+  }
+
+  /** A year, or a date such as 20270105, would pass for epoch milliseconds before 1973. */
+  public static long instant(String text) {
+    if (text.matches("\\d{1,11}")) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not a time; write 2027-01-05T06:00:00Z");
+    }
+    return Times.parse(text);
+  }
+
+  /** The last time that can be written stands for none. */
+  private static long endOf(String text) {
+    long timeMs = instant(text);
+    return timeMs == Event.MAX_TIME_MS ? Mission.NO_END : timeMs;
+  }
+
+  private static Set<DayOfWeek> days(JsonNode json) {
+    Set<DayOfWeek> days = EnumSet.noneOf(DayOfWeek.class);
+    for (JsonNode item : itemsOf(json)) {
+      String word = item.asString("");
+      List<DayOfWeek> meant =
+          Stream.of(DayOfWeek.values())
+              .filter(
+                  day ->
+                      Stream.of("any", day.name(), Period.nameOf(day))
+                          .anyMatch(word::equalsIgnoreCase))
+              .toList();
+      if (meant.isEmpty()) {
+        throw new IllegalArgumentException(
+            Spelling.unknown(
+                "day", word, Stream.of(DayOfWeek.values()).map(Period::nameOf).toList()));
+      }
+      days.addAll(meant);
+    }
+    if (days.isEmpty()) {
+      throw new IllegalArgumentException("a period names no day");
+    }
+    return days;
+  }
+
+  private static LocalTime timeOfDay(String text) {
+    try {
+      return text.matches("24:00(:00)?")
+          ? LocalTime.MIDNIGHT
+          : LocalTime.parse(text.replaceFirst("^\\d:", "0$0"));
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not a time of day such as \"20:00\"", e);
+    }
+  }
+
+  private static ZoneId zone(String name) {
+    try {
+      return ZoneId.of(name);
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException(
+          Spelling.unknown("time zone", name, new TreeSet<>(ZoneId.getAvailableZoneIds())), e);
+    }
+  }
+
+  /** One item may stand without its list. */
+  private static List<JsonNode> itemsOf(JsonNode json) {
+    return json.isArray()
+        ? json.valueStream().toList()
+        : StatedBounds.isStated(json) ? List.of(json) : List.of();
+  }
+
+  private static boolean isGiven(JsonNode entry, String key) {
+    return StatedBounds.isStated(entry.path(key));
+  }
+
+  private static String required(JsonNode entry, String key) {
+    if (!isGiven(entry, key)) {
+      throw new IllegalArgumentException("'" + key + "' is missing");
+    }
+    return entry.get(key).asString("").strip();
+  }
+
+  static void allowOnly(JsonNode json, List<String> keys) {
+    for (String key : json.propertyNames()) {
+      if (!keys.contains(key)) {
+        throw new IllegalArgumentException(Spelling.unknown("key", key, keys));
+      }
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package jigsaw.judge.sample;
+
+import java.time.DayOfWeek;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.HeightBand;
+import jigsaw.core.spec.HeightBand.Above;
+import jigsaw.core.spec.Hours;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Period;
+import jigsaw.core.spec.Permit;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.PlaceTerms;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.SettingValue;
+import jigsaw.core.spec.Settings;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+
+/** Gives a {@link RandomMission} tags, permits, hours and heights whose edges fall within it. */
+public final class RandomTerms {
+  public static final List<String> TAGS = List.of("drone", "guard", "crane");
+
+  /** The height of the ground above the sea. */
+  public static final double GROUND_M = 100;
+
+  private RandomTerms() {}
+
+  /** Whether it has been through {@link #of}. */
+  public static boolean areIn(Mission mission) {
+    return mission.agents().stream().anyMatch(agent -> !agent.tags().isEmpty());
+  }
+
+  public static Mission of(Mission mission, Random random) {
+    return mission
+        .withAgents(
+            mission.agents().stream()
+                .map(
+                    agent ->
+                        agent
+                            .withTags(tags(random))
+                            .withMaxHeight(oneOf(random, 0.0, 18.0, 40.0, AgentSpec.ANY_HEIGHT)))
+                .toList())
+        .withRules(mission.rules().stream().map(rule -> narrowed(rule, mission, random)).toList());
+  }
+
+  /** The next statement of such a mission: some agents' tags and some places' terms differ. */
+  public static Mission changed(Mission stated, Random random) {
+    return stated
+        .withAgents(
+            stated.agents().stream()
+                .map(agent -> random.nextInt(3) == 0 ? agent.withTags(tags(random)) : agent)
+                .toList())
+        .withRules(
+            stated.rules().stream()
+                .map(
+                    rule ->
+                        rule.withEachPlace(
+                            place ->
+                                random.nextInt(3) == 0
+                                    ? place.withPermits(permits(stated, random))
+                                    : place))
+                .toList());
+  }
+
+  private static RuleSpec narrowed(RuleSpec rule, Mission mission, Random random) {
+    if (random.nextInt(3) == 0) {
+      rule = rule.with(Settings.AGENTS, new SettingValue.Kinds(tags(random)));
+    }
+    if (random.nextInt(4) == 0) {
+      rule = rule.with(Settings.HEIGHTS, new SettingValue.Heights(band(random)));
+    }
+    if (random.nextInt(4) == 0) {
+      rule = rule.with(Settings.DURING, new SettingValue.During(hours(mission, random)));
+    }
+    return rule.withEachPlace(
+        place ->
+            place.withTerms(
+                new PlaceTerms(
+                    random.nextInt(4) == 0 ? layers(place, random) : List.of(),
+                    random.nextInt(4) == 0 ? hours(mission, random) : null,
+                    permits(mission, random))));
+  }
+
+  private static List<PlaceTerms.Layer> layers(PlaceSpec place, Random random) {
+    if (!place.shape().isRectangle() || random.nextBoolean()) {
+      return List.of(new PlaceTerms.Layer(band(random), null));
+    }
+    Envelope box = place.shape().getEnvelopeInternal();
+    Geometry half =
+        place
+            .shape()
+            .getFactory()
+            .toGeometry(
+                new Envelope(
+                    box.getMinX(), Math.rint(box.centre().x), box.getMinY(), box.getMaxY()));
+    return List.of(
+        new PlaceTerms.Layer(HeightBand.of(0, 15, Above.GROUND), half),
+        new PlaceTerms.Layer(HeightBand.of(15, 40, Above.GROUND), place.shape()));
+  }
+
+  private static HeightBand band(Random random) {
+    return oneOf(
+        random,
+        HeightBand.of(0, 20, Above.GROUND),
+        HeightBand.of(10, 30, Above.GROUND),
+        HeightBand.of(20, HeightBand.NO_CEILING, Above.GROUND),
+        HeightBand.of(GROUND_M + 10, GROUND_M + 40, Above.SEA),
+        new HeightBand(5, Above.GROUND, GROUND_M + 25, Above.SEA));
+  }
+
+  private static Hours hours(Mission mission, Random random) {
+    List<Period> periods = new ArrayList<>();
+    for (int left = random.nextInt(1, 3); left > 0; left--) {
+      long fromMs = instant(mission, random);
+      long toMs = fromMs + 250L * random.nextInt(1, 24);
+      ZoneId zone = ZoneId.of(oneOf(random, "UTC", "Asia/Kathmandu", "America/Los_Angeles"));
+      LocalTime from = LocalTime.ofInstant(Instant.ofEpochMilli(fromMs), zone);
+      LocalTime to = LocalTime.ofInstant(Instant.ofEpochMilli(toMs), zone);
+      Set<DayOfWeek> days = EnumSet.allOf(DayOfWeek.class);
+      periods.add(
+          oneOf(
+              random,
+              new Period(fromMs, toMs, null),
+              new Period(0, Mission.NO_END, new Period.Weekly(days, from, to, zone)),
+              new Period(0, Mission.NO_END, new Period.Weekly(days, to, from, zone))));
+    }
+    return new Hours(List.copyOf(periods));
+  }
+
+  private static List<Permit> permits(Mission mission, Random random) {
+    List<Permit> permits = new ArrayList<>();
+    for (int left = random.nextInt(-1, 3); left > 0 && !mission.agents().isEmpty(); left--) {
+      AgentSpec agent = mission.agents().get(random.nextInt(mission.agents().size()));
+      long fromMs = instant(mission, random);
+      permits.add(
+          new Permit(
+              "permit-" + left,
+              List.of(random.nextBoolean() ? agent.name() : agent.squad()),
+              fromMs,
+              fromMs + 250L * random.nextInt(1, 60)));
+    }
+    return permits;
+  }
+
+  private static long instant(Mission mission, Random random) {
+    long lengthMs = Math.clamp(mission.endsMs() - mission.startsMs(), 1000, 30_000);
+    return mission.startsMs() + 250 * random.nextLong(-4, lengthMs / 250);
+  }
+
+  private static List<String> tags(Random random) {
+    return random.ints(2, 0, TAGS.size()).distinct().sorted().mapToObj(TAGS::get).toList();
+  }
+
+  @SafeVarargs
+  private static <T> T oneOf(Random random, T... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

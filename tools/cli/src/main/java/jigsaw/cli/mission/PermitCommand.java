@@ -1,0 +1,228 @@
+package jigsaw.cli.mission;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import jigsaw.cli.io.OrderOptions;
+import jigsaw.cli.io.Output;
+import jigsaw.cli.io.RegionOption;
+import jigsaw.client.WholeMission;
+import jigsaw.core.change.MissionItems;
+import jigsaw.core.change.MissionPatch;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Permit;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Unicode;
+import jigsaw.files.mission.ItemDigests;
+import jigsaw.files.mission.MissionBundle;
+import jigsaw.files.mission.PermitsFile;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Spelling;
+import jigsaw.files.text.Times;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A permit is a term of its place, so these give the order {@code mission apply} for just the
+ * places concerned. Fences, regions and rights are then those of any change.
+ */
+@Command(
+    name = "permit",
+    description = "Lets some agents work at a place for a time, without counting against its rule.",
+    subcommands = {PermitCommand.Add.class, PermitCommand.End.class, PermitCommand.Listing.class})
+public final class PermitCommand {
+  private static final String AS_OF =
+      "The window from which the order applies. By default, the first that is safely ahead.";
+
+  private PermitCommand() {}
+
+  @Command(name = "add", description = "Gives a permit. It covers nothing from before the order.")
+  static final class Add implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "NAME", description = "Give the same name again to add another place.")
+    private String name = "";
+
+    @Option(
+        names = "--rule",
+        paramLabel = "R",
+        required = true,
+        description = "The rule that it excuses from.")
+    private String rule = "";
+
+    @Option(
+        names = "--place",
+        paramLabel = "P",
+        required = true,
+        description = "One of that rule's places.")
+    private String place = "";
+
+    @Option(
+        names = "--agents",
+        paramLabel = "A",
+        arity = "1..*",
+        split = "[ ,]+",
+        splitSynopsisLabel = ",",
+        required = true,
+        description = "Agents or squads.")
+    private List<String> agents = new ArrayList<>();
+
+    @Option(names = "--from", paramLabel = "T", required = true, description = "When it begins.")
+    private String from = "";
+
+    @Option(names = "--to", paramLabel = "T", required = true, description = "When it ends.")
+    private String to = "";
+
+    @Option(names = "--as-of", paramLabel = "T", description = AS_OF)
+    private @Nullable String asOf;
+
+    @Override
+    public Integer call() {
+      Permit permit =
+          PermitsFile.checked(
+              name,
+              agents,
+              Times.parse(order.time("--from", from)),
+              Times.parse(order.time("--to", to)));
+      if (permit.toMs() <= Times.parse(order.time("--as-of", asOf == null ? "now" : asOf))) {
+        throw new IllegalArgumentException("--to lies in the past, and no permit reaches back");
+      }
+      Mission held = WholeMission.bestKnown(order.folder());
+      PermitsFile.requireKnown(agents, PermitsFile.namesIn(held.agents()));
+      RuleSpec ofRule = named("rule", rule, held.rules(), RuleSpec::name);
+      PlaceSpec at = named("place", place, ofRule.places(), PlaceSpec::name);
+      List<Permit> permits =
+          Stream.concat(at.terms().permits().stream(), Stream.of(permit)).toList();
+      restate(
+          order,
+          asOf,
+          held,
+          each ->
+              each.name().equals(ofRule.name())
+                  ? each.withEachPlace(
+                      one -> one.name().equals(at.name()) ? one.withPermits(permits) : one)
+                  : each);
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "end",
+      description = "Ends a permit at all its places. What it has covered stays covered.")
+  static final class End implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "NAME", description = "As 'permit list' gives it.")
+    private String name = "";
+
+    @Option(names = "--as-of", paramLabel = "T", description = AS_OF)
+    private @Nullable String asOf;
+
+    @Override
+    public Integer call() {
+      Mission held = WholeMission.bestKnown(order.folder());
+      String meant =
+          named("permit", name, PermitsFile.rowsOf(held.rules()), row -> row.permit().name())
+              .permit()
+              .name();
+      restate(
+          order,
+          asOf,
+          held,
+          rule ->
+              rule.withEachPlace(
+                  place ->
+                      place.withPermits(
+                          place.terms().permits().stream()
+                              .filter(one -> !one.name().equals(meant))
+                              .toList())));
+      return 0;
+    }
+  }
+
+  @Command(name = "list", description = "Lists the permits of the places that are in force.")
+  static final class Listing implements Callable<Integer> {
+    @Mixin private RegionOption cluster = new RegionOption();
+
+    @Option(names = "--json", description = "Print one JSON permit a line.")
+    private boolean json;
+
+    @Override
+    public Integer call() {
+      cluster.gather(
+          client -> client.document("permits").path("permits").valueStream(), this::print);
+      return 0;
+    }
+
+    private void print(List<JsonNode> permits) {
+      try (Output out = new Output()) {
+        for (JsonNode permit : permits.stream().distinct().toList()) {
+          if (json) {
+            out.data(permit.toString());
+          } else {
+            out.text(
+                "%s (%s): %s at %s, for %s, from %s to %s"
+                    .formatted(
+                        permit.path("permit").asString(),
+                        permit.path("state").asString(),
+                        permit.path("rule").asString(),
+                        permit.path("place").asString(),
+                        permit
+                            .path("agents")
+                            .valueStream()
+                            .map(JsonNode::asString)
+                            .collect(Collectors.joining(" ")),
+                        permit.path("from").asString(),
+                        permit.path("to").asString()));
+          }
+        }
+        if (permits.isEmpty() && !json) {
+          out.text("There is no permit.");
+        }
+      }
+    }
+  }
+
+  private static <T> T named(String what, String name, List<T> all, Function<T, String> nameOf) {
+    List<String> names = all.stream().map(nameOf).toList();
+    int index = Unicode.indexOf(names, name);
+    if (index < 0) {
+      throw new IllegalArgumentException(Spelling.unknown(what, name, new TreeSet<>(names)));
+    }
+    return all.get(index);
+  }
+
+  /** The order is refused if another has changed one of those places since they were read. */
+  private static void restate(
+      OrderOptions order, @Nullable String asOf, Mission held, UnaryOperator<RuleSpec> change) {
+    Mission stated = held.withRules(held.rules().stream().map(change).toList());
+    MissionItems before = MissionItems.of(held);
+    for (MissionPatch page :
+        MissionPatch.between(held, stated, Set.of(), OrderOptions.MOST_ITEMS)) {
+      ObjectNode fields = Json.MAPPER.createObjectNode();
+      fields.set("only", ItemDigests.writeNames(page.items()));
+      fields.set("files", MissionBundle.write(page.values()));
+      fields.set(
+          "seen",
+          ItemDigests.write(
+              page.items().stream()
+                  .collect(Collectors.toMap(item -> item, item -> List.of(before.digest(item))))));
+      if (asOf != null) {
+        fields.put("from", order.time("--as-of", asOf));
+      }
+      order.sendAndKeep("mission-apply", fields);
+    }
+  }
+}

@@ -63,3 +63,13 @@ The other removed rows each have a fix and a test.
 
 `StolenNodeTest.aRobotFollowsAMovedFromThePortThatASpareHasTakenOver` failed now and then. Any node of the machine may take a dead node's port, and the test failed just when the spare did: it had killed
 the only replica whose true address its robot could learn. It now leaves that replica alive, and reads the event back.
+
+## Mended since
+
+| check | what was wrong | now |
+|---|---|---|
+| `--retention` 1711001007, `--changes` 4000000071 | The check cut a wiped log at its acknowledgements. These robots were deaf and got none, so it took a sealed agent for silent | It cuts at the first event that never became durable. That also demands more Violations |
+| `--retention` 1711001006 | It gave an action with no fix the lookback of a blind. Such an action is weighed, and its times may be rounded to the second, as the oracle's `LostFixes` has it | It allows that rounding, for such actions only |
+| `SimRobot`'s wait | See above | Deleted. The oracle carries the last early event to the joining |
+| `servesAt` | See above | It excuses only a prompt first fix |
+| A Clear that a theft marks | It allowed no mark before the theft, which [hid a bug](bugs/stolen-fix-clears-the-past.md) | It allows them back to the beginning of the doubts that awaited an event then |

@@ -1,20 +1,16 @@
-# After `max_speed` was raised, a breach named an expired fix
+# After `max_speed` was raised, a breach named an expired fix, or was missed
 
 **Found by** a reading of the code.
 
-**How it showed.** In a scripted shard, the breach named a fix that had expired, though one that was kept proved it too.
+**How it showed.** In a scripted shard, the breach named a fix that had expired. A replica that started from the base, and `verify`, saw no breach at all.
 
-**Cause.** Retention keeps the outermost fixes under the top speed of the day. A higher one makes later fixes the outermost, and the fold still had those in memory.
+**Cause.** Across a change, two fixes were allowed the higher speed for all their time apart. So which fixes constrain most depended on later changes, and retention had kept the wrong ones.
 
-**Fix.** The fold chooses among the fixes that have not expired.
+**Fix.** Each top speed counts only while it is in force. A change then adds the same allowance to all earlier fixes, and the outermost stay the outermost.
 
-**Test.** `StoredPastTest.aBreachOfARaisedTopSpeedNamesAFixThatIsKept`.
+**Tests.** `StoredPastTest.aBreachOfARaisedTopSpeedNamesAFixThatIsKept` and `eachTopSpeedCountsOnlyWhileItIsInForce`.
 
-**Cost.** None.
+**Cost.** None. A rise no longer excuses a move that was too fast for the limits of its time.
 
-**If only an expired fix shows it.** Across a change, two fixes are allowed the higher speed for all their time apart. Under the speed that was in force at each moment, the fix that
-retention kept is at least as far ahead as any that expired, so it proves the same breach, and the Violation names that one. Later bases go on carrying it.
-`StoredPastTest.soDoesOneThatOnlyAnExpiredFixShowsUnderTheRaisedSpeed` was seen to fail. A replica that starts from the base has only the kept fixes, and lets that creep pass, as does `verify`.
-
-**Not chosen.** Each fix of a creep that slows down is the only proof under some higher
-speed, so to provide for all, nothing could expire. We tried keeping every such fix. `SlowBreachTest`'s creep and its noisy mast then expired next to nothing.
+**What failed.** Keeping every fix that could be the only proof under some higher speed: `SlowBreachTest`'s creep and its noisy mast then expired next to nothing.
+Finding the breach by one rule and naming a fix by the other mended only the replica that still had all fixes in memory.

@@ -1,13 +1,15 @@
-# A stolen key's fix clears windows from before the theft (open)
+# A stolen key's fix cleared windows from before the theft
 
-**How it shows.** A fix that the thief sealed narrows an earlier doubt. Revoking the key neither marks nor lists the Clears before the theft that rest on that fix.
+**How it showed.** A fix that the thief sealed narrowed an earlier doubt. Revoking the key neither marked nor listed the Clears before the theft that rested on that fix.
+A window that was still open, or held by another doubt, later became Clear. That also held for a thief's `recovered`.
 
-**Cause.** `AwaitedLifts` remembers recoveries, but not later fixes.
+**Cause.** A shard remembered recoveries but not later fixes, and only marked: it never put the doubt back.
 
-**Test.** `StolenFixTest`, which is expected to fail.
+**Fix.** For each agent the shard keeps up to 32 spans from a doubt's beginning to its fix (`NarrowedSpans`). A theft within one puts that span's earlier windows in doubt again,
+wherever the agent has had a spell since. `key clears` reads from the mission's start.
 
-**What a fix needs.**
+**Test.** `StolenFixTest`. The simulation's `MarkReasons` works out from the log how far back a theft may mark.
 
-- A bounded record of the windows that each agent's fixes have cleared. Lost fixes are far more common than recoveries, so a list for each agent and place needs measuring first.
-- The doubt must come back in windows that are still open at the revocation.
-- `DependentClears` must list from before the theft, and `ChangedMissionCheck.isRightlyMarked` must allow those marks.
+**Cost.** None without a revocation. With one, a span's windows are questioned at places that the doubt reached only later in it.
+
+**Not chosen.** A list for each agent and place, as for recoveries. By estimate, 6,000 agents that each reach 300 places while rebooting would take over 200 MB.

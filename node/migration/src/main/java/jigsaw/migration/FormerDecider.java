@@ -54,6 +54,8 @@ public final class FormerDecider {
     writeLimits(decider.field("limits"), out);
     out.raw(decider.field("lateSeals").written("write"))
         .raw(decider.field("announceTimer").written("write"));
+    // No fix had narrowed a doubt.
+    out.varint(0);
     byte[] tasks = work.call("tasks").as();
     BitSet touched = places.field("touched").as();
     BitSet live = places.field("onlyLiveFacts").as();

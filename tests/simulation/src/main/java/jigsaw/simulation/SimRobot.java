@@ -307,11 +307,7 @@ final class SimRobot implements GroupListener {
   }
 
   private void act(Loop loop, AgentGroup group) {
-    // The oracle leaves out fixes from before an agent joins, which a fast clock would give.
-    boolean waits =
-        asksTime
-            && stage.world().wallMs() < stage.mission().service(index).joinsMs() + ALIVE_EVERY_MS;
-    while (!waits && !toDo.isEmpty() && toDo.getFirst().timeMs() <= loop.wallMs()) {
+    while (!toDo.isEmpty() && toDo.getFirst().timeMs() <= loop.wallMs()) {
       perform(bulky ? padded(toDo.removeFirst()) : toDo.removeFirst(), group);
     }
     if (asksTime) {
@@ -319,8 +315,7 @@ final class SimRobot implements GroupListener {
     } else {
       group.agents().getFirst().alive();
     }
-    long dueInMs =
-        waits || toDo.isEmpty() ? ALIVE_EVERY_MS : toDo.getFirst().timeMs() - loop.wallMs();
+    long dueInMs = toDo.isEmpty() ? ALIVE_EVERY_MS : toDo.getFirst().timeMs() - loop.wallMs();
     loop.schedule(Math.min(dueInMs, ALIVE_EVERY_MS) * 1000, () -> act(loop, group));
   }
 

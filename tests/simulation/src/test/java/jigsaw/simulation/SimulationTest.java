@@ -172,6 +172,12 @@ class SimulationTest {
 
   @Test
   @Tag("slow")
+  void aDoubtThatIsReadBackForAnAddedPlaceIsNarrowedLikeAnyOther() {
+    assertThatCode(() -> ArrivalRun.run(176)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @Tag("slow")
   void aLateRecordThatAProofDoesNotNeedHidesNoOffender() {
     assertThatCode(() -> ArrivalRun.run(77_002_037)).doesNotThrowAnyException();
   }

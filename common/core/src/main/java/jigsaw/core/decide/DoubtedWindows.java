@@ -82,8 +82,17 @@ final class DoubtedWindows {
   }
 
   private boolean concernsArchive(Lift lift, long savedTo) {
-    return archivedAgents.contains(lift.agent())
-        && rule.mission().windowOf(rule.lastAffectedMs(lift.fromMs())) < savedTo;
+    return mayHaveArchived(lift.agent(), lift.fromMs(), savedTo);
+  }
+
+  private boolean mayHaveArchived(int agent, long sinceMs, long savedTo) {
+    return archivedAgents.contains(agent)
+        && rule.mission().windowOf(rule.lastAffectedMs(sinceMs)) < savedTo;
+  }
+
+  /** False only if no spell of the agent, lifted or not, lasted to that time. */
+  boolean mayHaveSpellSince(int agent, long timeMs, long savedTo) {
+    return inMemory.hasSpellSince(agent, timeMs) || mayHaveArchived(agent, timeMs, savedTo);
   }
 
   /** Applies the lifts that count by now, and says whether settled windows have changed. */

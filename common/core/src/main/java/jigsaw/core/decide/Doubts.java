@@ -299,15 +299,54 @@ final class Doubts {
         && !rule.possibleTimes(since.agent(), place, since.fromMs(), since.throughMs()).isEmpty()
         && since.fromMs() < leavesMs) {
       long lastMs = rule.lastCloseMs(Math.min(since.throughMs(), leavesMs - 1));
-      RangeSet windows = doubted.awaited().recoveredSince(since.agent(), since.fromMs(), rule);
-      windows.add(
-          mission.windowOf(Math.max(since.fromMs(), earliestMs - 1)), mission.windowOf(lastMs));
+      RangeSet windows =
+          RangeSet.of(
+              mission.windowOf(Math.max(since.fromMs(), earliestMs - 1)), mission.windowOf(lastMs));
       questions.raise(
-          windows.sharedWith(closed()),
-          List.of(
-              new Missing(
-                  since.agent(), 1, Missing.OPEN, since.fromMs(), Missing.Cause.REVOKED_KEY)));
+          windows.sharedWith(closed()), List.of(stolenKey(since.agent(), since.fromMs())));
     }
+  }
+
+  private static Missing stolenKey(int agent, long theftMs) {
+    return new Missing(agent, 1, Missing.OPEN, theftMs, Missing.Cause.REVOKED_KEY);
+  }
+
+  /**
+   * At least the windows before a theft from which the agent's events since then have taken doubt.
+   * It changes no state.
+   *
+   * @param narrowedFromMs its fixes since then have narrowed nothing earlier
+   */
+  RangeSet liftedSince(int agent, long theftMs, long narrowedFromMs) {
+    long stolen = mission.windowOf(theftMs);
+    RangeSet windows = doubted.awaited().recoveredSince(agent, mission.startOf(stolen), rule);
+    if (doubted.mayHaveSpellSince(agent, narrowedFromMs, pager.savedTo())) {
+      windows.add(mission.windowOf(narrowedFromMs), stolen - 1);
+    }
+    return windows.within(findings.firstWindow(), Math.min(stolen, findings.endWindow()) - 1);
+  }
+
+  /** Marks those that are Clear, and keeps the others from becoming so. */
+  void putBack(RangeSet windows, int agent, long theftMs) {
+    RangeSet times = new RangeSet();
+    for (int i = 0; i < windows.rangeCount(); i++) {
+      times.add(mission.startOf(windows.first(i)), mission.endOf(windows.last(i)) - 1);
+    }
+    Missing key = stolenKey(agent, theftMs);
+    pager.noteInputAt(times.first(0));
+    doubted.add(
+        new Spell(
+            agent,
+            key.cause(),
+            new DoubtTerms.Lasting(),
+            key.first(),
+            key.last(),
+            theftMs,
+            windows.first(0),
+            times,
+            Spell.NOTHING_LIFTED),
+        windows.minus(closed()));
+    questions.raise(windows.sharedWith(closed()), List.of(key));
   }
 
   /** The windows in {@code [from, to)} whose answer is final. */

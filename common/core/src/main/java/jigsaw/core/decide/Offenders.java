@@ -16,6 +16,7 @@ import jigsaw.core.report.HotPlaces;
 import jigsaw.core.retain.NeededEvidence;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
 
 /**
@@ -92,7 +93,7 @@ final class Offenders {
       return;
     }
     changed = true;
-    long settledTo = progress.settledTo(pieces.rule(), pieces.place());
+    long settledTo = settledWithout(breach, pieces);
     for (int i = arriving.size() - 1; i >= 0; i--) {
       Origin held = arriving.get(i);
       if (held.breach.agent() == breach.agent()
@@ -103,6 +104,15 @@ final class Offenders {
       }
     }
     arriving.add(new Origin(breach, nowMs, settledTo));
+  }
+
+  /**
+   * The first window that still waits for all that the pieces prove. One that is dated back begins
+   * a stay in windows whose markers need neither it nor the next event, which proves that stay.
+   */
+  private long settledWithout(Breach breach, Breach.Pieces pieces) {
+    long awaitedFrom = breach.window() + (breach.limit() == Limit.TWO_ACCOUNTS ? 1 : 0);
+    return Math.max(progress.settledTo(pieces.rule(), pieces.place()), awaitedFrom);
   }
 
   /** The events, of which some came late or broke their agent's limits, prove a Clear wrong. */
@@ -138,8 +148,7 @@ final class Offenders {
       if (!hasArrived(origin.breach.agent(), pieces.lastSeq())
           && now.nowMs() < origin.heardMs + FACTS_LAG_MS) {
         arriving.add(
-            new Origin(
-                origin.breach, origin.heardMs, progress.settledTo(pieces.rule(), pieces.place())));
+            new Origin(origin.breach, origin.heardMs, settledWithout(origin.breach, pieces)));
       } else if (mission.windowOf(pieces.fromMs()) < origin.settledTo) {
         keep(origin);
       }

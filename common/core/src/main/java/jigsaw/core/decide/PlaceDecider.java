@@ -9,7 +9,6 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.BreachFinder.Proof;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Doubt;
-import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Hindsight;
@@ -165,9 +164,8 @@ final class PlaceDecider {
     doubts.accept(doubt);
   }
 
-  /** See {@link Doubts#liftOf}. */
-  @Nullable Lift liftOf(Doubt doubt, DoubtTerms.Lifting terms) {
-    return doubts.liftOf(doubt, terms);
+  Doubts doubts() {
+    return doubts;
   }
 
   AwaitedLifts awaitedLifts() {

@@ -47,6 +47,8 @@ final class PlaceDeciders {
   /** Those with lifts that wait for coverage. */
   private BitSet awaitingLifts = new BitSet();
 
+  private final NarrowedSpans narrowed = new NarrowedSpans();
+
   /** Those that a snapshot has yet to encode. */
   private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
 
@@ -212,7 +214,7 @@ final class PlaceDeciders {
 
   private void accept(Doubt doubt, int number) {
     if (doubt.terms() instanceof DoubtTerms.Lifting terms) {
-      await(number, get(number).liftOf(doubt, terms));
+      await(number, get(number).doubts().liftOf(doubt, terms));
     } else {
       (doubt.late() ? touch(number) : toChange(number)).accept(doubt);
     }
@@ -222,6 +224,11 @@ final class PlaceDeciders {
     if (lift != null) {
       toChange(number).awaitedLifts().add(lift);
       awaitingLifts.set(number);
+      long stampMs = lift.terms().stampMs();
+      if (lift.terms() instanceof DoubtTerms.LaterFix
+          && mission.windowOf(lift.fromMs()) < mission.windowOf(stampMs)) {
+        narrowed.add(lift.agent(), lift.fromMs(), stampMs);
+      }
     }
   }
 
@@ -249,6 +256,17 @@ final class PlaceDeciders {
         touch(i);
       }
       awaitingLifts.set(i, !get(i).awaitedLifts().isEmpty());
+    }
+  }
+
+  /** Puts back the doubts that the agent's key has lifted since it was stolen. */
+  void voidLifts(int agent, long theftMs) {
+    long narrowedFromMs = narrowed.beginningMs(agent, mission.startOf(mission.windowOf(theftMs)));
+    for (int number = 0; number < all.size(); number++) {
+      RangeSet windows = get(number).doubts().liftedSince(agent, theftMs, narrowedFromMs);
+      if (!windows.isEmpty()) {
+        touch(number).doubts().putBack(windows, agent, theftMs);
+      }
     }
   }
 
@@ -297,6 +315,7 @@ final class PlaceDeciders {
 
   /** Saves each place decider as it is now, followed by its tasks. */
   void write(DeferredWriter out, byte[] tasks) {
+    narrowed.write(out.now());
     BitSet wasTouched = (BitSet) touched.clone();
     BitSet wasLive = (BitSet) onlyLiveFacts.clone();
     unsaved =
@@ -310,6 +329,7 @@ final class PlaceDeciders {
 
   /** Loads the place deciders, and gives each one's number with its tasks. */
   void restore(ByteReader in, BiConsumer<Integer, Integer> tasks) {
+    narrowed.restore(in);
     for (int number = 0; number < all.size(); number++) {
       all.get(number).restore(in, rulebook.roster().squadCount());
       awaitingLifts.set(number, !get(number).awaitedLifts().isEmpty());

@@ -102,6 +102,7 @@ final class Revision {
 
   /** A thief may have signed any position, so only the roster's bounds where the agent has been. */
   private void questionClearsOf(int agent, long fromMs) {
+    places.voidLifts(agent, fromMs);
     StandDowns standDowns = mission.service(agent).standDowns();
     Fix start =
         standDowns.changeFrom(fromMs)

@@ -178,6 +178,7 @@ final class Settlement {
   private static boolean isOfSpell(Missing gap) {
     return gap.cause() == Missing.Cause.BLIND
         || gap.cause() == Missing.Cause.NO_FIX
+        || gap.cause() == Missing.Cause.REVOKED_KEY
         || gap.cause() == Missing.Cause.UNKNOWN_ACTION;
   }
 

@@ -117,6 +117,10 @@ record Spell(
   }
 
   private long lastWindowOf(long pieceMs, Rule rule) {
+    if (cause == Missing.Cause.REVOKED_KEY) {
+      // Its times are whole windows. Those after the theft wait for a good key instead.
+      return rule.mission().windowOf(pieceMs);
+    }
     return rule.mission()
         .windowOf(isWeighed() ? rule.lastCloseMs(pieceMs) : rule.lastDoubtedMs(pieceMs));
   }

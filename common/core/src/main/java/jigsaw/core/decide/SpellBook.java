@@ -126,6 +126,11 @@ final class SpellBook {
     return false;
   }
 
+  boolean hasSpellSince(int agent, long timeMs) {
+    return spells.getOrDefault(agent, List.of()).stream()
+        .anyMatch(spell -> spell.times().max() >= timeMs);
+  }
+
   boolean isChangedBy(Lift lift) {
     return spells.getOrDefault(lift.agent(), List.of()).stream().anyMatch(lift::changes);
   }

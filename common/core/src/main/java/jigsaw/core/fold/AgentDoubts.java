@@ -109,6 +109,11 @@ final class AgentDoubts {
     }
   }
 
+  /** See {@link LaterFixes#handOver}. */
+  void handOver(long afterMs, AgentDoubts other) {
+    laterFixes.handOver(afterMs, other.laterFixes);
+  }
+
   /** Takes an event that counts as a blind since it cannot be read. */
   void noteUnread(EventView event) {
     unreadThroughMs = Math.max(unreadThroughMs, event.timeMs());

@@ -50,10 +50,18 @@ final class LaterFixes {
         return;
       }
     }
-    if (waiting.size() == MOST) {
+    while (waiting.size() >= MOST) {
       waiting.removeFirst();
     }
     waiting.add(new Waiting(doubt, doubt.seq()));
+  }
+
+  /** Lets another reader of the log narrow those of its doubts that last beyond that time. */
+  void handOver(long afterMs, LaterFixes other) {
+    List<Waiting> lasting =
+        waiting.stream().filter(one -> one.doubt().throughMs() > afterMs).toList();
+    waiting.removeAll(lasting);
+    other.waiting.addAll(0, lasting.stream().filter(one -> !other.waiting.contains(one)).toList());
   }
 
   /** Takes the log's next fix, and gives what it takes back from each doubt that has ended. */

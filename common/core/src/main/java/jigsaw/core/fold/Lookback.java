@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Reads one agent's past again after a change: for added places, for a blind that lasts into new
  * limits, and for events after an earlier end of service. It owes exactly the events that were
  * folded before the change; all later arrivals take the ordinary path.
+ *
+ * <p>A place ignores a fix or a recovery that comes before the doubt that it lifts. So it ends by
+ * repeating those that the ordinary path has taken meanwhile.
  */
 final class Lookback {
   private static final long UNLOCATED = 0;
@@ -64,6 +67,9 @@ final class Lookback {
   /** The last number of the base that it has taken notice of. */
   private long skippedSeq;
 
+  /** The events whose lifts are still to be repeated, once all else is done. It is not saved. */
+  private @Nullable RangeSet overtaken;
+
   Lookback(
       Rulebook rulebook, int agent, Task task, RangeSet owed, long wholeThroughSeq, FoldSink sink) {
     this.rulebook = rulebook;
@@ -81,14 +87,41 @@ final class Lookback {
   }
 
   boolean isDone() {
-    return owed.isEmpty();
+    return overtaken != null && overtaken.isEmpty();
   }
 
   /** Does some of the work and says how much; 0 if the store cannot be read now. */
   int advance(int maxEvents, EventSource source, List<Reducer> reducers, OrderedChecks live) {
+    int done = 0;
     if (firstSeq == UNLOCATED) {
-      return locate(source, live) ? maxEvents : 0;
+      done = locate(source, live) ? maxEvents : 0;
+    } else if (!owed.isEmpty()) {
+      done = foldOwed(maxEvents, source, reducers);
     }
+    return owed.isEmpty() ? done + repeatLifts(maxEvents, source, live) : done;
+  }
+
+  private int repeatLifts(int maxEvents, EventSource source, OrderedChecks live) {
+    if (overtaken == null) {
+      overtaken = RangeSet.of(wholeThroughSeq + 1, live.sealer.nextSeq() - 1);
+      positionTracker.handOverDoubts(live.positionTracker, wholeThroughSeq);
+    }
+    overtaken.removeAll(LogBase.expiredUnder(source.base(agent)));
+    EventBatch batch = overtaken.isEmpty() ? null : readFirst(overtaken, maxEvents, source);
+    if (batch == null) {
+      return 0;
+    }
+    overtaken.remove(0, batch.lastSeq());
+    batch.events().forEach(positionTracker::acceptLifts);
+    return batch.events().size();
+  }
+
+  private @Nullable EventBatch readFirst(RangeSet numbers, int maxEvents, EventSource source) {
+    long from = numbers.first(0);
+    return source.readAtHand(agent, from, Math.min(numbers.last(0), from + maxEvents - 1));
+  }
+
+  private int foldOwed(int maxEvents, EventSource source, List<Reducer> reducers) {
     LogBase base = source.base(agent);
     if (base != null && owed.first(0) <= base.lastSeq() && skippedSeq < base.lastSeq()) {
       skipTo(base);
@@ -96,8 +129,7 @@ final class Lookback {
       reducers.forEach(reducer -> reducer.skippedThrough(base.throughMs()));
       return 1;
     }
-    long from = owed.first(0);
-    EventBatch batch = source.readAtHand(agent, from, Math.min(owed.last(0), from + maxEvents - 1));
+    EventBatch batch = readFirst(owed, maxEvents, source);
     if (batch == null) {
       return 0;
     }
@@ -107,7 +139,7 @@ final class Lookback {
     if (needsNext && next == null) {
       return 0;
     }
-    owed.remove(from, batch.lastSeq());
+    owed.remove(0, batch.lastSeq());
     long countsFromMs = rulebook.mission().countsFromMs(agent);
     List<Event> counted = new ArrayList<>(batch.events());
     counted.replaceAll(LateRecord::unwrapped);

@@ -178,6 +178,27 @@ final class PositionTracker {
     doubtLate(LateRecord.heldBy(event));
   }
 
+  /** Reports only what the event takes back from earlier doubts. Its own are raised elsewhere. */
+  void acceptLifts(Event event) {
+    Lookalike lookalike = Lookalike.of(event);
+    if (lookalike != null && lookalike.isBlind()) {
+      doubts.noteUnread(event);
+    }
+    if (Lookalike.asBlind(event).hasFix()) {
+      doubts.fixed(event);
+    }
+    RecoveredSpan recovered = RecoveredSpan.of(event);
+    if (recovered != null) {
+      doubts.recovered(event, recovered);
+    }
+  }
+
+  /** Gives a tracker that is further on in the log the doubts whose fix it has yet to come to. */
+  void handOverDoubts(PositionTracker further, long takenThroughSeq) {
+    boolean hasLaterFix = further.hasHadFix() && further.lastFix.seq() > takenThroughSeq;
+    doubts.handOver(hasLaterFix ? further.lastFix.timeMs() : -1, further.doubts);
+  }
+
   /**
    * Raises the doubt of what a late record holds: a blind, an action with no fix, or a second one.
    */

@@ -12,7 +12,6 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.RangeSet;
@@ -128,35 +127,14 @@ final class SpeedCheck {
     return indexes;
   }
 
-  /**
-   * An outermost fix that is too far, since any other may expire before the breach is known. Under
-   * a top speed that has been raised, those that did expire are passed over.
-   */
+  /** An outermost fix that is too far, since any other may expire before the breach is known. */
   private long lastingProof(EventView fix, long tooFar) {
-    LogBase base = bases.get();
-    RangeSet gone = LogBase.expiredUnder(base);
+    RangeSet gone = LogBase.expiredUnder(bases.get());
     IntPredicate isStored = i -> !gone.contains(fixes.seq(i));
     Event furthest = fixes.get(mostExcessive(fix, isStored));
     IntToDoubleFunction legalM = i -> isStored.test(i) ? legalM(i, fix) : Double.POSITIVE_INFINITY;
     int outermost = Bearings.ALL.nearest(fix, furthest).outermost(fixes, furthest, legalM)[0];
-    long proof = excessM(outermost, fix) > errorM ? fixes.seq(outermost) : tooFar;
-    if (base == null || !gone.contains(proof)) {
-      return proof;
-    }
-    // The fix that was outermost when that one expired is as far ahead of the speed of its day.
-    return base.carriedEvents().stream()
-        .filter(kept -> kept.hasFix() && !gone.contains(kept.seq()))
-        .filter(kept -> aheadM(rosterHistory, kept, fix) > errorM)
-        .mapToLong(Event::seq)
-        .findFirst()
-        .orElse(proof);
-  }
-
-  /** By how much two fixes lie further apart than the top speeds in force between them allow. */
-  static double aheadM(RosterHistory rows, Event earlier, EventView later) {
-    long fromMs = Math.max(earlier.timeMs(), earlier.type() == EventType.OFF ? earlier.value() : 0);
-    return Geo.distanceM(earlier.latE7(), earlier.lonE7(), later.latE7(), later.lonE7())
-        - rows.furthestM(fromMs, later.timeMs());
+    return excessM(outermost, fix) > errorM ? fixes.seq(outermost) : tooFar;
   }
 
   private int mostExcessive(EventView fix, IntPredicate among) {
@@ -296,12 +274,11 @@ final class SpeedCheck {
   }
 
   private double legalM(int kept, EventView fix) {
-    long fromMs = fixes.timeMs(kept);
-    double topMpms =
-        fromMs >= amendedMs
-            ? speedMpms
-            : rosterHistory.loosestDuring(fromMs, fix.timeMs()).maxSpeedMps() / 1000;
-    return topMpms * (double) Math.abs(fix.timeMs() - fromMs);
+    long fromMs = Math.min(fixes.timeMs(kept), fix.timeMs());
+    long toMs = Math.max(fixes.timeMs(kept), fix.timeMs());
+    return fromMs >= amendedMs
+        ? speedMpms * (double) (toMs - fromMs)
+        : rosterHistory.furthestM(fromMs, toMs);
   }
 
   /**

@@ -48,18 +48,21 @@ final class StrayCheck {
     if (isAfterTheMission(event)) {
       return;
     }
+    // The speed check keeps only the fixes that bound a later one, so it can pass an earlier one.
+    boolean mayBeTooFar = limit == Limit.SPEED || (limit == Limit.CLOCK && event.hasFix());
     boolean strays =
         switch (limit) {
           case AREA, RANGE, MAX_HEIGHT, SENSOR_RANGE, KIND, OFF, RESUME_RADIUS -> true;
-          case CLOCK, CLIMB, TWO_ACCOUNTS, RETIRED, STOOD_DOWN -> false;
+          case CLIMB, TWO_ACCOUNTS, RETIRED, STOOD_DOWN -> false;
           case MAX_EMIT ->
               rulebook.mission().rosterHistory(agent).at(event.timeMs()).maxEmit() == 0;
-          case SPEED -> suspects.size() >= MOST_SUSPECTS || isBeyondReach(event);
+          case SPEED, CLOCK ->
+              mayBeTooFar && (suspects.size() >= MOST_SUSPECTS || isBeyondReach(event));
         };
     if (strays) {
       lastSeq = Math.max(lastSeq, event.seq());
       suspects.removeIf(suspect -> suspect.seq() <= lastSeq);
-    } else if (limit == Limit.SPEED && event.seq() > lastSeq) {
+    } else if (mayBeTooFar && event.seq() > lastSeq) {
       suspects.add(event.toEvent());
     }
   }

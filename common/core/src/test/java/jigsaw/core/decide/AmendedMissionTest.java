@@ -12,12 +12,14 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Field;
@@ -51,6 +53,26 @@ class AmendedMissionTest implements EventSource {
   private SquadFold fold = new SquadFold(new Rulebook(mission), 0, this, outbox);
   private final MemoryArchive archive = new MemoryArchive();
   private final Decider decider = new Decider(new Rulebook(mission), Ownership.ALL, archive);
+
+  @Test
+  void aRecoveryThatOvertakesTheLookbackLiftsItsDoubt() {
+    deliver(
+        record(
+            0,
+            Event.blind(
+                START_MS + 8000, Field.lat(0), Field.lon(0), START_MS + 9000, Concerns.EMIT)));
+    follow(Amendment.apply(mission, withZones(40), START_MS + 10_000));
+    Event later = Event.position(START_MS + 11_000, Field.lat(0), Field.lon(0));
+    deliver(record(0, new RecoveredSpan(START_MS, START_MS + 9000, Concerns.EMIT).at(later)));
+    decider.accept(1, outbox.take(Integer.MAX_VALUE));
+
+    seal(1, 0, 1);
+    fold.catchUp(Integer.MAX_VALUE);
+    decide(2);
+
+    assertThat(at(RADIO, NEAR, 1).answer()).isEqualTo(Answer.CLEAR);
+    assertThat(at(RADIO, ADDED, 1).answer()).isEqualTo(Answer.CLEAR);
+  }
 
   @Test
   void anAddedZoneCountsTheLateRecordsOfItsLookback() {

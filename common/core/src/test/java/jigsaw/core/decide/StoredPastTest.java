@@ -207,8 +207,9 @@ class StoredPastTest {
     assertThat(parked.expired(0).within(1, 11)).isEqualTo(RangeSet.of(2, 11));
   }
 
-  @Test
-  void soDoesOneThatOnlyAnExpiredFixShowsUnderTheRaisedSpeed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachTopSpeedCountsOnlyWhileItIsInForce(boolean refilled) {
     ScriptedShard parked = new ScriptedShard(withTopSpeed(0));
     for (long second = 10; second <= 800; second += 10) {
       // A creep that slows down, so that its middle lies furthest ahead of a steady speed.
@@ -226,6 +227,9 @@ class StoredPastTest {
                 parked.mission().withAgents(List.of(withTopSpeed(0.005))),
                 at(400)));
       }
+    }
+    if (refilled) {
+      parked.refill();
     }
     parked.record(0, Event.position(at(811), lat(0), lon(106.5)));
     parked.decide(812);

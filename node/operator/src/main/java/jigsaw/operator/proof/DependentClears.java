@@ -51,14 +51,15 @@ public final class DependentClears {
         mission.homes());
   }
 
-  /** No Clear before this time is among them. */
-  public long earliestMs() {
+  /** For a log that had ended, no Clear before this time is among them. */
+  private long earliestMs() {
     return replaced ? Math.min(sinceMs, rulebook.mission().trustedUntilMs(agent)) : sinceMs;
   }
 
   /**
    * The part of a Clear run that ends after the time and needs the agent's log, if any does. For a
-   * log that had ended by then, it is a run that its revocation has marked.
+   * log that had ended by then, it is a run that its revocation has marked. So it is for a run from
+   * before the time, which rests on a later fix or recovery.
    */
   public Optional<Verdict> of(Verdict run) {
     Mission mission = rulebook.mission();
@@ -66,6 +67,11 @@ public final class DependentClears {
       return Optional.of(run)
           .filter(clear -> clear.answer() == Answer.CLEAR && clear.toMs() > earliestMs())
           .filter(clear -> clear.missing().stream().anyMatch(this::namesItsKey));
+    }
+    if (run.answer() == Answer.CLEAR
+        && run.fromMs() < mission.trustedUntilMs(agent)
+        && run.missing().stream().anyMatch(this::namesItsKey)) {
+      return Optional.of(run);
     }
     if (run.answer() != Answer.CLEAR || run.toMs() <= sinceMs || run.rule() == Verdict.LIMITS) {
       return Optional.empty();

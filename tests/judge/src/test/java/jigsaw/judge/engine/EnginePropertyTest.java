@@ -47,7 +47,7 @@ public class EnginePropertyTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
   public static final int SEEDS = Integer.getInteger("seeds", 150);
   private static final List<Integer> SEEDS_THAT_FOUND_BUGS =
-      List.of(10, 23, 73, 75, 82, 300, 360, 1141, 2410, 2532, 3192, 5034, 5264, 6702);
+      List.of(10, 23, 73, 75, 82, 300, 360, 1141, 1315, 1406, 2410, 2532, 3192, 5034, 5264, 6702);
 
   @Test
   void honestAgentsGetRightVerdictsUnderAnyOrderRepeatsAndLoss() {

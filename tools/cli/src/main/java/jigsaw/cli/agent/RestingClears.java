@@ -20,6 +20,7 @@ import jigsaw.core.region.MissionParts;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictJson;
@@ -85,7 +86,8 @@ record RestingClears(String agent, long sinceMs, boolean json) {
         KeyTheft.logsOf(mission, index).stream()
             .map(log -> new DependentClears(mission, log, sinceMs))
             .toList();
-    long fromMs = logs.stream().mapToLong(DependentClears::earliestMs).min().orElseThrow();
+    // What a key signed since then may have lifted doubt of any age.
+    long fromMs = mission.startsMs();
     Set<MissionItem> own = MissionParts.namesOf(mission, mission.homes().own());
     VerdictJson names = new VerdictJson(mission);
     VerdictText text = new VerdictText(mission);
@@ -104,16 +106,18 @@ record RestingClears(String agent, long sinceMs, boolean json) {
               if (answer.equals(VerdictQuery.UNAVAILABLE)) {
                 unavailableIsOwn.add(isOwn);
               } else if (isOwn && answer.equals(Json.word(Answer.CLEAR))) {
-                clears.add(line);
+                Verdict run = names.read(line).verdict();
+                logs.stream()
+                    .flatMap(log -> log.of(run).stream())
+                    .findFirst()
+                    .ifPresent(
+                        clear ->
+                            clears.add(json ? names.write(clear, null) : text.describe(clear)));
               }
             });
     if (!whole && (!mission.homes().isSlice() || unavailableIsOwn.contains(true))) {
       throw new UnreachableException("a shard cannot be reached; ask again with 'key clears'");
     }
-    return clears.stream()
-        .map(line -> names.read(line).verdict())
-        .flatMap(run -> logs.stream().flatMap(log -> log.of(run).stream()).limit(1))
-        .map(clear -> json ? names.write(clear, null) : text.describe(clear))
-        .toList();
+    return clears;
   }
 }

@@ -1,0 +1,268 @@
+package jigsaw.simulation;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.change.StatedMission;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RosterHistory;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.Run;
+import jigsaw.judge.oracle.Arrivals;
+import jigsaw.judge.oracle.Held;
+import jigsaw.judge.oracle.Oracle;
+import jigsaw.judge.oracle.Trace;
+import jigsaw.simulation.ChangedMissionCheck.Cell;
+
+/**
+ * What the logs say of a mission that changed. Each window is held against an unchanging mission
+ * that had always been as it was stated for that window, so the oracle needs to know nothing of
+ * changes.
+ */
+final class ChangedTruth {
+  /**
+   * {@code delivered} lacks what only a wiped spool held, which {@code oracle} knows. In {@code
+   * promised} an off lasts until the shards heard that its agent had left.
+   */
+  record Reference(Mission mission, Oracle oracle, Oracle delivered, Oracle promised) {}
+
+  private final Stage stage;
+  private final Mission mission;
+  private final Set<Integer> wiped;
+  private final IntToLongFunction departureHeardMs;
+  private final Map<Integer, Long> keptUntilMs = new HashMap<>();
+  private final Map<Long, Reference> references = new HashMap<>();
+
+  ChangedTruth(
+      Stage stage, Mission mission, Set<Integer> wiped, IntToLongFunction departureHeardMs) {
+    this.stage = stage;
+    this.mission = mission;
+    this.wiped = wiped;
+    this.departureHeardMs = departureHeardMs;
+  }
+
+  long departureHeardMs(int agent) {
+    return departureHeardMs.applyAsLong(agent);
+  }
+
+  /** Whether it is one of the pieces that only together could break the rule. */
+  boolean isWeighed(Missing gap) {
+    return gap.cause() == Missing.Cause.TOO_CLOSE
+        || (gap.cause() == Missing.Cause.NO_FIX && !mission.tolerance().isNone());
+  }
+
+  boolean isCloseBy(Verdict verdict, IntPredicate agents) {
+    return verdict.missing().stream().anyMatch(gap -> isWeighed(gap) && agents.test(gap.agent()));
+  }
+
+  /** An off proves a stay unless the early return was durable 5 s before the window began. */
+  boolean wasProvable(Cell cell) {
+    long heardMs = mission.startOf(cell.window()) - Run.PROMISED_WAIT_MS;
+    Arrivals durable = stage.copies().arrivals(0, 0);
+    Held returns =
+        (agent, seq) ->
+            durable.eventMs(agent, seq, 0) < heardMs
+                || seq > stage.logs().get(agent).events().size();
+    return isBroken(cell, Reference::promised, Held.EVERYTHING.withReturns(returns));
+  }
+
+  Stream<Event> eventsOf(EventRange range) {
+    return stage.logs().get(range.agent()).events().values().stream()
+        .filter(event -> range.first() <= event.seq() && event.seq() <= range.last());
+  }
+
+  /** Up to then the agent's log is known to keep its limits and its service. */
+  long keptLimitsUntilMs(int agent) {
+    return keptUntilMs.computeIfAbsent(
+        agent, _ -> Math.min(keptFirstLimitsUntilMs(agent), keptServiceUntilMs(agent)));
+  }
+
+  /** A clock that has run ahead stamps events after the agent has left, which breaks its limits. */
+  long keptServiceUntilMs(int agent) {
+    long leavesMs = mission.service(agent).leavesMs();
+    return stage.logs().get(agent).events().values().stream()
+        .mapToLong(Event::timeMs)
+        .filter(timeMs -> timeMs >= leavesMs)
+        .min()
+        .orElse(Mission.NO_END);
+  }
+
+  boolean isBroken(Cell cell, Function<Reference, Oracle> by, Held held) {
+    Reference reference = referenceAt(cell.window());
+    Cell there = within(reference.mission(), cell);
+    return by.apply(reference)
+        .pieces(there.rule())
+        .broken(there.place(), cell.window(), cell.window(), held)
+        .get(0);
+  }
+
+  /** The oracle knows an agent's first limits, which say nothing once it or a change cuts them. */
+  private long keptFirstLimitsUntilMs(int agent) {
+    RosterHistory rosterHistory = mission.rosterHistory(agent);
+    AgentSpec first = rosterHistory.at(mission.countsFromMs(agent));
+    Oracle oracle = referenceAt(mission.lastWindow()).oracle();
+    long untilMs =
+        oracle.breaches(agent).stream()
+            .mapToLong(breach -> oracle.trace().log(agent).timeMs((int) breach.seq()))
+            .min()
+            .orElse(Mission.NO_END);
+    for (ServicePeriod.Row row : rosterHistory.service().earlierRows()) {
+      AgentSpec next = rosterHistory.at(row.untilMs());
+      if (next.maxSpeedMps() < first.maxSpeedMps()
+          || next.maxEmit() < first.maxEmit()
+          || !next.kinds().containsAll(first.kinds())) {
+        return Math.min(untilMs, row.untilMs());
+      }
+    }
+    return untilMs;
+  }
+
+  Cell within(Mission stated, Cell cell) {
+    int rule =
+        stated.rules().stream()
+            .map(RuleSpec::name)
+            .toList()
+            .indexOf(mission.rules().get(cell.rule()).name());
+    int place =
+        stated.rules().get(rule).places().stream()
+            .map(PlaceSpec::name)
+            .toList()
+            .indexOf(placeOf(cell).name());
+    return new Cell(rule, place, cell.window());
+  }
+
+  Reference referenceAt(long window) {
+    long sinceMs =
+        mission.history().changesFromMs().stream()
+            .filter(ms -> ms <= mission.startOf(window))
+            .reduce(0L, Math::max);
+    return references.computeIfAbsent(sinceMs, this::reference);
+  }
+
+  private Reference reference(long sinceMs) {
+    List<AgentSpec> firstRows =
+        IntStream.range(0, mission.agents().size())
+            .mapToObj(agent -> mission.rosterHistory(agent).at(mission.countsFromMs(agent)))
+            .toList();
+    Mission stated =
+        new Mission(
+                mission.name(),
+                1,
+                mission.startsMs(),
+                mission.endsMs(),
+                mission.windowMs(),
+                mission.positionErrorM(),
+                firstRows,
+                mission.areas(),
+                StatedMission.rulesAt(mission, sinceMs))
+            .withTolerance(mission.tolerance());
+    return new Reference(
+        stated,
+        new Oracle(truth(stated, false, _ -> 0)),
+        new Oracle(truth(stated, true, _ -> 0)),
+        new Oracle(truth(stated, false, departureHeardMs)));
+  }
+
+  /** Events count after their agent has left, too, but nothing else proves its presence then. */
+  private Trace truth(Mission stated, boolean onlyDelivered, IntToLongFunction offCountsUntilMs) {
+    Trace truth = new Trace(stated).withRowsOf(mission);
+    for (int agent = 0; agent < stated.agents().size(); agent++) {
+      ServicePeriod service = mission.service(agent);
+      SentLog log = stage.logs().get(agent);
+      boolean cutShort = onlyDelivered && wiped.contains(agent);
+      long goneMs = cutShort ? service.joinsMs() : service.leavesMs();
+      long parkedUntilMs = 0;
+      for (Event event :
+          fromJoining(
+              log.events().headMap(cutShort ? firstUnstored(agent) : Long.MAX_VALUE).values(),
+              service.joinsMs())) {
+        goneMs = Math.max(goneMs, event.timeMs());
+        parkedUntilMs =
+            event.type() == EventType.OFF
+                ? Math.min(event.value(), Math.max(goneMs, offCountsUntilMs.applyAsLong(agent)))
+                : 0;
+        truth.add(
+            agent,
+            event.type() == EventType.OFF
+                ? Event.off(event.timeMs(), event.latE7(), event.lonE7(), parkedUntilMs)
+                    .at(event.height())
+                : event);
+      }
+      if (service.leaves()) {
+        truth.add(
+            agent,
+            Event.blind(
+                Math.max(goneMs, parkedUntilMs), 0, 0, Event.MAX_TIME_MS, Concerns.POSITION));
+      }
+    }
+    return truth;
+  }
+
+  /** An event counts once it is durable, though a deaf robot never hears that. */
+  private long firstUnstored(int agent) {
+    long seq = stage.logs().get(agent).acknowledged().nextAbsent(1);
+    while (stage.copies().durableMicros(Copies.Item.event(agent, seq)) != Arrivals.NEVER) {
+      seq++;
+    }
+    return seq;
+  }
+
+  /**
+   * Events from before an agent joins count as those before the mission's start do: only for where
+   * the last leaves it. Each keeps its number.
+   */
+  private static List<Event> fromJoining(Collection<Event> log, long joinsMs) {
+    List<Event> events = new ArrayList<>(log);
+    int early = (int) events.stream().takeWhile(event -> event.timeMs() < joinsMs).count();
+    if (early > 0) {
+      Event last = events.get(early - 1);
+      Collections.fill(
+          events.subList(0, early),
+          Event.position(joinsMs, last.latE7(), last.lonE7()).at(last.height()));
+      if (last.type() == EventType.OFF
+          || (last.type() == EventType.BLIND && last.value() > joinsMs)) {
+        events.set(early - 1, last.stamped(last.seq(), joinsMs));
+      }
+    }
+    return events;
+  }
+
+  PlaceSpec placeOf(Cell cell) {
+    return mission.rules().get(cell.rule()).places().get(cell.place());
+  }
+
+  Stream<Cell> cellsOf(Verdict.Subject subject) {
+    return byCell(List.of(Verdict.clear(subject, true))).keySet().stream();
+  }
+
+  Map<Cell, Verdict> byCell(List<Verdict> verdicts) {
+    Map<Cell, Verdict> cells = new LinkedHashMap<>();
+    for (Verdict verdict : verdicts) {
+      for (long ms = verdict.fromMs();
+          verdict.rule() != Verdict.LIMITS && ms < verdict.toMs();
+          ms += mission.windowMs()) {
+        cells.put(new Cell(verdict.rule(), verdict.place(), mission.windowOf(ms)), verdict);
+      }
+    }
+    return cells;
+  }
+}

@@ -1,0 +1,160 @@
+package jigsaw.simulation;
+
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.Closeness;
+import jigsaw.judge.oracle.Held;
+import jigsaw.judge.oracle.Loss;
+import jigsaw.judge.oracle.OracleBlockers;
+import jigsaw.simulation.ChangedMissionCheck.Cell;
+import jigsaw.simulation.ChangedTruth.Reference;
+
+/**
+ * Where a mission that changed must be in doubt, must not be, or may be by the order of arrival.
+ */
+final class DoubtReasons {
+  private final Stage stage;
+  private final Mission mission;
+  private final ChangedTruth truth;
+
+  DoubtReasons(Stage stage, Mission mission, ChangedTruth truth) {
+    this.stage = stage;
+    this.mission = mission;
+    this.truth = truth;
+  }
+
+  /** Whether a blind spell or a lost fix could hide a piece, or the log is too close to call. */
+  boolean isLost(Cell cell, boolean evenLate) {
+    Reference reference = truth.referenceAt(cell.window());
+    Cell there = truth.within(reference.mission(), cell);
+    long startMs = mission.startOf(cell.window());
+
+    Closeness closeness =
+        evenLate
+            ? reference.delivered().closenessInTheEnd(there.rule())
+            : reference.delivered().closeness(there.rule());
+    Stream<Loss> late =
+        evenLate
+            ? reference.delivered().blockers(there.rule()).mustMark(there.place(), cell.window())
+            : Stream.empty();
+    // An order's time is the cluster's, so no clock error keeps an agent present after it. Its
+    // actions still count for their lookback.
+    boolean presence = mission.rules().get(cell.rule()).type().equals("occupancy");
+    return closeness.surely(
+            there.place(),
+            cell.window(),
+            agent ->
+                truth.keptLimitsUntilMs(agent) > mission.endOf(cell.window())
+                    && (!presence || servesAt(agent, startMs)))
+        || Stream.concat(
+                late,
+                reference.oracle().blockers(there.rule()).mustDoubt(there.place(), cell.window()))
+            // The oracle takes an agent that joins late as silent until its first fix.
+            .filter(
+                loss -> loss.seq() > 0 || mission.countsFromMs(loss.agent()) == mission.startsMs())
+            .filter(loss -> loss.fromMs() < truth.keptLimitsUntilMs(loss.agent()))
+            .anyMatch(
+                loss ->
+                    outlastsService(
+                        loss, cell, reference.delivered().blockers(there.rule()), there.place()));
+  }
+
+  /** The oracle takes an agent that joins late, with no position, as silent until its first fix. */
+  private boolean servesAt(int agent, long startMs) {
+    long joinsMs = mission.service(agent).joinsMs();
+    return !mission.service(agent).isOverBy(startMs)
+        && (joinsMs < startMs
+            || mission.agents().get(agent).start() != null
+            || (joinsMs == startMs && !hasPromptFix(agent, joinsMs)));
+  }
+
+  private boolean hasPromptFix(int agent, long joinsMs) {
+    return stage.logs().get(agent).events().values().stream()
+        .filter(event -> event.timeMs() >= joinsMs)
+        .limit(1)
+        .anyMatch(
+            first ->
+                first.hasFix()
+                    && first.timeMs() - joinsMs <= mission.tolerance().silenceMs()
+                    && mission.windowOf(first.timeMs()) == mission.windowOf(joinsMs));
+  }
+
+  /**
+   * Doubt ends with its agent's service, and what it hides from before then counts for a lookback.
+   */
+  private boolean outlastsService(Loss loss, Cell cell, OracleBlockers blockers, int place) {
+    ServicePeriod service = mission.service(loss.agent());
+    return !service.isOverBy(mission.startOf(cell.window()))
+        || blockers.surelyBlocks(loss.endingBy(service.leavesMs()), place, cell.window());
+  }
+
+  /**
+   * Whether all that the gap can hide ended with its agent's service, and has left the lookback. A
+   * window that settled before the order stays as it is.
+   */
+  boolean isSpent(Missing gap, Cell cell) {
+    ServicePeriod service = mission.service(gap.agent());
+    RuleSpec rule = mission.rules().get(cell.rule());
+    // An action with no fix is weighed against others, whose stamps may be off the other way.
+    long slackMs =
+        truth.isWeighed(gap) && !rule.type().equals("occupancy")
+            ? 2000 * mission.tolerance().clockSeconds()
+            : mission.tolerance().clockMs();
+    long lookbackMs = rule.withinMs() + slackMs;
+    return (gap.cause() == Missing.Cause.BLIND || gap.cause() == Missing.Cause.NO_FIX)
+        && gap.sinceMs() < service.leavesMs()
+        && truth.departureHeardMs(gap.agent()) < mission.endOf(cell.window())
+        && service.isOverBy(mission.startOf(cell.window()) - lookbackMs - 1)
+        && truth
+            .eventsOf(new EventRange(gap.agent(), gap.first(), gap.last()))
+            .allMatch(event -> event.timeMs() < service.leavesMs());
+  }
+
+  /**
+   * Whether another order of arrival may end with {@code one} and this one with {@code other}. A
+   * Violation may come before what undoes its proof, and a Clear before doubt beyond the limits.
+   */
+  boolean agrees(Cell cell, Verdict one, Verdict other) {
+    if (!one.isAllClear() || other.isAllClear()) {
+      return true;
+    }
+    if (other.answer() == Answer.VIOLATION || other.contradicted()) {
+      return !truth.isBroken(cell, Reference::oracle, Held.EVERYTHING);
+    }
+    IntPredicate offends = agent -> truth.keptLimitsUntilMs(agent) < other.toMs();
+    boolean mayDiffer =
+        truth.isCloseBy(other, offends.or(agent -> isNearAfterService(agent, cell)));
+    return other.missing().stream()
+        .allMatch(
+            gap ->
+                (truth.isWeighed(gap) && mayDiffer)
+                    || (gap.cause() != Missing.Cause.TOO_CLOSE
+                        && (offends.test(gap.agent()) || outlivesService(gap, cell))));
+  }
+
+  /**
+   * An agent that has left is in no cell. If its fixes come before that window settles, the way to
+   * and from them may still be rounded into it.
+   */
+  private boolean isNearAfterService(int agent, Cell cell) {
+    ServicePeriod service = mission.service(agent);
+    long startMs = mission.startOf(cell.window());
+    return mission.rules().get(cell.rule()).type().equals("occupancy")
+        && service.isOverBy(startMs)
+        && (truth.keptServiceUntilMs(agent) != Mission.NO_END
+            || startMs <= service.leavesMs() + mission.tolerance().clockMs());
+  }
+
+  /** Doubt that a shard held before it heard of the order is cut by time alone, not by reach. */
+  private boolean outlivesService(Missing gap, Cell cell) {
+    return mission.service(gap.agent()).isOverBy(mission.startOf(cell.window()))
+        && !isSpent(gap, cell);
+  }
+}

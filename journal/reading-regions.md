@@ -48,6 +48,5 @@ blocker, which is 19 MB at 60,000. The map was 9.9 MB there, and a page of 1,000
 
 ## What remains
 
-- A reader that changes sides misses, until the cut heals, a proof that its old side had passed over just before the cut.
 - After a resume with more than eight proofs outstanding, the feed leaves out that owner's incomplete Unknowns for that span.
 - A roll-up takes no cursor.

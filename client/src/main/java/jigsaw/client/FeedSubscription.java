@@ -131,11 +131,13 @@ public final class FeedSubscription implements AutoCloseable {
     try (BufferedReader lines = requests.open(node, target)) {
       noteAdmitted(reader, node);
       long openedNanos = System.nanoTime();
+ String side = "";
       while (!ended.isDone()) {
         String line = NodeRequests.nextLine(lines);
         if (ControlLine.HEARTBEAT.matches(line)) {
           JsonNode heartbeat = ControlLine.HEARTBEAT.content(line);
           followHistory(node, heartbeat);
+ side = heartbeat.path("region").asString("");
           JsonNode unheard = heartbeat.path("unavailable_shards");
           if (unheard.isEmpty()) {
             noteHealth(reader, null);
@@ -151,9 +153,11 @@ public final class FeedSubscription implements AutoCloseable {
           }
         } else {
           PackedRecords packed = PackedRecords.parse(line);
-          if (passedOf(packed) < packed.count()) {
+          // Records that come with their names hold no other side's proofs.
+          boolean aside = packed.names().isEmpty() && !packed.region().equals(side);
+          if (passedOf(packed) < packed.count() || (!aside && hasPassedProofs())) {
             List<Verdict> verdicts = packed.verdicts();
-            offer(packed, verdicts, verdicts.isEmpty() ? null : namesFor(node, packed));
+            offer(packed, verdicts, verdicts.isEmpty() ? null : namesFor(node, packed), aside);
           }
         }
       }
@@ -263,13 +267,14 @@ public final class FeedSubscription implements AutoCloseable {
         - packed.first();
   }
 
-  private synchronized void offer(
-      PackedRecords packed, List<Verdict> verdicts, @Nullable VerdictJson theirNames) {
+  private synchronized boolean hasPassedProofs() {
+ return proofs.hasPassedAny();
+ }
+
+ private synchronized void offer(PackedRecords packed, List<Verdict> verdicts, @Nullable VerdictJson theirNames, boolean aside) {
     Cursor own = delivered.of(packed.region()).orElseThrow();
     long passed = passedOf(packed);
-    if (passed >= packed.count()) {
-      return;
-    }
+    
     int at = -1;
     for (Verdict verdict : verdicts) {
       VerdictJson json = Objects.requireNonNull(theirNames);
@@ -277,11 +282,11 @@ public final class FeedSubscription implements AutoCloseable {
       if (ended.isDone()) {
         return;
       }
-      if (at >= passed) {
-        List<Verdict> pieces = proofs.pass(json, verdict);
+      if (at >= passed || !aside) {
+ List<Verdict> pieces = at < passed ? proofs.makeUp(json, verdict) : aside ? proofs.passAside(json, verdict) : proofs.pass(json, verdict);
         Cursor after =
             delivered
-                .with(packed.region(), own.with(packed.shard(), packed.first() + at + 1))
+                .with(packed.region(), own.with(packed.shard(), packed.first() + Math.max(passed, at + 1L)))
                 .withProofs(proofs.forCursor());
         // On a regional cluster the next record may be withheld, so no flush can wait for it.
         boolean more = !after.isRegional() && packed.hidden().nextClearBit(at + 1) < packed.count();
@@ -294,7 +299,7 @@ public final class FeedSubscription implements AutoCloseable {
     }
     // The rest is hidden, or a restored shard has skipped the positions of what it lost.
     delivered =
-        delivered.with(packed.region(), own.with(packed.shard(), packed.first() + packed.count()));
+        delivered.with(packed.region(), own.with(packed.shard(), packed.first() + Math.max(passed, packed.count())));
   }
 
   /**

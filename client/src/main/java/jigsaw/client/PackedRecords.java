@@ -1,5 +1,6 @@
 package jigsaw.client;
 
+import jigsaw.wire.Placement;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -91,6 +92,14 @@ public record PackedRecords(
         hidden,
         Base64.getEncoder().encodeToString(names),
         Base64.getEncoder().encodeToString(out.toBytes()));
+  }
+
+  /** A proof from before the reader's cursor. It stands at the first position, and so moves none. */
+  public static PackedRecords ofPassed(Mission mission, Verdict proof) {
+    ByteWriter out = new ByteWriter().u8(FORMAT);
+    RecordCodec.write(List.of(proof), out);
+    String base64 = Base64.getEncoder().encodeToString(out.toBytes());
+    return new PackedRecords(mission.homes().own(), Placement.BORDER_SHARD, 0, 1, mission.version(), new BitSet(), "", base64);
   }
 
   private static List<Verdict> shown(FeedBlock block, BitSet hidden) {

@@ -46,8 +46,11 @@ public final class ShownProofs {
   private final Map<Key, Place> owing = new LinkedHashMap<>();
   private @Nullable List<RegionCursors.Proof> listed;
 
-  public ShownProofs(Cursor after) {
-    listed = after.regional().proofs();
+  private final PassedProofs passed;
+
+ public ShownProofs(Cursor after) {
+ passed = new PassedProofs(after.regional().proofs());
+ listed = after.regional().shownProofs();
     for (RegionCursors.Proof proof : listed) {
       Key key = new Key(proof.rule(), proof.place());
       Place place = places.computeIfAbsent(key, _ -> new Place());
@@ -63,11 +66,13 @@ public final class ShownProofs {
     if (!mission.homes().isSlice() || record.rule() == Verdict.LIMITS) {
       return List.of(record);
     }
-    Key key =
-        new Key(names.ruleName(record.rule()), names.placeName(record.rule(), record.place()));
+    Key key = keyOf(names, record);
     Place place = places.computeIfAbsent(key, _ -> new Place());
     place.owner = mission.homeOfPlace(record.rule(), record.place());
-    boolean owedBefore = !place.owed.isEmpty();
+    if (!passed.isEmpty() && !mission.isForeign(record.rule(), record.place())) {
+ passed.heard(key.rule, key.place, record);
+ }
+ boolean owedBefore = !place.owed.isEmpty();
     List<Verdict> shown =
         mission.isForeign(record.rule(), record.place())
             ? ofProver(place, record)
@@ -79,8 +84,43 @@ public final class ShownProofs {
     return shown;
   }
 
+  /** The same for a region whose proofs the reader is not shown. */
+  public List<Verdict> passAside(VerdictJson names, Verdict record) {
+    if (!Selector.isForeign(names.mission(), record.rule(), record.place())) {
+      return pass(names, record);
+    }
+    Key key = keyOf(names, record);
+    RangeSet news = timesOf(record).minus(places.getOrDefault(key, new Place()).violated);
+    passed.add(key.rule, key.place, names.mission().homes().own(), news);
+    return List.of();
+  }
+
+  /** What the reader still gets of a record before its cursor, now that it is on that region's side. */
+  public List<Verdict> makeUp(VerdictJson names, Verdict record) {
+    if (record.answer() != Answer.VIOLATION || !Selector.isForeign(names.mission(), record.rule(), record.place())) {
+      return List.of();
+    }
+    Key key = keyOf(names, record);
+    RangeSet missed = passed.take(key.rule, key.place, names.mission().homes().own(), timesOf(record));
+    return parts(record, missed.minus(places.getOrDefault(key, new Place()).owed)).stream()
+        .flatMap(part -> pass(names, part).stream())
+        .toList();
+  }
+
+  public boolean hasPassedAny() {
+    return !passed.isEmpty();
+  }
+
+  private static Key keyOf(VerdictJson names, Verdict record) {
+    return new Key(names.ruleName(record.rule()), names.placeName(record.rule(), record.place()));
+  }
+
   /** For the cursor that follows the records so far. */
   public List<RegionCursors.Proof> forCursor() {
+    return passed.isEmpty() ? owed() : Stream.concat(owed().stream(), passed.forCursor().stream()).toList();
+  }
+
+  private List<RegionCursors.Proof> owed() {
     if (listed == null) {
       boolean few =
           owing.values().stream().mapToInt(place -> place.owed.rangeCount()).sum() <= MOST_LISTED;

@@ -1,5 +1,7 @@
 package jigsaw.client;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -89,8 +91,23 @@ class ShownProofsTest {
     assertThat(reader.forCursor()).isEmpty();
   }
 
-  @Test
-  void aProofMarksAClearThatTheReaderHasHad() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3 * ShownProofs.MOST_LISTED})
+  void aReaderThatGoesOverToTheProversSideGetsWhatItHadPassed(int proofs) {
+    ShownProofs atWest = new ShownProofs(START);
+    for (int window = 0; window <= 2 * proofs; window += 2) {
+      assertThat(atWest.passAside(EAST, record(EAST, window, Answer.VIOLATION))).isEmpty();
+    }
+    assertThat(atWest.pass(WEST, record(WEST, 0, Answer.VIOLATION))).hasSize(1);
+
+    ShownProofs atEast = new ShownProofs(Cursor.parse(START.withProofs(atWest.forCursor()).text()));
+    assertThat(atEast.makeUp(EAST, record(EAST, 0, Answer.VIOLATION))).isEmpty();
+    assertThat(atEast.makeUp(EAST, record(EAST, 2, Answer.VIOLATION))).hasSize(1);
+    assertThat(atEast.makeUp(EAST, record(EAST, 2, Answer.VIOLATION))).isEmpty();
+    assertThat(atEast.pass(WEST, record(WEST, 2, Answer.UNKNOWN))).isEmpty();
+  }
+
+  @Test void aProofMarksAClearThatTheReaderHasHad() {
     ShownProofs reader = new ShownProofs(START);
 
     assertThat(reader.pass(WEST, record(WEST, 1, Answer.CLEAR))).hasSize(1);

@@ -12,7 +12,7 @@ import jigsaw.core.bytes.MalformedException;
  * A reader's place in a regional cluster.
  *
  * @param regions the own cursor of each region that it follows. One that is absent is at its start
- * @param proofs the Violations that it has been shown and that their owners' feeds have yet to
+ * @param proofs the Violations that it has come by and that their owners' feeds have yet to
  *     bring. Normally there are none
  */
 public record RegionCursors(Map<String, Cursor> regions, List<Proof> proofs) {
@@ -22,8 +22,22 @@ public record RegionCursors(Map<String, Cursor> regions, List<Proof> proofs) {
    * Windows of a place that must not go back to Unknown for this reader.
    *
    * @param rule empty if it stands for too many places to list; {@code place} is then their owner
+   * @param passedIn empty if the reader has been shown it. Otherwise it is the region that proved it,
+   *     which was not the reader's side. The reader is owed it if it goes over to that side
    */
-  public record Proof(String rule, String place, long fromMs, long toMs) {}
+  public record Proof(String rule, String place, long fromMs, long toMs, String passedIn) {
+    public Proof(String rule, String place, long fromMs, long toMs) {
+      this(rule, place, fromMs, toMs, "");
+    }
+
+    public boolean wasShown() {
+      return passedIn.isEmpty();
+    }
+  }
+
+  public List<Proof> shownProofs() {
+    return proofs.stream().filter(Proof::wasShown).toList();
+  }
 
   RegionCursors with(String region, Cursor cursor) {
     Map<String, Cursor> moved = new TreeMap<>(regions);
@@ -62,8 +76,8 @@ public record RegionCursors(Map<String, Cursor> regions, List<Proof> proofs) {
             to.text(proof.rule)
                 .text(proof.place)
                 .varint(proof.fromMs / 1000)
-                .varint((proof.toMs - proof.fromMs) / 1000));
-  }
+                .varint((proof.toMs - proof.fromMs) / 1000).text(proof.passedIn));
+ }
 
   static RegionCursors read(long clusterId, ByteReader in) {
     Map<String, Cursor> regions = new TreeMap<>();
@@ -81,6 +95,6 @@ public record RegionCursors(Map<String, Cursor> regions, List<Proof> proofs) {
     if (fromMs < 0 || toMs <= fromMs) {
       throw new MalformedException("its times are damaged");
     }
-    return new Proof(rule, place, fromMs, toMs);
+    return new Proof(rule, place, fromMs, toMs, in.text());
   }
 }

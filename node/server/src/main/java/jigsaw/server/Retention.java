@@ -241,7 +241,7 @@ public final class Retention {
               .mapToLong(ShardNeeds::timeMs)
               .filter(timeMs -> timeMs < known.mission().endsMs())
               .reduce(loop.wallMs(), Math::min);
-      NeededEvidence needs = ownNeeds().addAll(ofOwners);
+      NeededEvidence needs = ownNeeds().addAll(ofOwners).spreadOverSquads(roster);
       neededFromMs = OptionalLong.of(Math.max(needs.fromMs(), known.mission().startsMs()));
       needs.retainFrom(nowMs - keepMs.getAsLong());
       then(squads.expire(new ExpiryTerms(nowMs, keepMs.getAsLong(), needs, held)), this::finish);

@@ -57,7 +57,7 @@ final class FeedReader {
     return Cursor.start(SimNodes.ID, stage.setup().placement().shardCount());
   }
 
-  private void moveOn() {
+  void moveOn() {
     node = (node + 1) % cluster.size();
     Node next = cluster.node(node);
     if (next == null) {
@@ -110,7 +110,9 @@ final class FeedReader {
       for (Feed.Item item : part.items().toList()) {
         shown.fed(part.shard(), cursor, item);
         cursor = item.cursor();
-        seen.add(new Run.Seen((double) stage.world().wallMs(), item.verdict()));
+        if (!item.verdict().isUnavailable()) {
+ seen.add(new Run.Seen((double) stage.world().wallMs(), item.verdict()));
+ }
       }
     }
     if (!page.unavailableShards().isEmpty() || (restless && stage.random().nextInt(4) == 0)) {

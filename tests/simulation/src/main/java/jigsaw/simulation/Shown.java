@@ -35,6 +35,7 @@ final class Shown {
   private final Map<Cell, Verdict> decided = new LinkedHashMap<>();
   private final Map<Position, Verdict> feed = new HashMap<>();
   private boolean restored;
+ private boolean takenOver;
 
   Shown(Stage stage) {
     this(stage, _ -> false);
@@ -59,6 +60,9 @@ final class Shown {
   /** The feed skips positions, but what it had shown must not go back. */
   void takenOver() {
     restored = true;
+    takenOver = true;
+    // Until a lost proof is made again, its place's owner says that the window is unavailable.
+    decided.values().removeIf(isProxys);
   }
 
   void requireUndecidedAfter(long timeMs) {
@@ -191,7 +195,7 @@ final class Shown {
     return verdict.answer() != other.answer()
         || (other.contradicted() && !verdict.contradicted())
         || (verdict.isAllClear() && !other.isAllClear())
-        || (other.settled() && !verdict.settled() && !isProxys.test(verdict));
+        || (other.settled() && !verdict.settled() && !isProxys.test(verdict) && !takenOver);
   }
 
   private List<Cell> cells(Verdict.Subject subject) {

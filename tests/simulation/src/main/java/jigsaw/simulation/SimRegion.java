@@ -28,6 +28,7 @@ final class SimRegion {
   private final SimNodes nodes;
   private final Faults faults;
   private final FeedReader reader;
+ private final FeedReader restlessReader;
   private final Poller poller;
   private final Shown shown;
   private final Map<String, JournalTap> standInTaps = new HashMap<>();
@@ -48,7 +49,7 @@ final class SimRegion {
     faults = new Faults(stage, nodes, supervisor);
     shown = new Shown(stage, this::isForeign);
     reader = new FeedReader(stage, nodes, shown, false);
-    var _ = new FeedReader(stage, nodes, shown, true);
+    restlessReader = new FeedReader(stage, nodes, shown, true);
     poller = new Poller(stage, nodes, shown);
   }
 
@@ -109,6 +110,8 @@ final class SimRegion {
   void passTo(SimRegion partner, Atlas.Region entry) {
     nodes.replaceBy(Partners.inService(entry).map(Placement.Node::name).toList(), partner.nodes);
     shown.takenOver();
+ reader.moveOn();
+ restlessReader.moveOn();
   }
 
   SimNodes nodes() {

@@ -292,7 +292,7 @@ class BorderOrdersTest {
                 place -> place.during(new Span(0, place.span().fromMs(), Mission.NO_END))));
   }
 
-  private static Administration.Change row(AgentSpec row) {
+  static Administration.Change row(AgentSpec row) {
     return edit(MissionChanges.SOON, own -> withRow(own, row));
   }
 
@@ -304,7 +304,7 @@ class BorderOrdersTest {
             .toList());
   }
 
-  private static Administration.Change zone(String name, double eastM, long under) {
+  static Administration.Change zone(String name, double eastM, long under) {
     return place("radio", name, eastM, under);
   }
 

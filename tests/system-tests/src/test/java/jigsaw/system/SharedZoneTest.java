@@ -1,5 +1,7 @@
 package jigsaw.system;
 
+import jigsaw.core.log.LogBase;
+import jigsaw.core.sample.Borderland;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -99,6 +101,30 @@ class SharedZoneTest {
         regions.await(regions.node("east").squads().base(guest)).orElseThrow().expiredEvents();
     assertThat(expired.max()).as("the last event that has expired").isGreaterThan(named);
     assertThat(expired.contains(named)).isFalse();
+  }
+
+  @Test
+  void aRegionThatIsAwayHoldsBackOnlyTheSquadsInReachOfWhatTheyShare() {
+    for (String region : List.of("west", "east")) {
+      double eastM = region.equals("west") ? -1000 : 4000;
+      regions.order(region, BorderOrdersTest.row(Borderland.agent(region + "-inland", region, eastM, 100).withGroups(region + "-inland", region)));
+      regions.order(region, BorderOrdersTest.zone(region + "-inland", eastM, 100));
+      regions.startRobot(region, region + "-inland");
+      regions.order(region, (current, _) -> new Outcome(RetentionSetting.with(current, OptionalLong.of(10_000)), List.of()));
+    }
+    regions.cutOff("east");
+    long cutMs = world.wallMs();
+    world.runFor(28 * WINDOW_MS);
+
+    assertThat(expiredThroughMs("west", "west-inland")).isGreaterThan(cutMs + 4 * WINDOW_MS);
+    assertThat(expiredThroughMs("east", "east-inland")).isGreaterThan(cutMs + 4 * WINDOW_MS);
+    assertThat(expiredThroughMs("west", "w-2")).isLessThan(cutMs);
+    assertThat(expiredThroughMs("east", "e-2")).isLessThan(cutMs);
+  }
+
+  private long expiredThroughMs(String region, String name) {
+    int agent = new Roster(regions.slice(region)).agentNamed(name);
+    return regions.await(regions.node(region).squads().base(agent)).map(LogBase::throughMs).orElse(0L);
   }
 
   private void emitOnBothSides() {

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.function.LongConsumer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -500,8 +501,12 @@ final class BreachFinder {
     return residentFrom;
   }
 
-  /** Adds the evidence of every window that may still be judged. */
-  void addNeeds(NeededEvidence needs) {
+  /**
+ * Adds the evidence of every window that may still be judged.
+ *
+ * @param nearby takes the times from which it needs all that was done in reach of the place
+ */
+ void addNeeds(NeededEvidence needs, LongConsumer nearby) {
     long lookbackMs = rule.lookbackMs();
     for (int i = 0; i < reserved.rangeCount(); i++) {
       needs.keep(
@@ -510,12 +515,12 @@ final class BreachFinder {
       keepPiecesAcross(reserved.last(i) + 1, needs);
     }
     if (changed.nextPresent(0) < residentFrom) {
-      needs.holdFrom(0);
+      nearby.accept(0);
     }
-    pendingRequests.values().forEach(open -> needs.holdFrom(open.eventRequest().fromMs()));
+    pendingRequests.values().forEach(open -> nearby.accept(open.eventRequest().fromMs()));
     long keptFromMs = mission.startOf(keptFrom);
     if (keptFromMs < rule.span(place).toMs()) {
-      needs.holdFrom(keptFromMs - lookbackMs);
+      nearby.accept(keptFromMs - lookbackMs);
     }
     state.forEachEarlierPiece(
         keptFromMs,

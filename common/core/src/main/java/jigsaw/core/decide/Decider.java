@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.report.BorderNames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -121,7 +122,7 @@ public final class Decider {
     report.breaches().forEach(this::accept);
     List<Doubt> spreading = new ArrayList<>(0);
     for (Doubt doubt : report.doubts()) {
-      if (doubt.terms() instanceof DoubtTerms.Abroad) {
+      if (doubt.terms().isOnlyForOtherRegions()) {
         continue;
       }
       if (doubt.isOfKnownPiece()) {
@@ -182,15 +183,23 @@ public final class Decider {
       workQueue.add(number, WorkQueue.SETTLE);
     }
     part.visits().forEach(coverage.folded()::add);
+ coverage.folded().intrusions().addAll(part.intrusions());
     if (inTurn) {
       imports.takeCoverage(part, this::accept);
-      for (long place : imports.endVisits(part)) {
-        int number = placeDeciders.numberOf(HotPlaces.ruleOf(place), HotPlaces.placeOf(place));
-        placeDeciders.touch(number);
-        workQueue.add(number, WorkQueue.SETTLE);
+      if (part.hasCoverage()) {
+        endVisitsFrom(part.region());
       }
     }
     placeDeciders.admitLifts(part.report().doubts(), revision);
+  }
+
+  private void endVisitsFrom(String region) {
+    for (long place : coverage.folded().endVisitsFrom(region)) {
+      workQueue.add(placeDeciders.numberOf(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)), WorkQueue.SETTLE);
+    }
+    if (coverage.folded().endIntrusionsFrom(region)) {
+      workQueue.addToAll(WorkQueue.SETTLE);
+    }
   }
 
   private static Report orderlessPartOf(Report report) {
@@ -213,6 +222,11 @@ public final class Decider {
   /** Where that region's agents have been outside their bounds, and it has yet to fold. */
   public List<Visit> awaitedVisitsFrom(String region) {
     return coverage.folded().awaitedVisits(visit -> visit.home().equals(region));
+  }
+
+  /** That region's agents that block places here until they are guests. */
+  public List<BorderNames.Log> intrudersFrom(String region) {
+    return coverage.folded().intrusions().stream().filter(one -> one.home().equals(region)).map(Intrusion::log).toList();
   }
 
   /** From the first call on, it keeps {@link #exports}. See {@link ExportPosition#history}. */
@@ -544,9 +558,7 @@ public final class Decider {
         offenders,
         coverage,
         lateSeals,
-        now,
-        keptFrom,
-        Math.max(exports.reachesMs(), imports.keptThroughMs()));
+        now, Math.max(exports.reachesMs(), imports.keptThroughMs()));
   }
 
   public Hints hints() {

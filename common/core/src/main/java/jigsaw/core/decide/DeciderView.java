@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.retain.SquadBounds;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -28,7 +29,7 @@ public final class DeciderView {
   private final FleetCoverage coverage;
   private final LateSeals lateSeals;
   private final WindowProgress now;
-  private final long keptFrom;
+  
 
   /** The last instant of which something has crossed a border for good. */
   private final long crossedMs;
@@ -41,7 +42,7 @@ public final class DeciderView {
       FleetCoverage coverage,
       LateSeals lateSeals,
       WindowProgress now,
-      long keptFrom,
+      
       long crossedMs) {
     this.crossedMs = crossedMs;
     this.mission = mission;
@@ -51,7 +52,7 @@ public final class DeciderView {
     this.coverage = coverage;
     this.lateSeals = lateSeals;
     this.now = now;
-    this.keptFrom = keptFrom;
+    
   }
 
   /** The present records of an owned place's windows that have begun and are not settled. */
@@ -159,8 +160,11 @@ public final class DeciderView {
   public NeededEvidence needs() {
     NeededEvidence needs = new NeededEvidence();
     needs.limitTo(mission.changeNumber());
-    needs.holdFrom(mission.startOf(Math.min(keptFrom, now.ended())));
-    placeDeciders.all().forEach(placeDecider -> placeDecider.addNeeds(needs));
+    needs.holdFrom(mission.startOf(now.ended()));
+    coverage.addNeeds(needs);
+ SquadBounds.Holds holds = coverage.squadBounds().new Holds();
+ placeDeciders.all().forEach(placeDecider -> placeDecider.addNeeds(needs, holds));
+ holds.addTo(needs);
     limits.addNeeds(needs);
     offenders.addNeeds(needs);
     for (int agent = 0; agent < mission.agents().size(); agent++) {

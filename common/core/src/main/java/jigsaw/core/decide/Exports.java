@@ -244,7 +244,7 @@ public final class Exports {
   }
 
   private boolean isAbroad(Doubt doubt) {
-    return doubt.terms() instanceof DoubtTerms.Abroad
+    return doubt.terms().isOnlyForOtherRegions()
         || Bounds.isOutside(rulebook, doubt.agent(), doubt.anchor());
   }
 

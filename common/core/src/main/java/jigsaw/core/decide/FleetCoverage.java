@@ -1,5 +1,7 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.retain.SquadBounds;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -51,6 +53,7 @@ final class FleetCoverage {
   private long overdueToMs = -1;
 
   private long news;
+ private @Nullable SquadBounds squadBounds;
 
   /** The squads that a snapshot has yet to encode. Keep one before it changes. */
   private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
@@ -73,6 +76,7 @@ final class FleetCoverage {
     roster = rulebook.roster();
     mission = rulebook.mission();
     folded.follow(rulebook);
+ squadBounds = null;
 
     squads = new SquadCoverage[roster.squadCount()];
     Arrays.setAll(squads, squad -> new SquadCoverage(rulebook, squad));
@@ -226,6 +230,11 @@ final class FleetCoverage {
       if (squads[owed.squad()].isHeard() && owed.windows().nextPresent(from) < cap) {
         cap = owed.windows().nextPresent(from);
         blocking = owed.squad();
+      }
+    }
+    for (Intrusion intrusion : folded.intrusions()) {
+      if (!mission.isForeign(rule.index(), place) && intrusion.box().intersects(rule.places().shape(place).box())) {
+        cap = Math.min(cap, intrusion.window());
       }
     }
     for (Visit visit : visitsTo(rule, place)) {
@@ -398,6 +407,19 @@ final class FleetCoverage {
 
   private SealMarks marksOf(int agent) {
     return squads[roster.squadOf(agent)].marks();
+  }
+
+  /** Of each squad, what this shard may not have judged yet. */
+  void addNeeds(NeededEvidence needs) {
+    for (int squad = 0; squad < squads.length; squad++) {
+      long window = mission.windowOf(squads[squad].markedThroughMs()) - Rulebook.SPARE_WINDOWS;
+      needs.holdSquadFrom(roster.members(squad).getFirst(), mission.startOf(window));
+    }
+  }
+
+  SquadBounds squadBounds() {
+    squadBounds = squadBounds == null ? new SquadBounds(mission, roster) : squadBounds;
+    return squadBounds;
   }
 
   /** No honest agent can add an event before this time. */

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.LinkedHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +35,8 @@ final class FoldedPlaces {
   private final Map<Long, List<Owed>> owed = new HashMap<>();
 
   private final List<Visit> visits = new ArrayList<>(0);
-  private Rulebook rulebook;
+  private final Set<Intrusion> intrusions = new LinkedHashSet<>();
+ private Rulebook rulebook;
 
   FoldedPlaces(Rulebook rulebook) {
     this.rulebook = rulebook;
@@ -68,7 +70,17 @@ final class FoldedPlaces {
             () -> visits.add(visit.during(visit.windows().copy())));
   }
 
-  /** Each with the windows that still wait for it. */
+  /** Not a copy. */
+ Set<Intrusion> intrusions() {
+ return intrusions;
+ }
+
+ /** As {@link #endVisitsFrom}. Returns whether any has ended. */
+ boolean endIntrusionsFrom(String region) {
+ return intrusions.removeIf(one -> one.home().equals(region) && rulebook.borderNames().agentOf(one.log()) != BorderNames.UNKNOWN);
+ }
+
+ /** Each with the windows that still wait for it. */
   List<Visit> awaitedVisits(Predicate<Visit> wanted) {
     return visits.isEmpty()
         ? List.of()
@@ -136,7 +148,7 @@ final class FoldedPlaces {
   }
 
   void write(ByteWriter out) {
-    out.list(visits, Visit::write);
+    out.list(visits, Visit::write).list(intrusions, Intrusion::write);
     out.list(
         byRegion.entrySet(),
         (entry, to) -> Import.writeWindows(entry.getValue(), to.text(entry.getKey())));
@@ -144,6 +156,7 @@ final class FoldedPlaces {
 
   void restore(ByteReader in) {
     visits.addAll(in.list(Visit::read));
+ intrusions.addAll(in.list(Intrusion::read));
     for (int left = in.count(); left > 0; left--) {
       byRegion.put(in.text(), Import.readWindows(in));
     }

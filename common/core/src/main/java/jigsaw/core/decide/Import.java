@@ -34,14 +34,19 @@ public record Import(
     @Nullable Step step,
     Report report,
     List<ProvedViolation> proofs,
-    List<Visit> visits,
+    List<Visit> visits, List<Intrusion> intrusions,
     List<Long> strangers,
     @Nullable Map<Long, RangeSet> folded,
     Map<Integer, List<List<Coverage>>> views) {
   /** Whoever has the export up to {@code after} has it, with this part, up to {@code through}. */
   public record Step(ExportPosition after, ExportPosition through) {}
 
-  public int size() {
+  /** Only what comes with the log's end has coverage. */
+ boolean hasCoverage() {
+ return folded != null || !views.isEmpty();
+ }
+
+ public int size() {
     return 1
         + report.facts().size()
         + report.doubts().size()
@@ -58,7 +63,7 @@ public record Import(
     }
     report.write(out);
     out.list(proofs, ProvedViolation::write)
-        .list(visits, Visit::write)
+        .list(visits, Visit::write).list(intrusions, Intrusion::write)
         .list(strangers, (name, to) -> to.int64(name));
     out.bool(folded != null);
     if (folded != null) {
@@ -81,7 +86,7 @@ public record Import(
         in.bool() ? new Step(ExportPosition.read(in), ExportPosition.read(in)) : null,
         Report.read(rules, in),
         in.list(ProvedViolation::read),
-        in.list(Visit::read),
+        in.list(Visit::read), in.list(Intrusion::read),
         in.list(ByteReader::int64),
         in.bool() ? readWindows(in) : null,
         readViews(rules, in));

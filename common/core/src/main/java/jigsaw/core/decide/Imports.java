@@ -102,12 +102,7 @@ final class Imports {
             });
   }
 
-  /** The places at which a visit may have stopped blocking. Only the log's end has coverage. */
-  List<Long> endVisits(Import part) {
-    return part.folded() == null && part.views().isEmpty()
-        ? List.of()
-        : coverage.folded().endVisitsFrom(part.region());
-  }
+  
 
   private static List<Set<Integer>> agentsOf(List<List<Coverage>> views) {
     return views.stream()

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.function.LongConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -184,9 +185,9 @@ final class Pager {
     return true;
   }
 
-  void addNeeds(NeededEvidence needs) {
-    if (past.asked() != null) {
-      needs.holdFrom(0);
+  void addNeeds(LongConsumer nearby) {
+ if (past.asked() != null) {
+ nearby.accept(0);
     }
   }
 

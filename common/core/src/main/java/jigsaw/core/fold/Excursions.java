@@ -38,6 +38,7 @@ final class Excursions {
   private final Mission mission;
   private final int agent;
   private final FoldSink sink;
+ final StrayWatch watch;
 
   /** By rule, the last notice. Forgetting one only costs a report. */
   private final @Nullable Doubt[] notices;
@@ -49,6 +50,7 @@ final class Excursions {
     this.mission = rulebook.mission();
     this.agent = agent;
     this.sink = sink;
+ watch = new StrayWatch(rulebook, agent, sink);
     notices = new Doubt[rulebook.rules().size()];
   }
 
@@ -58,7 +60,7 @@ final class Excursions {
   }
 
   boolean hasReportedAny() {
-    return anyReported;
+    return anyReported || watch.hasReported();
   }
 
   /** For a fold that goes on from one which had. */
@@ -88,7 +90,10 @@ final class Excursions {
             && (rulebook.reach().isOutsideBound(row, event.latE7(), event.lonE7())
                 || (event.type() == EventType.COLLECT
                     && !Unicode.contains(row.kinds(), event.label())));
-    report(event, stayedThroughMs, beyond, origin == null ? null : origin.ofAgent(0));
+    if (beyond) {
+ watch.note(new Fix(event.timeMs(), event.latE7(), event.lonE7()), event.timeMs() + 2 * mission.windowMs());
+ }
+ report(event, stayedThroughMs, beyond, origin == null ? null : origin.ofAgent(0));
   }
 
   private void report(

@@ -1,5 +1,6 @@
 package jigsaw.core.region;
 
+import jigsaw.core.geo.Box;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -38,5 +39,13 @@ public final class PlacesInBounds {
       }
     }
     return touched;
+  }
+
+  /** By agent, a box that holds every place which its bound has ever touched. */
+  public static List<Box> boxesOfAllRows(Mission mission) {
+    List<Shape> areas = mission.areas().stream().map(area -> new Shape(area.shape())).toList();
+    return IntStream.range(0, mission.agents().size())
+        .mapToObj(agent -> AgentBound.of(mission.rosterHistory(agent).loosestSince(0), mission, areas).box())
+        .toList();
   }
 }

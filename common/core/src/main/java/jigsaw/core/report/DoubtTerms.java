@@ -52,6 +52,16 @@ public sealed interface DoubtTerms {
     }
   }
 
+  /**
+   * The agent has left its bound, and may be this near the doubt's anchor. Whoever owns a place there
+   * must hold it as a guest.
+   */
+  record AtLarge(int radiusM) implements DoubtTerms {}
+
+  default boolean isOnlyForOtherRegions() {
+    return this instanceof Abroad || this instanceof AtLarge;
+  }
+
   /** The event narrows or ends earlier doubts, once it is sealed. */
   sealed interface Lifting extends DoubtTerms {
     long stampMs();
@@ -84,6 +94,7 @@ public sealed interface DoubtTerms {
   default void write(ByteWriter out) {
     switch (this) {
       case Lasting() -> out.u8(0);
+ case AtLarge(int radiusM) -> out.u8(17).varint(radiusM);
       case Abroad(int radiusM, String site, long lastSeq, Breach origin) ->
           out.u8(16)
               .varint(radiusM)
@@ -107,7 +118,8 @@ public sealed interface DoubtTerms {
       case 2 -> new Unplaced(in.index(), in.varint());
       case 3 -> new Recovered(new Concerns(in.text()), in.varint());
       case 4 -> new LaterFix(in.varint(), in.varint(), Fix.readFields(in));
-      case 16 ->
+      case 17 -> new AtLarge(in.index());
+ case 16 ->
           new Abroad(
               in.index(),
               in.text(),

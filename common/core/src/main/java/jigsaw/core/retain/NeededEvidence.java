@@ -1,5 +1,6 @@
 package jigsaw.core.retain;
 
+import jigsaw.core.spec.Roster;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
@@ -17,6 +18,9 @@ public final class NeededEvidence {
   private final Map<Integer, RangeSet> named = new TreeMap<>();
   private final Map<Integer, Long> fromSeqs = new TreeMap<>();
 
+ /** By agent, from when all of its squad is needed for now. */
+ private final Map<Integer, Long> squadsFromMs = new TreeMap<>();
+
   /** It says nothing of what a later version of the mission needs. */
   public void limitTo(int missionChangeNumber) {
     changeNumber = Math.min(changeNumber, missionChangeNumber);
@@ -26,19 +30,37 @@ public final class NeededEvidence {
     return mission.changeNumber() <= changeNumber;
   }
 
-  /** All that is dated from this time on is needed for now. */
+  /** Of some agents or of all, what is dated from this time on is needed for now. */
   public long fromMs() {
-    return fromMs;
+    return squadsFromMs.values().stream().reduce(fromMs, Math::min);
+  }
+
+  /** The same for one agent. One that has ever strayed may have a piece anywhere. */
+  public long fromMs(int agent, boolean hasStrayed) {
+    return hasStrayed ? fromMs() : Math.min(fromMs, squadsFromMs.getOrDefault(agent, fromMs));
+  }
+
+  /** A squad's totals are counted from all its logs, so they expire together. */
+  public void holdSquadFrom(int member, long timeMs) {
+    squadsFromMs.merge(member, Math.max(0, timeMs), Math::min);
+  }
+
+  /** Call it once all needs are added, and before asking about an agent. */
+  public NeededEvidence spreadOverSquads(Roster roster) {
+    Map<Integer, Long> bySquad = new TreeMap<>();
+    squadsFromMs.forEach((agent, ms) -> bySquad.merge(roster.squadOf(agent), ms, Math::min));
+    bySquad.forEach((squad, ms) -> roster.members(squad).forEach(agent -> holdSquadFrom(agent, ms)));
+    return this;
   }
 
   public void holdFrom(long timeMs) {
     fromMs = Math.clamp(timeMs, 0, fromMs);
   }
 
-  /** All that is dated from this time on is needed, or too young to expire. */
-  public long retainedFromMs() {
-    return Math.min(fromMs, youngFromMs);
-  }
+  /** All that is dated from this time on is too young to expire. */
+ public long youngFromMs() {
+ return youngFromMs;
+ }
 
   /** Applies the setting. It is this node's own, so it is neither merged nor written. */
   public void retainFrom(long timeMs) {
@@ -73,7 +95,7 @@ public final class NeededEvidence {
 
   /** Whether it needs more of that agent than of any other. */
   public boolean singlesOut(int agent) {
-    return named.containsKey(agent) || fromSeqs.containsKey(agent);
+    return named.containsKey(agent) || fromSeqs.containsKey(agent) || squadsFromMs.containsKey(agent);
   }
 
   /**
@@ -91,6 +113,7 @@ public final class NeededEvidence {
               .computeIfAbsent(there, _ -> new RangeSet())
               .addAll(named.getOrDefault(here, new RangeSet()));
           theirs.holdFrom(there, fromSeq(here));
+ theirs.holdSquadFrom(there, fromMs(here, false));
         });
     return theirs;
   }
@@ -102,6 +125,7 @@ public final class NeededEvidence {
     other.named.forEach(
         (agent, numbers) -> named.computeIfAbsent(agent, _ -> new RangeSet()).addAll(numbers));
     other.fromSeqs.forEach(this::holdFrom);
+ other.squadsFromMs.forEach(this::holdSquadFrom);
     return this;
   }
 
@@ -109,7 +133,8 @@ public final class NeededEvidence {
     seconds.write(out.varint(fromMs).varint(changeNumber));
     out.list(named.entrySet(), (own, to) -> own.getValue().write(to.varint(own.getKey())));
     out.list(fromSeqs.entrySet(), (own, to) -> to.varint(own.getKey()).varint(own.getValue()));
-  }
+ out.list(squadsFromMs.entrySet(), (own, to) -> to.varint(own.getKey()).varint(own.getValue()));
+ }
 
   public static NeededEvidence read(ByteReader in) {
     NeededEvidence needs = new NeededEvidence();
@@ -121,7 +146,10 @@ public final class NeededEvidence {
     }
     for (int left = in.count(); left > 0; left--) {
       needs.holdFrom(in.index(), in.varint());
-    }
+ }
+ for (int left = in.count(); left > 0; left--) {
+ needs.holdSquadFrom(in.index(), in.varint());
+ }
     return needs;
   }
 }

@@ -41,6 +41,7 @@ public final class Truncator {
   private final LogBase from;
   private final AgedLog log;
   private final NeededEvidence needs;
+ private final long neededFromMs;
   private final DigestChain chain;
   private final CarriedEvents carriedEvents;
   private final OutermostFixes outermost;
@@ -60,6 +61,7 @@ public final class Truncator {
     this.from = from;
     this.log = log;
     this.needs = needs;
+ neededFromMs = needs.fromMs(sealed.agent(), sealed.strayedSeq() > 0);
     chain = new DigestChain(mission.windowMs(), from.marker().digest());
     carriedEvents = new CarriedEvents();
     from.carriedEvents().forEach(carriedEvents::accept);
@@ -91,7 +93,7 @@ public final class Truncator {
 
   private void walk() {
     // Two windows are left for the fix that follows the base.
-    long beforeMs = needs.retainedFromMs() - 2 * mission.windowMs();
+    long beforeMs = Math.min(neededFromMs, needs.youngFromMs()) - 2 * mission.windowMs();
     long lastSeq = Math.min(unneededSeq(), log.agedThroughSeq());
     while (steps.size() < MOST_MARKERS && (steps.isEmpty() || seq - from.lastSeq() < MOST_EVENTS)) {
       Marker marker = log.nextAgedMarker();
@@ -211,7 +213,7 @@ public final class Truncator {
     boolean fixed = false;
     for (long next = reached.lastSeq() + 1; next <= lastSeq; next++) {
       Event event = log.event(next);
-      if (event == null || event.timeMs() >= needs.fromMs()) {
+      if (event == null || event.timeMs() >= neededFromMs) {
         break;
       }
       fixed |= event.hasFix();

@@ -97,8 +97,7 @@ final class ImportLane {
               step,
               report,
               cargo.proofs,
-              cargo.visits,
-              List.copyOf(cargo.strangers),
+              cargo.visits, cargo.intrusions, List.copyOf(cargo.strangers),
               covers && export.hasFolded() ? cargo.unpack(export.getFolded()) : null,
               views);
       waitingItems += part.size();
@@ -122,8 +121,10 @@ final class ImportLane {
   }
 
   private void wantGuest(BorderNames.Log log) {
-    mail.want(home.region, MissionItem.ofAgent(log.agent()), Mission.NO_END);
-  }
+ if (shard.rules().borderNames().agentOf(log) == BorderNames.UNKNOWN) {
+ mail.want(home.region, MissionItem.ofAgent(log.agent()), Mission.NO_END);
+ }
+ }
 
   void committed(Import part) {
     waitingItems -= part.size();
@@ -151,10 +152,12 @@ final class ImportLane {
             || !questions.isEmpty()
             || !held.equals(told)
             || !toldHot.containsAll(hotNames);
-    if (!news
-        && !(home.isOwedALetter() && (asked || !guestSquads.isEmpty() || !visits.isEmpty()))) {
-      return;
-    }
+    List<BorderNames.Log> intruders = committed.intrudersFrom(home.region);
+ boolean awaits = !guestSquads.isEmpty() || !visits.isEmpty() || !intruders.isEmpty();
+ if (!news && !(home.isOwedALetter() && (asked || awaits))) {
+ return;
+ }
+ intruders.forEach(this::wantGuest);
     CargoPacker cargo = new CargoPacker(shard.rules());
     questions.forEach(cargo::add);
     BorderReceipt.Builder receipt =
@@ -180,9 +183,7 @@ final class ImportLane {
   /** This region needs the agent's row, and its home the place. */
   private VisitedPlace askFor(Visit visit) {
     Rulebook rules = shard.rules();
-    if (rules.borderNames().agentOf(visit.log()) == BorderNames.UNKNOWN) {
-      wantGuest(visit.log());
-    }
+    wantGuest(visit.log());
     RuleSpec rule = rules.mission().rules().get(HotPlaces.ruleOf(visit.place()));
     return VisitedPlace.newBuilder()
         .setRule(rule.name())

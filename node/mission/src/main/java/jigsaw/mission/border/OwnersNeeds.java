@@ -1,5 +1,8 @@
 package jigsaw.mission.border;
 
+import jigsaw.core.geo.Shape;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.retain.SquadBounds;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +18,7 @@ import jigsaw.schema.border.GuestNeeds;
 
 /**
  * What other regions need of this one's evidence. Their Violations name its events, and their open
- * totals may yet ask for more, so nothing expires here until every owner of a foreign place has
- * spoken.
+ * totals may yet ask for more, so an owner that does not answer holds back the squads in reach of its places.
  */
 public final class OwnersNeeds {
   public static final String SERVICE = "needs";
@@ -24,7 +26,7 @@ public final class OwnersNeeds {
 
   private OwnersNeeds() {}
 
-  /** It never fails: an owner that does not answer needs everything. */
+  /** It never fails. */
   public static CompletableFuture<NeededEvidence> ask(RegionCalls calls, Mission slice) {
     NeededEvidence none = new NeededEvidence();
     // A later version may have other owners.
@@ -35,7 +37,7 @@ public final class OwnersNeeds {
           calls
               .call(owner, SERVICE, new byte[0], PATIENCE_MS)
               .thenApply(answer -> read(answer, slice))
-              .exceptionally(_ -> everything());
+              .exceptionally(_ -> allInReachOf(owner, slice));
       all = all.thenCombine(its, NeededEvidence::addAll);
     }
     return all;
@@ -69,9 +71,15 @@ public final class OwnersNeeds {
     return NeededEvidence.read(CargoUnpacker.readerOf(answer.getNeeds())).renumbered(agents);
   }
 
-  private static NeededEvidence everything() {
+  private static NeededEvidence allInReachOf(String owner, Mission slice) {
     NeededEvidence needs = new NeededEvidence();
-    needs.holdFrom(0);
+    SquadBounds.Holds holds = new SquadBounds(slice, new Roster(slice)).new Holds();
+    for (RuleSpec rule : slice.rules()) {
+      rule.places().stream()
+          .filter(place -> slice.homes().homeOf(place).equals(owner))
+          .forEach(place -> holds.add(rule, new Shape(place.shape()).box(), 0));
+ }
+ holds.addTo(needs);
     return needs;
   }
 

@@ -14,10 +14,7 @@ import jigsaw.core.spec.Mission;
 
 /** What a doubt with {@link DoubtTerms.Abroad} terms means for the places of one rule. */
 record Trespass(Rule rule, Doubt notice, DoubtTerms.Abroad terms) {
-  /**
-   * A stray that comes this near a place is made a guest, so that it blocks there while unheard.
-   */
-  private static final double WATCHED_M = 1000;
+  
 
   /** Those that the piece may count for. */
   IntStream places() {
@@ -29,9 +26,7 @@ record Trespass(Rule rule, Doubt notice, DoubtTerms.Abroad terms) {
         .distinct();
   }
 
-  IntStream placesNearby() {
-    return within(terms.radiusM() + WATCHED_M);
-  }
+  
 
   /** The windows of one of its places that the piece may bear on, with the way to its fix. */
   RangeSet windowsAt(int place) {

@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import jigsaw.wire.Placement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -52,6 +53,7 @@ final class FeedStream {
     private final Runnable close;
     private List<Integer> unavailable;
     private @Nullable CompletableFuture<Feed.Page> next;
+ private boolean hasMadeUp;
 
     Lane(
         Viewpoint view,
@@ -129,11 +131,31 @@ final class FeedStream {
           if (lane.next != null && lane.next.isDone()) {
             records += write(lane, Reply.awaitSilently(lane.next));
             lane.next = null;
-          }
+ makeUp(lane);
+ }
         }
       }
     } finally {
       lanes.values().forEach(lane -> lane.close.run());
+    }
+  }
+
+  /** Sends this side's proofs that the cursor had passed on another. */
+  private void makeUp(Lane lane) throws IOException {
+    if (lane.hasMadeUp || !lane.view.outlook().withProofs() || caller.isConfined() || lane.unavailable.contains(Placement.BORDER_SHARD)) {
+      return;
+    }
+    Optional<List<Verdict>> missed = MissedProofs.of(cursor, lane.view);
+    lane.hasMadeUp = missed.isPresent();
+    for (Verdict proof : missed.orElse(List.of())) {
+      VerdictJson names = lane.slice.get().json();
+      if (format == Format.PACKED) {
+        reply.line(PackedRecords.ofPassed(names.mission(), proof).toLine());
+      } else {
+        List<Verdict> pieces = proofs.makeUp(names, proof);
+        cursor = cursor.withProofs(proofs.forCursor());
+        writeText(pieces, Collections.nCopies(pieces.size(), cursor), names);
+      }
     }
   }
 
@@ -178,7 +200,7 @@ final class FeedStream {
     int count = 0;
     for (Verdict record : part.records()) {
       count++;
-      List<Verdict> pieces = lane.view.concerns(record) ? proofs.pass(names, record) : List.of();
+      List<Verdict> pieces = lane.view.isAnotherSide() ? proofs.passAside(names, record) : lane.view.concerns(record) ? proofs.pass(names, record) : List.of();
       if (!pieces.isEmpty()) {
         // A reader that resumes among the pieces of one record gets them all again.
         cursors.addAll(Collections.nCopies(pieces.size() - 1, cursor));
@@ -188,7 +210,12 @@ final class FeedStream {
         shown.addAll(pieces);
       }
     }
-    if (format == Format.BRIEF) {
+    cursor = cursor.withProofs(proofs.forCursor());
+ writeText(shown, cursors, names);
+ }
+
+ private void writeText(List<Verdict> shown, List<Cursor> cursors, VerdictJson names) throws IOException {
+ if (format == Format.BRIEF) {
       reply.lines(BriefRecords.lines(shown, soFar -> cursors.get(soFar - 1).text(), names));
       return;
     }
@@ -213,7 +240,7 @@ final class FeedStream {
 
   private static BitSet hiddenIn(Lane lane, Feed.Part part) {
     BitSet hidden = new BitSet();
-    List<Verdict> records = lane.view.seesAll() ? List.of() : part.block().records();
+    List<Verdict> records = lane.view.seesAll() || lane.view.isAnotherSide() ? List.of() : part.block().records();
     for (int i = 0; i < records.size(); i++) {
       hidden.set(i, !lane.view.concerns(records.get(i)));
     }

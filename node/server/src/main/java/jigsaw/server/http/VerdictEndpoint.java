@@ -57,7 +57,7 @@ final class VerdictEndpoint {
           default -> throw ApiException.badRequest("format must be json or brief");
         };
     List<RegionCursors.Proof> seen =
-        parameters.parse("cursor", text -> Cursor.parse(text).regional().proofs(), List.of());
+        parameters.parse("cursor", text -> Cursor.parse(text).regional().shownProofs(), List.of());
     if (parameters.text("rollup").isEmpty()) {
       if (!parameters.text("name").isEmpty()) {
         throw ApiException.badRequest("a name goes only with a roll-up by squad, region or agent");

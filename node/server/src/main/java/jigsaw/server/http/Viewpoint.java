@@ -70,6 +70,11 @@ record Viewpoint(
     return !outlook.named().isEmpty() && !outlook.withProofs();
   }
 
+  /** Whether the reader gets all the region's records but its proofs at others' places. */
+  boolean isAnotherSide() {
+    return outlook.named().isEmpty() && !outlook.withProofs();
+  }
+
   /** Whether the reader gets every record of the region, so that none need be looked at. */
   boolean seesAll() {
     return outlook.withProofs() && (outlook.named().isEmpty() || outlook.named().contains(region));

@@ -15,7 +15,10 @@ final class CallDesk {
 
   private static final int MOST_CALLS = 16_384;
 
-  private static final class Served {
+  /** Two callers may draw one number, and neither may get the other's answer. */
+ private record Key(RegionLinks.Sender caller, long id) {}
+
+ private static final class Served {
     final CallBody request = new CallBody();
     final CompletableFuture<byte[]> answer = new CompletableFuture<>();
     boolean askedLately;
@@ -24,7 +27,7 @@ final class CallDesk {
   private final RegionLinks links;
   private final Loop loop;
   private final Map<String, RegionCalls.Service> services = new ConcurrentHashMap<>();
-  private final Map<Long, Served> calls = new HashMap<>();
+  private final Map<Key, Served> calls = new HashMap<>();
 
   CallDesk(RegionLinks links, Loop loop) {
     this.links = links;
@@ -47,7 +50,8 @@ final class CallDesk {
 
   void receive(RegionLinks.Sender from, CallStep step) {
     long id = step.getCall();
-    Served known = calls.get(id);
+    Key key = new Key(from, id);
+ Served known = calls.get(key);
     if (known == null && (step.getAnsweredBytes() > 0 || calls.size() >= MOST_CALLS)) {
       // A second answer could differ from the one that the caller has begun to read.
       send(
@@ -57,8 +61,8 @@ final class CallDesk {
     }
     Served call = known == null ? new Served() : known;
     if (known == null) {
-      calls.put(id, call);
-      forgetWhenQuiet(id, call);
+      calls.put(key, call);
+ forgetWhenQuiet(key, call);
     }
     call.askedLately = known != null;
     if (call.request.take(step.getRequest()) && call.request.isWhole()) {
@@ -93,15 +97,15 @@ final class CallDesk {
     links.send(to.region(), to.node(), RegionCalls.PROGRESS, progress.build().toByteArray());
   }
 
-  private void forgetWhenQuiet(long id, Served call) {
+  private void forgetWhenQuiet(Key key, Served call) {
     loop.schedule(
         KEEP_MICROS,
         () -> {
           if (call.askedLately) {
             call.askedLately = false;
-            forgetWhenQuiet(id, call);
+            forgetWhenQuiet(key, call);
           } else {
-            calls.remove(id);
+            calls.remove(key);
           }
         });
   }

@@ -182,13 +182,21 @@ class SharedPlace:
                 return max(t, window)
         return NEVER
 
+    def _provable_by_owner(self, window: int) -> int:
+        """The events behind a total cross only once the budget is seen to be broken."""
+        arrival, owner = self._truth.weather.arrival, self._place.region
+        seen = self._provable_at(window, lambda home, t: arrival(home, owner, t))
+        if self._rule.type != "budget" or seen == NEVER:
+            return seen
+        return self._provable_at(window, lambda home, t: arrival(home, owner, max(t, seen)))
+
     def _check_waits(self, side: str, pages: list[Json]) -> None:
         """A side shows what its own pieces prove, and what the owner has proved and can tell it."""
         arrival, owner = self._truth.weather.arrival, self._place.region
         first_to_page = NEVER
         for window in self._broken:
             alone = self._provable_at(window, lambda home, t: t if home == side else NEVER)
-            joint = self._provable_at(window, lambda home, t: arrival(home, owner, t))
+            joint = self._provable_by_owner(window)
             alone, joint = arrival(side, side, alone), arrival(owner, side, joint)
             due = max(min(alone, joint), self._truth.live_from)
             kind = "its own pieces" if alone <= joint else "pieces from across a border"

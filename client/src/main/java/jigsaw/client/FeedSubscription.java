@@ -131,13 +131,13 @@ public final class FeedSubscription implements AutoCloseable {
     try (BufferedReader lines = requests.open(node, target)) {
       noteAdmitted(reader, node);
       long openedNanos = System.nanoTime();
- String side = "";
+      String side = "";
       while (!ended.isDone()) {
         String line = NodeRequests.nextLine(lines);
         if (ControlLine.HEARTBEAT.matches(line)) {
           JsonNode heartbeat = ControlLine.HEARTBEAT.content(line);
           followHistory(node, heartbeat);
- side = heartbeat.path("region").asString("");
+          side = heartbeat.path("region").asString("");
           JsonNode unheard = heartbeat.path("unavailable_shards");
           if (unheard.isEmpty()) {
             noteHealth(reader, null);
@@ -268,13 +268,17 @@ public final class FeedSubscription implements AutoCloseable {
   }
 
   private synchronized boolean hasPassedProofs() {
- return proofs.hasPassedAny();
- }
+    return proofs.hasPassedAny();
+  }
 
- private synchronized void offer(PackedRecords packed, List<Verdict> verdicts, @Nullable VerdictJson theirNames, boolean aside) {
+  private synchronized void offer(
+      PackedRecords packed,
+      List<Verdict> verdicts,
+      @Nullable VerdictJson theirNames,
+      boolean aside) {
     Cursor own = delivered.of(packed.region()).orElseThrow();
     long passed = passedOf(packed);
-    
+
     int at = -1;
     for (Verdict verdict : verdicts) {
       VerdictJson json = Objects.requireNonNull(theirNames);
@@ -283,10 +287,15 @@ public final class FeedSubscription implements AutoCloseable {
         return;
       }
       if (at >= passed || !aside) {
- List<Verdict> pieces = at < passed ? proofs.makeUp(json, verdict) : aside ? proofs.passAside(json, verdict) : proofs.pass(json, verdict);
+        List<Verdict> pieces =
+            at < passed
+                ? proofs.makeUp(json, verdict)
+                : aside ? proofs.passAside(json, verdict) : proofs.pass(json, verdict);
         Cursor after =
             delivered
-                .with(packed.region(), own.with(packed.shard(), packed.first() + Math.max(passed, at + 1L)))
+                .with(
+                    packed.region(),
+                    own.with(packed.shard(), packed.first() + Math.max(passed, at + 1L)))
                 .withProofs(proofs.forCursor());
         // On a regional cluster the next record may be withheld, so no flush can wait for it.
         boolean more = !after.isRegional() && packed.hidden().nextClearBit(at + 1) < packed.count();
@@ -299,7 +308,9 @@ public final class FeedSubscription implements AutoCloseable {
     }
     // The rest is hidden, or a restored shard has skipped the positions of what it lost.
     delivered =
-        delivered.with(packed.region(), own.with(packed.shard(), packed.first() + Math.max(passed, packed.count())));
+        delivered.with(
+            packed.region(),
+            own.with(packed.shard(), packed.first() + Math.max(passed, packed.count())));
   }
 
   /**

@@ -1,6 +1,5 @@
 package jigsaw.client;
 
-import jigsaw.wire.Placement;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -22,6 +21,7 @@ import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.mission.ledger.RecordCodec;
 import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.Focus;
+import jigsaw.wire.Placement;
 
 /**
  * Consecutive records of one shard as one line of the feed. A window's start brings hundreds of
@@ -94,12 +94,22 @@ public record PackedRecords(
         Base64.getEncoder().encodeToString(out.toBytes()));
   }
 
-  /** A proof from before the reader's cursor. It stands at the first position, and so moves none. */
+  /**
+   * A proof from before the reader's cursor. It stands at the first position, and so moves none.
+   */
   public static PackedRecords ofPassed(Mission mission, Verdict proof) {
     ByteWriter out = new ByteWriter().u8(FORMAT);
     RecordCodec.write(List.of(proof), out);
     String base64 = Base64.getEncoder().encodeToString(out.toBytes());
-    return new PackedRecords(mission.homes().own(), Placement.BORDER_SHARD, 0, 1, mission.version(), new BitSet(), "", base64);
+    return new PackedRecords(
+        mission.homes().own(),
+        Placement.BORDER_SHARD,
+        0,
+        1,
+        mission.version(),
+        new BitSet(),
+        "",
+        base64);
   }
 
   private static List<Verdict> shown(FeedBlock block, BitSet hidden) {

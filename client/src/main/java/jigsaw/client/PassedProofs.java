@@ -1,15 +1,16 @@
 package jigsaw.client;
 
+import java.util.ArrayList;
 import java.util.HashSet;
-import jigsaw.core.log.RangeSet;
-import jigsaw.core.verdict.Verdict;
-import jigsaw.wire.RegionCursors;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Answer;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.wire.RegionCursors;
+
 /**
  * The proofs that a reader's cursor has passed unshown, being another side's, and that their owners
  * have yet to bring. That takes an instant, unless a cut comes between.
@@ -26,7 +27,13 @@ final class PassedProofs {
   PassedProofs(List<RegionCursors.Proof> listed) {
     listed.stream()
         .filter(proof -> !proof.wasShown())
-        .forEach(proof -> add(proof.rule(), proof.place(), proof.passedIn(), RangeSet.of(proof.fromMs(), proof.toMs() - 1)));
+        .forEach(
+            proof ->
+                add(
+                    proof.rule(),
+                    proof.place(),
+                    proof.passedIn(),
+                    RangeSet.of(proof.fromMs(), proof.toMs() - 1)));
     resumed.addAll(times.keySet());
   }
 
@@ -72,7 +79,8 @@ final class PassedProofs {
     if (times.values().stream().mapToInt(RangeSet::rangeCount).sum() > ShownProofs.MOST_LISTED) {
       listed = new LinkedHashMap<>();
       for (Map.Entry<Key, RangeSet> one : times.entrySet()) {
-        RangeSet span = listed.computeIfAbsent(new Key("", "", one.getKey().prover), _ -> new RangeSet());
+        RangeSet span =
+            listed.computeIfAbsent(new Key("", "", one.getKey().prover), _ -> new RangeSet());
         span.addAll(one.getValue());
         span.add(span.first(0), span.max());
       }
@@ -81,7 +89,9 @@ final class PassedProofs {
     listed.forEach(
         (key, passed) -> {
           for (int i = 0; i < passed.rangeCount(); i++) {
-            proofs.add(new RegionCursors.Proof(key.rule, key.place, passed.first(i), passed.last(i) + 1, key.prover));
+            proofs.add(
+                new RegionCursors.Proof(
+                    key.rule, key.place, passed.first(i), passed.last(i) + 1, key.prover));
           }
         });
     return proofs;

@@ -48,9 +48,9 @@ public final class ShownProofs {
 
   private final PassedProofs passed;
 
- public ShownProofs(Cursor after) {
- passed = new PassedProofs(after.regional().proofs());
- listed = after.regional().shownProofs();
+  public ShownProofs(Cursor after) {
+    passed = new PassedProofs(after.regional().proofs());
+    listed = after.regional().shownProofs();
     for (RegionCursors.Proof proof : listed) {
       Key key = new Key(proof.rule(), proof.place());
       Place place = places.computeIfAbsent(key, _ -> new Place());
@@ -70,9 +70,9 @@ public final class ShownProofs {
     Place place = places.computeIfAbsent(key, _ -> new Place());
     place.owner = mission.homeOfPlace(record.rule(), record.place());
     if (!passed.isEmpty() && !mission.isForeign(record.rule(), record.place())) {
- passed.heard(key.rule, key.place, record);
- }
- boolean owedBefore = !place.owed.isEmpty();
+      passed.heard(key.rule, key.place, record);
+    }
+    boolean owedBefore = !place.owed.isEmpty();
     List<Verdict> shown =
         mission.isForeign(record.rule(), record.place())
             ? ofProver(place, record)
@@ -95,13 +95,17 @@ public final class ShownProofs {
     return List.of();
   }
 
-  /** What the reader still gets of a record before its cursor, now that it is on that region's side. */
+  /**
+   * What the reader still gets of a record before its cursor, now that it is on that region's side.
+   */
   public List<Verdict> makeUp(VerdictJson names, Verdict record) {
-    if (record.answer() != Answer.VIOLATION || !Selector.isForeign(names.mission(), record.rule(), record.place())) {
+    if (record.answer() != Answer.VIOLATION
+        || !Selector.isForeign(names.mission(), record.rule(), record.place())) {
       return List.of();
     }
     Key key = keyOf(names, record);
-    RangeSet missed = passed.take(key.rule, key.place, names.mission().homes().own(), timesOf(record));
+    RangeSet missed =
+        passed.take(key.rule, key.place, names.mission().homes().own(), timesOf(record));
     return parts(record, missed.minus(places.getOrDefault(key, new Place()).owed)).stream()
         .flatMap(part -> pass(names, part).stream())
         .toList();
@@ -117,7 +121,9 @@ public final class ShownProofs {
 
   /** For the cursor that follows the records so far. */
   public List<RegionCursors.Proof> forCursor() {
-    return passed.isEmpty() ? owed() : Stream.concat(owed().stream(), passed.forCursor().stream()).toList();
+    return passed.isEmpty()
+        ? owed()
+        : Stream.concat(owed().stream(), passed.forCursor().stream()).toList();
   }
 
   private List<RegionCursors.Proof> owed() {

@@ -1,7 +1,5 @@
 package jigsaw.client;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -21,6 +19,8 @@ import jigsaw.files.mission.Names;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.wire.Cursor;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** East proves Violations at the border, which west owns. */
 class ShownProofsTest {
@@ -107,7 +107,8 @@ class ShownProofsTest {
     assertThat(atEast.pass(WEST, record(WEST, 2, Answer.UNKNOWN))).isEmpty();
   }
 
-  @Test void aProofMarksAClearThatTheReaderHasHad() {
+  @Test
+  void aProofMarksAClearThatTheReaderHasHad() {
     ShownProofs reader = new ShownProofs(START);
 
     assertThat(reader.pass(WEST, record(WEST, 1, Answer.CLEAR))).hasSize(1);

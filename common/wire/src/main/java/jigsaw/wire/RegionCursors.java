@@ -12,8 +12,8 @@ import jigsaw.core.bytes.MalformedException;
  * A reader's place in a regional cluster.
  *
  * @param regions the own cursor of each region that it follows. One that is absent is at its start
- * @param proofs the Violations that it has come by and that their owners' feeds have yet to
- *     bring. Normally there are none
+ * @param proofs the Violations that it has come by and that their owners' feeds have yet to bring.
+ *     Normally there are none
  */
 public record RegionCursors(Map<String, Cursor> regions, List<Proof> proofs) {
   public static final RegionCursors NONE = new RegionCursors(Map.of(), List.of());
@@ -22,8 +22,8 @@ public record RegionCursors(Map<String, Cursor> regions, List<Proof> proofs) {
    * Windows of a place that must not go back to Unknown for this reader.
    *
    * @param rule empty if it stands for too many places to list; {@code place} is then their owner
-   * @param passedIn empty if the reader has been shown it. Otherwise it is the region that proved it,
-   *     which was not the reader's side. The reader is owed it if it goes over to that side
+   * @param passedIn empty if the reader has been shown it. Otherwise it is the region that proved
+   *     it, which was not the reader's side. The reader is owed it if it goes over to that side
    */
   public record Proof(String rule, String place, long fromMs, long toMs, String passedIn) {
     public Proof(String rule, String place, long fromMs, long toMs) {
@@ -76,8 +76,9 @@ public record RegionCursors(Map<String, Cursor> regions, List<Proof> proofs) {
             to.text(proof.rule)
                 .text(proof.place)
                 .varint(proof.fromMs / 1000)
-                .varint((proof.toMs - proof.fromMs) / 1000).text(proof.passedIn));
- }
+                .varint((proof.toMs - proof.fromMs) / 1000)
+                .text(proof.passedIn));
+  }
 
   static RegionCursors read(long clusterId, ByteReader in) {
     Map<String, Cursor> regions = new TreeMap<>();

@@ -111,8 +111,8 @@ final class FeedReader {
         shown.fed(part.shard(), cursor, item);
         cursor = item.cursor();
         if (!item.verdict().isUnavailable()) {
- seen.add(new Run.Seen((double) stage.world().wallMs(), item.verdict()));
- }
+          seen.add(new Run.Seen((double) stage.world().wallMs(), item.verdict()));
+        }
       }
     }
     if (!page.unavailableShards().isEmpty() || (restless && stage.random().nextInt(4) == 0)) {

@@ -35,7 +35,7 @@ final class Shown {
   private final Map<Cell, Verdict> decided = new LinkedHashMap<>();
   private final Map<Position, Verdict> feed = new HashMap<>();
   private boolean restored;
- private boolean takenOver;
+  private boolean takenOver;
 
   Shown(Stage stage) {
     this(stage, _ -> false);

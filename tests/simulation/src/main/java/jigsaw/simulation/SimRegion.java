@@ -28,7 +28,7 @@ final class SimRegion {
   private final SimNodes nodes;
   private final Faults faults;
   private final FeedReader reader;
- private final FeedReader restlessReader;
+  private final FeedReader restlessReader;
   private final Poller poller;
   private final Shown shown;
   private final Map<String, JournalTap> standInTaps = new HashMap<>();
@@ -110,8 +110,8 @@ final class SimRegion {
   void passTo(SimRegion partner, Atlas.Region entry) {
     nodes.replaceBy(Partners.inService(entry).map(Placement.Node::name).toList(), partner.nodes);
     shown.takenOver();
- reader.moveOn();
- restlessReader.moveOn();
+    reader.moveOn();
+    restlessReader.moveOn();
   }
 
   SimNodes nodes() {

@@ -1,7 +1,5 @@
 package jigsaw.system;
 
-import jigsaw.core.log.LogBase;
-import jigsaw.core.sample.Borderland;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,7 +8,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.StatedMission;
+import jigsaw.core.log.LogBase;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -107,10 +107,17 @@ class SharedZoneTest {
   void aRegionThatIsAwayHoldsBackOnlyTheSquadsInReachOfWhatTheyShare() {
     for (String region : List.of("west", "east")) {
       double eastM = region.equals("west") ? -1000 : 4000;
-      regions.order(region, BorderOrdersTest.row(Borderland.agent(region + "-inland", region, eastM, 100).withGroups(region + "-inland", region)));
+      regions.order(
+          region,
+          BorderOrdersTest.row(
+              Borderland.agent(region + "-inland", region, eastM, 100)
+                  .withGroups(region + "-inland", region)));
       regions.order(region, BorderOrdersTest.zone(region + "-inland", eastM, 100));
       regions.startRobot(region, region + "-inland");
-      regions.order(region, (current, _) -> new Outcome(RetentionSetting.with(current, OptionalLong.of(10_000)), List.of()));
+      regions.order(
+          region,
+          (current, _) ->
+              new Outcome(RetentionSetting.with(current, OptionalLong.of(10_000)), List.of()));
     }
     regions.cutOff("east");
     long cutMs = world.wallMs();
@@ -124,7 +131,10 @@ class SharedZoneTest {
 
   private long expiredThroughMs(String region, String name) {
     int agent = new Roster(regions.slice(region)).agentNamed(name);
-    return regions.await(regions.node(region).squads().base(agent)).map(LogBase::throughMs).orElse(0L);
+    return regions
+        .await(regions.node(region).squads().base(agent))
+        .map(LogBase::throughMs)
+        .orElse(0L);
   }
 
   private void emitOnBothSides() {

@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import java.util.function.LongConsumer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -502,11 +502,11 @@ final class BreachFinder {
   }
 
   /**
- * Adds the evidence of every window that may still be judged.
- *
- * @param nearby takes the times from which it needs all that was done in reach of the place
- */
- void addNeeds(NeededEvidence needs, LongConsumer nearby) {
+   * Adds the evidence of every window that may still be judged.
+   *
+   * @param nearby takes the times from which it needs all that was done in reach of the place
+   */
+  void addNeeds(NeededEvidence needs, LongConsumer nearby) {
     long lookbackMs = rule.lookbackMs();
     for (int i = 0; i < reserved.rangeCount(); i++) {
       needs.keep(

@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.report.BorderNames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,10 +11,10 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
-import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Hindsight;
@@ -183,7 +182,7 @@ public final class Decider {
       workQueue.add(number, WorkQueue.SETTLE);
     }
     part.visits().forEach(coverage.folded()::add);
- coverage.folded().intrusions().addAll(part.intrusions());
+    coverage.folded().intrusions().addAll(part.intrusions());
     if (inTurn) {
       imports.takeCoverage(part, this::accept);
       if (part.hasCoverage()) {
@@ -195,7 +194,9 @@ public final class Decider {
 
   private void endVisitsFrom(String region) {
     for (long place : coverage.folded().endVisitsFrom(region)) {
-      workQueue.add(placeDeciders.numberOf(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)), WorkQueue.SETTLE);
+      workQueue.add(
+          placeDeciders.numberOf(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)),
+          WorkQueue.SETTLE);
     }
     if (coverage.folded().endIntrusionsFrom(region)) {
       workQueue.addToAll(WorkQueue.SETTLE);
@@ -226,7 +227,10 @@ public final class Decider {
 
   /** That region's agents that block places here until they are guests. */
   public List<BorderNames.Log> intrudersFrom(String region) {
-    return coverage.folded().intrusions().stream().filter(one -> one.home().equals(region)).map(Intrusion::log).toList();
+    return coverage.folded().intrusions().stream()
+        .filter(one -> one.home().equals(region))
+        .map(Intrusion::log)
+        .toList();
   }
 
   /** From the first call on, it keeps {@link #exports}. See {@link ExportPosition#history}. */
@@ -558,7 +562,8 @@ public final class Decider {
         offenders,
         coverage,
         lateSeals,
-        now, Math.max(exports.reachesMs(), imports.keptThroughMs()));
+        now,
+        Math.max(exports.reachesMs(), imports.keptThroughMs()));
   }
 
   public Hints hints() {

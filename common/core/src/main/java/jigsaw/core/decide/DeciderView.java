@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.retain.SquadBounds;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -11,6 +10,7 @@ import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Report;
 import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.retain.SquadBounds;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
@@ -29,7 +29,6 @@ public final class DeciderView {
   private final FleetCoverage coverage;
   private final LateSeals lateSeals;
   private final WindowProgress now;
-  
 
   /** The last instant of which something has crossed a border for good. */
   private final long crossedMs;
@@ -42,7 +41,6 @@ public final class DeciderView {
       FleetCoverage coverage,
       LateSeals lateSeals,
       WindowProgress now,
-      
       long crossedMs) {
     this.crossedMs = crossedMs;
     this.mission = mission;
@@ -52,7 +50,6 @@ public final class DeciderView {
     this.coverage = coverage;
     this.lateSeals = lateSeals;
     this.now = now;
-    
   }
 
   /** The present records of an owned place's windows that have begun and are not settled. */
@@ -162,9 +159,9 @@ public final class DeciderView {
     needs.limitTo(mission.changeNumber());
     needs.holdFrom(mission.startOf(now.ended()));
     coverage.addNeeds(needs);
- SquadBounds.Holds holds = coverage.squadBounds().new Holds();
- placeDeciders.all().forEach(placeDecider -> placeDecider.addNeeds(needs, holds));
- holds.addTo(needs);
+    SquadBounds.Holds holds = coverage.squadBounds().new Holds();
+    placeDeciders.all().forEach(placeDecider -> placeDecider.addNeeds(needs, holds));
+    holds.addTo(needs);
     limits.addNeeds(needs);
     offenders.addNeeds(needs);
     for (int agent = 0; agent < mission.agents().size(); agent++) {

@@ -1,7 +1,5 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.retain.NeededEvidence;
-import jigsaw.core.retain.SquadBounds;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -20,6 +18,8 @@ import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Outline;
+import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.retain.SquadBounds;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -53,7 +53,7 @@ final class FleetCoverage {
   private long overdueToMs = -1;
 
   private long news;
- private @Nullable SquadBounds squadBounds;
+  private @Nullable SquadBounds squadBounds;
 
   /** The squads that a snapshot has yet to encode. Keep one before it changes. */
   private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
@@ -76,7 +76,7 @@ final class FleetCoverage {
     roster = rulebook.roster();
     mission = rulebook.mission();
     folded.follow(rulebook);
- squadBounds = null;
+    squadBounds = null;
 
     squads = new SquadCoverage[roster.squadCount()];
     Arrays.setAll(squads, squad -> new SquadCoverage(rulebook, squad));
@@ -233,7 +233,8 @@ final class FleetCoverage {
       }
     }
     for (Intrusion intrusion : folded.intrusions()) {
-      if (!mission.isForeign(rule.index(), place) && intrusion.box().intersects(rule.places().shape(place).box())) {
+      if (!mission.isForeign(rule.index(), place)
+          && intrusion.box().intersects(rule.places().shape(place).box())) {
         cap = Math.min(cap, intrusion.window());
       }
     }
@@ -413,7 +414,7 @@ final class FleetCoverage {
   void addNeeds(NeededEvidence needs) {
     for (int squad = 0; squad < squads.length; squad++) {
       long window = mission.windowOf(squads[squad].markedThroughMs()) - Rulebook.SPARE_WINDOWS;
-      needs.holdSquadFrom(roster.members(squad).getFirst(), mission.startOf(window));
+      needs.holdSquadFrom(roster.members(squad), mission.startOf(window));
     }
   }
 

@@ -1,8 +1,8 @@
 package jigsaw.core.decide;
 
-import java.util.LinkedHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,7 +36,7 @@ final class FoldedPlaces {
 
   private final List<Visit> visits = new ArrayList<>(0);
   private final Set<Intrusion> intrusions = new LinkedHashSet<>();
- private Rulebook rulebook;
+  private Rulebook rulebook;
 
   FoldedPlaces(Rulebook rulebook) {
     this.rulebook = rulebook;
@@ -71,16 +71,19 @@ final class FoldedPlaces {
   }
 
   /** Not a copy. */
- Set<Intrusion> intrusions() {
- return intrusions;
- }
+  Set<Intrusion> intrusions() {
+    return intrusions;
+  }
 
- /** As {@link #endVisitsFrom}. Returns whether any has ended. */
- boolean endIntrusionsFrom(String region) {
- return intrusions.removeIf(one -> one.home().equals(region) && rulebook.borderNames().agentOf(one.log()) != BorderNames.UNKNOWN);
- }
+  /** As {@link #endVisitsFrom}. Returns whether any has ended. */
+  boolean endIntrusionsFrom(String region) {
+    return intrusions.removeIf(
+        one ->
+            one.home().equals(region)
+                && rulebook.borderNames().agentOf(one.log()) != BorderNames.UNKNOWN);
+  }
 
- /** Each with the windows that still wait for it. */
+  /** Each with the windows that still wait for it. */
   List<Visit> awaitedVisits(Predicate<Visit> wanted) {
     return visits.isEmpty()
         ? List.of()
@@ -156,7 +159,7 @@ final class FoldedPlaces {
 
   void restore(ByteReader in) {
     visits.addAll(in.list(Visit::read));
- intrusions.addAll(in.list(Intrusion::read));
+    intrusions.addAll(in.list(Intrusion::read));
     for (int left = in.count(); left > 0; left--) {
       byRegion.put(in.text(), Import.readWindows(in));
     }

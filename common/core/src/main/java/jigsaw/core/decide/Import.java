@@ -34,7 +34,8 @@ public record Import(
     @Nullable Step step,
     Report report,
     List<ProvedViolation> proofs,
-    List<Visit> visits, List<Intrusion> intrusions,
+    List<Visit> visits,
+    List<Intrusion> intrusions,
     List<Long> strangers,
     @Nullable Map<Long, RangeSet> folded,
     Map<Integer, List<List<Coverage>>> views) {
@@ -42,11 +43,11 @@ public record Import(
   public record Step(ExportPosition after, ExportPosition through) {}
 
   /** Only what comes with the log's end has coverage. */
- boolean hasCoverage() {
- return folded != null || !views.isEmpty();
- }
+  boolean hasCoverage() {
+    return folded != null || !views.isEmpty();
+  }
 
- public int size() {
+  public int size() {
     return 1
         + report.facts().size()
         + report.doubts().size()
@@ -63,7 +64,8 @@ public record Import(
     }
     report.write(out);
     out.list(proofs, ProvedViolation::write)
-        .list(visits, Visit::write).list(intrusions, Intrusion::write)
+        .list(visits, Visit::write)
+        .list(intrusions, Intrusion::write)
         .list(strangers, (name, to) -> to.int64(name));
     out.bool(folded != null);
     if (folded != null) {
@@ -86,7 +88,8 @@ public record Import(
         in.bool() ? new Step(ExportPosition.read(in), ExportPosition.read(in)) : null,
         Report.read(rules, in),
         in.list(ProvedViolation::read),
-        in.list(Visit::read), in.list(Intrusion::read),
+        in.list(Visit::read),
+        in.list(Intrusion::read),
         in.list(ByteReader::int64),
         in.bool() ? readWindows(in) : null,
         readViews(rules, in));

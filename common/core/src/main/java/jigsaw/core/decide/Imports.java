@@ -102,8 +102,6 @@ final class Imports {
             });
   }
 
-  
-
   private static List<Set<Integer>> agentsOf(List<List<Coverage>> views) {
     return views.stream()
         .map(view -> view.stream().map(Coverage::agent).collect(Collectors.toSet()))

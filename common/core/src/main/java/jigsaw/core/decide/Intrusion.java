@@ -1,10 +1,11 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.spec.Fix;
-import jigsaw.core.report.BorderNames;
-import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Box;
+import jigsaw.core.report.BorderNames;
+import jigsaw.core.spec.Fix;
+
 /**
  * An agent of another region, which is no guest here, may be in that box from that window on. The
  * places there wait until its row and its coverage have come.
@@ -20,6 +21,11 @@ public record Intrusion(String home, BorderNames.Log log, Fix centre, int radius
   }
 
   static Intrusion read(ByteReader in) {
-    return new Intrusion(in.text(), new BorderNames.Log(in.text(), in.varint()), Fix.readFields(in), in.index(), in.varint());
+    return new Intrusion(
+        in.text(),
+        new BorderNames.Log(in.text(), in.varint()),
+        Fix.readFields(in),
+        in.index(),
+        in.varint());
   }
 }

@@ -1,14 +1,13 @@
 package jigsaw.core.decide;
 
-import java.util.function.LongConsumer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Hindsight;
-import jigsaw.core.retain.NeededEvidence;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
@@ -186,8 +185,8 @@ final class Pager {
   }
 
   void addNeeds(LongConsumer nearby) {
- if (past.asked() != null) {
- nearby.accept(0);
+    if (past.asked() != null) {
+      nearby.accept(0);
     }
   }
 

@@ -1,10 +1,9 @@
 package jigsaw.core.decide;
 
-import java.util.function.LongConsumer;
-import jigsaw.core.retain.SquadBounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -16,6 +15,7 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.retain.SquadBounds;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  * One rule and place. It passes input to the parts that make its verdicts, and runs them in turn.
  */
 final class PlaceDecider {
- private static final int MOST_SPARE_WINDOWS = 16;
-
+  private static final int MOST_SPARE_WINDOWS = 16;
 
   private Mission mission;
   private Rule rule;
@@ -383,9 +382,10 @@ final class PlaceDecider {
   }
 
   void addNeeds(NeededEvidence needs, SquadBounds.Holds holds) {
- LongConsumer nearby = fromMs -> holds.add(rule.spec(), rule.places().shape(place).box(), fromMs);
- findings.addNeeds(needs, nearby);
- pager.addNeeds(nearby);
+    LongConsumer nearby =
+        fromMs -> holds.add(rule.spec(), rule.places().shape(place).box(), fromMs);
+    findings.addNeeds(needs, nearby);
+    pager.addNeeds(nearby);
   }
 
   /** Every marker that is awaited has passed the window. */
@@ -395,8 +395,9 @@ final class PlaceDecider {
     // Facts keep coming for a place that has ended.
     boolean ended = settlement.settledTo() >= findings.endWindow();
     findings.keepFrom(ended ? window : Math.min(window, settlement.settledTo()));
- // An agent that is silent for longer holds back only the places that it blocks.
- findings.keepFrom((ended ? mission.windowOf(coverage.nowMs()) : settlement.settledTo()) - MOST_SPARE_WINDOWS);
+    // An agent that is silent for longer holds back only the places that it blocks.
+    findings.keepFrom(
+        (ended ? mission.windowOf(coverage.nowMs()) : settlement.settledTo()) - MOST_SPARE_WINDOWS);
   }
 
   /** Notes the reserved windows for which a lost agent's evidence has been found. */

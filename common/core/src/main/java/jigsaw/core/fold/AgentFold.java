@@ -302,7 +302,7 @@ final class AgentFold {
 
   /** Tells the shards what it lacks now, if that has changed and it is not sealed through then. */
   void reportIfOverdue(long dueMs) {
- checks.noteSilence(dueMs);
+    checks.noteSilence(dueMs);
     // An agent that has just come back on owes no marker for the time that it was off.
     if (unreported && markedEndMs() < dueMs && coverage().sealedThroughMs() < dueMs) {
       reportCoverage();

@@ -38,7 +38,7 @@ final class Excursions {
   private final Mission mission;
   private final int agent;
   private final FoldSink sink;
- final StrayWatch watch;
+  final StrayWatch watch;
 
   /** By rule, the last notice. Forgetting one only costs a report. */
   private final @Nullable Doubt[] notices;
@@ -50,7 +50,7 @@ final class Excursions {
     this.mission = rulebook.mission();
     this.agent = agent;
     this.sink = sink;
- watch = new StrayWatch(rulebook, agent, sink);
+    watch = new StrayWatch(rulebook, agent, sink);
     notices = new Doubt[rulebook.rules().size()];
   }
 
@@ -91,9 +91,11 @@ final class Excursions {
                 || (event.type() == EventType.COLLECT
                     && !Unicode.contains(row.kinds(), event.label())));
     if (beyond) {
- watch.note(new Fix(event.timeMs(), event.latE7(), event.lonE7()), event.timeMs() + 2 * mission.windowMs());
- }
- report(event, stayedThroughMs, beyond, origin == null ? null : origin.ofAgent(0));
+      watch.note(
+          new Fix(event.timeMs(), event.latE7(), event.lonE7()),
+          event.timeMs() + 2 * mission.windowMs());
+    }
+    report(event, stayedThroughMs, beyond, origin == null ? null : origin.ofAgent(0));
   }
 
   private void report(

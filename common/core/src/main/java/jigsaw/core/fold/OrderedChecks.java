@@ -65,7 +65,8 @@ final class OrderedChecks {
     this.leavesMs = service.leavesMs();
     this.lost = service.lost();
     this.limits = new LimitsCheck(rulebook, agent, () -> source.base(agent), this::breached);
-    this.positionTracker = new PositionTracker(rulebook, agent, excursions == null ? sink : excursions.watch);
+    this.positionTracker =
+        new PositionTracker(rulebook, agent, excursions == null ? sink : excursions.watch);
     this.sealer = new Sealer(mission, agent, positionTracker);
     this.strayCheck = new StrayCheck(rulebook, agent, sealer);
   }
@@ -80,7 +81,8 @@ final class OrderedChecks {
   /** The agent owes its markers up to that time. */
   void noteSilence(long dueMs) {
     if (excursions != null && mayHaveBeenAbroad()) {
-      excursions.watch.note(sealer.sealed().anchor(), Math.min(dueMs + 2 * mission.windowMs(), leavesMs));
+      excursions.watch.note(
+          sealer.sealed().anchor(), Math.min(dueMs + 2 * mission.windowMs(), leavesMs));
     }
   }
 

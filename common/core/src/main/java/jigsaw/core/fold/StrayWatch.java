@@ -1,23 +1,24 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.report.FoldSink;
-import jigsaw.core.rule.Rulebook;
-import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.geo.Geo;
-import jigsaw.core.verdict.Missing;
-import jigsaw.core.report.Doubt;
-import org.jspecify.annotations.Nullable;
-import jigsaw.core.report.Fact;
-import jigsaw.core.spec.Fix;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.RosterHistory;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Tells other regions how far an agent that has left its bound may have got. Its bound then no
- * longer limits its reach, so it may block places whose owners have never heard of it. It passes the
- * agent's doubts on, since each of those has a reach too.
+ * longer limits its reach, so it may block places whose owners have never heard of it. It passes
+ * the agent's doubts on, since each of those has a reach too.
  */
 final class StrayWatch implements FoldSink {
   private static final int LEAST_RADIUS_M = 1024;
@@ -40,14 +41,17 @@ final class StrayWatch implements FoldSink {
   /** Nothing is known of its position between that fix and that time. */
   void note(@Nullable Fix fix, long untilMs) {
     RosterHistory rows = rulebook.mission().rosterHistory(agent);
-    if (fix == null || !rulebook.reach().isOutsideBound(rows.at(fix.timeMs()), fix.latE7(), fix.lonE7())) {
+    if (fix == null
+        || !rulebook.reach().isOutsideBound(rows.at(fix.timeMs()), fix.latE7(), fix.lonE7())) {
       return;
     }
     AgentSpec row = rows.loosestSince(Math.min(fix.timeMs(), untilMs));
-    double reachM = rulebook.reach().radiusM(row, Math.abs(untilMs - fix.timeMs())) + row.sensorRangeM();
+    double reachM =
+        rulebook.reach().radiusM(row, Math.abs(untilMs - fix.timeMs())) + row.sensorRangeM();
     if (centre != null
         && (radiusM == WHOLE_EARTH_M
-            || Geo.distanceM(centre.latE7(), centre.lonE7(), fix.latE7(), fix.lonE7()) + reachM <= radiusM * 0.75)) {
+            || Geo.distanceM(centre.latE7(), centre.lonE7(), fix.latE7(), fix.lonE7()) + reachM
+                <= radiusM * 0.75)) {
       return;
     }
     centre = fix;

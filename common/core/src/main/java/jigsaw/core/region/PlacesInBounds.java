@@ -1,10 +1,10 @@
 package jigsaw.core.region;
 
-import jigsaw.core.geo.Box;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import jigsaw.core.geo.Box;
 import jigsaw.core.geo.Places;
 import jigsaw.core.geo.Shape;
 import jigsaw.core.log.Event;
@@ -45,7 +45,9 @@ public final class PlacesInBounds {
   public static List<Box> boxesOfAllRows(Mission mission) {
     List<Shape> areas = mission.areas().stream().map(area -> new Shape(area.shape())).toList();
     return IntStream.range(0, mission.agents().size())
-        .mapToObj(agent -> AgentBound.of(mission.rosterHistory(agent).loosestSince(0), mission, areas).box())
+        .mapToObj(
+            agent ->
+                AgentBound.of(mission.rosterHistory(agent).loosestSince(0), mission, areas).box())
         .toList();
   }
 }

@@ -53,8 +53,8 @@ public sealed interface DoubtTerms {
   }
 
   /**
-   * The agent has left its bound, and may be this near the doubt's anchor. Whoever owns a place there
-   * must hold it as a guest.
+   * The agent has left its bound, and may be this near the doubt's anchor. Whoever owns a place
+   * there must hold it as a guest.
    */
   record AtLarge(int radiusM) implements DoubtTerms {}
 
@@ -94,7 +94,7 @@ public sealed interface DoubtTerms {
   default void write(ByteWriter out) {
     switch (this) {
       case Lasting() -> out.u8(0);
- case AtLarge(int radiusM) -> out.u8(17).varint(radiusM);
+      case AtLarge(int radiusM) -> out.u8(17).varint(radiusM);
       case Abroad(int radiusM, String site, long lastSeq, Breach origin) ->
           out.u8(16)
               .varint(radiusM)
@@ -119,7 +119,7 @@ public sealed interface DoubtTerms {
       case 3 -> new Recovered(new Concerns(in.text()), in.varint());
       case 4 -> new LaterFix(in.varint(), in.varint(), Fix.readFields(in));
       case 17 -> new AtLarge(in.index());
- case 16 ->
+      case 16 ->
           new Abroad(
               in.index(),
               in.text(),

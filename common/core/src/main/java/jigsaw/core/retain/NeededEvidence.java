@@ -1,12 +1,13 @@
 package jigsaw.core.retain;
 
-import jigsaw.core.spec.Roster;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.EventRange;
 
 /** The evidence that verdicts rest on, or may yet. It is filled by its maker and then only read. */
@@ -18,8 +19,8 @@ public final class NeededEvidence {
   private final Map<Integer, RangeSet> named = new TreeMap<>();
   private final Map<Integer, Long> fromSeqs = new TreeMap<>();
 
- /** By agent, from when all of its squad is needed for now. */
- private final Map<Integer, Long> squadsFromMs = new TreeMap<>();
+  /** By agent, from when all of its squad is needed for now. */
+  private final Map<Integer, Long> squadsFromMs = new TreeMap<>();
 
   /** It says nothing of what a later version of the mission needs. */
   public void limitTo(int missionChangeNumber) {
@@ -41,15 +42,21 @@ public final class NeededEvidence {
   }
 
   /** A squad's totals are counted from all its logs, so they expire together. */
-  public void holdSquadFrom(int member, long timeMs) {
-    squadsFromMs.merge(member, Math.max(0, timeMs), Math::min);
+  public void holdSquadFrom(List<Integer> members, long timeMs) {
+    members.forEach(member -> holdSquadFrom(member, timeMs));
   }
 
-  /** Call it once all needs are added, and before asking about an agent. */
+  private void holdSquadFrom(int member, long timeMs) {
+    if (timeMs < fromMs) {
+      squadsFromMs.merge(member, Math.max(0, timeMs), Math::min);
+    }
+  }
+
+  /** Another region knows only some members of a squad. */
   public NeededEvidence spreadOverSquads(Roster roster) {
     Map<Integer, Long> bySquad = new TreeMap<>();
     squadsFromMs.forEach((agent, ms) -> bySquad.merge(roster.squadOf(agent), ms, Math::min));
-    bySquad.forEach((squad, ms) -> roster.members(squad).forEach(agent -> holdSquadFrom(agent, ms)));
+    bySquad.forEach((squad, ms) -> holdSquadFrom(roster.members(squad), ms));
     return this;
   }
 
@@ -58,9 +65,9 @@ public final class NeededEvidence {
   }
 
   /** All that is dated from this time on is too young to expire. */
- public long youngFromMs() {
- return youngFromMs;
- }
+  public long youngFromMs() {
+    return youngFromMs;
+  }
 
   /** Applies the setting. It is this node's own, so it is neither merged nor written. */
   public void retainFrom(long timeMs) {
@@ -95,7 +102,9 @@ public final class NeededEvidence {
 
   /** Whether it needs more of that agent than of any other. */
   public boolean singlesOut(int agent) {
-    return named.containsKey(agent) || fromSeqs.containsKey(agent) || squadsFromMs.containsKey(agent);
+    return named.containsKey(agent)
+        || fromSeqs.containsKey(agent)
+        || squadsFromMs.containsKey(agent);
   }
 
   /**
@@ -113,7 +122,7 @@ public final class NeededEvidence {
               .computeIfAbsent(there, _ -> new RangeSet())
               .addAll(named.getOrDefault(here, new RangeSet()));
           theirs.holdFrom(there, fromSeq(here));
- theirs.holdSquadFrom(there, fromMs(here, false));
+          theirs.holdSquadFrom(there, fromMs(here, false));
         });
     return theirs;
   }
@@ -125,7 +134,7 @@ public final class NeededEvidence {
     other.named.forEach(
         (agent, numbers) -> named.computeIfAbsent(agent, _ -> new RangeSet()).addAll(numbers));
     other.fromSeqs.forEach(this::holdFrom);
- other.squadsFromMs.forEach(this::holdSquadFrom);
+    other.squadsFromMs.forEach(this::holdSquadFrom);
     return this;
   }
 
@@ -133,8 +142,8 @@ public final class NeededEvidence {
     seconds.write(out.varint(fromMs).varint(changeNumber));
     out.list(named.entrySet(), (own, to) -> own.getValue().write(to.varint(own.getKey())));
     out.list(fromSeqs.entrySet(), (own, to) -> to.varint(own.getKey()).varint(own.getValue()));
- out.list(squadsFromMs.entrySet(), (own, to) -> to.varint(own.getKey()).varint(own.getValue()));
- }
+    out.list(squadsFromMs.entrySet(), (own, to) -> to.varint(own.getKey()).varint(own.getValue()));
+  }
 
   public static NeededEvidence read(ByteReader in) {
     NeededEvidence needs = new NeededEvidence();
@@ -146,10 +155,10 @@ public final class NeededEvidence {
     }
     for (int left = in.count(); left > 0; left--) {
       needs.holdFrom(in.index(), in.varint());
- }
- for (int left = in.count(); left > 0; left--) {
- needs.holdSquadFrom(in.index(), in.varint());
- }
+    }
+    for (int left = in.count(); left > 0; left--) {
+      needs.holdSquadFrom(in.index(), in.varint());
+    }
     return needs;
   }
 }

@@ -1,13 +1,14 @@
 package jigsaw.core.retain;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
-import jigsaw.core.spec.Mission;
 import jigsaw.core.geo.Box;
+import jigsaw.core.region.PlacesInBounds;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.region.PlacesInBounds;
-import java.util.List;
-import java.util.Arrays;
+
 /** Finds the squads whose evidence a place's open windows could need. */
 public final class SquadBounds {
   private final Roster roster;
@@ -19,16 +20,20 @@ public final class SquadBounds {
     this.roster = roster;
     List<Box> ofAgent = PlacesInBounds.boxesOfAllRows(mission);
     boxes = new Box[roster.squadCount()];
-    Arrays.setAll(boxes, squad -> roster.members(squad).stream().map(ofAgent::get).reduce(Box::union).orElseThrow());
+    Arrays.setAll(
+        boxes,
+        squad -> roster.members(squad).stream().map(ofAgent::get).reduce(Box::union).orElseThrow());
   }
 
   /** What the places of one round hold back. */
   public final class Holds {
-    private final long[] fromMs = LongStream.generate(() -> Mission.NO_END).limit(boxes.length).toArray();
+    private final long[] fromMs =
+        LongStream.generate(() -> Mission.NO_END).limit(boxes.length).toArray();
 
     public void add(RuleSpec rule, Box place, long timeMs) {
       for (int squad = 0; squad < boxes.length; squad++) {
-        if (timeMs < fromMs[squad] && (rule.scope() == RuleSpec.Scope.FLEET || boxes[squad].intersects(place))) {
+        if (timeMs < fromMs[squad]
+            && (rule.scope() == RuleSpec.Scope.FLEET || boxes[squad].intersects(place))) {
           fromMs[squad] = timeMs;
         }
       }
@@ -36,7 +41,7 @@ public final class SquadBounds {
 
     public void addTo(NeededEvidence needs) {
       for (int squad = 0; squad < boxes.length; squad++) {
-        needs.holdSquadFrom(roster.members(squad).getFirst(), fromMs[squad]);
+        needs.holdSquadFrom(roster.members(squad), fromMs[squad]);
       }
     }
   }

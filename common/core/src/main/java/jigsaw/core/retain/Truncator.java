@@ -41,7 +41,7 @@ public final class Truncator {
   private final LogBase from;
   private final AgedLog log;
   private final NeededEvidence needs;
- private final long neededFromMs;
+  private final long neededFromMs;
   private final DigestChain chain;
   private final CarriedEvents carriedEvents;
   private final OutermostFixes outermost;
@@ -61,7 +61,7 @@ public final class Truncator {
     this.from = from;
     this.log = log;
     this.needs = needs;
- neededFromMs = needs.fromMs(sealed.agent(), sealed.strayedSeq() > 0);
+    neededFromMs = needs.fromMs(sealed.agent(), sealed.strayedSeq() > 0);
     chain = new DigestChain(mission.windowMs(), from.marker().digest());
     carriedEvents = new CarriedEvents();
     from.carriedEvents().forEach(carriedEvents::accept);

@@ -16,9 +16,9 @@ final class CallDesk {
   private static final int MOST_CALLS = 16_384;
 
   /** Two callers may draw one number, and neither may get the other's answer. */
- private record Key(RegionLinks.Sender caller, long id) {}
+  private record Key(RegionLinks.Sender caller, long id) {}
 
- private static final class Served {
+  private static final class Served {
     final CallBody request = new CallBody();
     final CompletableFuture<byte[]> answer = new CompletableFuture<>();
     boolean askedLately;
@@ -51,7 +51,7 @@ final class CallDesk {
   void receive(RegionLinks.Sender from, CallStep step) {
     long id = step.getCall();
     Key key = new Key(from, id);
- Served known = calls.get(key);
+    Served known = calls.get(key);
     if (known == null && (step.getAnsweredBytes() > 0 || calls.size() >= MOST_CALLS)) {
       // A second answer could differ from the one that the caller has begun to read.
       send(
@@ -62,7 +62,7 @@ final class CallDesk {
     Served call = known == null ? new Served() : known;
     if (known == null) {
       calls.put(key, call);
- forgetWhenQuiet(key, call);
+      forgetWhenQuiet(key, call);
     }
     call.askedLately = known != null;
     if (call.request.take(step.getRequest()) && call.request.isWhole()) {

@@ -1,9 +1,8 @@
 package jigsaw.mission.border;
 
-import java.util.Arrays;
-import jigsaw.core.decide.Intrusion;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.decide.Intrusion;
 import jigsaw.core.decide.Ownership;
 import jigsaw.core.decide.Visit;
 import jigsaw.core.log.RangeSet;
@@ -58,7 +58,7 @@ final class CargoUnpacker {
   final List<Breach> breaches = new ArrayList<>();
   final List<ProvedViolation> proofs = new ArrayList<>();
   final List<Visit> visits = new ArrayList<>();
- final List<Intrusion> intrusions = new ArrayList<>();
+  final List<Intrusion> intrusions = new ArrayList<>();
   final List<EventRequest> eventRequests = new ArrayList<>();
   final List<EventResponse> eventResponses = new ArrayList<>();
 
@@ -116,9 +116,9 @@ final class CargoUnpacker {
         for (Doubt doubt : itsDoubts) {
           if (doubt.terms() instanceof DoubtTerms.Abroad terms) {
             take(new Trespass(rules.rules().get(to.rule), doubt, terms));
- } else if (doubt.terms() instanceof DoubtTerms.AtLarge(int radiusM)) {
- watch(to.rule, doubt, radiusM);
- } else {
+          } else if (doubt.terms() instanceof DoubtTerms.AtLarge(int radiusM)) {
+            watch(to.rule, doubt, radiusM);
+          } else {
             add(doubts, () -> to.of(doubt));
           }
         }
@@ -152,16 +152,19 @@ final class CargoUnpacker {
         trespass.originAt(place, agent).ifPresent(breaches::add);
       }
     }
-    }
+  }
 
   private void watch(int rule, Doubt notice, int radiusM) {
     BorderLog log = logAt(notice.agent());
     if (notice.anchor() == null || agentOf(log) != BorderNames.UNKNOWN) {
       return;
     }
-    Intrusion intrusion = new Intrusion(home, nameOf(log), notice.anchor(), radiusM, mission.windowOf(notice.fromMs()));
+    Intrusion intrusion =
+        new Intrusion(
+            home, nameOf(log), notice.anchor(), radiusM, mission.windowOf(notice.fromMs()));
     strangers.add(BorderNames.ofExcursionsAt(notice.throughMs()));
-    if (Arrays.stream(rules.rules().get(rule).places().touching(intrusion.box(), Long.MIN_VALUE)).anyMatch(place -> ownership.owns(rule, place))) {
+    if (Arrays.stream(rules.rules().get(rule).places().touching(intrusion.box(), Long.MIN_VALUE))
+        .anyMatch(place -> ownership.owns(rule, place))) {
       intrusions.add(intrusion);
       strangers.add(nameOf(log).name());
       intruders.add(nameOf(log));

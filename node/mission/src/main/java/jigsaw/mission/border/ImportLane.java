@@ -97,7 +97,9 @@ final class ImportLane {
               step,
               report,
               cargo.proofs,
-              cargo.visits, cargo.intrusions, List.copyOf(cargo.strangers),
+              cargo.visits,
+              cargo.intrusions,
+              List.copyOf(cargo.strangers),
               covers && export.hasFolded() ? cargo.unpack(export.getFolded()) : null,
               views);
       waitingItems += part.size();
@@ -121,10 +123,10 @@ final class ImportLane {
   }
 
   private void wantGuest(BorderNames.Log log) {
- if (shard.rules().borderNames().agentOf(log) == BorderNames.UNKNOWN) {
- mail.want(home.region, MissionItem.ofAgent(log.agent()), Mission.NO_END);
- }
- }
+    if (shard.rules().borderNames().agentOf(log) == BorderNames.UNKNOWN) {
+      mail.want(home.region, MissionItem.ofAgent(log.agent()), Mission.NO_END);
+    }
+  }
 
   void committed(Import part) {
     waitingItems -= part.size();
@@ -153,11 +155,11 @@ final class ImportLane {
             || !held.equals(told)
             || !toldHot.containsAll(hotNames);
     List<BorderNames.Log> intruders = committed.intrudersFrom(home.region);
- boolean awaits = !guestSquads.isEmpty() || !visits.isEmpty() || !intruders.isEmpty();
- if (!news && !(home.isOwedALetter() && (asked || awaits))) {
- return;
- }
- intruders.forEach(this::wantGuest);
+    boolean awaits = !guestSquads.isEmpty() || !visits.isEmpty() || !intruders.isEmpty();
+    if (!news && !(home.isOwedALetter() && (asked || awaits))) {
+      return;
+    }
+    intruders.forEach(this::wantGuest);
     CargoPacker cargo = new CargoPacker(shard.rules());
     questions.forEach(cargo::add);
     BorderReceipt.Builder receipt =

@@ -1,16 +1,16 @@
 package jigsaw.mission.border;
 
-import jigsaw.core.geo.Shape;
-import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.retain.SquadBounds;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import jigsaw.core.geo.Shape;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.retain.SquadBounds;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.schema.border.BorderLog;
@@ -18,7 +18,8 @@ import jigsaw.schema.border.GuestNeeds;
 
 /**
  * What other regions need of this one's evidence. Their Violations name its events, and their open
- * totals may yet ask for more, so an owner that does not answer holds back the squads in reach of its places.
+ * totals may yet ask for more, so an owner that does not answer holds back the squads in reach of
+ * its places.
  */
 public final class OwnersNeeds {
   public static final String SERVICE = "needs";
@@ -78,8 +79,8 @@ public final class OwnersNeeds {
       rule.places().stream()
           .filter(place -> slice.homes().homeOf(place).equals(owner))
           .forEach(place -> holds.add(rule, new Shape(place.shape()).box(), 0));
- }
- holds.addTo(needs);
+    }
+    holds.addTo(needs);
     return needs;
   }
 

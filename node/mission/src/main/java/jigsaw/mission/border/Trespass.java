@@ -14,7 +14,6 @@ import jigsaw.core.spec.Mission;
 
 /** What a doubt with {@link DoubtTerms.Abroad} terms means for the places of one rule. */
 record Trespass(Rule rule, Doubt notice, DoubtTerms.Abroad terms) {
-  
 
   /** Those that the piece may count for. */
   IntStream places() {
@@ -25,8 +24,6 @@ record Trespass(Rule rule, Doubt notice, DoubtTerms.Abroad terms) {
                 : Arrays.stream(rule.places().named(terms.site())))
         .distinct();
   }
-
-  
 
   /** The windows of one of its places that the piece may bear on, with the way to its fix. */
   RangeSet windowsAt(int place) {

@@ -65,7 +65,9 @@ public record Recollection(int changeNumber, List<Verdict> records) implements S
         ClockLag.NONE,
         null,
         nothing,
-        proofs, List.of(), List.of(),
+        proofs,
+        List.of(),
+        List.of(),
         List.of(),
         null,
         Map.of());

@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.wire.Placement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,6 +27,7 @@ import jigsaw.operator.access.Person;
 import jigsaw.operator.merge.RegionPart;
 import jigsaw.server.far.KnownSlice;
 import jigsaw.wire.Cursor;
+import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -53,7 +53,7 @@ final class FeedStream {
     private final Runnable close;
     private List<Integer> unavailable;
     private @Nullable CompletableFuture<Feed.Page> next;
- private boolean hasMadeUp;
+    private boolean hasMadeUp;
 
     Lane(
         Viewpoint view,
@@ -131,8 +131,8 @@ final class FeedStream {
           if (lane.next != null && lane.next.isDone()) {
             records += write(lane, Reply.awaitSilently(lane.next));
             lane.next = null;
- makeUp(lane);
- }
+            makeUp(lane);
+          }
         }
       }
     } finally {
@@ -142,7 +142,10 @@ final class FeedStream {
 
   /** Sends this side's proofs that the cursor had passed on another. */
   private void makeUp(Lane lane) throws IOException {
-    if (lane.hasMadeUp || !lane.view.outlook().withProofs() || caller.isConfined() || lane.unavailable.contains(Placement.BORDER_SHARD)) {
+    if (lane.hasMadeUp
+        || !lane.view.outlook().withProofs()
+        || caller.isConfined()
+        || lane.unavailable.contains(Placement.BORDER_SHARD)) {
       return;
     }
     Optional<List<Verdict>> missed = MissedProofs.of(cursor, lane.view);
@@ -200,7 +203,10 @@ final class FeedStream {
     int count = 0;
     for (Verdict record : part.records()) {
       count++;
-      List<Verdict> pieces = lane.view.isAnotherSide() ? proofs.passAside(names, record) : lane.view.concerns(record) ? proofs.pass(names, record) : List.of();
+      List<Verdict> pieces =
+          lane.view.isAnotherSide()
+              ? proofs.passAside(names, record)
+              : lane.view.concerns(record) ? proofs.pass(names, record) : List.of();
       if (!pieces.isEmpty()) {
         // A reader that resumes among the pieces of one record gets them all again.
         cursors.addAll(Collections.nCopies(pieces.size() - 1, cursor));
@@ -211,11 +217,12 @@ final class FeedStream {
       }
     }
     cursor = cursor.withProofs(proofs.forCursor());
- writeText(shown, cursors, names);
- }
+    writeText(shown, cursors, names);
+  }
 
- private void writeText(List<Verdict> shown, List<Cursor> cursors, VerdictJson names) throws IOException {
- if (format == Format.BRIEF) {
+  private void writeText(List<Verdict> shown, List<Cursor> cursors, VerdictJson names)
+      throws IOException {
+    if (format == Format.BRIEF) {
       reply.lines(BriefRecords.lines(shown, soFar -> cursors.get(soFar - 1).text(), names));
       return;
     }
@@ -240,7 +247,8 @@ final class FeedStream {
 
   private static BitSet hiddenIn(Lane lane, Feed.Part part) {
     BitSet hidden = new BitSet();
-    List<Verdict> records = lane.view.seesAll() || lane.view.isAnotherSide() ? List.of() : part.block().records();
+    List<Verdict> records =
+        lane.view.seesAll() || lane.view.isAnotherSide() ? List.of() : part.block().records();
     for (int i = 0; i < records.size(); i++) {
       hidden.set(i, !lane.view.concerns(records.get(i)));
     }

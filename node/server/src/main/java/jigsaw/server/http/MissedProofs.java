@@ -1,14 +1,15 @@
 package jigsaw.server.http;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.wire.RegionCursors;
 import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.Selector;
-import java.util.Optional;
-import jigsaw.wire.Cursor;
-import java.util.List;
 import jigsaw.mission.query.VerdictScan;
-import java.util.ArrayList;
+import jigsaw.wire.Cursor;
+import jigsaw.wire.RegionCursors;
+
 /** Looks up the proofs of a region that a cursor has passed while it was on another side. */
 final class MissedProofs {
   private MissedProofs() {}
@@ -20,11 +21,17 @@ final class MissedProofs {
       if (!passed.passedIn().equals(view.region())) {
         continue;
       }
-      VerdictScan scan = view.queries().verdicts(new Selection(Selection.EVERY_RULE, passed.place(), passed.fromMs(), passed.toMs()));
+      VerdictScan scan =
+          view.queries()
+              .verdicts(
+                  new Selection(
+                      Selection.EVERY_RULE, passed.place(), passed.fromMs(), passed.toMs()));
       VerdictScan.Page page;
       do {
         page = Reply.awaitSilently(scan.next());
-        if (page.unavailable().stream().anyMatch(windows -> Selector.isForeign(view.mission(), windows.rule(), windows.place()))) {
+        if (page.unavailable().stream()
+            .anyMatch(
+                windows -> Selector.isForeign(view.mission(), windows.rule(), windows.place()))) {
           return Optional.empty();
         }
         page.verdicts().stream()

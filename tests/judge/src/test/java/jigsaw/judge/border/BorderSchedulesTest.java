@@ -182,12 +182,16 @@ class BorderSchedulesTest {
     assertThat(scene.owners(CELL, "west", 5)).isEqualTo(CLEAR);
   }
 
-  /** With no cell, none of its fixes is a piece. It is a guest of nobody, and 2 km from west's zone. */
+  /**
+   * With no cell, none of its fixes is a piece. It is a guest of nobody, and 2 km from west's zone.
+   */
   @ParameterizedTest
   @CsvSource({"true, unknown incomplete", "false, unknown lost"})
   void aStrayThatGoesDarkCanReachAnyPlace(boolean jammed, String expected) {
     Mission mission = BorderScene.mission();
-    scene = new BorderScene(mission.withRules(mission.rules().subList(0, CELL)), UnaryOperator.identity());
+    scene =
+        new BorderScene(
+            mission.withRules(mission.rules().subList(0, CELL)), UnaryOperator.identity());
     scene.runTo(5);
     scene.robot("f-1").moveTo(-2000);
     scene.runTo(25);

@@ -13,6 +13,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.wire.Placement;
+import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +26,24 @@ public final class AgentGroup {
    *
    * @param clockMs the agents' clock, which is taken on trust, as when a trace is played
    * @param stopsMs they mark no window from then on, however the mission's end changes
+   * @param partner whom to ask if their region's nodes are gone, until a node has named another
    */
   public record Setup(
       Rulebook rulebook,
       Placement placement,
       AgentSettings settings,
       LongSupplier clockMs,
-      long stopsMs) {
+      long stopsMs,
+      ToAgent.@Nullable Partner partner) {
+    public Setup(
+        Rulebook rulebook,
+        Placement placement,
+        AgentSettings settings,
+        LongSupplier clockMs,
+        long stopsMs) {
+      this(rulebook, placement, settings, clockMs, stopsMs, null);
+    }
+
     public Setup(
         Rulebook rulebook, Placement placement, AgentSettings settings, LongSupplier clockMs) {
       this(rulebook, placement, settings, clockMs, Mission.NO_END);
@@ -79,6 +91,9 @@ public final class AgentGroup {
     Loop signer = host.newBackgroundWorker(folder + "-sign");
     ClusterCache clusterCache =
         new ClusterCache(host.disk(folder + "-tidings"), signer, enrolled, setup.placement());
+    if (setup.partner() != null && clusterCache.partner().isEmpty()) {
+      clusterCache.keep(setup.partner());
+    }
     spool =
         new Spool(
             host,

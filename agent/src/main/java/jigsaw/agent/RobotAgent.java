@@ -39,6 +39,7 @@ import jigsaw.net.RawClock;
 import jigsaw.net.SpoolLock;
 import jigsaw.net.TlsDialer;
 import jigsaw.wire.Placement;
+import jigsaw.wire.agent.ToAgent;
 import jigsaw.wire.keys.SigningKey;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,19 @@ public final class RobotAgent implements AutoCloseable {
       ClusterTrust trust,
       String name,
       SigningKey key,
-      @Nullable InetSocketAddress relay) {
+      @Nullable InetSocketAddress relay,
+      ToAgent.@Nullable Partner partner) {
+    /** For an agent that learns only from its first link whom to ask if its region is lost. */
+    public Enrolment(
+        Mission mission,
+        Placement placement,
+        ClusterTrust trust,
+        String name,
+        SigningKey key,
+        @Nullable InetSocketAddress relay) {
+      this(mission, placement, trust, name, key, relay, null);
+    }
+
     /** For an agent that reaches the nodes itself, with no relay. */
     public Enrolment(
         Mission mission, Placement placement, ClusterTrust trust, String name, SigningKey key) {
@@ -94,7 +107,8 @@ public final class RobotAgent implements AutoCloseable {
           trust,
           name,
           key,
-          relay);
+          relay,
+          partner);
     }
   }
 
@@ -183,7 +197,9 @@ public final class RobotAgent implements AutoCloseable {
                   rulebook,
                   enrolment.placement(),
                   settings,
-                  () -> Math.min(robotClock.nowMs(), stopsMs)),
+                  () -> Math.min(robotClock.nowMs(), stopsMs),
+                  Mission.NO_END,
+                  enrolment.partner()),
               List.of(new Member(index, enrolment.key(), dialer)),
               listener,
               robotClock);

@@ -114,7 +114,25 @@ public final class ClusterClient {
 
   /** A client that has asked the cluster for its present mission and placement. */
   public static ClusterClient connect(ClusterFolder folder) {
-    return ofRegion(folder, ClusterClient::refreshed);
+    ClusterClient client = ofRegion(folder, ClusterClient::refreshed);
+    if (folder.region().isEmpty()) {
+      return client.knowingAllRegions(folder, "");
+    } else if (NewRegions.areIn(client.mission(), folder)) {
+      NewRegions.tryToKeep(folder);
+    }
+    return client;
+  }
+
+  /** A folder from before the cluster had regions still gives the whole mission. */
+  private ClusterClient knowingAllRegions(ClusterFolder folder, String region) {
+    if (!NewRegions.areIn(mission(), folder)) {
+      return this;
+    }
+    NewRegions.tryToKeep(folder);
+    return regions != null
+        ? this
+        : new ClusterClient(folder, region, new RegionalReading(folder), folder.latestNodes())
+            .refreshed();
   }
 
   /**
@@ -137,7 +155,7 @@ public final class ClusterClient {
 
   /** The same, for a reader of one region of the roster; or of all, if that is empty. */
   public static ClusterClient connect(ClusterFolder folder, String region) {
-    return new ClusterClient(folder, region).refreshed();
+    return new ClusterClient(folder, region).refreshed().knowingAllRegions(folder, region);
   }
 
   /** The same, once it knows of a revision. Nodes may hear of that a moment late. */

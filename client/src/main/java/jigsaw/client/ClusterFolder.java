@@ -10,10 +10,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -25,6 +27,8 @@ import jigsaw.core.spec.Unicode;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
+import jigsaw.mission.atlas.Atlas;
+import jigsaw.mission.atlas.Descent;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Founding;
 import jigsaw.net.Authority;
@@ -32,6 +36,7 @@ import jigsaw.net.FileDisk;
 import jigsaw.net.Pem;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
+import jigsaw.wire.agent.ToAgent;
 import jigsaw.wire.keys.KeyRing;
 import jigsaw.wire.keys.RevokedKeys;
 import jigsaw.wire.keys.SigningKey;
@@ -50,6 +55,7 @@ public final class ClusterFolder extends SettingsFolder {
   private static final String BROWSER_AUTHORITY = "browser-ca.pem";
   private static final String AGENT_KEYS = "secrets/agents.keys";
   private static final String STAMP = "latest-stamp.txt";
+  static final String PARTNER = "partner.bin";
   private static final String KEY_LOGS = "key-logs.txt";
   private static final String KEY_RING = "key-ring.bin";
   private static final String LATEST_MISSION = "latest-mission.bin";
@@ -64,6 +70,7 @@ public final class ClusterFolder extends SettingsFolder {
           LATEST_PLACEMENT,
           LATEST_MISSION,
           KEY_RING,
+          PARTNER,
           STAMP,
           REVOKED_KEYS,
           GIVEN_REVOCATIONS);
@@ -118,7 +125,7 @@ public final class ClusterFolder extends SettingsFolder {
 
   /** Whether this is the whole of a regional cluster. */
   public boolean spansRegions() {
-    return region.isEmpty() && has(ATLAS);
+    return region.isEmpty() && (has(ATLAS) || has(LATEST_ATLAS));
   }
 
   /** The same folder, for all regions. */
@@ -152,13 +159,81 @@ public final class ClusterFolder extends SettingsFolder {
         : latestPlacement().nodes();
   }
 
-  /** The whole of a regional cluster takes any region's placement. */
+  /**
+   * The whole of a regional cluster takes any region's placement. Only {@link #split} takes one
+   * from beyond a split.
+   */
   @Override
   public void remember(Placement later) {
     if (spansRegions()) {
-      HomeFinder.ofNode(this, later.nodes().getFirst().name()).remember(later);
-    } else {
+      HomeFinder.ofNode(
+              this,
+              later.nodes().stream()
+                  .filter(node -> !node.hasDeparted())
+                  .findFirst()
+                  .orElseThrow()
+                  .name())
+          .remember(later);
+    } else if (!isBeyondASplit(later, latestPlacement())) {
       super.remember(later);
+    }
+  }
+
+  private static boolean isBeyondASplit(Placement later, Placement held) {
+    return later.nodes().stream()
+            .anyMatch(node -> node.hasDeparted() && !held.nodes().contains(node))
+        || IntStream.range(0, Math.min(later.squadReplicas().size(), held.squadReplicas().size()))
+            .anyMatch(
+                squad ->
+                    later.squadReplicas().get(squad).isEmpty()
+                        && !held.squadReplicas().get(squad).isEmpty());
+  }
+
+  /**
+   * Gives each region that is new in the atlas its files. The atlas comes last, so it can be done
+   * again.
+   */
+  void split(Atlas told, Map<String, ClusterClient> sides) {
+    inTurn(
+        () -> {
+          for (Atlas.Region entry : told.regions()) {
+            Descent descent = entry.descent();
+            if (descent != null && !regions().contains(entry.name())) {
+              ClusterFolder from = new ClusterFolder(path(), descent.taken().from(), token);
+              ClusterFolder part = new ClusterFolder(path(), entry.name(), token);
+              OF_EACH_REGION.stream()
+                  .filter(from::has)
+                  .forEach(file -> part.write(file, from.<byte[]>read(file, bytes -> bytes)));
+            }
+          }
+          sides.forEach((name, side) -> new ClusterFolder(path(), name, token).keepSide(side));
+          keepPartners(latestAtlas().knowing(told));
+          write(LATEST_ATLAS, latestAtlas().knowing(told).encode());
+          write(PrometheusTargets.FILE, PrometheusTargets.of(whole().latestPlacement()));
+        });
+  }
+
+  /** Whom this region's robots ask if its nodes are gone. */
+  public Optional<ToAgent.Partner> partner() {
+    return has(PARTNER) && read(PARTNER, ToAgent::decode) instanceof ToAgent.Partner kept
+        ? Optional.of(kept)
+        : Optional.empty();
+  }
+
+  /** A robot gets only its own region's files, and so no atlas. */
+  private void keepPartners(Atlas atlas) {
+    for (String name : atlas.names()) {
+      atlas
+          .partnerOf(name)
+          .ifPresent(
+              partner -> new ClusterFolder(path(), name, token).write(PARTNER, partner.encode()));
+    }
+  }
+
+  private void keepSide(ClusterClient side) {
+    super.keep(side.placement());
+    if (!WithheldMission.is(side.mission())) {
+      keepMission(side);
     }
   }
 
@@ -184,7 +259,7 @@ public final class ClusterFolder extends SettingsFolder {
   void fill(Mission mission, Placement placement) {
     write(LATEST_MISSION, MissionCodec.encode(mission));
     if (exists(path())) {
-      remember(placement);
+      super.remember(placement);
       return;
     }
     ByteWriter encoded = new ByteWriter();
@@ -215,6 +290,7 @@ public final class ClusterFolder extends SettingsFolder {
     for (Configuration region : founding.regions()) {
       new ClusterFolder(path, region.region(), "").writeFirst(region);
     }
+    cluster.keepPartners(founding.atlas());
     Placement all = WholePlacement.of(founding.whole(), founding.regions(), founding.atlas());
     cluster.found(new Configuration(founding.whole(), all), founding.regions());
     return cluster;
@@ -405,6 +481,10 @@ public final class ClusterFolder extends SettingsFolder {
    */
   public void catchUp(long revision) {
     ClusterClient client = ClusterClient.connect(this, revision);
+    if (NewRegions.areIn(client.mission(), this)) {
+      NewRegions.tryToKeep(this);
+      return;
+    }
     remember(client.placement());
     remember(client.stamp());
     if (WithheldMission.is(client.mission())) {
@@ -587,11 +667,11 @@ public final class ClusterFolder extends SettingsFolder {
   }
 
   /** False if the node's folder was removed, or moved to its own machine. */
-  boolean holdsNode(int node) {
+  public boolean holdsNode(int node) {
     return Files.isDirectory(pathOf(latestPlacement().nodes().get(node)));
   }
 
-  private Path pathOf(Placement.Node node) {
+  Path pathOf(Placement.Node node) {
     return path().resolve("nodes").resolve(node.name());
   }
 

@@ -39,6 +39,9 @@ public final class Joining {
             .put("has_spool", Files.isDirectory(spool));
     ObjectNode answer = ask(token, agent, request);
     folder.write(SettingsFolder.AUTHORITY, token.trust().pem());
+    if (answer.hasNonNull("partner")) {
+      folder.write(ClusterFolder.PARTNER, answer.path("partner").binaryValue());
+    }
     folder.fill(
         MissionCodec.decode(answer.path("mission").binaryValue()),
         Placement.read(new ByteReader(answer.path("placement").binaryValue())));

@@ -105,6 +105,24 @@ public final class Layout {
     return placement;
   }
 
+  /**
+   * The first of one node's ports on this machine: that one, or with {@code orLater} the next that
+   * is free.
+   */
+  static int freePortsFrom(int port, boolean orLater) {
+    int first = port;
+    while (orLater
+        && first < MAX_PORT - 2 * PORTS_PER_NODE
+        && firstTaken(first, PORTS_PER_NODE).isPresent()) {
+      first += PORTS_PER_NODE;
+    }
+    if (first < 1 || first > MAX_PORT - PORTS_PER_NODE + 1) {
+      throw new InputException("--base-port", 0, "ports must lie between 1 and " + MAX_PORT);
+    }
+    requireFree(first, PORTS_PER_NODE);
+    return first;
+  }
+
   private static void requireFree(int basePort, int portCount) {
     firstTaken(basePort, portCount)
         .ifPresent(

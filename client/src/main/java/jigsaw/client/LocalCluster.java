@@ -91,7 +91,7 @@ public final class LocalCluster {
     return Stream.concat(foreign.stream(), runningFromOtherFolders().stream()).toList();
   }
 
-  private static boolean isThisMachine(String host) {
+  static boolean isThisMachine(String host) {
     try {
       InetAddress address = InetAddress.getByName(host);
       return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
@@ -159,6 +159,17 @@ public final class LocalCluster {
   /** Stops every node whose folder is here, and returns when they are gone. */
   public void down() {
     indexes().filter(folder::holdsNode).parallel().forEach(node -> node(node).stop(false));
+  }
+
+  /**
+   * Starts the node if it is down, but only if it belongs on this machine. Returns whether it does.
+   */
+  public static boolean launchIfLocal(NodeFolder node) {
+    boolean isLocal = isThisMachine(node.latestPlacement().nodes().get(node.index()).host());
+    if (isLocal) {
+      new LocalNode(node).start();
+    }
+    return isLocal;
   }
 
   /** Kills the node as a crash would, and returns when it is gone. */

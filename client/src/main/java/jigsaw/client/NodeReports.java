@@ -45,6 +45,7 @@ public final class NodeReports {
     this.request = request;
     this.asked =
         IntStream.range(0, placed.size())
+            .filter(n -> !placed.get(n).hasDeparted())
             .mapToObj(n -> CompletableFuture.supplyAsync(() -> node(n), Thread::startVirtualThread))
             .toList();
   }

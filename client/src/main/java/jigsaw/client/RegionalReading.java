@@ -113,6 +113,7 @@ final class RegionalReading {
             requests.nodes().stream(),
             Atlas.decode(regions.path("atlas").binaryValue()).regions().stream()
                 .flatMap(region -> region.nodes().stream()))
+        .filter(node -> !node.hasDeparted())
         .forEach(
             node -> nodes.merge(node.name(), node, (held, told) -> held.isRevoked() ? held : told));
     return List.copyOf(nodes.values());

@@ -24,6 +24,7 @@ public final class WholeMission {
    * confirms its part.
    */
   public static Mission confirmed(ClusterFolder folder) {
+    NewRegions.keep(folder);
     return joined(folder.parts(), part -> ClusterClient.connect(part).requireConfirmed().mission());
   }
 
@@ -32,6 +33,7 @@ public final class WholeMission {
    * as the folder last knew it.
    */
   public static Mission bestKnown(ClusterFolder folder) {
+    NewRegions.tryToKeep(folder);
     return joined(
         folder.whole().parts(),
         part -> {

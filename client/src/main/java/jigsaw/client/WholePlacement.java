@@ -26,6 +26,7 @@ final class WholePlacement {
     Map<String, Placement.Node> nodes = new LinkedHashMap<>();
     Stream.concat(first.regions().stream().map(Atlas.Region::nodes), regions.map(Placement::nodes))
         .flatMap(List::stream)
+        .filter(node -> !node.hasDeparted())
         .forEach(node -> nodes.put(node.name(), node));
     return List.copyOf(nodes.values());
   }

@@ -132,6 +132,17 @@ public final class TlsPeers implements Peers {
     }
   }
 
+  /**
+   * Calls no more on those that have gone to another region, which may go on calling for a while.
+   */
+  public void stopCallingDeparted(List<Placement.Node> nodes) {
+    for (int index = 0; index < nodes.size(); index++) {
+      if (nodes.get(index).hasDeparted()) {
+        peers.get(index).route.stop();
+      }
+    }
+  }
+
   /** Whether the node's heartbeats are arriving. */
   public boolean reaches(int node) {
     return node == self || peers.get(node).route.isUp();

@@ -74,6 +74,8 @@ public record Placement(
     /** A name that is reserved never to resolve. */
     private static final String NOWHERE = "revoked.invalid";
 
+    private static final String DEPARTED = "~";
+
     /** The same node once its certificates count no more. It keeps its name, but has no address. */
     public Node revoked() {
       return new Node(name, site, NOWHERE, 0, 0, 0);
@@ -81,6 +83,18 @@ public record Placement(
 
     public boolean isRevoked() {
       return host.equals(NOWHERE);
+    }
+
+    /**
+     * What keeps its index once it is another region's. It counts as revoked, under a name that no
+     * certificate has.
+     */
+    public Node departed() {
+      return hasDeparted() ? this : new Node(DEPARTED + name, site, NOWHERE, 0, 0, 0);
+    }
+
+    public boolean hasDeparted() {
+      return isRevoked() && name.startsWith(DEPARTED);
     }
 
     /**

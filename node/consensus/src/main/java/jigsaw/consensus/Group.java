@@ -75,6 +75,11 @@ public interface Group {
         folders.apply(GatedGroup.labelOf(name)), members.stream().sorted().toList());
   }
 
+  /** Where a member keeps its log, within its node's data. */
+  static String folderOf(String name) {
+    return GatedGroup.labelOf(name);
+  }
+
   /** The member's thread. Entries are synced on another. */
   Loop loop();
 

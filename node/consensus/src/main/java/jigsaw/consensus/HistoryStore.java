@@ -146,6 +146,10 @@ final class HistoryStore {
         RecordFrames.append(new ByteWriter(), out -> out.u8(format).varint(old.index()));
     for (ByteReader record : records.subList(1, records.size())) {
       Kind kind = record.choice(Kind.values());
+      if (kind == Kind.SHUT_OUT) {
+        // It may name one of the new members. Their placement says whom they shut out.
+        continue;
+      }
       RecordFrames.append(
           file,
           out -> {

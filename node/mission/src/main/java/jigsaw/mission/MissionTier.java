@@ -3,6 +3,7 @@ package jigsaw.mission;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -13,6 +14,7 @@ import jigsaw.consensus.GroupSettings;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -29,6 +31,7 @@ import jigsaw.mission.shard.NarrowLinks;
 import jigsaw.mission.shard.Recollection;
 import jigsaw.mission.shard.ShardConfig;
 import jigsaw.mission.shard.ShardMember;
+import jigsaw.mission.shard.TrialStart;
 import jigsaw.wire.Placement;
 
 /**
@@ -95,9 +98,7 @@ public final class MissionTier {
     this.placement = placement;
     loop = host.newLoop("queries");
     new ClusterClock(host.clock(), loop, peers, () -> this.placement).start();
-    post =
-        new PostOffice(
-            links, peers, links.own().isEmpty() ? loop : host.newLoop("border"), this::mayLead);
+    post = new PostOffice(links, peers, host.newLoop("border"), this::mayLead);
     Loop worker = host.newBackgroundWorker("roll-ups");
     queries =
         new QueryService(
@@ -173,7 +174,8 @@ public final class MissionTier {
     }
     placement = next;
     answering.forEach(
-        (shard, group) -> NodeChanges.place(group, next, next.shardMembers().get(shard)));
+        (shard, group) ->
+            NodeChanges.place(group, next, next.shardMembers().get(shard), start.outsiders()));
     members
         .keySet()
         .forEach(
@@ -216,6 +218,22 @@ public final class MissionTier {
     return member == null ? CompletableFuture.completedFuture(false) : member.recollect(handed);
   }
 
+  /** It blocks. */
+  public void run(TrialStart trial, Disk scratch) {
+    trial.run(first, known, scratch);
+  }
+
+  /**
+   * The feed's position, if this node's member of the first shard has applied the halt at that
+   * revision.
+   */
+  public CompletableFuture<OptionalLong> positionAtHalt(long revision) {
+    ShardMember member = members.get(0);
+    return member == null
+        ? CompletableFuture.completedFuture(OptionalLong.empty())
+        : member.positionAt(revision);
+  }
+
   /** Asks a shard to decide nothing from that time on, until the revision is superseded. */
   CompletableFuture<Fencing> fence(int shard, long revision, long fromMs) {
     return queries.fence(shard, revision, fromMs);
@@ -235,7 +253,7 @@ public final class MissionTier {
   }
 
   private synchronized void open(int shard) {
-    if (!members.containsKey(shard)) {
+    if (!members.containsKey(shard) && !start.outsiders().contains(peers.self())) {
       members.put(
           shard,
           new ShardMember(

@@ -38,7 +38,7 @@ final class FolderKeeper {
     this.node = node;
     this.loop = loop;
     node.control().whenConfirmed(loop, this::remind);
-    node.neighbours().ifPresent(_ -> new SharedTokens(node, loop).start());
+    node.onceRegional(_ -> new SharedTokens(node, loop).start());
   }
 
   /** Whether the node's configuration would let in a revoked key. Any thread may ask. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
@@ -26,12 +27,16 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.ControlSettings;
+import jigsaw.mission.control.Growth;
 import jigsaw.mission.control.HistoryStamps;
 import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.Succession;
 import jigsaw.mission.neighbour.Neighbours;
 import jigsaw.mission.shard.ShardConfig;
+import jigsaw.server.growth.GrowthDriver;
+import jigsaw.server.growth.InheritedGroups;
+import jigsaw.server.growth.OwnSide;
 import jigsaw.server.takeover.RegionGuard;
 import jigsaw.server.takeover.StandInHost;
 import jigsaw.squad.SquadTier;
@@ -39,7 +44,6 @@ import jigsaw.squad.query.CopyCheck;
 import jigsaw.store.StoreSettings;
 import jigsaw.store.image.TrackedHost;
 import jigsaw.wire.Placement;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's roles, put together: control group, squad tier and mission tier. It touches the world
@@ -57,11 +61,12 @@ public final class Node {
   private final int self;
   private final Host host;
   private final long clusterId;
-  private final @Nullable RegionGuard guard;
-  private final Administration administration;
+  private final RegionalRoles regional;
+  private final GrowthDriver growth;
+  private final InheritedGroups inherited;
   private final RegionLinks regionLinks;
   private final RegionCalls regionCalls;
-  private final @Nullable Neighbours neighbours;
+
   private Rulebook rulebook;
 
   /**
@@ -112,8 +117,8 @@ public final class Node {
       StoreSettings storeSettings,
       Function<Configuration, String> secrets) {
     Host disks = Forwarding.withDisks(machine, SalvagingDisk::new);
-    Host host =
-        first.atlas().isRegional() ? new TrackedHost(disks, Set.of(Control.WITNESS_FOLDER)) : disks;
+    TrackedHost mirrored = new TrackedHost(disks, Set.of(Control.WITNESS_FOLDER));
+    GrowthDriver.Data host = GrowthDriver.Data.of(mirrored);
     this.host = host;
     this.clusterId = clusterId;
     host.clock().holdTo(WallClock.Bounds.UNHEARD);
@@ -133,16 +138,24 @@ public final class Node {
 
     control = new Control(host, peers, first, settings, ranBefore, emptied);
     Configuration known = control.current();
-    regionLinks = new RegionLinks(far, first.region(), self, () -> control.current().atlas());
+    regionLinks =
+        new RegionLinks(
+            far, () -> control.current().region(), self, () -> control.current().atlas());
     Rulebook original = new Rulebook(first.mission());
     rulebook = known.mission().changeNumber() == 0 ? original : new Rulebook(known.mission());
+    Peers ownSide = new OwnSide(peers, control);
     squads =
         new SquadTier(
-            host, peers, control::askPlacementVersion, rulebook, known.placement(), storeSettings);
+            host,
+            ownSide,
+            control::askPlacementVersion,
+            rulebook,
+            known.placement(),
+            storeSettings);
     missionTier =
         new MissionTier(
             host,
-            peers,
+            ownSide,
             original,
             first.placement(),
             known.placement(),
@@ -151,12 +164,10 @@ public final class Node {
             control,
             regionLinks);
     Loop follower = host.newWorker("placement");
-    // A cluster with no regions spends no thread on them.
+
     regionCalls =
         new RegionCalls(
-            regionLinks,
-            known.atlas().isRegional() ? host.newLoop("regions") : follower,
-            new SplittableRandom(peers.incarnation()));
+            regionLinks, host.newLoop("regions"), new SplittableRandom(peers.incarnation()));
     moves = new MoveDriver(follower, peers, control, squads);
     revocations =
         new RevocationSurvey(
@@ -166,37 +177,35 @@ public final class Node {
     followMission(known);
     retention = new Retention(host, peers.self(), control, missionTier, squads, regionCalls);
     Administration fenced = new FencedAdministration(control, missionTier, stamps, follower);
-    neighbours =
-        known.atlas().isRegional()
-            ? new Neighbours(
-                control, fenced, regionCalls, host.newWorker("neighbours"), host.newRandom())
-            : null;
-    administration = neighbours == null ? fenced : neighbours;
 
-    guard =
-        host instanceof TrackedHost tracked
-            ? new RegionGuard(
-                new RegionGuard.Parts(
-                    disks,
-                    tracked,
-                    peers,
-                    far,
-                    regionCalls,
-                    control,
-                    missionTier,
-                    squads,
-                    first,
-                    () -> checkCopies().thenApply(copies -> copies.lacks().isEmpty())))
-            : null;
-    guard().ifPresent(squads::mirrorBy);
-    neighbours().ifPresent(all -> missionTier.post().onWant(all::want));
+    regional =
+        new RegionalRoles(
+            host,
+            fenced,
+            new RegionGuard.Parts(
+                disks,
+                mirrored,
+                peers,
+                far,
+                regionCalls,
+                control,
+                missionTier,
+                squads,
+                first,
+                () -> checkCopies().thenApply(copies -> copies.lacks().isEmpty())));
+    squads.mirrorBy(regional);
+    Loop images = host.newWorker("growth");
+    inherited = new InheritedGroups(host, peers, control, missionTier, images);
+    growth = new GrowthDriver(host, peers, control, missionTier, regionCalls, images);
     control.subscribe(follower, this::follow);
+
     control.whenConfirmed(follower, squads::confirm);
     control.probeDiskWith(squads::probeDisk);
     control.hearAgentsOnce(squads::ready, stamps::agentsHeard);
     control.start(
         () -> missionTier.groups().stream().allMatch(Group::serving), missionTier::isRenumbered);
-    guard().ifPresent(RegionGuard::start);
+    regional.follow();
+    growth.start();
   }
 
   public Control control() {
@@ -205,12 +214,12 @@ public final class Node {
 
   /** Takes operators' orders. Unlike {@link #control}, it may be given changes of the mission. */
   public Administration administration() {
-    return administration;
+    return regional;
   }
 
   /** Empty if the cluster has no regions. */
   public Optional<Neighbours> neighbours() {
-    return Optional.ofNullable(neighbours);
+    return regional.neighbours();
   }
 
   public RegionLinks regionLinks() {
@@ -223,24 +232,31 @@ public final class Node {
 
   /** Its part in mirrors and take-overs, if the cluster has regions. */
   public Optional<RegionGuard> guard() {
-    return Optional.ofNullable(guard);
+    return Optional.ofNullable(regional.guard().getNow(null));
+  }
+
+  /** Runs the task once the cluster has regions: at once, or when the first is split off. */
+  public void onceRegional(Consumer<RegionGuard> task) {
+    var _ = regional.guard().thenAccept(task);
   }
 
   /** Lets this node take part in taking over another region. */
   public void runStandInsOn(StandInHost process) {
-    guard()
-        .ifPresent(
-            regions ->
-                regions.runStandInsOn(
-                    process,
-                    (name, folders) ->
-                        new DataIdentity(clusterId, name)
-                            .mark(folders.apply(DataIdentity.FOLDER))));
+    onceRegional(
+        regions ->
+            regions.runStandInsOn(
+                process,
+                (name, folders) ->
+                    new DataIdentity(clusterId, name).mark(folders.apply(DataIdentity.FOLDER))));
   }
 
   /** A folder of this node's data, which its mirror then has too. */
   public Disk disk(String folder) {
     return host.disk(folder);
+  }
+
+  InheritedGroups inherited() {
+    return inherited;
   }
 
   public Retention retention() {
@@ -315,8 +331,10 @@ public final class Node {
   }
 
   private void follow(Configuration latest) {
+    regional.follow();
     followMission(latest);
     moves.follow(latest);
+    growth.follow(latest);
   }
 
   private void followMission(Configuration latest) {
@@ -332,7 +350,8 @@ public final class Node {
             latest.placement(),
             Restores.doubtSinceMs(latest).isPresent(),
             Plans.heldFromMs(latest),
-            Succession.shownUntilMsByRegion(latest)));
+            Succession.shownUntilMsByRegion(latest),
+            Growth.isHalted(latest)));
     squads.apply(latest.keys());
     squads.apply(rulebook, latest.placement());
   }

@@ -47,6 +47,12 @@ public final class NodeProcess {
    */
   private static final long FAREWELL_MICROS = 500_000;
 
+  /**
+   * The other side of a split calls until it hears that this one runs. A refusal would only make it
+   * call again.
+   */
+  private static final long PARTING_MICROS = 30_000_000;
+
   private final NodeFolder folder;
   private final Placement.Node self;
   private final IdentityWatch identity;
@@ -123,6 +129,7 @@ public final class NodeProcess {
 
   private void serve(Consumer<LongSupplier> onServing) throws BindException, InterruptedException {
     Loop watcher = host.newWorker("node");
+    node.inherited().holdSplitUnless(() -> false);
     node.control().subscribe(watcher, latest -> followNodes(watcher, latest.placement().nodes()));
     FolderKeeper keeper = new FolderKeeper(folder, node, watcher);
     node.control().subscribe(watcher, keeper::follow);
@@ -144,7 +151,8 @@ public final class NodeProcess {
     try (HttpApi api = openHttpApi();
         StandInThreads standIns = new StandInThreads(folder, host.clock()::machineMs)) {
       node.runStandInsOn(standIns);
-      node.guard().ifPresent(guard -> closeWhenSuperseded(guard, watcher, api));
+      node.inherited().holdSplitUnless(api::couldPage);
+      node.onceRegional(guard -> closeWhenSuperseded(guard, watcher, api));
       watcher.execute(() -> identity.watch(watcher, api::renew));
       Runnable served = () -> onServing.accept(() -> node.squads().eventsStored().join());
       watcher.execute(() -> logProgress(watcher, List.of(""), served));
@@ -161,7 +169,11 @@ public final class NodeProcess {
 
   private void followNodes(Loop watcher, List<Placement.Node> nodes) {
     peers.include(nodes);
-    watcher.schedule(FAREWELL_MICROS, () -> peers.shutOutRevoked(nodes));
+    peers.stopCallingDeparted(nodes);
+    List<Placement.Node> butDeparted =
+        nodes.stream().map(one -> one.hasDeparted() ? self : one).toList();
+    watcher.schedule(FAREWELL_MICROS, () -> peers.shutOutRevoked(butDeparted));
+    watcher.schedule(PARTING_MICROS, () -> peers.shutOutRevoked(nodes));
   }
 
   private void endIfRevoked(Loop watcher) {
@@ -193,7 +205,7 @@ public final class NodeProcess {
             node::checkCopies,
             node.revocations()::ask,
             node.administration(),
-            node.guard(),
+            node::guard,
             node::disk,
             host.clock()),
         new AwayRegions(FarCalls.over(node.regionCalls(), host.newWorker("far-readers"))),

@@ -12,7 +12,9 @@ import jigsaw.files.text.InputException;
 import jigsaw.host.Disk;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
+import jigsaw.mission.control.Lineage;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.RegionSplit;
 import jigsaw.mission.control.Substitutes;
 import jigsaw.wire.Placement;
 
@@ -32,6 +34,7 @@ public record RestoredData(Function<String, Disk> folders, long clusterId, Confi
    * @throws InputException if the node could not use that backup. Discard the copy then
    */
   public List<String> fitTo(Placement latest, String nodeName) {
+    requireNoSplitSince(latest, nodeName);
     Optional<Substitutes> plan = Substitutes.plan(folders, first, latest);
     if (plan.isEmpty()) {
       requireOwn(nodeName, latest);
@@ -55,6 +58,21 @@ public record RestoredData(Function<String, Disk> folders, long clusterId, Confi
     }
     requireOwn(nodeName, latest);
     return describe(old, next, revoked);
+  }
+
+  /** Its places would have two owners. */
+  private void requireNoSplitSince(Placement latest, String nodeName) {
+    List<Placement.Node> departed =
+        latest.nodes().stream().filter(Placement.Node::hasDeparted).toList();
+    if (!departed.isEmpty()
+        && !RegionSplit.published(Lineage.in(folders, first).latest())
+            .nodes()
+            .containsAll(departed)) {
+      throw new InputException(
+          nodeName,
+          0,
+          "cannot take a backup from before 'cluster add-region'. Use a later one. Or stop every region, and deploy all nodes from the copy of the cluster's folder that was kept with this one");
+    }
   }
 
   private void requireOwn(String nodeName, Placement latest) {

@@ -85,9 +85,8 @@ final class RegionRun {
     return new RegionRun(seed, seed % 4 == 0, true).run();
   }
 
-  /** Two or three regions, with their squads mixed. Half the places name their home. */
-  private Founding found(Mission mission) {
-    int count = Math.min(mission.agents().size(), Setup.oneOf(random, 2, 2, 3));
+  /** The regions r0, r1, ..., with their squads mixed. Half the places name their home. */
+  static Mission inRegions(Mission mission, int count, RandomGenerator random) {
     List<AgentSpec> agents = new ArrayList<>();
     for (AgentSpec agent : mission.agents()) {
       String region = "r" + (agents.size() < count ? agents.size() : random.nextInt(count));
@@ -103,6 +102,12 @@ final class RegionRun {
                                 ? place
                                 : place.inRegion("r" + random.nextInt(count))))
             .toList();
+    return mission.withAgents(agents).withRules(rules);
+  }
+
+  private Founding found(Mission mission) {
+    int count = Math.min(mission.agents().size(), Setup.oneOf(random, 2, 2, 3));
+    Mission mixed = inRegions(mission, count, random);
     SequencedMap<String, List<Placement.Node>> nodes = new LinkedHashMap<>();
     for (int first = 1; nodes.size() < count; ) {
       int size = Setup.oneOf(random, 3, 3, 3, 3, 3, 4, 6);
@@ -113,8 +118,7 @@ final class RegionRun {
               .toList());
       first += size;
     }
-    return Founding.of(
-        mission.withAgents(agents).withRules(rules), nodes, Setup.oneOf(random, 1, 1, 2));
+    return Founding.of(mixed, nodes, Setup.oneOf(random, 1, 1, 2));
   }
 
   private Simulation.Result run() {

@@ -67,9 +67,16 @@ final class SimRobot implements GroupListener {
   private final boolean bulky;
 
   private final boolean asksTime;
+  private final boolean dialsByName;
   private final List<Event> deeds = new ArrayList<>();
 
   SimRobot(Stage stage, int index) {
+    this(stage, index, stage.mission().homes().isSlice());
+  }
+
+  /** {@code dialsByName} is for nodes that run as a {@link SimProcess}. */
+  SimRobot(Stage stage, int index, boolean dialsByName) {
+    this.dialsByName = dialsByName;
     this.stage = stage;
     this.index = index;
     key = stage.setup().keyOf(index);
@@ -263,13 +270,7 @@ final class SimRobot implements GroupListener {
     Setup setup = stage.setup();
     Loop loop = host.newLoop("robot");
     Dialer dialer =
-        stage
-            .logs()
-            .get(index)
-            .tap(
-                stage.mission().homes().isSlice()
-                    ? SimProcess.dialer(host.dialer())
-                    : host.dialer());
+        stage.logs().get(index).tap(dialsByName ? SimProcess.dialer(host.dialer()) : host.dialer());
     RobotClock clock =
         asksTime
             ? new RobotClock(

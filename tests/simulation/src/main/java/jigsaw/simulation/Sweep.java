@@ -19,6 +19,7 @@ public final class Sweep {
   /** The first whose option is given is run. */
   private static final List<Map.Entry<String, LongFunction<Simulation.Result>>> SCENARIOS =
       List.of(
+          Map.entry("--growth", GrowthRun::run),
           Map.entry("--region-orders", RegionRun::runChanging),
           Map.entry("--regions", RegionRun::run),
           Map.entry("--region-losses", RegionRun::runLosing),

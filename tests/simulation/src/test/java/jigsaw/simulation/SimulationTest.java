@@ -49,6 +49,17 @@ class SimulationTest {
   }
 
   @Test
+  void threeNodesBecomeThreeRegionsWithOneFeed() throws InterruptedException {
+    Sweep sweep = new Sweep(GrowthRun::run, Setup.RANGED_FROM_SEED, 8, 3);
+    sweep.run(2);
+
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached())
+        .contains("step region-split")
+        .anyMatch(note -> note.startsWith("fault"));
+  }
+
+  @Test
   void regionsTakeOrdersOnEverySideOfACut() throws InterruptedException {
     Sweep sweep = new Sweep(RegionRun::runChanging, Setup.RANGED_FROM_SEED + 20, 6, 3);
     sweep.run(2);

@@ -381,6 +381,18 @@ class TakeOverTest {
   }
 
   @Test
+  void anAgentThatHasNeverLinkedFollowsToo() {
+    ThreeRegions late = new ThreeRegions(2, Borderland.agent(ThreeRegions.JAMMED, "west", 20, 300));
+    late.burn(WEST);
+    late.takeOver("west", late.node("n4"));
+    assertThat(late.robot(ThreeRegions.JAMMED).acknowledged).matches(RangeSet::isEmpty);
+
+    late.machine(ThreeRegions.JAMMED).radio().up();
+
+    late.await("the agent", 30_000, () -> late.robot(ThreeRegions.JAMMED).acknowledged.contains(1));
+  }
+
+  @Test
   void agentsFollowAlsoFromNodesThatTakeCallsAndHang() {
     Stream.of(WEST).forEach(node -> regions.machine(node).pause());
     long orderMs = regions.takeOver("west", regions.node("n4")).atMs();

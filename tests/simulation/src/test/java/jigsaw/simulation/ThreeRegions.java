@@ -59,6 +59,10 @@ import jigsaw.wire.keys.SigningKey;
  */
 final class ThreeRegions {
   static final int MACHINES = 12;
+
+  /** A robot of this name is jammed from the start. */
+  static final String JAMMED = "jammed";
+
   static final Administration.Change NOTE = (current, _) -> new Outcome(current, List.of());
 
   final World world;
@@ -94,6 +98,7 @@ final class ThreeRegions {
         (region, own) ->
             own.forEach(node -> boot(node.name(), region, founding.region(region).placement())));
     agents.forEach(agent -> robots.put(agent.name(), new Robot(agent)));
+    Optional.ofNullable(robots.get(JAMMED)).ifPresent(robot -> robot.machine.radio().jam());
     Borderland.REGIONS.forEach(this::awaitMirrored);
   }
 
@@ -139,7 +144,7 @@ final class ThreeRegions {
     return IntStream.rangeClosed(1, 9)
         .boxed()
         .flatMap(number -> running("n" + number).stream())
-        .map(node -> node.control().current().atlas().region(region).orElseThrow())
+        .flatMap(node -> node.control().current().atlas().region(region).stream())
         .reduce((one, other) -> other.isAfter(one) ? other : one)
         .orElseThrow();
   }
@@ -256,7 +261,7 @@ final class ThreeRegions {
     private final Agent agent;
 
     Robot(AgentSpec spec) {
-      Configuration home = founding.region(spec.region());
+      Configuration home = founding.region(founding.whole().homes().homeOfSquad(spec.squad()));
       Rulebook rules = new Rulebook(home.mission());
       index = rules.roster().agentNamed(spec.name());
       fix = Objects.requireNonNull(spec.start());
@@ -267,7 +272,13 @@ final class ThreeRegions {
               machine.host(),
               loop,
               "spool",
-              new AgentGroup.Setup(rules, home.placement(), AgentSettings.DEFAULT, loop::wallMs),
+              new AgentGroup.Setup(
+                  rules,
+                  home.placement(),
+                  AgentSettings.DEFAULT,
+                  loop::wallMs,
+                  Mission.NO_END,
+                  home.atlas().partnerOf(home.region()).orElse(null)),
               List.of(member),
               this);
       agent = group.agents().getFirst();

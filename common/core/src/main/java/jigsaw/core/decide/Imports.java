@@ -131,6 +131,13 @@ final class Imports {
   List<Fact> follow(Rulebook next) {
     Mission before = rulebook.mission();
     rulebook = next;
+    if (!before
+        .homes()
+        .ofRegion()
+        .values()
+        .containsAll(next.mission().homes().ofRegion().values())) {
+      keepAll();
+    }
     if (!streams.isEmpty()) {
       rewindFor(Staleness.between(before, next.mission()));
     }
@@ -145,6 +152,18 @@ final class Imports {
     facts.removeIf(
         fact -> fact.throughMs() < next.rules().get(fact.rule()).summary().owedFromMs(changedMs));
     return facts;
+  }
+
+  /** A region has been split off, so squads that were this one's own may now be guests. */
+  private void keepAll() {
+    for (PlaceDecider place : places.all()) {
+      int rule = HotPlaces.ruleOf(place.hotKey());
+      int index = HotPlaces.placeOf(place.hotKey());
+      if (!rulebook.mission().isForeign(rule, index)
+          && rulebook.rules().get(rule).summary().owedFromMs(0) != Mission.NO_END) {
+        place.findings().state().facts(rule, index, 0, Mission.NO_END).forEach(this::keep);
+      }
+    }
   }
 
   private void rewindFor(List<Stale> changes) {

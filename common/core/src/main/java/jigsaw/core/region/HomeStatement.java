@@ -83,7 +83,8 @@ public record HomeStatement(
                 ofRegion,
                 guests.squads,
                 with(slice.homes().copies(), slice.changeNumber() + 1),
-                farSites));
+                farSites,
+                slice.homes().inherited()));
     return new Amendment(next, List.copyOf(changes));
   }
 

@@ -63,7 +63,13 @@ public final class WithheldMission {
     Mission bare =
         withoutTermsOf(slice.withAgents(agents), slice::isGuest)
             .withHomes(
-                new Homes(homes.own(), homes.ofRegion(), ofSquad, homes.copies(), List.of()));
+                new Homes(
+                    homes.own(),
+                    homes.ofRegion(),
+                    ofSquad,
+                    homes.copies(),
+                    List.of(),
+                    homes.inherited()));
     return marked(withOnlyItsSquads(bare), WITHOUT_GUESTS);
   }
 
@@ -129,7 +135,8 @@ public final class WithheldMission {
         .filter(homes.ofSquad()::containsKey)
         .forEach(squad -> ofSquad.put(squad, homes.homeOfSquad(squad)));
     return mission.withHomes(
-        new Homes(homes.own(), homes.ofRegion(), ofSquad, homes.copies(), List.of()));
+        new Homes(
+            homes.own(), homes.ofRegion(), ofSquad, homes.copies(), List.of(), homes.inherited()));
   }
 
   private static AgentSpec bareRow(String name, String squad) {

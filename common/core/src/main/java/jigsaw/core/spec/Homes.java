@@ -18,13 +18,16 @@ import jigsaw.core.bytes.ByteWriter;
  * @param copies the numbers, ascending, of the changes that only copied other regions' rows and
  *     places
  * @param farSites every site of every other region
+ * @param inherited whether the slice was split from a larger one. It then has guests and foreign
+ *     places that it does not share
  */
 public record Homes(
     String own,
     Map<String, String> ofRegion,
     Map<String, String> ofSquad,
     List<Integer> copies,
-    List<FarSite> farSites) {
+    List<FarSite> farSites,
+    boolean inherited) {
   /** Those of a cluster that homes everything on the same nodes. */
   public static final Homes NONE = new Homes("", Map.of(), Map.of());
 
@@ -34,7 +37,7 @@ public record Homes(
   }
 
   public Homes(String own, Map<String, String> ofRegion, Map<String, String> ofSquad) {
-    this(own, ofRegion, ofSquad, List.of(), List.of());
+    this(own, ofRegion, ofSquad, List.of(), List.of(), false);
   }
 
   /** Whether an order of this region made the change of that number. */
@@ -44,6 +47,11 @@ public record Homes(
 
   public boolean isSlice() {
     return !own.isEmpty();
+  }
+
+  /** Whether a reader of that region of the roster gets all that the slice holds. */
+  public boolean isAllOf(String named) {
+    return !inherited && named.equals(own);
   }
 
   public String homeOfSquad(String squad) {
@@ -71,11 +79,11 @@ public record Homes(
     }
     Map<String, String> all = new TreeMap<>(ofRegion);
     roster.forEach(row -> all.putIfAbsent(row.region(), own));
-    return new Homes(own, all, ofSquad, copies, farSites);
+    return new Homes(own, all, ofSquad, copies, farSites, inherited);
   }
 
   public Homes withFarSites(List<FarSite> sites) {
-    return new Homes(own, ofRegion, ofSquad, copies, sites);
+    return new Homes(own, ofRegion, ofSquad, copies, sites, inherited);
   }
 
   void write(ByteWriter out) {
@@ -83,7 +91,9 @@ public record Homes(
     for (Map<String, String> homes : List.of(ofRegion, ofSquad)) {
       out.list(homes.entrySet(), (entry, to) -> to.text(entry.getKey()).text(entry.getValue()));
     }
-    out.list(copies, (number, to) -> to.varint(number)).list(farSites, FarSite::write);
+    out.list(copies, (number, to) -> to.varint(number))
+        .list(farSites, FarSite::write)
+        .bool(inherited);
   }
 
   static Homes read(ByteReader in) {
@@ -92,7 +102,8 @@ public record Homes(
         readNames(in),
         readNames(in),
         in.list(ByteReader::index),
-        in.list(FarSite::read));
+        in.list(FarSite::read),
+        in.bool());
   }
 
   private static Map<String, String> readNames(ByteReader in) {

@@ -26,4 +26,9 @@ public interface Mirroring {
   default Optional<ToAgent.Nodes> successors() {
     return Optional.empty();
   }
+
+  /** For an agent that has not heard that its squad went with that region when it was split off. */
+  default Optional<ToAgent.Moved> wayTo(String region) {
+    return Optional.empty();
+  }
 }

@@ -5,12 +5,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import jigsaw.core.region.Ground;
 import jigsaw.schema.atlas.StoredAddress;
 import jigsaw.schema.atlas.StoredAtlas;
 import jigsaw.schema.atlas.StoredPost;
 import jigsaw.schema.atlas.StoredRegion;
 import jigsaw.wire.Placement;
+import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The regions of a cluster, as one of them knows them. Each region's configuration has a copy, so
@@ -30,6 +33,7 @@ public record Atlas(List<Region> regions, Ground ground) {
    * @param epoch 0 until it is first taken over
    * @param host the region whose processes run it: itself, unless it has been taken over
    * @param shownUntilMs the latest time until which an earlier epoch is known to have run, or 0
+   * @param descent null if the cluster was made with it
    */
   public record Region(
       String name,
@@ -38,7 +42,8 @@ public record Atlas(List<Region> regions, Ground ground) {
       String partner,
       long epoch,
       String host,
-      long shownUntilMs) {
+      long shownUntilMs,
+      @Nullable Descent descent) {
     public Region(
         String name,
         List<Placement.Node> nodes,
@@ -46,21 +51,35 @@ public record Atlas(List<Region> regions, Ground ground) {
         String partner,
         long epoch,
         String host) {
-      this(name, nodes, placementVersion, partner, epoch, host, 0);
+      this(name, nodes, placementVersion, partner, epoch, host, 0, null);
     }
 
     public Region placedBy(Placement placement) {
       return new Region(
-          name, placement.nodes(), placement.version(), partner, epoch, host, shownUntilMs);
+          name,
+          placement.nodes(),
+          placement.version(),
+          partner,
+          epoch,
+          host,
+          shownUntilMs,
+          descent);
     }
 
     public Region atVersion(long version) {
-      return new Region(name, nodes, version, partner, epoch, host, shownUntilMs);
+      return new Region(name, nodes, version, partner, epoch, host, shownUntilMs, descent);
     }
 
     public Region shownUntil(long untilMs) {
       return new Region(
-          name, nodes, placementVersion, partner, epoch, host, Math.max(shownUntilMs, untilMs));
+          name,
+          nodes,
+          placementVersion,
+          partner,
+          epoch,
+          host,
+          Math.max(shownUntilMs, untilMs),
+          descent);
     }
 
     public boolean isAfter(Region other) {
@@ -85,6 +104,35 @@ public record Atlas(List<Region> regions, Ground ground) {
     return regions.stream().filter(region -> region.name.equals(name)).findFirst();
   }
 
+  public List<String> splitOffFrom(String name) {
+    return regions.stream()
+        .filter(region -> region.descent != null && region.descent.taken().from().equals(name))
+        .map(Region::name)
+        .toList();
+  }
+
+  /**
+   * Whom the region's agents ask if its nodes are gone. With no partner, any other region will hear
+   * where.
+   */
+  public Optional<ToAgent.Partner> partnerOf(String name) {
+    return Stream.concat(
+            region(name).flatMap(own -> region(own.partner)).stream(), regions.stream())
+        .filter(other -> !other.name.equals(name))
+        .findFirst()
+        .map(other -> ToAgent.Partner.of(name, other.nodes));
+  }
+
+  /** The splits in which the region was either side. */
+  public Stream<Descent> descentsOf(String name) {
+    return regions.stream()
+        .flatMap(
+            region ->
+                Stream.ofNullable(region.descent)
+                    .filter(
+                        split -> region.name.equals(name) || split.taken().from().equals(name)));
+  }
+
   /** With this in place of the region of its name. */
   public Atlas with(Region changed) {
     return new Atlas(
@@ -92,13 +140,20 @@ public record Atlas(List<Region> regions, Ground ground) {
         ground);
   }
 
-  /** With whatever the other knows of later epochs and nodes. */
+  /**
+   * With whatever the other knows of later epochs and nodes, and of regions that were split off.
+   */
   public Atlas knowing(Atlas other) {
-    return new Atlas(
-        regions.stream()
-            .map(held -> other.region(held.name).filter(told -> told.isAfter(held)).orElse(held))
-            .toList(),
-        ground);
+    List<Region> all = new ArrayList<>(regions);
+    all.replaceAll(held -> other.region(held.name).filter(told -> told.isAfter(held)).orElse(held));
+    Ground divided = ground;
+    for (Region told : other.regions) {
+      if (told.descent != null && region(told.name).isEmpty()) {
+        all.add(told);
+        divided = told.descent.taken().applyTo(divided, told.name);
+      }
+    }
+    return new Atlas(List.copyOf(all), divided);
   }
 
   public byte[] encode() {
@@ -125,6 +180,9 @@ public record Atlas(List<Region> regions, Ground ground) {
       for (Ground.Post post : ground.posts().getOrDefault(region.name, List.of())) {
         one.addPosts(StoredPost.newBuilder().setLatE7(post.latE7()).setLonE7(post.lonE7()));
       }
+      if (region.descent != null) {
+        one.setSecession(region.descent.stored());
+      }
       stored.addRegions(one);
     }
     return stored.build().toByteArray();
@@ -143,7 +201,8 @@ public record Atlas(List<Region> regions, Ground ground) {
               one.getPartner(),
               one.getEpoch(),
               one.getHost(),
-              one.getShownUntilMs()));
+              one.getShownUntilMs(),
+              one.hasSecession() ? Descent.of(one.getSecession()) : null));
       posts.put(
           one.getName(),
           one.getPostsList().stream()

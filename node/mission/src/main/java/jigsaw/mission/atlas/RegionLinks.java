@@ -1,6 +1,9 @@
 package jigsaw.mission.atlas;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
@@ -37,12 +40,20 @@ public final class RegionLinks {
   }
 
   private final FarPeers far;
-  private final String own;
+  private final Supplier<String> own;
   private final int self;
   private final Supplier<Atlas> atlas;
 
+  /** By topic, what listens to it under a name of this region. */
+  private final Map<String, Consumer<String>> listeners = new LinkedHashMap<>();
+
   /** {@code self} is this node's index in the placement of its {@code own} region. */
   public RegionLinks(FarPeers far, String own, int self, Supplier<Atlas> atlas) {
+    this(far, () -> own, self, atlas);
+  }
+
+  /** The same for a node whose region may be split. Call {@link #followName} after that. */
+  public RegionLinks(FarPeers far, Supplier<String> own, int self, Supplier<Atlas> atlas) {
     this.far = far;
     this.own = own;
     this.self = self;
@@ -51,7 +62,7 @@ public final class RegionLinks {
 
   /** This node's region; empty if the cluster has no regions. */
   public String own() {
-    return own;
+    return own.get();
   }
 
   /** This node's index in its region's placement. */
@@ -64,7 +75,7 @@ public final class RegionLinks {
   }
 
   public List<String> others() {
-    return atlas().names().stream().filter(name -> !name.equals(own)).toList();
+    return atlas().names().stream().filter(name -> !name.equals(own())).toList();
   }
 
   /** The indexes of the region's nodes, but for revoked ones. */
@@ -88,12 +99,13 @@ public final class RegionLinks {
       return false;
     }
     Placement.Node to = nodes.get(node);
-    long epoch = atlas().region(own).orElseThrow().epoch();
+    String sender = own();
+    long epoch = atlas().region(sender).orElseThrow().epoch();
     return far.send(
         new FarPeers.Address(to.name(), to.host(), to.peerPort()),
         topicAt(region, topic),
         new ByteWriter(message.length + 64)
-            .text(own)
+            .text(sender)
             .varint(epoch)
             .varint(self)
             .raw(message)
@@ -101,14 +113,24 @@ public final class RegionLinks {
   }
 
   /** Delivers the topic's messages on the loop, in place of any earlier receiver. */
-  public void listen(String topic, Loop loop, Receiver receiver) {
+  public synchronized void listen(String topic, Loop loop, Receiver receiver) {
+    listeners.put(topic, region -> listenAs(region, topic, loop, receiver));
+    listenAs(own(), topic, loop, receiver);
+  }
+
+  /** Hears what is sent to this node's region by its present name. */
+  public synchronized void followName() {
+    listeners.values().forEach(listener -> listener.accept(own()));
+  }
+
+  private void listenAs(String region, String topic, Loop loop, Receiver receiver) {
     far.listen(
-        topicAt(own, topic),
+        topicAt(region, topic),
         loop,
         (name, incarnation, message) -> {
           ByteReader in = new ByteReader(message);
           Sender from = new Sender(in.text(), in.varint(), in.index(), incarnation);
-          if (maySpeakAs(name, from)) {
+          if (region.equals(own()) && maySpeakAs(name, from)) {
             receiver.receive(from, in.raw(in.remaining()));
           }
         });

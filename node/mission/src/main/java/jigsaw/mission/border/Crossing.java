@@ -131,7 +131,8 @@ public final class Crossing {
    * @throws MalformedException before anything of a bad letter can reach the log
    */
   public void receive(String region, int node, BorderLetter letter) {
-    if (self.timeMs() == 0) {
+    // Of a region that was split off, this shard must first hear what it is the home of.
+    if (self.timeMs() == 0 || !shard.rules().mission().homes().ofRegion().containsValue(region)) {
       return;
     }
     if (letter.hasExport()) {

@@ -1,6 +1,7 @@
 package jigsaw.mission.control;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -95,7 +96,9 @@ public final class Control implements Administration, Start {
   private final DiskWatch diskWatch = new DiskWatch();
   private Supplier<CompletableFuture<Long>> evidenceProbe =
       () -> CompletableFuture.completedFuture(0L);
+  private Consumer<Configuration> preparation = _ -> {};
   private int lastTold;
+  private volatile BitSet parted;
   private volatile LaterState lacked = LaterState.NONE;
 
   /**
@@ -128,6 +131,7 @@ public final class Control implements Administration, Start {
     turns = new OrderTurns(loop, this::proposeOrder);
     file = new ConfigurationFile(host.disk(NAME), first);
     current = file.stored();
+    parted = partedUnder(current);
     restoreMark = RestoreMark.read(host.disk(RestoreMark.FOLDER));
     fromBackup = restoreMark != RestoreMark.NONE;
     restoreWatch = new RestoreWatch(loop::monotonicNanos);
@@ -145,6 +149,38 @@ public final class Control implements Administration, Start {
   public void hearAgentsOnce(BooleanSupplier takes, LongSupplier calls) {
     agentsHeard = calls;
     takesAgents = takes;
+  }
+
+  /**
+   * Before the start: what must be done on this node's disk before any part follows a
+   * configuration.
+   */
+  public void prepareBy(Consumer<Configuration> task) {
+    preparation = task;
+  }
+
+  @Override
+  public List<Integer> outsiders() {
+    return Growth.newNodes(current);
+  }
+
+  /**
+   * Whether that node may be of another region by now. A new node cannot tell from the halt until
+   * it hears the outcome, and must take no verdict or acknowledgement from such a one.
+   */
+  public boolean mayHaveParted(int node) {
+    return parted.get(node);
+  }
+
+  private BitSet partedUnder(Configuration known) {
+    List<Placement.Node> nodes = known.placement().nodes();
+    List<Integer> added = Growth.newNodes(known);
+    boolean awaitsSplit = Growth.isHalted(known) && added.contains(peers.self());
+    BitSet others = new BitSet();
+    IntStream.range(0, nodes.size())
+        .filter(node -> awaitsSplit ? !added.contains(node) : nodes.get(node).hasDeparted())
+        .forEach(others::set);
+    return others;
   }
 
   /** Starts to follow the control group, on a node that has no shard. */
@@ -508,6 +544,9 @@ public final class Control implements Administration, Start {
   }
 
   private void sendVersion(int node, long id) {
+    if (RegionSplit.excludes(current, node)) {
+      return;
+    }
     ByteWriter answer = message(Kind.VERSION_ANSWER).int64(id).varint(current.revision());
     peers.send(
         node,
@@ -529,7 +568,8 @@ public final class Control implements Administration, Start {
     }
   }
 
-  private void learn(Configuration next) {
+  private void learn(Configuration told) {
+    Configuration next = RegionSplit.forNode(peers.self(), current, told).orElse(current);
     if (next.revision() <= current.revision()) {
       return;
     }
@@ -537,7 +577,9 @@ public final class Control implements Administration, Start {
     if (misfit.isDone()) {
       return;
     }
+    preparation.accept(next);
     current = next;
+    parted = partedUnder(next);
     // The copy only shortens a start, so a slow disk must not hold up what follows from the order.
     diskWorker.execute(() -> file.store(current));
     gossip.follow(next);
@@ -552,7 +594,7 @@ public final class Control implements Administration, Start {
   }
 
   private synchronized void openMember() {
-    if (member == null) {
+    if (member == null && !outsiders().contains(peers.self())) {
       Group group =
           Group.openWitnessed(
               host,
@@ -562,7 +604,7 @@ public final class Control implements Administration, Start {
               settings.group().unhurried(),
               host.disk(WITNESS_FOLDER));
       Placement placement = current.placement();
-      NodeChanges.place(group, placement, placement.controlMembers());
+      NodeChanges.place(group, placement, placement.controlMembers(), outsiders());
       ControlMachine started =
           new ControlMachine(
               first,
@@ -596,7 +638,7 @@ public final class Control implements Administration, Start {
     if (group == null) {
       return;
     }
-    NodeChanges.place(group, placement, placement.controlMembers());
+    NodeChanges.place(group, placement, placement.controlMembers(), outsiders());
     if (member != null && !placed && !group.status().voters().contains(peers.self())) {
       group.close();
       member = null;

@@ -73,7 +73,8 @@ public final class HistoryStamps implements Histories {
   }
 
   private Issued issue(Configuration configuration) {
-    String secret = secrets.apply(configuration);
+    // After a split, the other side gives out the same revisions.
+    String secret = secrets.apply(configuration) + configuration.region();
     if (configuration.audit().isEmpty()) {
       return new Issued(configuration, secret, HistoryStamp.NONE);
     }

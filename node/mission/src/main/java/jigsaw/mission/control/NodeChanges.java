@@ -48,7 +48,7 @@ public final class NodeChanges {
   public static Administration.Change drain(String name) {
     return (current, _) -> {
       int leaver = indexOf(name, current.placement());
-      Configuration next = current.withSetting(DRAINED + name, "");
+      Configuration next = withDrained(current, name);
       if (next.placement().nodes().size() - drained(next).size() < PlacementPlanner.COPIES) {
         throw new RefusedChangeException("fewer than three nodes would be left; add one first");
       }
@@ -115,8 +115,7 @@ public final class NodeChanges {
             "it shares work with a revoked node, so one copy would be left; replace that node first");
       }
       return new Outcome(
-          current
-              .withSetting(DRAINED + name, "")
+          withDrained(current, name)
               .withSetting(FORMER_ADDRESS + name, address)
               .withPlacement(placement.withNodes(nodes)),
           List.of("- the certificates of " + name));
@@ -189,6 +188,19 @@ public final class NodeChanges {
     return PlacementPlanner.rebalance(current, live, Set.of(), Integer.MAX_VALUE)
         .map(next -> balanced(current.withPlacement(next), live))
         .orElse(current);
+  }
+
+  /** The nodes of a region that is being added go together, since they can take no other work. */
+  static Configuration withDrained(Configuration configuration, String name) {
+    List<String> added =
+        Growth.newNodes(configuration).stream()
+            .map(node -> configuration.placement().nodes().get(node).name())
+            .toList();
+    Configuration next = configuration;
+    for (String node : added.contains(name) ? added : List.of(name)) {
+      next = next.withSetting(DRAINED + node, "");
+    }
+    return next;
   }
 
   static Configuration withRebalancing(Configuration configuration, boolean on) {
@@ -267,8 +279,12 @@ public final class NodeChanges {
   }
 
   /** Tells a Raft member what the placement says of its group. */
-  public static void place(Group group, Placement placement, List<Integer> members) {
-    group.moveTo(placement.version(), members, placement.nodes().size(), revoked(placement));
+  public static void place(
+      Group group, Placement placement, List<Integer> members, List<Integer> outsiders) {
+    Set<Integer> shutOut =
+        Stream.concat(revoked(placement).stream(), outsiders.stream())
+            .collect(Collectors.toUnmodifiableSet());
+    group.moveTo(placement.version(), members, placement.nodes().size(), shutOut);
   }
 
   public static Set<Integer> revoked(Placement placement) {

@@ -29,7 +29,34 @@ final class PlacementController {
         .or(() -> cancellation(current, liveness))
         .or(() -> replacement(current, liveness))
         .or(() -> shrinking(current, liveness))
-        .or(() -> rebalancing(current, liveness));
+        .or(
+            () ->
+                Growth.in(current).isPresent()
+                    ? parting(current, liveness)
+                    : rebalancing(current, liveness));
+  }
+
+  /** Moves the squads of a region that is being added. It waits until all its nodes are up. */
+  private static Optional<Step> parting(Configuration current, Liveness liveness) {
+    Placement placement = current.placement();
+    int moves =
+        Math.max(
+            SQUADS_FOR_EACH_MOVE_IN_A_STEP,
+            placement.squadReplicas().size() / SQUADS_FOR_EACH_MOVE_IN_A_STEP);
+    return Growth.in(current)
+        .filter(
+            adding ->
+                !adding.split()
+                    && !placement.hasMoves()
+                    && liveness.live().containsAll(adding.nodes()))
+        .flatMap(adding -> adding.moving(current, liveness.live(), liveness.full(), moves))
+        .flatMap(
+            next ->
+                step(
+                    current.withPlacement(next),
+                    "squads-move",
+                    "their region is getting nodes of its own",
+                    List.of()));
   }
 
   /** It comes first, since a pair stops if either fails. */

@@ -116,6 +116,7 @@ public final class PlacementPlanner {
     Set<Integer> takers = new TreeSet<>(live);
     NodeChanges.drained(current).forEach(takers::remove);
     takers.removeAll(full);
+    Growth.newNodes(current).forEach(takers::remove);
     return takers;
   }
 

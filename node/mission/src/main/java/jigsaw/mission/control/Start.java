@@ -1,5 +1,6 @@
 package jigsaw.mission.control;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import jigsaw.core.spec.Mission;
 
@@ -27,5 +28,10 @@ public interface Start {
   /** Whether it has run before, and has now started with no data. */
   default boolean wasEmptied() {
     return false;
+  }
+
+  /** The nodes of a region that is being added. They never join this one's Raft groups. */
+  default List<Integer> outsiders() {
+    return List.of();
   }
 }

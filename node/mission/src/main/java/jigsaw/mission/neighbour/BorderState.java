@@ -3,6 +3,7 @@ package jigsaw.mission.neighbour;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Plan;
 import jigsaw.mission.control.Plans;
+import jigsaw.mission.control.RegionSplit;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.StoredItems;
 import jigsaw.schema.orders.StatementRequest;
@@ -41,7 +43,7 @@ import jigsaw.schema.orders.StoredIntent;
  * I/O.
  */
 record BorderState(Configuration configuration) {
-  private static final String PENDING = "pending/";
+  private static final String PENDING = RegionSplit.PENDING_ORDER;
   private static final String HEARD = "heard/";
   private static final String SHARED = "shared/";
   private static final String PLANS = "plans";
@@ -234,10 +236,20 @@ record BorderState(Configuration configuration) {
 
   private StoredHearsay.Builder hearing(HomeStatement statement) {
     StoredHearsay heard = heardOf(statement.home());
-    if (statement.revision() < heard.getRevision()) {
+    if (statement.revision() < heard.getRevision() || !knowsOfSameSplits(statement)) {
       throw new OldStatementException();
     }
     return heard.toBuilder().setRevision(statement.revision());
+  }
+
+  /**
+   * Otherwise the two differ on what the region is the home of, and what it leaves out would be
+   * taken as gone.
+   */
+  private boolean knowsOfSameSplits(HomeStatement statement) {
+    Collection<String> theirs = statement.settled().homes().ofRegion().values();
+    return configuration.mission().homes().ofRegion().values().containsAll(theirs)
+        && theirs.containsAll(configuration.atlas().splitOffFrom(statement.home()));
   }
 
   private Outcome outcome(

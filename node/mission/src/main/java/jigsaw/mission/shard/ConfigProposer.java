@@ -15,6 +15,7 @@ final class ConfigProposer {
   private final Start start;
   private final LostPositions lost;
   private final BooleanSupplier othersRanOn;
+  private final Runnable onHalt;
   private boolean renumbered;
   private boolean proposing;
 
@@ -25,7 +26,9 @@ final class ConfigProposer {
       Supplier<ShardConfig> known,
       Start start,
       LostPositions lost,
-      BooleanSupplier othersRanOn) {
+      BooleanSupplier othersRanOn,
+      Runnable onHalt) {
+    this.onHalt = onHalt;
     this.othersRanOn = othersRanOn;
     this.lost = lost;
     this.start = start;
@@ -41,7 +44,10 @@ final class ConfigProposer {
    */
   boolean isUpToDate() {
     state.catchUpWithFormer();
-    return state.revision() >= start.confirmedRevision() && !mustRenumber();
+    return state.revision() >= start.confirmedRevision()
+        && !state.config().halted()
+        && !(known.get().halted() && known.get().revision() > state.revision())
+        && !mustRenumber();
   }
 
   private boolean mustRenumber() {
@@ -69,6 +75,9 @@ final class ConfigProposer {
       }
     } else if (latest.revision() > held.revision()) {
 
+      if (latest.halted()) {
+        onHalt.run();
+      }
       long lostMs = start.lostMomentMs(held.revision(), latest.revision());
       propose(
           new ConfigEntry.Advance(

@@ -20,6 +20,7 @@ import jigsaw.wire.Placement;
  * @param heldFromMs the time of the first planned change, from which nothing is decided until it is
  *     in the mission or cancelled; or {@link Mission#NO_END}
  * @param shownUntilMs see {@link jigsaw.mission.query.FormerEpochs}
+ * @param halted whether the shard takes no input, so that its members can be copied alike
  */
 public record ShardConfig(
     long revision,
@@ -27,10 +28,11 @@ public record ShardConfig(
     Placement placement,
     boolean inDoubt,
     long heldFromMs,
-    Map<String, Long> shownUntilMs) {
+    Map<String, Long> shownUntilMs,
+    boolean halted) {
 
   public ShardConfig(long revision, Rulebook rules, Placement placement) {
-    this(revision, rules, placement, false, Mission.NO_END, Map.of());
+    this(revision, rules, placement, false, Mission.NO_END, Map.of(), false);
   }
 
   /** For a reader that has the earlier one. Of the placement, only places concern it. */
@@ -41,6 +43,7 @@ public record ShardConfig(
             .setRevision(revision)
             .setChangeNumber(mission.changeNumber())
             .setInDoubt(inDoubt)
+            .setHalted(halted)
             .putAllShownUntilMs(shownUntilMs);
     if (heldFromMs != Mission.NO_END) {
       stored.setHeldFromMs(heldFromMs);
@@ -68,7 +71,8 @@ public record ShardConfig(
           placement,
           stored.getInDoubt(),
           nextHeldMs,
-          stored.getShownUntilMsMap());
+          stored.getShownUntilMsMap(),
+          stored.getHalted());
     }
     Rulebook next =
         stored.getChangeNumber() == known.rules.mission().changeNumber()
@@ -81,7 +85,8 @@ public record ShardConfig(
         withAddedPlaces(stored.getAddedPlacesList()),
         stored.getInDoubt(),
         nextHeldMs,
-        stored.getShownUntilMsMap());
+        stored.getShownUntilMsMap(),
+        stored.getHalted());
   }
 
   private Placement withAddedPlaces(List<StoredShards> added) {

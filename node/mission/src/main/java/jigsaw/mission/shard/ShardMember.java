@@ -1,6 +1,7 @@
 package jigsaw.mission.shard;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -93,7 +94,15 @@ public final class ShardMember implements StateMachine {
     Loop archiveWorker = host.newWorker("archive-" + shard);
     proposer = new Proposer(shard, group, state, peers, archiveWorker);
     configProposer =
-        new ConfigProposer(group, proposer, state, known, start, lost, newRuns::haveOthersRunOn);
+        new ConfigProposer(
+            group,
+            proposer,
+            state,
+            known,
+            start,
+            lost,
+            newRuns::haveOthersRunOn,
+            this::endLeadership);
     // While the members change, the only whole ledgers may be those of voters that are to leave.
     Supplier<List<Integer>> holders =
         () ->
@@ -127,7 +136,7 @@ public final class ShardMember implements StateMachine {
         group.loop(),
         (_, _, message) -> receive(Protos.parse(ForwardedLetter.parser(), message)));
     group.loop().execute(this::beat);
-    NodeChanges.place(group, first, first.shardMembers().get(shard));
+    NodeChanges.place(group, first, first.shardMembers().get(shard), start.outsiders());
     group.start(this);
   }
 
@@ -202,6 +211,14 @@ public final class ShardMember implements StateMachine {
               }
             });
     return taken;
+  }
+
+  /** The feed's position, if the shard is at that revision. Any thread may call this. */
+  public CompletableFuture<OptionalLong> positionAt(long revision) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            state.revision() == revision ? OptionalLong.of(ledger.records()) : OptionalLong.empty(),
+        group.loop());
   }
 
   /** Stops for good. Any thread may call this. */

@@ -156,9 +156,13 @@ final class Blockages {
     if (rule >= rules.size() || place >= rules.get(rule).places().size()) {
       return;
     }
+    // A place that has gone to a new region is waited for there.
     long endMs =
-        Math.min(
-            rules.get(rule).places().get(place).span().toMs(), mission.endOf(mission.lastWindow()));
+        mission.isForeign(rule, place)
+            ? 0
+            : Math.min(
+                rules.get(rule).places().get(place).span().toMs(),
+                mission.endOf(mission.lastWindow()));
     Map<Party, Wait> bySquad = Objects.requireNonNull(waits.get(key));
     for (Party squad : List.copyOf(bySquad.keySet())) {
       Wait wait = Objects.requireNonNull(bySquad.get(squad));

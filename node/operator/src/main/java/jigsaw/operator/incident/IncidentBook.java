@@ -182,7 +182,10 @@ public final class IncidentBook {
     follow(mission);
     blockages.endOutOfForce(mission, null, nowMs, this::keepIfLong);
     closeCalls.end(
-        one -> places.removedMs(one) <= nowMs || nowMs - Breaches.QUIET_MS > mission.endsMs(),
+        one ->
+            places.removedMs(one) <= nowMs
+                || places.isForeign(one.ruleAndPlace())
+                || nowMs - Breaches.QUIET_MS > mission.endsMs(),
         nowMs);
     archive.forgetOldest(incidents(nowMs).stream().filter(isPending.negate()).toList());
   }

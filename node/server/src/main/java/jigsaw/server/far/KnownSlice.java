@@ -1,8 +1,12 @@
 package jigsaw.server.far;
 
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.Names;
 import jigsaw.files.verdict.VerdictJson;
@@ -14,6 +18,7 @@ public final class KnownSlice {
   private final Mission mission;
   private final Placement placement;
   private final KeyRing keys;
+  private final Map<String, KnownSlice> others = new ConcurrentHashMap<>();
   private final Map<Class<?>, Object> derived = new ConcurrentHashMap<>();
 
   /** Only the placement's shards of places count, since its nodes change with no new version. */
@@ -41,6 +46,23 @@ public final class KnownSlice {
 
   public Names names() {
     return get(Names.class, Names::new);
+  }
+
+  /** The same agents and places, as another region would hold them. */
+  public KnownSlice as(String region) {
+    return others.computeIfAbsent(
+        region,
+        _ -> {
+          Map<String, String> ofSquad = new HashMap<>();
+          IntStream.range(0, mission.agents().size())
+              .forEach(agent -> ofSquad.put(mission.homeSquad(agent), mission.homeOfAgent(agent)));
+          return new KnownSlice(
+              mission.withHomes(
+                  new Homes(
+                      region, mission.homes().ofRegion(), ofSquad, List.of(), List.of(), true)),
+              placement,
+              keys);
+        });
   }
 
   /** The one value of that type, which is made when it is first wanted. */

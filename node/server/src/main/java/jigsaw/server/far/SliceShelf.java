@@ -122,9 +122,12 @@ public final class SliceShelf {
 
   private final FarCalls calls;
   private final Supplier<Disk> disk;
+  private final Supplier<List<String>> regions;
   private final Map<String, Copy> copies = new ConcurrentHashMap<>();
 
-  public SliceShelf(FarCalls calls, Supplier<Disk> disk) {
+  /** {@code regions} are those that this node knows of. */
+  public SliceShelf(FarCalls calls, Supplier<Disk> disk, Supplier<List<String>> regions) {
+    this.regions = regions;
     this.calls = calls;
     this.disk = disk;
   }
@@ -134,6 +137,7 @@ public final class SliceShelf {
     own.placement().write(placement);
     return StoredSlice.newBuilder()
         .setVersion(versionOf(own))
+        .addAllSplitOff(own.atlas().splitOffFrom(own.region()))
         .setKeys(ByteString.copyFrom(own.keys().encode()))
         .setMission(ByteString.copyFrom(MissionCodec.encode(own.mission())))
         .setPlacement(ByteString.copyFrom(placement.toBytes()))
@@ -210,7 +214,13 @@ public final class SliceShelf {
       if (AGE.compare(copy.version(), wanted) < 0) {
         try (FarAnswer answer =
             new FarAnswer(calls, region, ViewQuestion.newBuilder().setRoute(SLICE).build())) {
-          copy.keep(RegionMessages.parse(StoredSlice.parser(), answer.next()));
+          StoredSlice told = RegionMessages.parse(StoredSlice.parser(), answer.next());
+          // Otherwise nobody would be asked about what it has handed over.
+          if (!regions.get().containsAll(told.getSplitOffList())) {
+            throw new RegionAwayException(
+                region, "it has been split, and this node has yet to hear how");
+          }
+          copy.keep(told);
         }
       }
     }

@@ -54,7 +54,7 @@ final class EvidenceEndpoint {
       Supplier<ClusterClient> cluster,
       int self) {
     this.self = self;
-    this.guard = services.guard();
+    this.guard = services.guard().get();
     this.cluster = cluster;
     this.identity = identity;
     this.mission = mission;

@@ -98,6 +98,7 @@ final class FeedEndpoints {
             parameters.caller(),
             format,
             after.cursor,
+            splits(),
             clockMs,
             () -> gateway.scope(parameters),
             (region, cursor) -> lane(region, cursor, scope, after));
@@ -173,7 +174,6 @@ final class FeedEndpoints {
         : queries.start();
   }
 
-  /** A cursor from before the cluster had regions is a place in the first one's feed. */
   private Head given(String text, ReaderScope scope) {
     Cursor cursor;
     try {
@@ -185,11 +185,11 @@ final class FeedEndpoints {
         || (cursor.isRegional() && !scope.isRegional())) {
       throw ApiException.badRequest("the cursor " + text + " is from another cluster");
     }
-    return new Head(
-        cursor.isRegional() == scope.isRegional()
-            ? cursor
-            : start(scope).with(gateway.known().atlas().names().getFirst(), cursor),
-        List.of());
+    return new Head(scope.isRegional() ? splits().continuing(cursor) : cursor, List.of());
+  }
+
+  private SplitFeeds splits() {
+    return new SplitFeeds(gateway.known().atlas());
   }
 
   private Head now(ReaderScope scope) {

@@ -76,6 +76,7 @@ final class FeedStream {
   private final Supplier<ReaderScope> scope;
   private final BiFunction<String, Cursor, Lane> open;
   private final ShownProofs proofs;
+  private final SplitFeeds splits;
 
   /** The prover's comes first. */
   private final SequencedMap<String, Lane> lanes = new LinkedHashMap<>();
@@ -92,6 +93,7 @@ final class FeedStream {
       Person caller,
       Format format,
       Cursor after,
+      SplitFeeds splits,
       LongSupplier clockMs,
       Supplier<ReaderScope> scope,
       BiFunction<String, Cursor, Lane> open) {
@@ -101,6 +103,7 @@ final class FeedStream {
     this.clockMs = clockMs;
     this.scope = scope;
     this.open = open;
+    this.splits = splits;
     cursor = after;
     proofs = new ShownProofs(after);
   }
@@ -194,19 +197,26 @@ final class FeedStream {
 
   private void write(Lane lane, Feed.Part part) throws IOException {
     VerdictJson names = lane.slice.get().json();
+    BitSet hidden = hiddenIn(lane, part);
+    // A split may just have changed which those are.
+    reply.admitAgain();
     if (format == Format.PACKED) {
-      reply.line(pack(lane, part, names.mission()).toLine());
+      reply.line(pack(lane, part, names.mission(), hidden).toLine());
       return;
     }
     List<Verdict> shown = new ArrayList<>();
     List<Cursor> cursors = new ArrayList<>();
     int count = 0;
-    for (Verdict record : part.records()) {
+    List<Verdict> records = part.records();
+    int passed = part.block().count() - records.size();
+    for (Verdict record : records) {
       count++;
       List<Verdict> pieces =
-          lane.view.isAnotherSide()
-              ? proofs.passAside(names, record)
-              : lane.view.concerns(record) ? proofs.pass(names, record) : List.of();
+          hidden.get(passed + count - 1)
+              ? List.of()
+              : lane.view.isAnotherSide()
+                  ? proofs.passAside(names, record)
+                  : proofs.pass(names, record);
       if (!pieces.isEmpty()) {
         // A reader that resumes among the pieces of one record gets them all again.
         cursors.addAll(Collections.nCopies(pieces.size() - 1, cursor));
@@ -234,8 +244,7 @@ final class FeedStream {
   /**
    * Only a reader that gets all of a region's records, and may see its guests, fetches its slice.
    */
-  private PackedRecords pack(Lane lane, Feed.Part part, Mission mission) {
-    BitSet hidden = hiddenIn(lane, part);
+  private PackedRecords pack(Lane lane, Feed.Part part, Mission mission, BitSet hidden) {
     if (caller.isConfined()) {
       return PackedRecords.withNames(
           part, mission, hidden, Rights.sight(caller, mission, lane.view));
@@ -245,12 +254,19 @@ final class FeedStream {
         : PackedRecords.of(lane.view.region(), part, mission.version(), hidden);
   }
 
-  private static BitSet hiddenIn(Lane lane, Feed.Part part) {
+  private BitSet hiddenIn(Lane lane, Feed.Part part) {
     BitSet hidden = new BitSet();
+    long before = part.block().recordsPosition();
+    boolean getsAll = lane.view.seesAll() || lane.view.isAnotherSide();
     List<Verdict> records =
-        lane.view.seesAll() || lane.view.isAnotherSide() ? List.of() : part.block().records();
+        getsAll && before >= splits.sharedThrough(lane.view.region())
+            ? List.of()
+            : part.block().records();
     for (int i = 0; i < records.size(); i++) {
-      hidden.set(i, !lane.view.concerns(records.get(i)));
+      hidden.set(
+          i,
+          (!getsAll && !lane.view.concerns(records.get(i)))
+              || splits.hasLeft(lane.slice.get().mission(), records.get(i), before + i + 1));
     }
     return hidden;
   }

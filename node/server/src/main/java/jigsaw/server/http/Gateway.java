@@ -158,7 +158,7 @@ final class Gateway {
     if (!caller.isConfined()) {
       return view.isNeighbour() ? WithheldMission.excerpt(slice, view::holds) : slice;
     }
-    return Rights.seesAllOf(caller, region)
+    return Rights.seesAllOf(caller, slice)
         ? WithheldMission.withoutGuests(slice)
         : WithheldMission.excerpt(slice, Rights.sight(caller, slice, view)::holds);
   }

@@ -97,6 +97,11 @@ public final class HttpApi implements AutoCloseable {
     diskSampler = Thread.ofVirtual().name("disk-forecast").start(disk::keepSampling);
   }
 
+  /** Whether its incidents have caught up with the feed. */
+  public boolean couldPage() {
+    return operator.tracker().isCaughtUp();
+  }
+
   /** New connections get this certificate. Open ones carry on. */
   public void renew(NodeIdentity identity) {
     try {
@@ -151,11 +156,16 @@ public final class HttpApi implements AutoCloseable {
               path,
               request -> {
                 if (Rights.OF_NODES.contains(path.substring("/v1/".length()))) {
-                  Rights.requireAllOf(Tokens.callerOf(request), gateway.known().own());
+                  Rights.requireAllOf(
+                      Tokens.callerOf(request), gateway.known(), gateway.known().own());
                 }
                 AtomicReference<Tokens> admittedBy = new AtomicReference<>();
+                int regions = current.get().atlas().regions().size();
                 Runnable admit =
                     () -> {
+                      if (current.get().atlas().regions().size() != regions) {
+                        throw ApiException.unavailable("a region has just been added; ask again");
+                      }
                       Tokens now = tokens.get();
                       if (!now.equals(admittedBy.getAndSet(now))) {
                         now.admit(request);

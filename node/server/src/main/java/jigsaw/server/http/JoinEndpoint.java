@@ -20,6 +20,7 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Invitations;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.wire.agent.ToAgent;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -113,7 +114,14 @@ final class JoinEndpoint {
         Json.MAPPER
             .createObjectNode()
             .put("mission", MissionCodec.encode(briefing.mission()))
-            .put("placement", placement.toBytes()));
+            .put("placement", placement.toBytes())
+            .put(
+                "partner",
+                current
+                    .atlas()
+                    .partnerOf(current.region())
+                    .map(ToAgent.Partner::encode)
+                    .orElse(null)));
   }
 
   /** A robot that began that log anew would give two accounts of its numbers. */

@@ -11,7 +11,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.region.MissionFork;
 import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
@@ -21,6 +23,7 @@ import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.mission.control.Configuration;
 import jigsaw.operator.incident.NamedHomes;
+import jigsaw.operator.status.Regions;
 import jigsaw.schema.view.SliceVersion;
 import jigsaw.server.far.KnownSlice;
 import jigsaw.server.far.SliceShelf;
@@ -36,10 +39,15 @@ final class KnownRegions {
   private record Mentioned(Set<String> homes, Set<String> ofRoster) {
     static Mentioned in(Mission mission) {
       Set<String> homes = new HashSet<>();
-      mission
-          .rules()
-          .forEach(
-              rule -> rule.places().forEach(place -> homes.add(mission.homes().homeOf(place))));
+      List<String> own = MissionFork.regionsHomedIn(mission);
+      Regions reach = mission.homes().inherited() ? new Regions(mission) : null;
+      for (int rule : IntStream.range(0, mission.rules().size()).toArray()) {
+        IntStream.range(0, mission.rules().get(rule).places().size())
+            .filter(
+                place ->
+                    reach == null || own.stream().anyMatch(name -> reach.holds(name, rule, place)))
+            .forEach(place -> homes.add(mission.homeOfPlace(rule, place)));
+      }
       Set<String> ofRoster = new LinkedHashSet<>(MissionSplit.regionsOf(mission));
       ofRoster.addAll(mission.homes().ofRegion().keySet());
       return new Mentioned(homes, ofRoster);
@@ -79,7 +87,7 @@ final class KnownRegions {
   KnownSlice slice(String region) {
     return region.equals(own())
         ? ownSlice.get()
-        : shelf.lastKnown(region).orElseGet(() -> emptySlice(region));
+        : shelf.lastKnown(region).or(() -> asSplitOff(region)).orElseGet(() -> emptySlice(region));
   }
 
   KeyRing keys(String region) {
@@ -211,6 +219,24 @@ final class KnownRegions {
 
   private static List<String> startingWith(List<String> first, List<String> all) {
     return Stream.concat(first.stream(), all.stream()).distinct().toList();
+  }
+
+  /**
+   * A region that has not been heard since it was split off holds what the other side says it took.
+   */
+  private Optional<KnownSlice> asSplitOff(String region) {
+    return atlas()
+        .region(region)
+        .map(Atlas.Region::descent)
+        .or(
+            () ->
+                atlas()
+                    .descentsOf(own())
+                    .filter(split -> split.taken().from().equals(region))
+                    .findFirst())
+        .map(split -> split.taken().from())
+        .map(from -> slice(from.isEmpty() || from.equals(region) ? own() : from))
+        .map(other -> other.as(region));
   }
 
   private KnownSlice emptySlice(String region) {

@@ -8,10 +8,13 @@ import jigsaw.files.text.Times;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Growth;
+import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.server.mirror.MirrorStatus;
 import jigsaw.server.mirror.Partners;
 import jigsaw.server.takeover.RegionGuard;
+import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -25,14 +28,29 @@ final class MirrorEndpoints {
   static void atlas(NodeServices services, Reply reply) throws IOException {
     Configuration known = services.administration().current();
     Atlas atlas = known.atlas().isRegional() ? known.atlas().with(Partners.own(known)) : Atlas.NONE;
-    reply.document(
-        Json.MAPPER
-            .createObjectNode()
-            .put("atlas", new Atlas(atlas.regions(), Ground.NONE).encode()));
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    Growth.in(known)
+        .ifPresent(
+            growth -> {
+              ObjectNode adding =
+                  document
+                      .putObject("adding")
+                      .put("region", growth.region())
+                      .put("awaits", growth.progress(known, services.clock().nowMs()));
+              growth.nodes().stream()
+                  .map(node -> known.placement().nodes().get(node).name())
+                  .forEach(adding.putArray("nodes")::add);
+            });
+    NodeChanges.drained(known).stream()
+        .map(known.placement().nodes()::get)
+        .filter(node -> !node.isRevoked())
+        .map(Placement.Node::name)
+        .forEach(document.putArray("drained")::add);
+    reply.document(document.put("atlas", new Atlas(atlas.regions(), Ground.NONE).encode()));
   }
 
   static void describe(NodeServices services, ObjectNode node) {
-    MirrorStatus status = services.guard().map(RegionGuard::status).orElse(null);
+    MirrorStatus status = services.guard().get().map(RegionGuard::status).orElse(null);
     if (status != null) {
       boolean whole = status.throughMs() > 0;
       ObjectNode mirror =
@@ -61,6 +79,7 @@ final class MirrorEndpoints {
     RegionGuard guard =
         services
             .guard()
+            .get()
             .orElseThrow(() -> new RefusedChangeException("the cluster has no regions"));
     return Reply.awaitSilently(guard.planner().plan(lost, port, acceptLoss));
   }

@@ -3,6 +3,7 @@ package jigsaw.server.http;
 import java.util.Map;
 import java.util.stream.Stream;
 import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Growth;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
@@ -17,6 +18,7 @@ final class NodeActions {
   private NodeActions() {}
 
   static void addTo(Map<String, AdminEndpoints.Action> actions, NodeServices services) {
+    actions.put("region-add", AdminActions.of(NodeActions::addRegion, "name", "nodes"));
     actions.put("node-add", AdminActions.of(NodeActions::add, "name", "host", "site", "port"));
     actions.put(
         "node-drain",
@@ -50,7 +52,21 @@ final class NodeActions {
     };
   }
 
+  private static Administration.Change addRegion(JsonNode body) {
+    if (!body.path("nodes").isArray()) {
+      throw new IllegalArgumentException(
+          "'nodes' must be a list, each with the fields of node-add");
+    }
+    return Growth.begin(
+        AdminEndpoints.text(body, "name"),
+        body.path("nodes").valueStream().map(NodeActions::nodeIn).toList());
+  }
+
   private static Administration.Change add(JsonNode body) {
+    return NodeChanges.add(nodeIn(body));
+  }
+
+  private static Placement.Node nodeIn(JsonNode body) {
     String name = AdminEndpoints.text(body, "name");
     String host = AdminEndpoints.text(body, "host");
     int port = (int) OrderFields.whole(body, "port", 1, LAST_BASE_PORT);
@@ -60,6 +76,6 @@ final class NodeActions {
       throw new IllegalArgumentException("'host' must be a host name or an address");
     }
     String site = body.has("site") ? AdminEndpoints.text(body, "site") : host;
-    return NodeChanges.add(new Placement.Node(name, site, host, port, port + 1, port + 2));
+    return new Placement.Node(name, site, host, port, port + 1, port + 2);
   }
 }

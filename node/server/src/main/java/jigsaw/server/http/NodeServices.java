@@ -45,7 +45,7 @@ public record NodeServices(
     Supplier<CompletableFuture<CopyCheck>> copies,
     Function<String, CompletableFuture<RevocationGuard>> revocations,
     Administration administration,
-    Optional<RegionGuard> guard,
+    Supplier<Optional<RegionGuard>> guard,
     Function<String, Disk> disks,
     WallClock clock) {
   LongSupplier clusterTimeMs() {

@@ -59,7 +59,11 @@ final class OperatorEndpoints implements AutoCloseable {
     // The copies lie outside the node's data, which is backed up and mirrored.
     KnownRegions known =
         new KnownRegions(
-            current, new SliceShelf(far, () -> new FileDisk(node.path().resolve("other-regions"))));
+            current,
+            new SliceShelf(
+                far,
+                () -> new FileDisk(node.path().resolve("other-regions")),
+                () -> current.get().atlas().names()));
     Supplier<Names> names = () -> known.slice(known.own()).names();
     cluster =
         new Derived<>(

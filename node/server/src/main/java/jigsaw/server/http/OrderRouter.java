@@ -104,6 +104,8 @@ final class OrderRouter {
     } else if (name.startsWith("node-") || name.equals("certificate-renew")) {
       return round.inAll(
           Map.of(regionOfNode(body.path("name").asString("")).orElse(fallback), body));
+    } else if (name.equals("region-add")) {
+      return round.inAll(Map.of(homeOf(body.path("name").asString("")), body));
     } else if (name.equals("alerts-add") && !body.path("regions").isEmpty()) {
       return round.inAll(split(body, "regions", this::homeOf));
     } else if (name.equals("tokens-renew") && addressed.isEmpty()) {

@@ -5,12 +5,12 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.RegionSplit;
 import jigsaw.operator.alert.Dispatcher;
 import jigsaw.operator.merge.RegionPart;
 import tools.jackson.databind.JsonNode;
@@ -28,11 +28,11 @@ final class RegionLists {
   RegionLists(Gateway gateway, Administration administration, Dispatcher dispatcher) {
     this.gateway = gateway;
     this.dispatcher = dispatcher;
-    Map<String, Function<Parameters, ObjectNode>> lists =
+    Map<String, Gateway.Part> lists =
         Map.of(
-            AUDIT, parameters -> auditOf(administration.current(), parameters),
-            PLANS, _ -> AdminEndpoints.plansOf(administration.current()),
-            ROUTES, _ -> dispatcher.describe(Long.MAX_VALUE));
+            AUDIT, (view, parameters) -> auditOf(administration.current(), view, parameters),
+            PLANS, (_, _) -> AdminEndpoints.plansOf(administration.current()),
+            ROUTES, (_, _) -> dispatcher.describe(Long.MAX_VALUE));
     lists.forEach(
         (name, own) -> {
           gateway.needNoShard(name);
@@ -43,7 +43,7 @@ final class RegionLists {
                   return Json.MAPPER.createObjectNode();
                 }
                 new ConfirmedAnswers(administration).require();
-                return own.apply(parameters);
+                return own.of(view, parameters);
               });
         });
   }
@@ -85,12 +85,16 @@ final class RegionLists {
       return;
     }
     // Another node asks what this one has sent, also while the control group is down.
-    Rights.requireAllOf(parameters.caller(), gateway.known().own());
+    Rights.requireAllOf(parameters.caller(), gateway.known(), gateway.known().own());
     reply.document(dispatcher.describe(parameters.parse("after", Long::parseLong, Long.MAX_VALUE)));
   }
 
-  private static ObjectNode auditOf(Configuration current, Parameters parameters) {
-    long after = parameters.parse("after", Long::parseLong, 0L);
+  private static ObjectNode auditOf(Configuration current, Viewpoint view, Parameters parameters) {
+    // A reader of all regions gets the entries from before a split once.
+    long after =
+        Math.max(
+            parameters.parse("after", Long::parseLong, 0L),
+            view.outlook().named().isEmpty() ? RegionSplit.inheritedThrough(current) : 0);
     ObjectNode log = Json.MAPPER.createObjectNode();
     log.putArray(AUDIT)
         .addAll(
@@ -104,7 +108,9 @@ final class RegionLists {
 
   private ObjectNode gather(String list, Parameters parameters) {
     ReaderScope scope = gateway.scope(parameters).atHome();
-    scope.regions().forEach(home -> Rights.requireAllOf(parameters.caller(), home));
+    scope
+        .regions()
+        .forEach(home -> Rights.requireAllOf(parameters.caller(), gateway.known(), home));
     List<RegionPart> parts = Reply.awaitSilently(gateway.ask(scope, list, parameters));
     if (parts.stream().allMatch(RegionPart::away)) {
       throw ApiException.unavailable(

@@ -116,6 +116,7 @@ final class Reply {
   }
 
   void documentText(String json) throws IOException {
+    admit.run();
     begin(DOCUMENT).write(bytesOf(json));
   }
 
@@ -141,10 +142,11 @@ final class Reply {
   }
 
   void end(ObjectNode summary) throws IOException {
+    admit.run();
     line(ControlLine.END.format(summary));
   }
 
-  /** Throws if the caller's token has ended. */
+  /** Throws if the caller's token has ended, or a region has been added since the answer began. */
   void admitAgain() {
     admit.run();
   }

@@ -127,9 +127,9 @@ final class Rights {
     return List.of(known.spelling(typed));
   }
 
-  /** Whether the caller sees all that the nodes of that region home. */
-  static boolean seesAllOf(Person caller, String home) {
-    return !caller.isConfined() || caller.regions().contains(home);
+  /** Whether the caller sees all that the nodes with that slice hold. */
+  static boolean seesAllOf(Person caller, Mission slice) {
+    return !caller.isConfined() || caller.regions().stream().anyMatch(slice.homes()::isAllOf);
   }
 
   /** The agents and places of a region's mission whose terms a confined caller may see. */
@@ -138,8 +138,9 @@ final class Rights {
         rule == Verdict.LIMITS ? owns(caller, mission, place) : view.holds(rule, place);
   }
 
-  static void requireAllOf(Person caller, String home) {
-    require(seesAllOf(caller, home), caller, "read all that these nodes hold");
+  static void requireAllOf(Person caller, KnownRegions known, String home) {
+    require(
+        seesAllOf(caller, known.slice(home).mission()), caller, "read all that these nodes hold");
   }
 
   /** A name that is not known gets the same refusal, so that none can be guessed. */
@@ -227,7 +228,7 @@ final class Rights {
 
   private static boolean owns(Person caller, Mission mission, int agent) {
     return caller.regions().contains(mission.agents().get(agent).region())
-        || caller.regions().contains(mission.homeOfAgent(agent));
+        || (!mission.homes().inherited() && caller.regions().contains(mission.homeOfAgent(agent)));
   }
 
   private static boolean ownsSquad(Person caller, Mission mission, String squad) {

@@ -59,7 +59,7 @@ record Viewpoint(
   /** The region of the roster that narrows this part; empty if whole regions with nodes do. */
   String rosterRegion() {
     return outlook.named().stream()
-        .filter(named -> !named.equals(region) && homes.apply(named).equals(region))
+        .filter(named -> !mission().homes().isAllOf(named) && homes.apply(named).equals(region))
         .findFirst()
         .filter(_ -> outlook.named().size() == 1)
         .orElse("");
@@ -77,7 +77,9 @@ record Viewpoint(
 
   /** Whether the reader gets every record of the region, so that none need be looked at. */
   boolean seesAll() {
-    return outlook.withProofs() && (outlook.named().isEmpty() || outlook.named().contains(region));
+    return outlook.withProofs()
+        && (outlook.named().isEmpty()
+            || outlook.named().stream().anyMatch(mission().homes()::isAllOf));
   }
 
   @Override
@@ -122,7 +124,8 @@ record Viewpoint(
     String home = homes.apply(named);
     if (rule == Verdict.LIMITS) {
       return named.equals(slice.mission().agents().get(place).region())
-          || named.equals(slice.mission().homeOfAgent(place));
+          || (!slice.mission().homes().inherited()
+              && named.equals(slice.mission().homeOfAgent(place)));
     }
     return home.equals(region)
         ? slice.get(Regions.class, Regions::new).holds(named, rule, place)
@@ -131,7 +134,7 @@ record Viewpoint(
 
   private boolean isOf(String named, Incident incident) {
     if (homes.apply(named).equals(region)) {
-      return named.equals(region)
+      return mission().homes().isAllOf(named)
           || incident.concerns(List.of(named))
           || (incident.kind().isProved() && hasPlace(named, incident.rule(), incident.place()));
     }
@@ -146,7 +149,7 @@ record Viewpoint(
     Verdict.Subject there =
         slice.get(PlacesByName.class, PlacesByName::of).places().get(List.of(rule, place));
     return there != null
-        && (named.equals(home)
+        && (slice.mission().homes().isAllOf(named)
             || slice.get(Regions.class, Regions::new).holds(named, there.rule(), there.place()));
   }
 }

@@ -86,13 +86,14 @@ public final class MirrorSource {
     sender = new ImageSender(data, worker, data.newRandom(), new Data());
   }
 
-  public void start() {
+  /** The first copy begins after that time. */
+  public void start(long afterMs) {
     links.listen(REPLIES, worker, this::onReply);
     peers.listen(
         WORDS,
         worker,
         (node, _, word) -> onWord(node, RegionMessages.parse(MirrorWord.parser(), word)));
-    worker.execute(this::tick);
+    worker.schedule(afterMs * 1000, this::tick);
   }
 
   /** Any thread may call this. */

@@ -13,6 +13,7 @@ import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.mission.control.RegionSplit;
 import jigsaw.wire.Placement;
 
 /** Which region mirrors which, and on which nodes. */
@@ -41,7 +42,8 @@ public final class Partners {
         fitFor(own, configuration.atlas()),
         own.epoch(),
         host,
-        own.shownUntilMs());
+        own.shownUntilMs(),
+        own.descent());
   }
 
   public static Atlas.Region own(Configuration configuration) {
@@ -49,7 +51,7 @@ public final class Partners {
         .atlas()
         .region(configuration.region())
         .orElseThrow()
-        .placedBy(configuration.placement());
+        .placedBy(RegionSplit.published(configuration));
   }
 
   /** The placement's version rises too, since other regions take the entry with the higher one. */

@@ -18,6 +18,7 @@ import jigsaw.mission.control.Control;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.mission.control.RegionSplit;
 import jigsaw.server.mirror.Partners;
 import jigsaw.wire.Placement;
 
@@ -118,7 +119,7 @@ final class AtlasNews {
             throw new RefusedChangeException("it knows that");
           }
           return new Outcome(
-              current.withAtlas(current.atlas().knowing(new Atlas(news, Ground.NONE))),
+              RegionSplit.knowing(current, current.atlas().knowing(new Atlas(news, Ground.NONE))),
               news.stream().map(AtlasNews::describe).toList());
         });
   }
@@ -132,11 +133,11 @@ final class AtlasNews {
                 current
                     .atlas()
                     .region(region.name())
-                    .filter(
+                    .map(
                         held ->
                             region.isAfter(held)
                                 && !gist(List.of(held)).equals(gist(List.of(region))))
-                    .isPresent())
+                    .orElse(region.descent() != null))
         .toList();
   }
 

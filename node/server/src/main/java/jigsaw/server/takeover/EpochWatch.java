@@ -53,12 +53,11 @@ final class EpochWatch {
 
   void start(BooleanSupplier isMirrored) {
     far.listen(
-        topic(QUESTIONS, current.get().region()),
+        QUESTIONS,
         worker,
         (name, _, question) ->
             answer(name, RegionMessages.parse(EpochQuestion.parser(), question)));
-    far.listen(
-        topic(ANSWERS, current.get().region()), worker, (name, _, atlas) -> hear(name, atlas));
+    far.listen(ANSWERS, worker, (name, _, atlas) -> hear(name, atlas));
     worker.execute(() -> tick(isMirrored));
   }
 
@@ -98,10 +97,7 @@ final class EpochWatch {
   private void ask(Atlas.Region region, int round, byte[] question) {
     List<Placement.Node> nodes = Partners.inService(region).toList();
     Placement.Node node = nodes.get(round % nodes.size());
-    far.send(
-        new FarPeers.Address(node.name(), node.host(), node.peerPort()),
-        topic(QUESTIONS, region.name()),
-        question);
+    far.send(new FarPeers.Address(node.name(), node.host(), node.peerPort()), QUESTIONS, question);
   }
 
   private void answer(String name, EpochQuestion question) {
@@ -114,7 +110,7 @@ final class EpochWatch {
             region ->
                 far.send(
                     new FarPeers.Address(name, question.getHost(), question.getPort()),
-                    topic(ANSWERS, region.name()),
+                    ANSWERS,
                     new Atlas(List.of(region), Ground.NONE).encode()));
   }
 
@@ -144,9 +140,5 @@ final class EpochWatch {
           later.name(),
           Instant.ofEpochMilli(later.epoch()));
     }
-  }
-
-  private static String topic(String kind, String region) {
-    return kind + "@" + region;
   }
 }

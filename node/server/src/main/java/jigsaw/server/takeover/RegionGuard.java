@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import jigsaw.host.Disk;
 import jigsaw.host.FarPeers;
 import jigsaw.host.Host;
@@ -19,7 +18,6 @@ import jigsaw.mission.control.Control;
 import jigsaw.server.mirror.MirrorKeeper;
 import jigsaw.server.mirror.MirrorSource;
 import jigsaw.server.mirror.MirrorStatus;
-import jigsaw.server.mirror.Partners;
 import jigsaw.squad.SquadTier;
 import jigsaw.store.image.TrackedHost;
 import jigsaw.wire.agent.Mirroring;
@@ -91,9 +89,9 @@ public final class RegionGuard implements Mirroring {
     control.subscribe(worker, this::follow);
   }
 
-  /** Call it once the node is made. */
-  public void start() {
-    source.start();
+  /** Call it once the node is made. Its own mirror begins after that time. */
+  public void start(long mirrorAfterMs) {
+    source.start(mirrorAfterMs);
     news.start();
     desk.start();
     watch.start(source::isHeard);
@@ -149,16 +147,8 @@ public final class RegionGuard implements Mirroring {
     return watch.successor().map(RegionGuard::addressesOf);
   }
 
-  /** With no partner, any other region will hear where this one has gone. */
   private void follow(Configuration latest) {
-    Atlas.Region own = Partners.own(latest);
-    partner =
-        Stream.concat(
-                latest.atlas().region(own.partner()).stream(), latest.atlas().regions().stream())
-            .filter(other -> !other.name().equals(own.name()))
-            .findFirst()
-            .map(other -> ToAgent.Partner.of(own.name(), other.nodes()))
-            .orElse(null);
+    partner = latest.atlas().partnerOf(latest.region()).orElse(null);
   }
 
   private static ToAgent.Nodes addressesOf(Atlas.Region region) {

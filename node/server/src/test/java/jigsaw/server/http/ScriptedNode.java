@@ -94,7 +94,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         name ->
             CompletableFuture.completedFuture(new RevocationGuard(name, Map.of(0, HOLDS_NO_SQUAD))),
         this,
-        Optional.empty(),
+        Optional::empty,
         disks,
         clock);
   }

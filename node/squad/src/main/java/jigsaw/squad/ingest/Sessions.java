@@ -137,9 +137,12 @@ public final class Sessions {
     } else if (index < 0) {
       caller.refuse(Refused.Cause.UNKNOWN_AGENT, "the roster has no agent of that name");
     } else if (stripe.mission().isGuest(index)) {
+      String home = stripe.mission().homeOfAgent(index);
+      Optional<ToAgent.Moved> way = mirroring.wayTo(home);
+      way.ifPresent(moved -> link.send(moved.encode()));
       caller.refuse(
-          Refused.Cause.UNKNOWN_AGENT,
-          "its home is the region " + stripe.mission().homeOfAgent(index));
+          way.isPresent() ? Refused.Cause.WRONG_NODE : Refused.Cause.UNKNOWN_AGENT,
+          "its home is the region " + home);
     } else {
       whereIs(index).ifPresent(moved -> link.send(moved.encode()));
       caller.refuse(Refused.Cause.WRONG_NODE, "this node holds no replica of the agent's squad");

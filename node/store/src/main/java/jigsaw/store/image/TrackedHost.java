@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
@@ -20,20 +21,25 @@ import org.jspecify.annotations.Nullable;
  * it may have seen some of it, and the second makes sure that it is read once it is whole.
  */
 public final class TrackedHost extends Forwarding.ToHost {
-  private final Set<String> untracked;
+  private final Predicate<String> tracks;
   private final Map<String, Folder> folders = new ConcurrentSkipListMap<>();
   private Map<DataFile, FileChange> changes = new HashMap<>();
   private volatile boolean tracking;
 
   /** {@code untracked} names the folders that are no part of the data. */
   public TrackedHost(Host host, Set<String> untracked) {
+    this(host, name -> !untracked.contains(name));
+  }
+
+  /** {@code tracks} says which folders are part of the data. */
+  public TrackedHost(Host host, Predicate<String> tracks) {
     super(host);
-    this.untracked = untracked;
+    this.tracks = tracks;
   }
 
   @Override
   public Disk disk(String name) {
-    if (untracked.contains(name)) {
+    if (!tracks.test(name)) {
       return super.disk(name);
     }
     synchronized (folders) {

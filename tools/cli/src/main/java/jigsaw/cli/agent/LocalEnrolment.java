@@ -10,6 +10,7 @@ import jigsaw.agent.RobotAgent;
 import jigsaw.cli.io.Output;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.HomeFinder;
 import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.bytes.MalformedException;
@@ -55,16 +56,27 @@ record LocalEnrolment(String name, @Nullable Path keyFile, @Nullable InetSocketA
             : folder.agentSecrets(List.of(agent)).getFirst();
     try {
       return new RobotAgent.Enrolment(
-          mission, placement, folder.trust(), agent.name(), SigningKey.fromBase64(secret), relay);
+          mission,
+          placement,
+          folder.trust(),
+          agent.name(),
+          SigningKey.fromBase64(secret),
+          relay,
+          folder.partner().orElse(null));
     } catch (IllegalArgumentException | MalformedException e) {
       throw new InputException(name, 0, "its private key cannot be read: " + e.getMessage());
     }
   }
 
   /** A robot may start out of range, and usually has no token with which to ask for changes. */
-  private static Optional<ClusterClient> answeringCluster(ClusterFolder folder) {
+  private Optional<ClusterClient> answeringCluster(ClusterFolder folder) {
     try {
-      return Optional.of(ClusterClient.connect(folder));
+      // Its region may have got nodes of its own since the folder was written.
+      ClusterClient first = ClusterClient.connect(folder);
+      return Optional.of(
+          folder.regions().isEmpty()
+              ? first
+              : ClusterClient.connect(HomeFinder.ofAgent(folder.whole(), name)));
     } catch (UnreachableException | RefusedException | InputException _) {
       System.err.println(Output.printable("Using the mission as " + folder.path() + " holds it."));
       return Optional.empty();

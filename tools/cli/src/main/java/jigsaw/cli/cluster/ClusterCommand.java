@@ -21,6 +21,7 @@ import picocli.CommandLine.Command;
       ClusterNodeCommands.Restore.class,
       ClusterResumeCommand.class,
       TakeOverCommand.class,
-      HandBackCommand.class
+      HandBackCommand.class,
+      AddRegionCommand.class
     })
 public final class ClusterCommand {}

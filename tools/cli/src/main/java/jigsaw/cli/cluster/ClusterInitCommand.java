@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.Callable;
@@ -85,20 +86,25 @@ final class ClusterInitCommand implements Callable<Integer> {
   private SequencedMap<String, List<Layout.Machine>> machinesOfRegions() {
     SequencedMap<String, List<Layout.Machine>> machines = new LinkedHashMap<>();
     for (String text : regions) {
-      int sign = text.lastIndexOf('=');
-      if (sign < 1) {
-        throw new InputException("--region", 0, "'" + text + "' is not NAME=HOST,HOST,HOST");
-      }
-      String name = text.substring(0, sign);
-      List<Layout.Machine> own =
-          Stream.of(text.substring(sign + 1).split(",", -1))
-              .map(host -> machine("--region", host))
-              .toList();
-      if (machines.put(name, own) != null) {
-        throw new InputException("--region", 0, name + " is given twice");
+      Map.Entry<String, List<Layout.Machine>> own = regionIn("--region", text);
+      if (machines.put(own.getKey(), own.getValue()) != null) {
+        throw new InputException("--region", 0, own.getKey() + " is given twice");
       }
     }
     return machines;
+  }
+
+  /** Reads NAME=HOST[@SITE],... */
+  static Map.Entry<String, List<Layout.Machine>> regionIn(String option, String text) {
+    int sign = text.lastIndexOf('=');
+    if (sign < 1) {
+      throw new InputException(option, 0, "'" + text + "' is not NAME=HOST,HOST,HOST");
+    }
+    return Map.entry(
+        text.substring(0, sign),
+        Stream.of(text.substring(sign + 1).split(",", -1))
+            .map(host -> machine(option, host))
+            .toList());
   }
 
   private static Layout.Machine machine(String option, String text) {

@@ -56,9 +56,16 @@ final class ClusterUpCommand implements Callable<Integer> {
     List<Integer> running = cluster.running();
     System.err.printf(
         "Mission %s is served by %d nodes of this folder:%n",
-        folder.mission().name(), running.size());
+        folder.mission().name(),
+        running.stream().filter(index -> !placed.get(index).isRevoked()).count());
     for (int index : running) {
       Placement.Node node = placed.get(index);
+      if (node.isRevoked()) {
+        System.err.printf(
+            "  %s  pid %d  was taken over, and runs only to hand over%n",
+            node.name(), cluster.pid(index).orElse(0));
+        continue;
+      }
       System.err.printf(
           "  %s  pid %d  agents %s:%d  https://%s:%d%n",
           node.name(),

@@ -1,7 +1,9 @@
 package jigsaw.cli.shift;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import jigsaw.cli.io.Output;
@@ -12,6 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "audit", description = "Prints every change to the cluster: who, when and why.")
 public final class AuditCommand implements Callable<Integer> {
@@ -28,6 +31,9 @@ public final class AuditCommand implements Callable<Integer> {
 
   private void print(List<JsonNode> entries) {
     if (cluster.folder().spansRegions()) {
+      // Regions that were once one have the same entries from then.
+      Set<JsonNode> seen = new HashSet<>();
+      entries.removeIf(entry -> !seen.add(((ObjectNode) entry).deepCopy().without("region")));
       entries.sort(Comparator.comparingLong(entry -> Times.parse(entry.path("at").asString())));
     }
     try (Output out = new Output()) {

@@ -104,7 +104,7 @@ public final class Bench {
   private BenchResult run() throws IOException, InterruptedException {
     Mission mission = scenario.mission();
     try (Operator operator =
-        options.regional()
+        nodes.folder().spansRegions()
             ? new Operator(mission, nodes.folder())
             : new Operator(mission, new ClusterClient(nodes.folder()))) {
       long self = ProcessHandle.current().pid();

@@ -3,8 +3,11 @@ package jigsaw.swarm.play;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.HomeFinder;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.net.TlsDialer;
 import jigsaw.wire.Placement;
@@ -18,12 +21,15 @@ final class Enrolments {
   private final ClusterFolder cluster;
   private final Mission whole;
   private final List<String> secrets;
+  private final Map<String, String> homes = new HashMap<>();
   private final Map<String, Region> regions = new HashMap<>();
 
   Enrolments(ClusterFolder cluster, long endsMs) {
     this.cluster = cluster;
     whole = cluster.mission().endingAt(endsMs);
     secrets = cluster.agentSecrets();
+    HomeFinder.ofAgents(cluster, whole.agents().stream().map(AgentSpec::name).toList())
+        .forEach((home, names) -> names.forEach(name -> homes.put(name, home.region())));
   }
 
   /** The mission by which the trace numbers its agents. */
@@ -39,11 +45,12 @@ final class Enrolments {
     return regions.computeIfAbsent(name, this::read);
   }
 
+  String homeOf(int agent) {
+    return Objects.requireNonNull(homes.get(whole.agents().get(agent).name()));
+  }
+
   int indexAtHome(int agent) {
-    return region(whole.homeOfAgent(agent))
-        .rulebook
-        .roster()
-        .agentNamed(whole.agents().get(agent).name());
+    return region(homeOf(agent)).rulebook.roster().agentNamed(whole.agents().get(agent).name());
   }
 
   private Region read(String name) {

@@ -80,7 +80,7 @@ final class Share {
     Map<Integer, Unit> units = new TreeMap<>();
     Map<String, List<Integer>> byHome =
         stage.run().layout().agentsOf(index).stream()
-            .collect(Collectors.groupingBy(enrolments.whole()::homeOfAgent));
+            .collect(Collectors.groupingBy(enrolments::homeOf));
     byHome.forEach(
         (home, agents) -> {
           Enrolments.Region region = enrolments.region(home);

@@ -1,0 +1,154 @@
+package jigsaw.core.region;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.FarSite;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Homes;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Unicode;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+
+/**
+ * Divides what some nodes are the home of between one region of the roster and the rest. Both
+ * slices keep every agent and place under its index, since stored evidence and verdicts name them
+ * so.
+ */
+public final class MissionFork {
+  private final Mission mission;
+  private final String region;
+  private final SequencedMap<String, Secession> sides = new LinkedHashMap<>();
+
+  /** {@code rest} is the name of the side that gets all but the region. */
+  public MissionFork(Mission before, Ground ground, String region, String rest) {
+    this.region = region;
+    Homes homes = before.homes();
+    List<String> homed = regionsHomedIn(before);
+    RosterPositions positions =
+        new RosterPositions(ownAgents(before).mapToObj(before.agents()::get).toList());
+    UnaryOperator<PlaceSpec> inItsRegion =
+        place -> {
+          int named = Unicode.indexOf(homed, place.region());
+          return homes.isForeign(place)
+              ? place
+              : place.inRegion(
+                  named >= 0
+                      ? homed.get(named)
+                      : positions
+                          .regionNearest(place.shape())
+                          .filter(homed::contains)
+                          .orElse(rest));
+        };
+    mission =
+        before.withRules(
+            before.rules().stream().map(rule -> rule.withEachPlace(inItsRegion)).toList());
+
+    UnaryOperator<String> sideOf = name -> name.equals(region) ? region : rest;
+    Map<String, String> ofSquad = new TreeMap<>();
+    ownAgents(before)
+        .forEach(
+            agent ->
+                ofSquad.putIfAbsent(
+                    before.homeSquad(agent), sideOf.apply(before.agents().get(agent).region())));
+    List<Ground.Post> posts =
+        homes.isSlice() ? ground.posts().getOrDefault(homes.own(), List.of()) : firstPosts(before);
+    for (String side : List.of(rest, region)) {
+      Predicate<String> isIts = name -> sideOf.apply(name).equals(side);
+      Mission places =
+          MissionParts.only(
+              mission,
+              _ -> false,
+              (rule, place) ->
+                  !mission.isForeign(rule, place)
+                      && isIts.test(mission.rules().get(rule).places().get(place).region()));
+      sides.put(
+          side,
+          new Secession(
+              homes.own(),
+              homed.stream().filter(isIts).toList(),
+              ofSquad.keySet().stream().filter(squad -> side.equals(ofSquad.get(squad))).toList(),
+              FarSite.allOf(places).map(FarSite::hash).toList(),
+              posts.stream()
+                  .filter(post -> isIts.test(positions.regionNearest(pointAt(post)).orElse(rest)))
+                  .toList()));
+    }
+  }
+
+  /** The regions of the roster that the mission's nodes are the home of, in the roster's order. */
+  public static List<String> regionsHomedIn(Mission mission) {
+    Homes homes = mission.homes();
+    return Stream.concat(
+            MissionSplit.regionsOf(mission).stream(), homes.ofRegion().keySet().stream())
+        .distinct()
+        .filter(name -> homes.ofRegion().getOrDefault(name, homes.own()).equals(homes.own()))
+        .toList();
+  }
+
+  public Secession partOf(String side) {
+    return Objects.requireNonNull(sides.get(side));
+  }
+
+  /**
+   * The mission's next version for one side, to which the other's agents are guests and its places
+   * foreign.
+   */
+  public Mission slice(String own) {
+    Homes before = mission.homes();
+    // The earlier changes count towards the whole mission's version on one side only.
+    List<Integer> copies =
+        own.equals(region)
+            ? IntStream.rangeClosed(1, mission.changeNumber()).boxed().toList()
+            : before.copies();
+    List<FarSite> farSites = new ArrayList<>(before.farSites());
+    Homes homes = new Homes(own, before.ofRegion(), before.ofSquad(), copies, List.of(), true);
+    for (String side : sides.keySet()) {
+      homes = partOf(side).rehomed(mission, homes, side);
+      if (!side.equals(own)) {
+        partOf(side)
+            .sites()
+            .forEach(hash -> farSites.add(new FarSite(side, hash, 0, Mission.NO_END)));
+      }
+    }
+    return Secession.nextVersion(mission, homes.withFarSites(List.copyOf(farSites)));
+  }
+
+  private static IntStream ownAgents(Mission mission) {
+    return IntStream.range(0, mission.agents().size()).filter(agent -> !mission.isGuest(agent));
+  }
+
+  /** Each region of the roster gets some, since any may be split off later. */
+  private static List<Ground.Post> firstPosts(Mission whole) {
+    Map<String, List<Ground.Post>> byRegion = new TreeMap<>();
+    for (AgentSpec row : whole.agents()) {
+      Fix start = row.start();
+      if (start != null) {
+        byRegion
+            .computeIfAbsent(row.region(), _ -> new ArrayList<>())
+            .add(new Ground.Post(start.latE7(), start.lonE7()));
+      }
+    }
+    return byRegion.isEmpty()
+        ? List.of(new Ground.Post(0, 0))
+        : byRegion.values().stream()
+            .flatMap(own -> Ground.thinned(own).stream())
+            .distinct()
+            .toList();
+  }
+
+  private static Geometry pointAt(Ground.Post post) {
+    return new GeometryFactory().createPoint(new Coordinate(post.lonE7(), post.latE7()));
+  }
+}

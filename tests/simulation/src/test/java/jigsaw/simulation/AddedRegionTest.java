@@ -1,0 +1,140 @@
+package jigsaw.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Objects;
+import jigsaw.core.sample.Borderland;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.sim.World;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Growth;
+import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.Restores;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The region mid is homed with west, and gets n10 to n12. It has the border's places, which w-2 and
+ * e-2 reach too.
+ */
+class AddedRegionTest {
+  private static final List<Placement.Node> NEW =
+      List.of(ThreeRegions.at(10), ThreeRegions.at(11), ThreeRegions.at(12));
+
+  private final ThreeRegions regions =
+      new ThreeRegions(
+          Long.getLong("seed", 1),
+          Borderland.agent("m-1", "mid", Borderland.BORDER_M, 300),
+          Borderland.agent("w-2", "west", Borderland.BORDER_M - 30, 300),
+          Borderland.agent("e-2", "east", Borderland.BORDER_M + 40, 300));
+  private final World world = regions.world;
+
+  @Test
+  void piecesFromBeforeAndAfterMakeOneViolationAlsoForANeighbourThatWasCutOff() {
+    regions.cutOff("n4", "n5", "n6");
+    order();
+    long windowMs = regions.intoNextWindow(500);
+    regions.robot("e-2").collect("a", "border");
+    finish();
+    regions.robot("w-2").collect("b", "border");
+    regions.intoNextWindow(3000);
+    assertThat(borderAt(windowMs).answer()).isEqualTo(Answer.UNKNOWN);
+
+    world.network().heal();
+    long laterMs = regions.intoNextWindow(23_000) + 10_000;
+
+    assertThat(borderAt(windowMs))
+        .extracting(Verdict::answer, Verdict::evidence)
+        .containsExactly(Answer.VIOLATION, Evidence.COMPLETE);
+    assertThat(borderAt(laterMs)).matches(Verdict::isAllClear);
+    // A copy that a statement had to mend would make squads fold their lookback again.
+    for (String region : List.of("west", "mid", "east", "far")) {
+      assertThat(regions.any(region).control().current().mission().history().changesFromMs())
+          .containsExactly(Mission.NO_END);
+    }
+    assertThat(regions.troubles).isEmpty();
+  }
+
+  @Test
+  void itTakesOrdersThatNeighboursHearOfAndCanBeLost() {
+    long brokenMs = regions.intoNextWindow(500);
+    List.of("a", "b").forEach(kind -> regions.robot("m-1").collect(kind, "border"));
+    order();
+    finish();
+    regions.order(regions.node("n10"), MissionChanges.retire("m-1", MissionChanges.SOON));
+    regions.awaitMirrored("mid");
+    world.runFor(2000);
+    for (String region : List.of("west", "east")) {
+      Mission slice = regions.any(region).control().current().mission();
+      assertThat(slice.service(new Roster(slice).agentNamed("m-1")).leaves()).isTrue();
+    }
+
+    regions.burn("n10", "n11", "n12", "m-1");
+    regions.takeOver("mid", regions.any(regions.entryOf("mid").partner()));
+    regions.order(regions.any("mid"), Restores.resume());
+    long laterMs = regions.intoNextWindow(23_000);
+
+    assertThat(borderAt(brokenMs).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(regions.site(regions.any("west"), "west").get(laterMs)).matches(Verdict::isAllClear);
+  }
+
+  @Test
+  void drainingANewNodeCallsItOffAndBringsTheSquadBack() {
+    world.network().dropIf((_, _, topic, _) -> topic.startsWith("image-progress"));
+    order();
+    boot();
+    world.runFor(10_000);
+    assertThat(west().placement().holdsAnything(3)).isTrue();
+    assertThatThrownBy(this::order).hasMessageContaining("is still being added");
+
+    regions.order(regions.node("n1"), NodeChanges.drain("n11"));
+    long laterMs = regions.intoNextWindow(23_000);
+
+    assertThat(List.of(3, 4, 5)).noneMatch(west().placement()::holdsAnything);
+    assertThat(regions.site(regions.node("n1"), "border").get(laterMs))
+        .matches(Verdict::isAllClear);
+    assertThat(regions.node("n10").disk("ledger-0").list()).isEmpty();
+  }
+
+  @Test
+  void onlyARegionThatIsHomedWithAnotherCanBeAdded() {
+    assertRefused("west", NEW, "already has nodes");
+    assertRefused("east", NEW, "already has nodes");
+    assertRefused("middle", NEW, "only of west, mid");
+    assertRefused("mid", NEW.subList(0, 2), "at least three");
+    assertRefused("mid", List.of(NEW.get(0), NEW.get(1), ThreeRegions.at(4)), "one of those names");
+  }
+
+  private void assertRefused(String region, List<Placement.Node> nodes, String cause) {
+    assertThatThrownBy(() -> regions.order(regions.node("n1"), Growth.begin(region, nodes)))
+        .hasMessageContaining(cause);
+  }
+
+  private void order() {
+    regions.order(regions.node("n1"), Growth.begin("mid", NEW));
+  }
+
+  private void boot() {
+    NEW.forEach(node -> regions.boot(node.name(), "west", west().placement()));
+  }
+
+  private void finish() {
+    boot();
+    regions.await("the new region", 8000, () -> Growth.in(west()).isEmpty());
+  }
+
+  private Configuration west() {
+    return regions.node("n1").control().current();
+  }
+
+  private Verdict borderAt(long windowMs) {
+    return Objects.requireNonNull(regions.site(regions.any("mid"), "border").get(windowMs));
+  }
+}

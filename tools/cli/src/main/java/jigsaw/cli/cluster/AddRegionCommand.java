@@ -1,0 +1,109 @@
+package jigsaw.cli.cluster;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import jigsaw.cli.io.OrderOptions;
+import jigsaw.cli.io.Output;
+import jigsaw.client.Layout;
+import jigsaw.client.LocalCluster;
+import jigsaw.client.RegionAddition;
+import jigsaw.client.Settling;
+import jigsaw.files.text.Json;
+import jigsaw.net.Authority;
+import jigsaw.wire.Placement;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "add-region",
+    description = "Moves a region's squads and places to new nodes, while the cluster runs.")
+final class AddRegionCommand implements Callable<Integer> {
+  @Mixin private OrderOptions order = new OrderOptions();
+  @Mixin private ClusterNodeCommands.Patience patience = new ClusterNodeCommands.Patience();
+
+  @Parameters(
+      paramLabel = "NAME=HOST[@SITE],...",
+      description = "A region of the roster, and three or more hosts.")
+  private String wanted = "";
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description =
+          "The first port on each host. Default: the next after that host's nodes, or 7400.")
+  private int basePort;
+
+  private String said = "";
+
+  @Override
+  public Integer call() {
+    Map.Entry<String, List<Layout.Machine>> region =
+        ClusterInitCommand.regionIn("add-region", wanted);
+    // Read first, so that no node is added whose folder cannot be written.
+    Authority authority = order.folder().authority();
+    RegionAddition addition = new RegionAddition(order.folder(), region.getKey());
+    List<String> nodes = addition.nodesOrdered(region.getValue());
+    long revision = 0;
+    if (nodes.isEmpty()) {
+      List<Placement.Node> added = addition.layOut(region.getValue(), basePort);
+      order.in(addition.home());
+      revision =
+          order.send("region-add", fieldsOf(region.getKey(), added)).path("revision").asLong(0);
+      nodes = added.stream().map(Placement.Node::name).toList();
+    }
+    if (!order.dryRun()) {
+      addition.writeFolders(nodes, revision, authority).parallelStream()
+          .filter(node -> !LocalCluster.launchIfLocal(node))
+          .forEachOrdered(
+              node ->
+                  System.err.printf(
+                      "Copy %s to its machine, and there run 'jigsaw node' on it.%n", node.path()));
+      addition.await(patience.length(), this::say);
+      revokeDrained(addition);
+      System.err.printf(
+          "Region %s runs on %s.%n", Output.printable(region.getKey()), String.join(", ", nodes));
+    }
+    return 0;
+  }
+
+  private static ObjectNode fieldsOf(String region, List<Placement.Node> nodes) {
+    ObjectNode fields = Json.MAPPER.createObjectNode().put("name", region);
+    ArrayNode list = fields.putArray("nodes");
+    nodes.forEach(
+        node ->
+            list.addObject()
+                .put("name", node.name())
+                .put("host", node.host())
+                .put("site", node.site())
+                .put("port", node.agentPort()));
+    return fields;
+  }
+
+  /**
+   * Nodes that were the home of this region alone have been drained. An agent that knows no others
+   * asks the partner.
+   */
+  private void revokeDrained(RegionAddition addition) {
+    List<String> old = addition.drained();
+    if (!old.isEmpty()) {
+      order.in(addition.home());
+      addition.home().remember(Settling.await(addition.home(), patience.length(), old));
+    }
+    for (String node : old) {
+      order.shun(node);
+      order.sendAndKeep("node-revoke", Json.MAPPER.createObjectNode().put("name", node));
+    }
+  }
+
+  private void say(String awaited) {
+    if (!awaited.isEmpty() && !awaited.equals(said)) {
+      System.err.println("Waiting: " + Output.printable(awaited));
+    }
+    said = awaited;
+  }
+}

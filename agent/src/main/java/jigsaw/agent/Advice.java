@@ -11,6 +11,7 @@ import jigsaw.agent.spool.SourceState;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
 import jigsaw.files.text.Json;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -30,6 +31,10 @@ final class Advice {
   Advice(Supplier<Rulebook> rulebook, Consumer<String> listener) {
     this.rulebook = rulebook;
     this.listener = listener;
+  }
+
+  Mission latestMission() {
+    return rulebook.get().mission();
   }
 
   void silent(SourceState source, long timeMs) {
@@ -52,6 +57,13 @@ final class Advice {
       listener.accept(
           "its roster row lets it emit, and nothing reports that, so no budget in its reach can be"
               + " Clear. If it has no emitter, give the row a 'max_emit' of 0");
+    }
+    for (String type : rulebook.get().ownActions()) {
+      if (actions.includes(Concerns.action(type)) && lasts(Concerns.action(type).label(), timeMs)) {
+        listener.accept(
+            "a rule counts its '%s' events, and no source's concerns name them, so that rule cannot be Clear in its reach. If it makes none, give the rule 'agents' tags that it lacks"
+                .formatted(type));
+      }
     }
     for (String kind : actions.kinds()) {
       if (rules.stream().anyMatch(rule -> rule.spec().kinds().contains(kind))

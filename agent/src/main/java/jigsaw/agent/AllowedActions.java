@@ -2,12 +2,14 @@ package jigsaw.agent;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.agent.spool.KnownRow;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.ServicePeriod;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class AllowedActions {
   private final Staging staging;
   private final RosterHistory enrolled;
+  private final Supplier<Mission> mission;
   private RosterHistory roster;
   private boolean isClustersWord;
 
-  AllowedActions(Staging staging, RosterHistory enrolled) {
+  AllowedActions(Staging staging, RosterHistory enrolled, Supplier<Mission> mission) {
+    this.mission = mission;
     this.staging = staging;
     this.enrolled = enrolled;
     roster = enrolled;
@@ -35,7 +39,9 @@ final class AllowedActions {
 
   /** What is allowed at some time of that span and is not reported, if anything. */
   @Nullable Concerns beyond(Concerns reported, long fromMs, long throughMs) {
-    Stream<String> allowed = actionsOf(roster.loosestDuring(fromMs, throughMs)).stream();
+    AgentSpec row = roster.loosestDuring(fromMs, throughMs);
+    Stream<String> allowed =
+        Stream.concat(actionsOf(row).stream(), namedFor(row).map(Concerns::label));
     KnownRow known = staging.knownRow();
     if (known != null && isForgotten(known) && known.fromMs() <= throughMs) {
       allowed = Stream.concat(allowed, known.actions().stream());
@@ -67,6 +73,21 @@ final class AllowedActions {
     return blinds;
   }
 
+  /** What a source reports that names nothing, and does not give the position. */
+  Concerns everyAction() {
+    return namedFor(roster.latest()).reduce(Concerns.BUILT_IN_ACTIONS, Concerns::and);
+  }
+
+  /**
+   * No roster column lists a robot's own types, so it may do any that a rule for its tags names.
+   */
+  private Stream<Concerns> namedFor(AgentSpec row) {
+    return mission.get().rules().stream()
+        .filter(rule -> rule.tags().isEmpty() || row.hasAnyOf(rule.tags()))
+        .flatMap(rule -> rule.ownAction().stream())
+        .map(Concerns::action);
+  }
+
   /** After a restore, the cluster's own roster may be the older one. */
   private boolean isForgotten(KnownRow known) {
     return known.fromMs() > roster.amendedMs() && !isClustersWord;
@@ -79,16 +100,9 @@ final class AllowedActions {
   private static @Nullable Concerns lacking(Stream<String> actions, Concerns reported) {
     return actions
         .map(Concerns::new)
-        .filter(action -> !isReported(action, reported))
+        .filter(action -> !reported.includes(action))
         .reduce(Concerns::and)
         .orElse(null);
-  }
-
-  private static boolean isReported(Concerns action, Concerns reported) {
-    // No kind has an empty name, so only a source of all collections reports that one.
-    return action.emissions()
-        ? reported.emissions()
-        : reported.collectionOf(action.kinds().stream().findAny().orElse(""));
   }
 
   private static List<String> actionsOf(AgentSpec row) {

@@ -492,7 +492,10 @@ public final class RobotAgent implements AutoCloseable {
       known = new Kinds(latest, Names.kindsOf(latest));
       kinds = known;
     }
-    ActionLookalikes.refuse(line.event(), known.names);
+    if (line.event().type() != EventType.OTHER
+        || !latest.ownActions().contains(line.event().label())) {
+      ActionLookalikes.refuse(line.event(), known.names);
+    }
     return line;
   }
 

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * time between two runs is in doubt.
  */
 final class Sources {
-  static final Concerns ACTIONS = Concerns.COLLECT.and(Concerns.EMIT);
 
   /** Lasting doubt covers this much of the future, so that not every event needs a new blind. */
   private static final long AHEAD_MS = 2000;
@@ -80,7 +79,9 @@ final class Sources {
     clockChanges = new ClockChanges(staging.firstSetting(group.robotClock().setting()));
     silenceMs = group.settings().silenceMs();
     countsFromMs = group.mission().countsFromMs(log.agent());
-    allowed = new AllowedActions(staging, group.mission().rosterHistory(log.agent()));
+    allowed =
+        new AllowedActions(
+            staging, group.mission().rosterHistory(log.agent()), advice::latestMission);
   }
 
   void follow(RosterHistory latest) {
@@ -543,7 +544,7 @@ final class Sources {
   /** One that names nothing reports every action, and the position unless another gives that. */
   private Concerns reportedBy(String name, Concerns named) {
     boolean locates = staging.locator() == null || name.equals(staging.locator());
-    return named.isAll() && !locates ? ACTIONS : named;
+    return named.isAll() && !locates ? allowed.everyAction() : named;
   }
 
   private void forget(SourceState source) {

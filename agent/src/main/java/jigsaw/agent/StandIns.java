@@ -14,7 +14,8 @@ final class StandIns {
   private StandIns() {}
 
   static boolean isAction(Event event) {
-    return event.type() == EventType.COLLECT || event.type() == EventType.EMIT;
+    // A rule that names its type may be on its way, or be added later and look back.
+    return event.mayBeAction();
   }
 
   /** It keeps what the event said in its field {@code undated}, where that proves nothing. */

@@ -173,13 +173,13 @@ class ReturnFromOffTest {
   @ValueSource(booleans = {false, true})
   void aGapBetweenRunsIsDoubtOnceANumberedSourceShowsThatTheRobotWasBack(boolean wasBack) {
     LineRig robot = new LineRig();
-    robot.tell(robot.alive().concerning(Sources.ACTIONS));
+    robot.tell(robot.alive().concerning(Concerns.BUILT_IN_ACTIONS));
     robot.work(5, line -> robot.numbered(line).concerning(Concerns.POSITION));
     robot.tell(robot.numbered(robot.off(Event.NO_UNTIL)));
     robot.restart(10_000, true);
     long takenMs = robot.world.wallMs() - 2000;
     robot.world.runFor(1000);
-    robot.tell(robot.alive().concerning(Sources.ACTIONS));
+    robot.tell(robot.alive().concerning(Concerns.BUILT_IN_ACTIONS));
     robot.tell(robot.numbered(robot.position(wasBack ? 5000 : 0)));
     robot.work(15, robot::numbered);
 

@@ -292,7 +292,8 @@ public final class LineInput {
     line = recordsFirst != null && recordsFirst.asBoolean() ? line.recordingFirst() : line;
     return concerns == null
         ? line
-        : line.concerning(ConcernsJson.read(concerns, Names.kindsOf(mission())));
+        : line.concerning(
+            ConcernsJson.read(concerns, Names.kindsOf(mission()), mission().ownActions()));
   }
 
   private Line recovered(ObjectNode fields) {
@@ -311,7 +312,9 @@ public final class LineInput {
     return Line.recovered(
         fromMs,
         untilMs,
-        concerns == null ? Concerns.ALL : ConcernsJson.read(concerns, Names.kindsOf(mission())));
+        concerns == null
+            ? Concerns.ALL
+            : ConcernsJson.read(concerns, Names.kindsOf(mission()), mission().ownActions()));
   }
 
   private static String sourceName(@Nullable JsonNode source, String field) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Marker;
 import jigsaw.core.report.Coverage;
@@ -95,19 +94,15 @@ final class ReportOrder {
     Map<Cell, Long> emitted = new LinkedHashMap<>();
     for (Event logged : stage.logs().get(agent).events().values()) {
       Event event = LateRecord.unwrapped(logged);
-      if (event.type() == EventType.EMIT
-          && sealed.test(logged)
-          && event.timeMs() >= stage.mission().countsFromMs(agent)) {
+      if (sealed.test(logged) && event.timeMs() >= stage.mission().countsFromMs(agent)) {
         for (Rule rule : rulebook.rules()) {
           for (int zone :
-              rule.spec().type().equals("budget")
-                  ? rule.filter().placesOf(agent, event)
-                  : Places.NONE) {
+              rule.summary().unnamedMs() > 0 ? rule.filter().placesOf(agent, event) : Places.NONE) {
             if (stage.setup().placement().shardOf(rule.index(), zone) == sender.shard) {
               emitted.merge(
                   new Cell(
                       rule.index(), zone, rulebook.roster().squadOf(agent), event.timeMs() / 1000),
-                  event.value(),
+                  rule.filter().amountOf(event),
                   Amounts::plus);
             }
           }

@@ -1,8 +1,8 @@
 package jigsaw.simulation;
 
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.filter.Filter;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
@@ -10,6 +10,7 @@ import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
+import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.budget.SquadTotal;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.ToShard;
@@ -96,14 +97,15 @@ final class ReportTap {
   }
 
   private void check(int from, SquadTotal total) {
+    Filter filter = stage.setup().rulebook().rules().get(total.rule()).filter();
     long emitted = 0;
     for (int agent : stage.setup().rulebook().roster().members(total.squad())) {
       for (Event logged : stage.logs().get(agent).events().values()) {
         Event event = LateRecord.unwrapped(logged);
-        if (event.type() == EventType.EMIT
+        if (filter.takes(event)
             && event.timeMs() / 1000 == total.second()
             && isDurable(Copies.Item.event(agent, event.seq()))) {
-          emitted += event.value();
+          emitted = Amounts.plus(emitted, filter.amountOf(event));
         }
       }
     }

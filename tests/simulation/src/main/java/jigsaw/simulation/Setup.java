@@ -54,6 +54,9 @@ record Setup(
   /** From this seed on, rules also have tags, permits, hours and heights. */
   static final long NARROWED_FROM_SEED = 20_000_000_000L;
 
+  /** From this seed on, they also use any, of, where, sum and for. */
+  static final long OTHER_FORMS_FROM_SEED = 21_000_000_000L;
+
   static final SigningKey REPLACEMENT_KEY = KEYS.get(KEYS.size() - 2);
   static final SigningKey NEW_LOG_KEY = KEYS.getLast();
 
@@ -96,6 +99,7 @@ record Setup(
     Random random = new Random(~seed * 0x9E3779B97F4A7C15L);
     Mission ranged = RandomMission.ranged(mission, random);
     ranged = seed < NARROWED_FROM_SEED ? ranged : RandomTerms.of(ranged, random);
+    ranged = seed < OTHER_FORMS_FROM_SEED ? ranged : RandomTerms.inOtherForms(ranged, random);
     Trace deeds = RandomLog.trace(ranged, random, random.nextInt(6) > 0, random.nextInt(1, 6));
     return with(ranged, deeds, placement).handingIn(seed);
   }

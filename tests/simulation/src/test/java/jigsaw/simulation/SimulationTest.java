@@ -3,6 +3,7 @@ package jigsaw.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.wire.Membership;
 import org.junit.jupiter.api.Tag;
@@ -118,6 +119,18 @@ class SimulationTest {
     found.run(1);
 
     assertThat(found.failures()).isEmpty();
+  }
+
+  @Test
+  void andWithEveryFormOfRule() throws InterruptedException {
+    for (Sweep sweep :
+        List.of(
+            new Sweep(Setup.NARROWED_FROM_SEED, 3, 3),
+            new Sweep(Setup.OTHER_FORMS_FROM_SEED, 4, 3),
+            new Sweep(ChangeRun::run, Setup.OTHER_FORMS_FROM_SEED, 4, 3))) {
+      sweep.run(2);
+      assertThat(sweep.failures()).isEmpty();
+    }
   }
 
   @Test

@@ -11,7 +11,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.rule.Rulebook;
@@ -56,6 +55,7 @@ public final class Checker {
   private final Mission mission;
   private final Consumer<Verdict> out;
   private final SteppedCheck check;
+  private final Rulebook rulebook;
   private final long lookbackMs;
   private final NavigableMap<Long, List<Verdict>> runs = new TreeMap<>();
 
@@ -74,7 +74,7 @@ public final class Checker {
 
   /** {@code out} gets the final records at {@link #finish}, by rule, place and time. */
   public Checker(Mission mission, Consumer<Verdict> out) {
-    Rulebook rulebook = new Rulebook(mission);
+    this.rulebook = new Rulebook(mission);
     this.mission = mission;
     this.sealedWindow = mission.firstWindow() - 1;
     this.out = out;
@@ -88,7 +88,8 @@ public final class Checker {
     long eventWindow = mission.windowOf(event.timeMs());
     Event late = LateRecord.heldBy(event);
     if (late != null
-        && late.type() == EventType.EMIT
+        && rulebook.rules().stream()
+            .anyMatch(rule -> rule.summary().unnamedMs() > 0 && rule.filter().takes(late))
         && lookbackMs > 0
         && late.timeMs() >= mission.startsMs()
         && Math.max(mission.startsMs(), late.timeMs() - lookbackMs - mission.windowMs())

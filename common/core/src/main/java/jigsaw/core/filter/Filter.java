@@ -1,5 +1,6 @@
 package jigsaw.core.filter;
 
+import java.util.Set;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.EventView;
@@ -39,6 +40,21 @@ public abstract class Filter {
 
   /** Whether the event is a piece for the places, if any, at which it happened. */
   public abstract boolean takes(EventView event);
+
+  /** What a piece adds to a total, or may add if it is uncertain. */
+  public long amountOf(EventView piece) {
+    return piece.value();
+  }
+
+  /** The most that an agent with these limits can add in one window. */
+  public long mostInAWindow(AgentSpec agent) {
+    return agent.maxEmit();
+  }
+
+  /** The fields that it asks about. A piece that lacks one is uncertain. */
+  public Set<String> fields() {
+    return Set.of();
+  }
 
   /** The places for which the log shows the event to be a piece. Do not change the array. */
   public int[] placesOf(int agent, EventView event) {

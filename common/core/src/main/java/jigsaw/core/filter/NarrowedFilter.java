@@ -1,6 +1,7 @@
 package jigsaw.core.filter;
 
 import java.util.Arrays;
+import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Concerns;
@@ -128,5 +129,20 @@ final class NarrowedFilter extends Filter {
   @Override
   public String describeMiss(String distance) {
     return whole.describeMiss(distance);
+  }
+
+  @Override
+  public long amountOf(EventView piece) {
+    return whole.amountOf(piece);
+  }
+
+  @Override
+  public long mostInAWindow(AgentSpec agent) {
+    return whole.mostInAWindow(agent);
+  }
+
+  @Override
+  public Set<String> fields() {
+    return whole.fields();
   }
 }

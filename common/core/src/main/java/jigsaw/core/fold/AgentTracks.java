@@ -30,7 +30,7 @@ final class AgentTracks {
     this.countsFromMs = rulebook.mission().countsFromMs(agent);
     this.service = rulebook.mission().service(agent);
     this.standDowns = service.standDowns();
-    rulebook.rules().forEach(rule -> presence.set(rule.index(), rule.countsPresence()));
+    rulebook.rules().forEach(rule -> presence.set(rule.index(), rule.filter().reads().position()));
     this.path = new FlightPath(rulebook.mission(), agent, countsFromMs, tracks);
   }
 

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a {@link Lookback} owes to copies of other regions' places. Unlike a place that an order
  * adds, a copy may begin in the past. It then needs the stays since, and the notices of late
- * pieces, for which its owner may have to mark Clears.
+ * pieces, for which its owner may have to mark Clears. A place whose rule looks back at presence
+ * needs its past stays too.
  */
 final class CopiedPlaces implements FoldSink {
   private final Rulebook rulebook;
@@ -37,8 +38,11 @@ final class CopiedPlaces implements FoldSink {
     int squad = rulebook.roster().squadOf(agent);
     ofCells =
         rulebook.rules().stream()
-            .filter(rule -> rule.filter().reads().position() && rule.summary().unnamedMs() == 0)
-            .map(rule -> rule.summary().newReducer(squad, this).newTrack(agent))
+            .<Track>map(
+                rule ->
+                    rule.filter().reads().position()
+                        ? rule.summary().newReducer(squad, this).newTrack(agent)
+                        : (_, _, _) -> {})
             .toArray(Track[]::new);
     stays = new AgentTracks(rulebook, agent, ofCells);
   }
@@ -72,7 +76,9 @@ final class CopiedPlaces implements FoldSink {
   }
 
   private static boolean isCopy(Rule rule, int place, Lookback.Task task) {
-    return task.adds(rule, place) && rule.mission().isForeign(rule.index(), place);
+    return task.adds(rule, place)
+        && (rule.mission().isForeign(rule.index(), place)
+            || (rule.withinMs() > 0 && rule.filter().reads().position()));
   }
 
   /**

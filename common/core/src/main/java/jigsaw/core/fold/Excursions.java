@@ -104,7 +104,8 @@ final class Excursions {
     long throughMs = Math.min(stayedThroughMs, standDowns.nextFromMs(event.timeMs()) - 1);
     for (Rule rule : rulebook.rules()) {
       Filter filter = rule.filter();
-      if (filter.takes(event) && !(standDowns.holds(event.timeMs()) && rule.countsPresence())) {
+      if (filter.takes(event)
+          && !(standDowns.holds(event.timeMs()) && rule.filter().reads().position())) {
         if (beyond) {
           report(rule, event, filter.lastsThroughMs(event, throughMs), "", origin);
         }

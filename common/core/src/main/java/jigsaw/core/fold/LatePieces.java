@@ -94,7 +94,7 @@ final class LatePieces {
       return;
     }
 
-    if (held.type() == EventType.EMIT) {
+    if (held.mayBeAction()) {
       emissions.add(held.timeMs(), stampMs);
     }
     DecodedRun run = DecodedRun.of(agent, held);
@@ -138,7 +138,7 @@ final class LatePieces {
 
   private static List<Rule> rulesCounting(Rulebook rulebook, int agent, EventView event) {
     return rulebook.mission().service(agent).standDowns().holds(event.timeMs())
-        ? rulebook.rules().stream().filter(rule -> !rule.countsPresence()).toList()
+        ? rulebook.rules().stream().filter(rule -> !rule.filter().reads().position()).toList()
         : rulebook.rules();
   }
 

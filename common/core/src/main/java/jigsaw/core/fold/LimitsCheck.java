@@ -172,7 +172,7 @@ final class LimitsCheck {
   private void checkAction(EventView action) {
     if (action.type() == EventType.EMIT) {
       countEmission(action, latest);
-    } else {
+    } else if (action.type() == EventType.COLLECT) {
       checkCollect(action, latest);
     }
   }
@@ -279,7 +279,8 @@ final class LimitsCheck {
           case EMIT, COLLECT -> true;
           case OTHER ->
               rulebook.rules().stream()
-                  .anyMatch(rule -> !rule.countsPresence() && rule.filter().takes(event));
+                  .anyMatch(
+                      rule -> !rule.filter().reads().position() && rule.filter().takes(event));
           case POSITION, BLIND, OFF -> false;
         };
   }

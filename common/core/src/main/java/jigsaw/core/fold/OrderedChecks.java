@@ -48,6 +48,7 @@ final class OrderedChecks {
   private final ServicePeriod service;
   private final long leavesMs;
   private final boolean lost;
+  private final boolean namesActions;
   private Missing.@Nullable Cause fault;
 
   /** Carried events were checked when they arrived, so they raise no breach now. */
@@ -59,6 +60,7 @@ final class OrderedChecks {
     this.agent = agent;
     this.sink = sink;
     this.late = late;
+    this.namesActions = !rulebook.ownActions().isEmpty();
     this.excursions = Excursions.of(rulebook, agent, sink);
     this.countsFromMs = mission.countsFromMs(agent);
     this.service = mission.service(agent);
@@ -104,6 +106,7 @@ final class OrderedChecks {
    * checks and so is a run by itself.
    */
   void read(DecodedRun run, long throughSeq) {
+    run.takeOtherTypesAsActions(namesActions);
     long timeMs = run.nextTimeMs();
     boolean alone = timeMs < Math.max(countsFromMs, sealer.markedEndMs()) || timeMs >= leavesMs;
     run.read(

@@ -207,7 +207,7 @@ final class PositionTracker {
       return;
     }
     Lookalike lookalike = Lookalike.of(held);
-    Concerns second = lookalike == null ? null : lookalike.actions();
+    Concerns second = lookalike == null || isOwnAction(held) ? null : lookalike.actions();
     for (Rule rule : rulebook.rules()) {
       if (second != null && doubts.hides(rule, second, held.timeMs())) {
         doubtLate(rule, Doubt.ANY_PLACE, held, Missing.Cause.UNKNOWN_ACTION, held.timeMs());
@@ -283,7 +283,8 @@ final class PositionTracker {
     if (recovered != null) {
       doubts.recovered(event, recovered);
     }
-    Concerns actions = lookalike == null || lookalike.isBlind() ? null : lookalike.actions();
+    Concerns actions =
+        lookalike == null || lookalike.isBlind() || isOwnAction(event) ? null : lookalike.actions();
     if (actions != null) {
       for (Rule rule : rulebook.rules()) {
         if (doubts.hides(rule, actions, event.timeMs())) {
@@ -337,6 +338,11 @@ final class PositionTracker {
         }
       }
     }
+  }
+
+  /** A type that a rule names is understood, whatever else it looks like. */
+  private boolean isOwnAction(EventView event) {
+    return event.type() == EventType.OTHER && rulebook.ownActions().contains(event.label());
   }
 
   private void losePosition(EventView event) {

@@ -25,7 +25,7 @@ final class StintDoubts {
     }
     if (standDowns.holds(doubt.fromMs())
         && doubt.cause() != Missing.Cause.BLIND
-        && !rulebook.rules().get(doubt.rule()).countsPresence()) {
+        && !rulebook.rules().get(doubt.rule()).filter().reads().position()) {
       Fix own =
           doubt.anchor() != null && doubt.anchor().timeMs() == doubt.fromMs()
               ? doubt.anchor()

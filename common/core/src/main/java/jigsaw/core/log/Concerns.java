@@ -16,7 +16,10 @@ public record Concerns(String label) {
   public static final Concerns EMIT = new Concerns("emit");
   public static final Concerns COLLECT = new Concerns("collect");
 
+  public static final Concerns BUILT_IN_ACTIONS = new Concerns("collect emit");
+
   private static final String ONE_KIND = "collect:";
+  private static final String ONE_TYPE = "action:";
 
   /** A label that is not understood concerns everything. */
   public Concerns {
@@ -30,6 +33,11 @@ public record Concerns(String label) {
     return isWord(ONE_KIND + kind) ? new Concerns(ONE_KIND + kind) : COLLECT;
   }
 
+  /** Events of one of a robot's own types. No rule can name one with a space. */
+  public static Concerns action(String type) {
+    return new Concerns(ONE_TYPE + (type.isEmpty() ? "_" : type.replace(' ', '_')));
+  }
+
   /**
    * From words as a user gives them.
    *
@@ -38,7 +46,7 @@ public record Concerns(String label) {
   public static Concerns of(List<String> words) {
     if (words.isEmpty() || !words.stream().allMatch(Concerns::isWord)) {
       throw new IllegalArgumentException(
-          "'concerns' must list some of position, emit, collect and collect:KIND");
+          "'concerns' must list some of position, emit, collect, collect:KIND and the types that rules name");
     }
     return joined(words.stream());
   }
@@ -49,12 +57,16 @@ public record Concerns(String label) {
       case COLLECT -> POSITION.and(collect(event.label()));
       case EMIT -> POSITION.and(EMIT);
       case BLIND -> new Concerns(event.label());
-      case POSITION, OFF, OTHER -> POSITION;
+      case POSITION, OFF, OTHER ->
+          event.mayBeAction() ? POSITION.and(action(event.label())) : POSITION;
     };
   }
 
   public Concerns and(Concerns other) {
-    return isAll() || other.isAll()
+    // A blind must be able to hold the label.
+    return isAll()
+            || other.isAll()
+            || label.length() + other.label.length() > Event.MAX_TEXT_CHARS / 2
         ? ALL
         : joined(Stream.concat(words().stream(), other.words().stream()));
   }
@@ -96,6 +108,13 @@ public record Concerns(String label) {
                 .allMatch(word -> has(word) || (word.startsWith(ONE_KIND) && has(COLLECT.label))));
   }
 
+  /**
+   * A word that is no other concern is a type of event. If no rule names it, it speaks for nothing.
+   */
+  static String storedWord(String word) {
+    return isWord(word) || word.isEmpty() ? word : action(word).label;
+  }
+
   private boolean has(String word) {
     return isAll() || Unicode.contains(words(), word);
   }
@@ -108,7 +127,9 @@ public record Concerns(String label) {
     return switch (word) {
       case "position", "emit", "collect" -> true;
       default ->
-          word.startsWith(ONE_KIND) && word.length() > ONE_KIND.length() && !word.contains(" ");
+          (word.startsWith(ONE_KIND) || word.startsWith(ONE_TYPE))
+              && word.indexOf(':') < word.length() - 1
+              && !word.contains(" ");
     };
   }
 }

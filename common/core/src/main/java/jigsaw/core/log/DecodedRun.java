@@ -28,6 +28,10 @@ public final class DecodedRun {
   private boolean more;
   private int size;
   private int actionCount;
+
+  /** 1 if events of other types are actions too, and otherwise 0. */
+  private int othersAct = 1;
+
   private int south;
   private int north;
   private int west;
@@ -59,6 +63,11 @@ public final class DecodedRun {
     encoded.clear();
     batch.write(encoded);
     open(encoded.array(), 0, encoded.size());
+  }
+
+  /** Reading their names takes time, which a mission whose rules name none does not spend. */
+  public void takeOtherTypesAsActions(boolean named) {
+    othersAct = named ? 1 : 0;
   }
 
   public boolean hasMore() {
@@ -144,10 +153,11 @@ public final class DecodedRun {
   }
 
   private void take(EventReader event) {
-    events[size].set(event);
+    int other = othersAct & event.count(EventType.OTHER);
+    events[size].set(event, other != 0);
     // No branch could predict the types.
     actions[actionCount] = size;
-    actionCount += event.count(EventType.EMIT) + event.count(EventType.COLLECT);
+    actionCount += event.count(EventType.EMIT) + event.count(EventType.COLLECT) + other;
     size++;
     south = Math.min(south, event.latE7());
     north = Math.max(north, event.latE7());
@@ -203,7 +213,7 @@ public final class DecodedRun {
     return events[size - 1];
   }
 
-  /** How many of its events are emits or collects. */
+  /** How many of its events are emits or collects, or may be a rule's own actions. */
   public int actionCount() {
     return actionCount;
   }

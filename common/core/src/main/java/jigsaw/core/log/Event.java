@@ -40,6 +40,10 @@ public record Event(
   /** How they begin if a height follows. */
   private static final String STILL_AT = "{\"still\":true,\"a";
 
+  /** The types that say something of the log or the robot's place, and never of a deed. */
+  public static final Set<String> NO_ACTIONS =
+      Set.of("position", "blind", "off", "late", "recovered", "alive", "end", "still");
+
   static final Set<String> BUILT_IN_TYPES = Set.of("position", "collect", "emit", "blind", "off");
 
   public static Event position(long timeMs, int latE7, int lonE7) {
@@ -73,6 +77,13 @@ public record Event(
   @Override
   public boolean isRepeatedFix() {
     return type == EventType.POSITION && saysStill(extra);
+  }
+
+  /** Whether a rule counts it as an action, or could if it named its type. */
+  public boolean mayBeAction() {
+    return type == EventType.COLLECT
+        || type == EventType.EMIT
+        || (type == EventType.OTHER && !NO_ACTIONS.contains(label));
   }
 
   static boolean saysStill(String extra) {

@@ -63,7 +63,9 @@ public final class EventFields {
   /** The number that a field's text states, or null if it is absent or anything else. */
   public static @Nullable BigDecimal numberOf(@Nullable String text) {
     try {
-      return text == null ? null : new BigDecimal(text);
+      return text == null || text.isEmpty() || !Character.isDigit(text.charAt(text.length() - 1))
+          ? null
+          : new BigDecimal(text);
     } catch (NumberFormatException e) {
       return null;
     }

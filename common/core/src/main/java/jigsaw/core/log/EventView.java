@@ -1,5 +1,7 @@
 package jigsaw.core.log;
 
+import java.util.Map;
+
 /**
  * What the rules and the limits read of an {@link Event}. Other views are reused for the next
  * event, so keep only what {@link #toEvent} gives.
@@ -23,6 +25,11 @@ public interface EventView {
 
   /** Its other fields as one JSON object, or empty. */
   String extra();
+
+  /** See {@link EventFields#of}. Do not change the map. */
+  default Map<String, String> fields() {
+    return EventFields.of(extra());
+  }
 
   default Height height() {
     return Height.in(extra());

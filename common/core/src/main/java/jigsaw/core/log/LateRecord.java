@@ -56,15 +56,16 @@ public final class LateRecord {
 
   /**
    * What a late record holds, under the record's number and with its plain fields as text: a
-   * collect, an emit, a blind, or else a position. An action keeps a trace of a second one, for
-   * {@link Lookalike}. Null for any other event, and for one that cannot be read.
+   * collect, an emit, a blind, a robot's own type, or else a position. An action keeps a trace of a
+   * second one, for {@link Lookalike}. Null for any other event, and for one that cannot be read.
    */
   public static @Nullable Event heldBy(Event event) {
     if (!isNamedAsOne(event) || event.value() != 0 || !event.site().isEmpty()) {
       return null;
     }
     try {
-      Event held = eventOf(event.seq(), fieldsOf(event.extra()));
+      Map<String, String> others = new HashMap<>();
+      Event held = eventOf(event.seq(), fieldsOf(event.extra(), others), others);
       long lastMs = held.type() == EventType.BLIND ? held.value() - 1 : 0;
       return held.defect() == null && Math.max(held.timeMs(), lastMs) <= event.timeMs()
           ? held
@@ -122,9 +123,9 @@ public final class LateRecord {
   }
 
   /** The record's plain fields as text, and its concerns with spaces between them. */
-  private static Map<String, String> fieldsOf(String extra) {
+  private static Map<String, String> fieldsOf(String extra, Map<String, String> others) {
     Map<String, String> fields = new HashMap<>();
-    Map<String, String> others = new HashMap<>();
+
     try (JsonParser in = JSON.createParser(ObjectReadContext.empty(), extra)) {
       in.nextToken();
       for (String outer = in.nextName(); outer != null; outer = in.nextName()) {
@@ -149,14 +150,7 @@ public final class LateRecord {
         }
       }
     }
-    removeOwn(others);
-    others.forEach(fields::putIfAbsent);
     return fields;
-  }
-
-  private static void removeOwn(Map<String, String> fields) {
-    OWN_FIELDS.forEach(fields::remove);
-    Lookalike.FIELDS.forEach(fields::remove);
   }
 
   static String wordsOf(JsonParser in) {
@@ -168,7 +162,7 @@ public final class LateRecord {
     return String.join(" ", words);
   }
 
-  private static Event eventOf(long seq, Map<String, String> fields) {
+  private static Event eventOf(long seq, Map<String, String> fields, Map<String, String> others) {
     long timeMs = timeOf(required(fields, "t"));
     boolean placed = fields.containsKey("lat") || fields.containsKey("lon");
     int lat = placed ? e7(required(fields, "lat")) : 0;
@@ -206,13 +200,26 @@ public final class LateRecord {
                   timeOf(required(fields, "until")),
                   new Concerns(fields.getOrDefault(CONCERNS, "")));
           default -> {
+            Event other =
+                new Event(
+                    0, timeMs, EventType.OTHER, lat, lon, 0, type, "", EventFields.extraOf(fields));
+            Lookalike lookalike = Lookalike.of(other);
+            if (other.defect() == null
+                && other.mayBeAction()
+                && (lookalike == null || lookalike.meant().isEmpty())) {
+              yield other;
+            }
             if (Lookalike.FIELDS.stream().anyMatch(fields::containsKey) && !type.equals("off")) {
               throw new IllegalArgumentException("it has an action's fields");
             }
             yield Event.position(timeMs, lat, lon);
           }
         };
-    removeOwn(fields);
+    others.forEach(fields::putIfAbsent);
+    OWN_FIELDS.forEach(fields::remove);
+    if (event.type() != EventType.OTHER) {
+      Lookalike.FIELDS.forEach(fields::remove);
+    }
     return new Event(
         seq,
         timeMs,

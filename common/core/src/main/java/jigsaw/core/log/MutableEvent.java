@@ -1,10 +1,11 @@
 package jigsaw.core.log;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Room for one event at a time. It keeps what the rules and the limits read, so a label and a site
- * only for a collect or a blind.
+ * only for a collect, a blind, and another type whose name is asked for.
  */
 public final class MutableEvent implements EventView {
   private static final int COLLECT = EventType.COLLECT.ordinal();
@@ -30,6 +31,9 @@ public final class MutableEvent implements EventView {
   /** Read from the other fields when it is first asked for. */
   private @Nullable Height height;
 
+  private @Nullable Map<String, String> fields;
+  private boolean hasTexts;
+
   /** Whether it has never been set. */
   public boolean isEmpty() {
     return seq == 0;
@@ -42,28 +46,32 @@ public final class MutableEvent implements EventView {
 
   public MutableEvent set(EventView event) {
     set(event.seq(), event.timeMs(), event.type(), event.latE7(), event.lonE7(), event.value());
-    if (hasTexts()) {
+    hasTexts = type == COLLECT || type == BLIND;
+    if (hasTexts) {
       label = event.label();
       site = event.site();
     }
     hasExtra = !event.extra().isEmpty();
     if (hasExtra) {
       extra = event.extra();
+      fields = null;
       height = null;
     }
     return this;
   }
 
-  void set(EventReader event) {
+  void set(EventReader event, boolean named) {
     set(event.seq(), event.timeMs(), event.type(), event.latE7(), event.lonE7(), event.value());
 
-    if (hasTexts()) {
+    hasTexts = named || type == COLLECT || type == BLIND;
+    if (hasTexts) {
       label = event.text(0);
       site = event.text(1);
     }
     hasExtra = event.mayHaveExtra();
     if (hasExtra) {
       extra = event.text(2);
+      fields = null;
       height = null;
     }
   }
@@ -75,10 +83,6 @@ public final class MutableEvent implements EventView {
     latE7 = lat;
     lonE7 = lon;
     value = newValue;
-  }
-
-  private boolean hasTexts() {
-    return type == COLLECT || type == BLIND;
   }
 
   @Override
@@ -113,12 +117,12 @@ public final class MutableEvent implements EventView {
 
   @Override
   public String label() {
-    return hasTexts() ? label : "";
+    return hasTexts ? label : "";
   }
 
   @Override
   public String site() {
-    return hasTexts() ? site : "";
+    return hasTexts ? site : "";
   }
 
   @Override
@@ -145,5 +149,16 @@ public final class MutableEvent implements EventView {
       height = Height.in(extra);
     }
     return height;
+  }
+
+  @Override
+  public Map<String, String> fields() {
+    if (!hasExtra) {
+      return Map.of();
+    }
+    if (fields == null) {
+      fields = EventFields.of(extra);
+    }
+    return fields;
   }
 }

@@ -2,7 +2,7 @@ package jigsaw.core.log;
 
 import java.io.StringWriter;
 import java.time.DateTimeException;
-import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -87,7 +87,8 @@ public record RecoveredSpan(long fromMs, long untilMs, Concerns concerns) {
         } else if (name.equals("concerns") && value != JsonToken.VALUE_NULL) {
           String words =
               value == JsonToken.START_ARRAY ? LateRecord.wordsOf(in) : in.getValueAsString("");
-          concerns = Concerns.of(List.of(words.split(" ", -1)));
+          concerns =
+              Concerns.of(Stream.of(words.split(" ", -1)).map(Concerns::storedWord).toList());
         }
         in.skipChildren();
       }

@@ -13,6 +13,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionHistory;
+import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Revocation;
 import jigsaw.core.spec.Roster;
@@ -43,7 +44,7 @@ public final class WithheldMission {
    */
   public static Mission excerpt(Mission mission, MissionParts.PlaceTest shown) {
     Mission part = MissionParts.only(mission, agent -> shown.takes(Verdict.LIMITS, agent), shown);
-    return marked(withOnlyItsSquads(part), AN_EXCERPT);
+    return marked(withOnlyItsSquads(withOnlyItsPermitHolders(part)), AN_EXCERPT);
   }
 
   /** A slice with all its numbers, and with nothing of other regions' agents or far sites. */
@@ -70,7 +71,23 @@ public final class WithheldMission {
                     homes.copies(),
                     List.of(),
                     homes.inherited()));
-    return marked(withOnlyItsSquads(bare), WITHOUT_GUESTS);
+    return marked(withOnlyItsSquads(withOnlyItsPermitHolders(bare)), WITHOUT_GUESTS);
+  }
+
+  /** A permit at a place that is shown may name agents and squads that are not. */
+  private static Mission withOnlyItsPermitHolders(Mission mission) {
+    Set<String> shown = Permit.namesIn(mission.agents());
+    return mission.withRules(
+        mission.rules().stream()
+            .map(
+                rule ->
+                    rule.withEachPlace(
+                        place ->
+                            place.withPermits(
+                                place.terms().permits().stream()
+                                    .map(one -> one.onlyFor(shown))
+                                    .toList())))
+            .toList());
   }
 
   /** Whether anything is left out. */

@@ -6,7 +6,6 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.filter.Narrowing;
 import jigsaw.core.geo.Places;
-import jigsaw.core.log.Concerns;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Hindsight;
 import jigsaw.core.spec.AgentSpec;
@@ -29,6 +28,7 @@ public final class Rule {
   private final Span[] spans;
   private final int[] addedPlaces;
   private final long withinMs;
+  private final long lookbackMs;
   private final long[] sinceMsAfterChangeNumber;
   private final Narrowing narrowing;
   private final Filter filter;
@@ -53,6 +53,10 @@ public final class Rule {
     this.addedPlaces =
         IntStream.range(0, spans.length).filter(place -> spans[place].changeNumber() > 0).toArray();
     this.withinMs = spec.withinMs();
+    this.narrowing = new Narrowing(mission, spec);
+    this.filter = narrowing.appliedTo(type.filter(mission, index, places));
+    this.lookbackMs =
+        withinMs == 0 ? 0 : withinMs + 2000 * Math.ceilDiv(filter.stampErrorMs(), 1000);
     this.sinceMsAfterChangeNumber = new long[mission.changeNumber() + 1];
     Arrays.fill(sinceMsAfterChangeNumber, Mission.NO_END);
     for (Span span : spans) {
@@ -61,8 +65,7 @@ public final class Rule {
             Math.min(sinceMsAfterChangeNumber[before], span.fromMs() - lookbackMs());
       }
     }
-    this.narrowing = new Narrowing(mission, spec);
-    this.filter = narrowing.appliedTo(type.filter(mission, index, places));
+
     this.most =
         spec.places().stream().mapToLong(place -> type.bound(spec, place.limit()).most()).toArray();
     this.summary = type.summary(this);
@@ -81,7 +84,9 @@ public final class Rule {
    * that takes an event which lacks something that the rule asks about.
    */
   public boolean hasUncertainPieces(int place) {
-    return !mission.tolerance().isNone() || narrowing.airspace(place) != null;
+    return !mission.tolerance().isNone()
+        || narrowing.airspace(place) != null
+        || !filter.fields().isEmpty();
   }
 
   /**
@@ -156,7 +161,7 @@ public final class Rule {
 
   /** How far before a window its pieces can be stamped, given that clocks differ. */
   public long lookbackMs() {
-    return withinMs == 0 ? 0 : withinMs + 2000 * mission.tolerance().clockSeconds();
+    return lookbackMs;
   }
 
   /** The last instant whose window a piece at the given time can change. */
@@ -175,13 +180,6 @@ public final class Rule {
    */
   public long lastCloseMs(long pieceMs) {
     return lastAffectedMs(pieceMs + lookbackMs() - withinMs);
-  }
-
-  /**
-   * Whether its only pieces are agents' being there, of which one that is stood down makes none.
-   */
-  public boolean countsPresence() {
-    return filter.reads().equals(Concerns.POSITION);
   }
 
   /** Whether an agent with these limits can make a piece at all. */

@@ -1,6 +1,7 @@
 package jigsaw.core.rule;
 
 import java.util.List;
+import java.util.Map;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.geo.Places;
 import jigsaw.core.spec.Mission;
@@ -14,6 +15,11 @@ import jigsaw.core.verdict.EventRange;
  */
 public interface RuleType {
   RuleSyntax syntax();
+
+  /** By key, why settings that are each sound make no rule together. */
+  default Map<String, String> flaws(RuleSpec rule) {
+    return Map.of();
+  }
 
   /** The filter of the mission's rule at that index, which has these places. */
   Filter filter(Mission mission, int rule, Places places);

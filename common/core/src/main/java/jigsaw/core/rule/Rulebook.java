@@ -1,6 +1,7 @@
 package jigsaw.core.rule;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.MalformedException;
@@ -32,6 +33,7 @@ public final class Rulebook implements Fact.Reader {
   private final long recentMs;
   private final long presenceRules;
   private final long heightsFromMs;
+  private final Set<String> ownActions;
 
   /** Made when first needed, which only a shard of a regional cluster does. */
   private volatile @Nullable BorderNames borderNames;
@@ -54,6 +56,7 @@ public final class Rulebook implements Fact.Reader {
                 rule ->
                     rule.narrowing().layeredPlaces().mapToLong(place -> rule.span(place).fromMs()))
             .reduce(Mission.NO_END, Math::min);
+    this.ownActions = mission.ownActions();
     this.recentMs =
         2 * mission.windowMs()
             + mission.rules().stream()
@@ -97,6 +100,11 @@ public final class Rulebook implements Fact.Reader {
   /** Since when a place has applied only at some heights, or {@link Mission#NO_END}. */
   public long heightsFromMs() {
     return heightsFromMs;
+  }
+
+  /** See {@link Mission#ownActions}. */
+  public Set<String> ownActions() {
+    return ownActions;
   }
 
   public List<Rule> rules() {

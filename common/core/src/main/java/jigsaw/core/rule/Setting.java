@@ -1,5 +1,6 @@
 package jigsaw.core.rule;
 
+import java.util.Map;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
@@ -29,6 +30,27 @@ public sealed interface Setting {
       return rule.settings().values().get(key) instanceof SettingValue.Whole(long number)
           ? number
           : fallback;
+    }
+  }
+
+  /** A length of time in whole seconds, which may be left out. */
+  record OptionalLength(String key) implements Setting {}
+
+  /** One word. The fallback is never stored. */
+  record Word(String key, String fallback) implements Setting {
+    public String in(RuleSpec rule) {
+      return rule.settings().values().get(key) instanceof SettingValue.Word(String text)
+          ? text
+          : fallback;
+    }
+  }
+
+  /** Values for any of an event's fields. */
+  record Fields(String key) implements Setting {
+    public Map<String, String> in(RuleSpec rule) {
+      return rule.settings().values().get(key) instanceof SettingValue.Fields(var values)
+          ? values
+          : Map.of();
     }
   }
 }

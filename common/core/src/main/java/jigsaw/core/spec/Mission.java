@@ -2,6 +2,7 @@ package jigsaw.core.spec;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -290,6 +291,11 @@ public record Mission(
   /** The first edge of a window of the mission at or after that time. */
   public long edgeFrom(long timeMs) {
     return startOf(Math.max(firstWindow(), Math.ceilDiv(timeMs, windowMs)));
+  }
+
+  /** The types of event that its rules have made actions of. */
+  public Set<String> ownActions() {
+    return rules.stream().flatMap(rule -> rule.ownAction().stream()).collect(Collectors.toSet());
   }
 
   public long firstWindow() {

@@ -291,7 +291,7 @@ public final class MissionCodec {
         .text(rule.type())
         .choice(rule.scope())
         .list(rule.places(), MissionCodec::writePlace)
-        .varint(rule.withinMs())
+        .varint(rule.settings().lengthMs(Settings.WITHIN))
         .list(rule.kinds(), (kind, to) -> to.text(kind));
   }
 

@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
@@ -17,6 +19,16 @@ import jigsaw.core.bytes.ByteWriter;
 public record Permit(String name, List<String> agents, long fromMs, long toMs) {
   public Permit {
     agents = List.copyOf(Unicode.composed(agents));
+  }
+
+  /** The names that a permit can give to mean some of these agents. */
+  public static Set<String> namesIn(List<AgentSpec> roster) {
+    return Unicode.composed(
+        roster.stream().flatMap(row -> Stream.of(row.name(), row.squad())).toList());
+  }
+
+  public Permit onlyFor(Set<String> names) {
+    return new Permit(name, agents.stream().filter(names::contains).toList(), fromMs, toMs);
   }
 
   public boolean covers(AgentSpec row) {

@@ -2,6 +2,7 @@ package jigsaw.core.spec;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
@@ -42,12 +43,20 @@ public record RuleSpec(
 
   /** The lookback, or 0 if it has none. */
   public long withinMs() {
-    return settings.withinMs();
+    return Math.max(settings.lengthMs(Settings.WITHIN), settings.lengthMs(Settings.FOR));
   }
 
   /** The data kinds that it is about, if any. */
   public List<String> kinds() {
     return settings.names(Settings.KINDS);
+  }
+
+  /** The type of event that it makes an action of, unless that is built in. */
+  public Optional<String> ownAction() {
+    return settings.values().get(Settings.OF) instanceof SettingValue.Word(String named)
+            && !named.equals("collect")
+        ? Optional.of(named)
+        : Optional.empty();
   }
 
   /** An agent counts only if it has one of these tags, unless there are none. */

@@ -1,6 +1,10 @@
 package jigsaw.core.spec;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -23,6 +27,12 @@ public sealed interface SettingValue {
       case Kinds.FORM -> new Kinds(in.list(ByteReader::text));
       case Heights.FORM -> new Heights(HeightBand.read(in));
       case During.FORM -> new During(Hours.read(in));
+      case Word.FORM -> new Word(in.text());
+      case Fields.FORM ->
+          new Fields(
+              in.list(from -> Map.entry(from.text(), from.text())).stream()
+                  .collect(
+                      Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, _) -> one)));
       default -> throw new MalformedException("a rule's setting has the unknown form " + form);
     };
   }
@@ -99,6 +109,40 @@ public sealed interface SettingValue {
     @Override
     public void write(ByteWriter out) {
       hours.write(out.u8(FORM));
+    }
+  }
+
+  /** A name, such as that of a type of event or of a field. */
+  record Word(String text) implements SettingValue {
+    private static final int FORM = 5;
+
+    @Override
+    public String inWords() {
+      return text;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(FORM).text(text);
+    }
+  }
+
+  /** Values for some of an event's fields, in the order of their names. */
+  record Fields(Map<String, String> values) implements SettingValue {
+    private static final int FORM = 6;
+
+    public Fields {
+      values = Collections.unmodifiableMap(new TreeMap<>(values));
+    }
+
+    @Override
+    public String inWords() {
+      return values.toString();
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(FORM).list(values.entrySet(), (one, to) -> to.text(one.getKey()).text(one.getValue()));
     }
   }
 }

@@ -26,6 +26,12 @@ public record Settings(Map<String, SettingValue> values) {
   public static final String HEIGHTS = "heights";
   public static final String DURING = "during";
 
+  /** For how long a bound must be broken. That is the rule's lookback too. */
+  public static final String FOR = "for";
+
+  /** The type of event that makes the rule's pieces. */
+  public static final String OF = "of";
+
   public static final Settings NONE = new Settings(Map.of());
 
   public Settings {
@@ -44,8 +50,9 @@ public record Settings(Map<String, SettingValue> values) {
     return new Settings(more);
   }
 
-  long withinMs() {
-    return values.get(WITHIN) instanceof SettingValue.Length(long ms) ? ms : 0;
+  /** The length of time that the key gives, or 0. */
+  long lengthMs(String key) {
+    return values.get(key) instanceof SettingValue.Length(long ms) ? ms : 0;
   }
 
   /** The kinds or tags that the key lists, if any. */

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.rule.RuleSyntax;
 import jigsaw.core.rule.RuleType;
@@ -38,6 +39,7 @@ import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
 import jigsaw.files.text.Values;
 import jigsaw.files.text.YamlSection;
+import tools.jackson.databind.JsonNode;
 
 /** Reads the mission file and the files that it names. */
 final class MissionReader {
@@ -209,9 +211,11 @@ final class MissionReader {
                         + "' is missing, and the feature '"
                         + place.name()
                         + "' has none of its own"));
-    return Optional.of(
+    RuleSpec spec =
         new RuleSpec(
-            name, syntax.type(), scope, rulePlaces, settings, syntax.hasLimit() ? limit : 0));
+            name, syntax.type(), scope, rulePlaces, settings, syntax.hasLimit() ? limit : 0);
+    RuleTypes.of(spec).flaws(spec).forEach((key, cause) -> rule.error(key, key + ": " + cause));
+    return Optional.of(spec);
   }
 
   /** The keys that any rule may have. One that bounds nothing is not kept. */
@@ -240,6 +244,15 @@ final class MissionReader {
         }
         yield Optional.of(new SettingValue.Length(ms));
       }
+      case Setting.OptionalLength(String key) ->
+          Optional.of(rule.optional(key, Values::wholeSecondsMs, 0L))
+              .filter(ms -> ms > 0)
+              .map(SettingValue.Length::new);
+      case Setting.Word(String key, String fallback) ->
+          Optional.of(rule.optional(key, Values::name, fallback))
+              .filter(word -> !word.equals(fallback))
+              .map(SettingValue.Word::new);
+      case Setting.Fields(String key) -> rule.nested(key, MissionReader::fields);
       case Setting.Kinds(String key) ->
           Optional.of(new SettingValue.Kinds(names(rule, key, "kind", ruleOfKind)));
       case Setting.Whole(String key, long least, long fallback) -> {
@@ -302,6 +315,16 @@ final class MissionReader {
                 "no rule knows the %s '%s'; did you mean '%s'?".formatted(what, name, meant));
           }
         });
+  }
+
+  private static SettingValue fields(JsonNode json) {
+    if (!json.isObject() || json.isEmpty() || !json.valueStream().allMatch(JsonNode::isString)) {
+      throw new IllegalArgumentException(
+          "expected fields with one value each, such as {band: 5.8GHz}");
+    }
+    return new SettingValue.Fields(
+        json.propertyStream()
+            .collect(Collectors.toMap(Map.Entry::getKey, field -> field.getValue().asString())));
   }
 
   private String newRuleName(String text) {

@@ -103,6 +103,8 @@ final class MissionWriter {
       case SettingValue.Length(long ms) -> json.put(key, Durations.format(ms));
       case SettingValue.Heights(HeightBand band) -> json.set(key, HeightsJson.write(band));
       case SettingValue.During(Hours hours) -> json.set(key, HoursJson.write(hours));
+      case SettingValue.Word(String word) -> json.put(key, word);
+      case SettingValue.Fields(var values) -> values.forEach(json.putObject(key)::put);
       case SettingValue.Whole(long number) -> json.put(key, number);
       case SettingValue.Kinds(List<String> kinds) -> kinds.forEach(json.putArray(key)::add);
     }

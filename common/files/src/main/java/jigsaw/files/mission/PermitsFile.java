@@ -52,12 +52,6 @@ public final class PermitsFile {
     return rows;
   }
 
-  /** The names that a permit can give to mean some of these agents. */
-  public static Set<String> namesIn(List<AgentSpec> roster) {
-    return Unicode.composed(
-        roster.stream().flatMap(row -> Stream.of(row.name(), row.squad())).toList());
-  }
-
   /** The rules, with the file's permits at their places. */
   static List<RuleSpec> read(
       Path file, List<RuleSpec> rules, List<AgentSpec> roster, FileProblems findings) {
@@ -81,7 +75,7 @@ public final class PermitsFile {
           .forEach(place -> byPlace.put(Unicode.composed(place.name()), new ArrayList<>()));
       byRule.put(Unicode.composed(rule.name()), byPlace);
     }
-    Set<String> known = namesIn(roster);
+    Set<String> known = Permit.namesIn(roster);
     for (CsvTable.Row row : table.rows()) {
       UnaryOperator<String> cell =
           column -> header.contains(column) ? row.cell(header.indexOf(column)) : "";
@@ -147,7 +141,7 @@ public final class PermitsFile {
   }
 
   static String write(Mission mission) {
-    Set<String> known = namesIn(mission.agents());
+    Set<String> known = Permit.namesIn(mission.agents());
     List<List<String>> table = new ArrayList<>();
     for (Row row : rowsOf(mission.rules())) {
       Permit permit = row.permit;

@@ -13,14 +13,18 @@ public final class ConcernsJson {
   private ConcernsJson() {}
 
   /** Throws IllegalArgumentException with the cause, such as a kind that is not among these. */
-  public static Concerns read(JsonNode field, Set<String> kinds) {
+  public static Concerns read(JsonNode field, Set<String> kinds, Set<String> ownActions) {
     if (field.isNull()) {
       return Concerns.ALL;
     }
     Concerns concerns =
         Concerns.of(
             field.isArray()
-                ? field.valueStream().map(word -> word.isString() ? word.asString() : "").toList()
+                ? field
+                    .valueStream()
+                    .map(word -> word.isString() ? word.asString() : "")
+                    .map(word -> ownActions.contains(word) ? Concerns.action(word).label() : word)
+                    .toList()
                 : List.of());
     for (String kind : concerns.kinds()) {
       if (kinds.stream().noneMatch(known -> Unicode.same(known, kind))) {

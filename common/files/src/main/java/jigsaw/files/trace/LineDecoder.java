@@ -28,10 +28,12 @@ final class LineDecoder {
   private final LineFields fields;
   private final Roster roster;
   private final Set<String> kinds;
+  private final Set<String> ownActions;
   private final List<String> agentNames;
 
   LineDecoder(LineFields fields, Mission mission) {
     this.fields = fields;
+    this.ownActions = mission.ownActions();
     this.kinds = Names.kindsOf(mission);
     this.roster = new Roster(mission);
     this.agentNames = mission.agents().stream().map(AgentSpec::name).toList();
@@ -74,7 +76,7 @@ final class LineDecoder {
         type == EventType.COLLECT && fields.has(Field.SITE) ? fields.name(Field.SITE) : "";
     ObjectNode rest = fields.unused();
     if (type == EventType.BLIND && rest != null && rest.has("concerns")) {
-      label = ConcernsJson.read(rest.remove("concerns"), kinds).label();
+      label = ConcernsJson.read(rest.remove("concerns"), kinds, ownActions).label();
     }
     String extra = rest == null || rest.isEmpty() ? "" : rest.toString();
     Event event =

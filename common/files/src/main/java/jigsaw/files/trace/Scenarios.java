@@ -5,9 +5,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import jigsaw.core.check.PartialCheck;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -98,14 +100,15 @@ public final class Scenarios {
       case "up" -> rehearsal.restore(index(words, "agent", agents));
       case "blind" ->
           rehearsal.record(index(words, "agent", agents), Event.blind(nowMs, 0, 0, until(words)));
-      case "position", "collect", "emit", "off" ->
+      case "position", "collect", "emit", "off", "do" ->
           rehearsal.record(index(words, "agent", agents), event(verb, words));
       default ->
           throw new IllegalArgumentException(
               Spelling.unknown(
                   "verb",
                   verb,
-                  List.of("position", "collect", "emit", "blind", "off", "jam", "up", "expect")));
+                  List.of(
+                      "position", "collect", "emit", "do", "blind", "off", "jam", "up", "expect")));
     }
     if (!words.isEmpty()) {
       throw new IllegalArgumentException("'" + words.getFirst() + "' is one word too many");
@@ -134,6 +137,8 @@ public final class Scenarios {
                   words.isEmpty() ? "" : words.removeFirst());
           case "emit" ->
               Event.emit(nowMs, latE7, lonE7, Values.integer(take(words, "an amount"), 0));
+          case "do" ->
+              new Event(0, nowMs, EventType.OTHER, latE7, lonE7, 0, ownAction(words), "", "");
           case "off" ->
               Event.off(nowMs, latE7, lonE7, words.isEmpty() ? Event.NO_UNTIL : until(words));
           default -> Event.position(nowMs, latE7, lonE7);
@@ -148,6 +153,11 @@ public final class Scenarios {
         event.label(),
         event.site(),
         fields.isEmpty() ? "" : fields.toString());
+  }
+
+  private String ownAction(Deque<String> words) {
+    List<String> types = List.copyOf(new TreeSet<>(mission.ownActions()));
+    return types.get(index(words, "type", types));
   }
 
   private void expect(Deque<String> words) {

@@ -48,6 +48,7 @@ public final class TraceReader implements TraceSource {
   private final LineFields fields;
   private final LineDecoder decoder;
   private final Set<String> kinds;
+  private final Set<String> ownActions;
   private final Set<String> sites = new HashSet<>();
   private final Map<String, String> siteOfBareName = new HashMap<>();
   private final Set<String> remarked = new HashSet<>();
@@ -72,6 +73,7 @@ public final class TraceReader implements TraceSource {
     decoder = new LineDecoder(fields, mission);
     lastSeq = new long[mission.agents().size()];
     kinds = Names.kindsOf(mission);
+    ownActions = mission.ownActions();
     for (RuleSpec rule : evidence ? List.<RuleSpec>of() : mission.rules()) {
       for (PlaceSpec place : rule.places()) {
         sites.add(Unicode.composed(place.name()));
@@ -218,7 +220,7 @@ public final class TraceReader implements TraceSource {
     JsonNode rest = ActionLookalikes.fieldsOf(event);
     // Comparing spellings is slow, and a trace has few types.
     List<Object> form = List.of(type, ActionLookalikes.telltales(rest));
-    if (vetted.contains(form)) {
+    if (vetted.contains(form) || ownActions.contains(type)) {
       return;
     }
     ActionLookalikes.refuse(event, kinds);

@@ -50,6 +50,6 @@ class RuleExamplesTest {
       }
     }
     assertThat(untried).isEmpty();
-    assertThat(tried).isGreaterThanOrEqualTo(4);
+    assertThat(tried).isGreaterThanOrEqualTo(8);
   }
 }

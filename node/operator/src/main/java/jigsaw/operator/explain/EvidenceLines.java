@@ -2,6 +2,7 @@ package jigsaw.operator.explain;
 
 import jigsaw.client.ClusterClient;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.rule.EventLookup;
 import jigsaw.files.text.Degrees;
 import jigsaw.files.text.Json;
@@ -51,7 +52,10 @@ final class EvidenceLines {
           case "collect" ->
               Event.collect(
                   timeMs, lat, lon, line.path("kind").asString(""), line.path("site").asString(""));
-          default -> Event.position(timeMs, lat, lon);
+          case "position", "blind", "off" -> Event.position(timeMs, lat, lon);
+          default ->
+              new Event(
+                  0, timeMs, EventType.OTHER, lat, lon, 0, line.path("type").asString(""), "", "");
         };
     // A late record that an agent wrote keeps the event's other fields apart.
     ObjectNode fields = ((ObjectNode) line).deepCopy();

@@ -3,6 +3,7 @@ package jigsaw.operator.explain;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.filter.Narrowing;
@@ -39,7 +40,8 @@ public record MissionMap(List<Sheet> sheets) {
   public ObjectNode page(int offset, int limit) {
     ObjectNode map = heading();
     List<Spot> spots = sheets.stream().flatMap(MissionMap::spots).toList();
-    spots.stream().skip(offset).limit(limit).forEach(spot -> add(spot, map));
+    Set<String> holders = namesAmong(spots);
+    spots.stream().skip(offset).limit(limit).forEach(spot -> add(spot, holders, map));
     int total = spots.size();
     long next = (long) offset + limit;
     return map.put("total", total).put("next_offset", next < total ? Long.valueOf(next) : null);
@@ -49,8 +51,9 @@ public record MissionMap(List<Sheet> sheets) {
   public ObjectNode permits(long nowMs) {
     ObjectNode document = Json.MAPPER.createObjectNode();
     ArrayNode permits = document.putArray("permits");
-    sheets.stream()
-        .flatMap(MissionMap::spots)
+    List<Spot> spots = sheets.stream().flatMap(MissionMap::spots).toList();
+    Set<String> holders = namesAmong(spots);
+    spots.stream()
         .filter(spot -> spot.rule != Verdict.LIMITS)
         .forEach(
             spot -> {
@@ -59,7 +62,7 @@ public record MissionMap(List<Sheet> sheets) {
               for (Permit permit :
                   place.span().open() ? place.terms().permits() : List.<Permit>of()) {
                 permits.add(
-                    jsonOf(permit)
+                    jsonOf(permit.onlyFor(holders))
                         .put("rule", rule.name())
                         .put("place", place.name())
                         .put(
@@ -70,6 +73,15 @@ public record MissionMap(List<Sheet> sheets) {
               }
             });
     return document;
+  }
+
+  /** A permit is shown with only the agents and squads that the reader has asked about. */
+  private static Set<String> namesAmong(List<Spot> spots) {
+    return Permit.namesIn(
+        spots.stream()
+            .filter(spot -> spot.rule == Verdict.LIMITS)
+            .map(spot -> spot.selector.mission().agents().get(spot.place))
+            .toList());
   }
 
   private static ObjectNode jsonOf(Permit permit) {
@@ -134,7 +146,7 @@ public record MissionMap(List<Sheet> sheets) {
         .filter(spot -> sheet.focus.holds(spot.rule, spot.place));
   }
 
-  private static void add(Spot spot, ObjectNode map) {
+  private static void add(Spot spot, Set<String> holders, ObjectNode map) {
     Mission mission = spot.selector.mission();
     if (spot.rule == Verdict.LIMITS) {
       AgentSpec agent = mission.agents().get(spot.place);
@@ -162,7 +174,8 @@ public record MissionMap(List<Sheet> sheets) {
       place
           .terms()
           .permits()
-          .forEach(permit -> named.withArrayProperty("permits").add(jsonOf(permit)));
+          .forEach(
+              permit -> named.withArrayProperty("permits").add(jsonOf(permit.onlyFor(holders))));
       map.withArrayProperty("features")
           .addObject()
           .put("type", "Feature")

@@ -76,9 +76,12 @@ public final class Closeness {
                 .toList());
   }
 
-  /** Without a tolerance, only a missing height and the stay after a late fix are unsure. */
+  /**
+   * Without a tolerance, only a missing height or field and the stay after a late fix are unsure.
+   */
   private static boolean hasLeeway(Oracle oracle, OracleRule rule) {
     return !oracle.mission().tolerance().isNone()
+        || rule.asksAboutFields()
         || IntStream.range(0, rule.spec().places().size()).anyMatch(rule.terms()::isLayered)
         || (rule.type() == OracleRule.Type.OCCUPANCY && oracle.hasLateRecords());
   }
@@ -155,12 +158,12 @@ public final class Closeness {
                     .anyMatch(
                         span ->
                             span.fromMs() < mission.endOf(window)
-                                && span.toMs() > mission.startOf(window)
+                                && span.toMs() > mission.startOf(window) - rule.stayLookbackMs()
                                 && held.event(one.agent(), span.key())));
   }
 
   private Stream<Leeway> during(int place, long window, long earlierMs) {
-    long fromMs = mission.startOf(window) - earlierMs;
+    long fromMs = mission.startOf(window) - earlierMs - rule.stayLookbackMs();
     return at(place).stream()
         .filter(
             one ->
@@ -186,7 +189,8 @@ public final class Closeness {
         .flatMap(one -> spans.apply(one).stream())
         .forEach(span -> tally.add(span.fromMs(), span.toMs(), span.key(), span.weight()));
     BitSet found = new BitSet();
-    for (WeightedSpans.Span span : tally.reaching(rule.threshold(place))) {
+    for (WeightedSpans.Span span :
+        rule.broken(tally, place, mission.endOf(oracle.markers().lastWindow()))) {
       long first = Math.max(0, mission.windowOf(span.fromMs()) - mission.firstWindow());
       long end =
           Math.min(

@@ -72,9 +72,7 @@ final class Leeways {
       if (rule.type() == OracleRule.Type.OCCUPANCY && event.hasFix()) {
         int next = trace.nextAboutPosition(agent, seq);
         addPresence(event, next <= log.size() ? log.event(next) : null, counts);
-      } else if (counts
-          && rule.type() == OracleRule.Type.BUDGET
-          && event.type() == EventType.EMIT) {
+      } else if (counts && rule.type() == OracleRule.Type.BUDGET) {
         addEmit(event);
       } else if (counts && rule.type() == OracleRule.Type.COLLECTION) {
         addCollect(event);
@@ -103,7 +101,7 @@ final class Leeways {
     sureFromMs = sureOfLate ? 0 : mission.startOf(mission.windowOf(Math.max(stampMs, offUntilMs)));
     if (rule.type() == OracleRule.Type.COLLECTION) {
       addCollect(late);
-    } else if (rule.type() == OracleRule.Type.BUDGET && late.type() == EventType.EMIT) {
+    } else if (rule.type() == OracleRule.Type.BUDGET) {
       addEmit(late);
     } else if (rule.type() == OracleRule.Type.OCCUPANCY && late.hasFix()) {
       addPresence(late, Event.position(tolerance.isNone() ? stampMs : late.timeMs(), 0, 0), true);
@@ -154,7 +152,8 @@ final class Leeways {
   }
 
   private void addEmit(Event event) {
-    if (event.value() == 0 || !event.hasFix()) {
+    long amount = rule.mostAmount(event);
+    if (amount == 0 || !event.hasFix()) {
       return;
     }
     long t = event.timeMs();
@@ -169,7 +168,7 @@ final class Leeways {
           second(t - clockMs),
           second(t) + withinMs + 2 * roundedMs,
           WeightedSpans.ADDS_UP,
-          event.value());
+          amount);
       if (rule.shape(zone).holds(event.latE7(), event.lonE7())
           || isWithin(tolerance.fixM() - INWARD_M, zone, event)) {
         witness(zone, event, tolerance.fixM() - INWARD_M)
@@ -180,7 +179,7 @@ final class Leeways {
                         second(at.fromMs()),
                         second(at.toMs() - 1) + withinMs,
                         WeightedSpans.ADDS_UP,
-                        event.value()));
+                        amount));
       }
     }
   }

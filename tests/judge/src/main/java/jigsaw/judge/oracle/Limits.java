@@ -73,7 +73,9 @@ public final class Limits {
         continue;
       }
       Event deed = LateRecord.unwrapped(event);
-      if ((deed.type() == EventType.EMIT || deed.type() == EventType.COLLECT)
+      if ((deed.type() == EventType.EMIT
+              || deed.type() == EventType.COLLECT
+              || rules.stream().anyMatch(rule -> rule.mostAmount(deed) > 0))
           && deed.timeMs() >= mission.startsMs()
           && OracleStint.at(mission, index, deed.timeMs()) == null) {
         add(Limit.STOOD_DOWN, event, true);

@@ -55,7 +55,7 @@ public record Loss(
   private List<Loss> byConcern(Event blind, OracleRule rule, AgentSpec spec) {
     return switch (rule.type()) {
       case OCCUPANCY -> List.of(this);
-      case BUDGET -> List.of(lacking("emit", null));
+      case BUDGET -> List.of(lacking(rule.concern(), null));
       case COLLECTION ->
           rule.spec().kinds().stream()
               .filter(
@@ -266,7 +266,7 @@ public record Loss(
 
   private static boolean hidesActions(Event event, OracleRule rule, AgentSpec agent) {
     return rule.type() == OracleRule.Type.BUDGET
-        ? names(event, "emit")
+        ? names(event, rule.concern()) || (names(event, "emit") && names(event, "collect"))
         : names(event, "collect")
             || rule.spec().kinds().stream()
                 .anyMatch(
@@ -278,7 +278,7 @@ public record Loss(
 
   private static boolean isUnplacedPiece(Event event, OracleRule rule) {
     return rule.type() == OracleRule.Type.BUDGET
-        ? event.type() == EventType.EMIT && event.value() > 0
+        ? rule.mostAmount(event) > 0
         : event.type() == EventType.COLLECT
             && Unicode.contains(rule.spec().kinds(), event.label())
             && rule.placeNamed(event.site()) < 0;

@@ -100,7 +100,8 @@ record LostFixes(
     Event event = Objects.requireNonNull(loss.logged());
     return switch (rule.type()) {
       case OCCUPANCY -> new WeightedSpans.Span(fromMs, toMs, loss.agent(), 1);
-      case BUDGET -> new WeightedSpans.Span(fromMs, toMs, WeightedSpans.ADDS_UP, event.value());
+      case BUDGET ->
+          new WeightedSpans.Span(fromMs, toMs, WeightedSpans.ADDS_UP, rule.mostAmount(event));
       case COLLECTION ->
           new WeightedSpans.Span(
               fromMs, toMs, Unicode.indexOf(rule.spec().kinds(), event.label()), 1);

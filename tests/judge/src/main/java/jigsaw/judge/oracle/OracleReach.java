@@ -39,7 +39,7 @@ final class OracleReach {
     return switch (rule.type()) {
       case COLLECTION ->
           spec.kinds().stream().anyMatch(kind -> Unicode.contains(rule.spec().kinds(), kind));
-      case BUDGET -> spec.maxEmit() > 0;
+      case BUDGET -> rule.canAdd(spec);
       case OCCUPANCY -> true;
     };
   }

@@ -5,9 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Unicode;
+import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.index.strtree.STRtree;
 
@@ -20,7 +25,13 @@ public final class OracleRule {
     OCCUPANCY
   }
 
+  /** More than any budget, with room to add up. */
+  private static final long ANY_AMOUNT = 1L << 44;
+
   private final RuleSpec spec;
+  private final String action;
+  private final String sum;
+  private final Map<String, String> where;
   private final Type type;
   private final OracleTerms terms;
   private final List<OracleShape> shapes;
@@ -30,7 +41,15 @@ public final class OracleRule {
   OracleRule(Trace trace, RuleSpec spec) {
     terms = new OracleTerms(trace, spec);
     this.spec = spec;
-    type = Type.valueOf(spec.type().toUpperCase(Locale.ROOT));
+    action = word("of", "emit");
+    sum = word("sum", "amount");
+    where =
+        spec.settings().values().get("where") instanceof SettingValue.Fields(var values)
+            ? values
+            : Map.of();
+    // A budget of seconds has the pieces of an occupancy rule, and only adds them up differently.
+    type =
+        sum.equals("seconds") ? Type.OCCUPANCY : Type.valueOf(spec.type().toUpperCase(Locale.ROOT));
     shapes = spec.places().stream().map(place -> new OracleShape(place.shape())).toList();
     for (int place = 0; place < shapes.size(); place++) {
       placesByName.put(Unicode.composed(spec.places().get(place).name()), place);
@@ -68,12 +87,88 @@ public final class OracleRule {
     return placesByName.getOrDefault(Unicode.composed(name), -1);
   }
 
-  /** The weight at which the place's rule is broken: kinds, emitted amount or agents. */
-  long threshold(int place) {
+  private String word(String key, String fallback) {
+    return spec.settings().values().get(key) instanceof SettingValue.Word(String text)
+        ? text
+        : fallback;
+  }
+
+  /** The word by which a blind names a budget's actions. */
+  String concern() {
+    return action.matches("emit|collect") ? action : "action:" + action;
+  }
+
+  /** Whether an agent that keeps its limits can add to a budget. */
+  boolean canAdd(AgentSpec agent) {
+    return action.equals("collect")
+        ? !agent.kinds().isEmpty()
+        : agent.maxEmit() > 0 || !(action.equals("emit") && sum.equals("amount"));
+  }
+
+  boolean asksAboutFields() {
+    return !where.isEmpty() || !action.equals("emit") || !sum.matches("amount|seconds");
+  }
+
+  /** What the event surely adds to a budget. */
+  public long leastAmount(Event event) {
+    long most = mostAmount(event);
+    return most == 0
+            || most == ANY_AMOUNT
+            || where.keySet().stream().anyMatch(name -> field(event, name) == null)
+        ? 0
+        : most;
+  }
+
+  /** The most that it can add, whatever the fields that it lacks would have said. */
+  long mostAmount(Event event) {
+    String named =
+        switch (event.type()) {
+          case EMIT -> "emit";
+          case COLLECT -> "collect";
+          case OTHER -> event.label();
+          default -> "";
+        };
+    if (type != Type.BUDGET || !named.equals(action)) {
+      return 0;
+    }
+    for (Map.Entry<String, String> wanted : where.entrySet()) {
+      if (!Objects.requireNonNullElse(field(event, wanted.getKey()), wanted.getValue())
+          .equals(wanted.getValue())) {
+        return 0;
+      }
+    }
+    if (event.type() == EventType.EMIT && sum.equals("amount")) {
+      return event.value();
+    }
+    String amount = sum.equals("events") ? "1" : field(event, sum);
+    return amount == null || !amount.matches("\\d+") ? ANY_AMOUNT : Long.parseLong(amount);
+  }
+
+  private static @Nullable String field(Event event, String name) {
+    return event.type() == EventType.COLLECT && name.equals("kind")
+        ? event.label()
+        : event.fields().get(name);
+  }
+
+  /** How long before an instant a stay can end and still bear on it. */
+  long stayLookbackMs() {
+    return type == Type.OCCUPANCY ? spec.withinMs() : 0;
+  }
+
+  /** The stretches of time, before that one, in which these pieces break the place's rule. */
+  List<WeightedSpans.Span> broken(WeightedSpans tally, int place, long beforeMs) {
+    long limit = spec.places().get(place).limit();
+    if (sum.equals("seconds")) {
+      return tally.lastingInAll(1000 * limit, spec.withinMs(), beforeMs);
+    }
     return switch (type) {
-      case COLLECTION -> spec.kinds().stream().distinct().count();
-      case BUDGET -> spec.places().get(place).limit();
-      case OCCUPANCY -> spec.places().get(place).limit() + 1;
+      case COLLECTION ->
+          tally.reaching(
+              spec.settings().values().get("any") instanceof SettingValue.Whole(long any)
+                  ? any
+                  : spec.kinds().stream().distinct().count());
+      case BUDGET -> tally.reaching(limit);
+      case OCCUPANCY -> tally.reachingFor(limit + 1, spec.withinMs());
     };
   }
 

@@ -59,7 +59,7 @@ public final class Pieces {
                 (own, visit) -> weigh(place, visit, held, own),
                 WeightedSpans::addAll);
     BitSet windows = new BitSet();
-    for (WeightedSpans.Span span : tally.reaching(rule.threshold(place))) {
+    for (WeightedSpans.Span span : rule.broken(tally, place, mission.endOf(throughWindow))) {
       long first = Math.max(fromWindow, mission.windowOf(span.fromMs()));
       long last = Math.min(throughWindow, mission.windowOf(span.toMs() - 1));
       if (first <= last) {
@@ -92,7 +92,9 @@ public final class Pieces {
   private Stream<Visit> near(int place, long fromWindow, long throughWindow) {
     return visitsByPlace.getOrDefault(place, List.of()).stream()
         .filter(
-            v -> v.fromMs < mission.endOf(throughWindow) && v.toMs > mission.startOf(fromWindow))
+            v ->
+                v.fromMs < mission.endOf(throughWindow)
+                    && v.toMs > mission.startOf(fromWindow) - rule.stayLookbackMs())
         .map(Bounded::visit);
   }
 
@@ -204,7 +206,7 @@ public final class Pieces {
     OracleLog log = trace.log(visit.agent);
     for (int seq = visit.firstSeq; seq <= visit.lastSeq; seq++) {
       Event event = visit.late ? LateRecord.unwrapped(log.event(seq)) : log.event(seq);
-      if ((rule.type() == OracleRule.Type.BUDGET && event.type() != EventType.EMIT)
+      if ((rule.type() == OracleRule.Type.BUDGET && rule.leastAmount(event) == 0)
           || (visit.late && !held.lateRecords())
           || !held.event(visit.agent, seq)
           || !counts(visit.agent, place, event)) {
@@ -224,9 +226,11 @@ public final class Pieces {
             tally.add(t, t + withinMs + 1, Unicode.indexOf(rule.spec().kinds(), event.label()), 1);
         case BUDGET -> {
           // The contract's whole second s stands here for the second that ends at s.
-          if (event.value() > 0) {
-            tally.add(t - t % 1000, t - t % 1000 + withinMs, WeightedSpans.ADDS_UP, event.value());
-          }
+          tally.add(
+              t - t % 1000,
+              t - t % 1000 + withinMs,
+              WeightedSpans.ADDS_UP,
+              rule.leastAmount(event));
         }
         case OCCUPANCY -> addStay(visit.agent, place, t, stayedUntilMs(visit, event, held), tally);
       }

@@ -73,4 +73,42 @@ final class WeightedSpans {
     }
     return result;
   }
+
+  /** Those in which it has been so, without a break, for that long already. */
+  List<Span> reachingFor(long threshold, long forMs) {
+    List<Span> result = new ArrayList<>();
+    long sinceMs = 0;
+    long untilMs = Long.MIN_VALUE;
+    for (Span span : reaching(threshold)) {
+      sinceMs = span.fromMs == untilMs ? sinceMs : span.fromMs;
+      untilMs = span.toMs;
+      if (sinceMs + forMs < untilMs) {
+        result.add(new Span(Math.max(span.fromMs, sinceMs + forMs), untilMs, ADDS_UP, span.weight));
+      }
+    }
+    return result;
+  }
+
+  /**
+   * The seconds, before that time, at whose end the weights times their lengths come to so much in
+   * the lookback.
+   */
+  List<Span> lastingInAll(long totalMs, long withinMs, long beforeMs) {
+    List<Span> levels = reaching(1);
+    List<Span> result = new ArrayList<>();
+    long firstMs = levels.isEmpty() ? beforeMs : levels.getFirst().fromMs / 1000 * 1000;
+    for (long endMs = firstMs + 1000; endMs <= beforeMs; endMs += 1000) {
+      long sumMs = 0;
+      for (Span level : levels) {
+        sumMs +=
+            level.weight
+                * Math.max(
+                    0, Math.min(level.toMs, endMs) - Math.max(level.fromMs, endMs - withinMs));
+      }
+      if (sumMs >= totalMs) {
+        result.add(new Span(endMs - 1000, endMs, ADDS_UP, sumMs));
+      }
+    }
+    return result;
+  }
 }

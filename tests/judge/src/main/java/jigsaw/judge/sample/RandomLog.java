@@ -3,6 +3,7 @@ package jigsaw.judge.sample;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.StringJoiner;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.Height;
@@ -70,7 +71,7 @@ public final class RandomLog {
       for (log.move(pace); log.nowMs < mission.endsMs(); log.move(pace)) {
         Event event = log.next();
         if (event != null) {
-          trace.add(agent, log.raised(event));
+          trace.add(agent, log.raised(log.detailed(event)));
         }
       }
     }
@@ -144,6 +145,31 @@ public final class RandomLog {
         new Height(
             given < 2 ? Double.NaN : heightM,
             given % 2 == 0 && given < 4 ? Double.NaN : heightM + RandomTerms.GROUND_M));
+  }
+
+  /** Half of all emissions become sprays, and some of either lack a field. */
+  private Event detailed(Event event) {
+    if (event.type() != EventType.EMIT || !RandomTerms.asksAboutFields(mission)) {
+      return event;
+    }
+    StringJoiner fields = new StringJoiner(",", "{", "}").setEmptyValue("");
+    if (random.nextInt(12) > 0) {
+      fields.add(random.nextInt(4) > 0 ? "\"band\":\"high\"" : "\"band\":\"low\"");
+    }
+    if (random.nextInt(24) > 0) {
+      fields.add("\"ml\":" + random.nextInt(40));
+    }
+    boolean sprays = !mission.ownActions().isEmpty() && random.nextBoolean();
+    return new Event(
+        0,
+        event.timeMs(),
+        sprays ? EventType.OTHER : EventType.EMIT,
+        event.latE7(),
+        event.lonE7(),
+        sprays ? 0 : event.value(),
+        sprays ? "spray" : "",
+        "",
+        fields.toString());
   }
 
   private Event act() {

@@ -7,6 +7,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import jigsaw.core.spec.AgentSpec;
@@ -49,6 +50,41 @@ public final class RandomTerms {
                             .withMaxHeight(oneOf(random, 0.0, 18.0, 40.0, AgentSpec.ANY_HEIGHT)))
                 .toList())
         .withRules(mission.rules().stream().map(rule -> narrowed(rule, mission, random)).toList());
+  }
+
+  /** The same with its rules in other forms: any, of, where, sum and for. */
+  public static Mission inOtherForms(Mission mission, Random random) {
+    return mission.withRules(
+        mission.rules().stream().map(rule -> inOtherForm(rule, random)).toList());
+  }
+
+  /** Whether a rule of it needs logs with sprays and fields. */
+  static boolean asksAboutFields(Mission mission) {
+    return mission.rules().stream()
+        .flatMap(rule -> rule.settings().values().keySet().stream())
+        .anyMatch(key -> key.matches("of|where|sum"));
+  }
+
+  private static RuleSpec inOtherForm(RuleSpec rule, Random random) {
+    return switch (rule.type()) {
+      case "collection" ->
+          rule.with(Settings.KINDS, new SettingValue.Kinds(RandomMission.KINDS))
+              .with("any", new SettingValue.Whole(random.nextInt(1, 4)));
+      case "occupancy" ->
+          rule.with(Settings.FOR, new SettingValue.Length(1000L * random.nextInt(1, 5)))
+              .withEachPlace(place -> place.withLimit(place.limit() / 2));
+      default ->
+          oneOf(
+              random,
+              rule.with("sum", new SettingValue.Word("seconds"))
+                  .withEachPlace(place -> place.withLimit(1 + place.limit() / 20)),
+              rule.with("sum", new SettingValue.Word("events"))
+                  .withEachPlace(place -> place.withLimit(1 + place.limit() / 20)),
+              rule.with("where", new SettingValue.Fields(Map.of("band", "high"))),
+              rule.with(Settings.OF, new SettingValue.Word("spray"))
+                  .with("sum", new SettingValue.Word("ml"))
+                  .with("where", new SettingValue.Fields(Map.of("band", "high"))));
+    };
   }
 
   /** The next statement of such a mission: some agents' tags and some places' terms differ. */

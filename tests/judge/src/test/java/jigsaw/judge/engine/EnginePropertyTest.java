@@ -210,6 +210,29 @@ public class EnginePropertyTest {
         .contains("too close 0", "too close 1", "too close 2");
   }
 
+  @Test
+  void rulesMayCountSomeKindsOtherActionsAndTimeSpent() {
+    Set<String> seen =
+        forEachSeed(
+            2 * SEEDS,
+            random -> {
+              Mission plain = random.nextBoolean() ? tolerant(random) : RandomMission.of(random);
+              Mission mission =
+                  RandomTerms.inOtherForms(
+                      random.nextInt(3) == 0 ? RandomTerms.of(plain, random) : plain, random);
+              return switch (random.nextInt(4)) {
+                case 0 -> checkAndJudge(mission, random);
+                case 1 ->
+                    playAndJudge(
+                        LateLogs.of(RandomLog.trace(mission, random, true), random), random);
+                default -> playAndJudge(mission, random, random.nextBoolean());
+              };
+            });
+    assertThat(seen)
+        .contains("contradicted", "CLEAR COMPLETE", "VIOLATION COMPLETE", "UNKNOWN INCOMPLETE")
+        .contains("too close 0", "too close 1", "too close 2");
+  }
+
   private static Mission tolerant(Random random) {
     return RandomMission.of(random).withTolerance(RandomMission.tolerance(random));
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import jigsaw.core.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -16,6 +17,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Tether;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Verdict;
@@ -84,20 +86,11 @@ final class TrueMotion {
     OracleShape place = judged.shape(index);
     OracleTerms terms = judged.terms();
     long limit = rule.places().get(index).limit();
-    if (rule.type().equals("occupancy")) {
-      int step = (int) ((timeMs - mission.startsMs()) / STEP_MS);
-      int[] inside =
-          IntStream.range(0, paths.size())
-              .filter(agent -> OracleStint.at(mission, agent, timeMs) != null)
-              .filter(
-                  agent ->
-                      place.holds(
-                          paths.get(agent).get(step).latE7(), paths.get(agent).get(step).lonE7()))
-              .filter(
-                  agent ->
-                      terms.counts(agent, index, timeMs)
-                          && terms.holds(agent, index, paths.get(agent).get(step), 0))
-              .toArray();
+    if (judged.type() == OracleRule.Type.OCCUPANCY) {
+      int[] inside = insideAt(judged, index, timeMs);
+      if (rule.withinMs() > 0) {
+        return hasLasted(judged, index, timeMs) ? timeMs : 0;
+      }
       return inside.length > limit
           ? IntStream.of(inside)
               .mapToLong(agent -> returnStampMs(agent, timeMs))
@@ -132,9 +125,45 @@ final class TrueMotion {
             .toList();
     boolean broken =
         budget
-            ? pieces.stream().mapToLong(act -> act.truth.value()).sum() >= limit
-            : pieces.stream().map(act -> act.truth.label()).toList().containsAll(rule.kinds());
+            ? pieces.stream().mapToLong(act -> judged.leastAmount(act.truth)).sum() >= limit
+            : pieces.stream()
+                    .map(act -> act.truth.label())
+                    .filter(rule.kinds()::contains)
+                    .distinct()
+                    .count()
+                >= (rule.settings().values().get("any") instanceof SettingValue.Whole(long any)
+                    ? any
+                    : rule.kinds().size());
     return broken ? pieces.stream().mapToLong(Act::stampMs).reduce(timeMs, Math::max) : 0;
+  }
+
+  private int[] insideAt(OracleRule rule, int place, long timeMs) {
+    int step = (int) ((timeMs - mission.startsMs()) / STEP_MS);
+    return IntStream.range(0, timeMs < mission.startsMs() ? 0 : paths.size())
+        .filter(agent -> OracleStint.at(mission, agent, timeMs) != null)
+        .filter(
+            agent -> {
+              Event at = paths.get(agent).get(step);
+              return rule.shape(place).holds(at.latE7(), at.lonE7())
+                  && rule.terms().counts(agent, place, timeMs)
+                  && rule.terms().holds(agent, place, at, 0);
+            })
+        .toArray();
+  }
+
+  /** Looking back is slow, so only the last step of each second is tried. */
+  private boolean hasLasted(OracleRule rule, int place, long timeMs) {
+    if ((timeMs + STEP_MS) % 1000 != 0) {
+      return false;
+    }
+    long limit = rule.spec().places().get(place).limit();
+    long steps = rule.spec().withinMs() / STEP_MS;
+    LongStream heads =
+        LongStream.rangeClosed(0, steps)
+            .map(back -> insideAt(rule, place, timeMs - back * STEP_MS).length);
+    return rule.spec().type().equals("occupancy")
+        ? heads.allMatch(count -> count > limit)
+        : heads.limit(steps).sum() * STEP_MS >= 1000 * limit;
   }
 
   /** The stamp of the agent's last return from {@code off} by then, before which none shows it. */

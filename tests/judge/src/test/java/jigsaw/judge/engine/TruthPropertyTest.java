@@ -69,6 +69,19 @@ class TruthPropertyTest {
   }
 
   @Test
+  void norDoesOneOfSomeKindsOrOfTimeSpent() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                random ->
+                    breachesAreNeverClear(
+                        RandomTerms.inOtherForms(narrowed(random), random),
+                        random,
+                        random.nextBoolean())))
+        .contains("collection UNKNOWN", "budget UNKNOWN", "occupancy UNKNOWN")
+        .contains("collection VIOLATION", "budget VIOLATION", "occupancy VIOLATION");
+  }
+
+  @Test
   void aFleetThatKeepsWellWithinTheRulesGetsClear() {
     assertThat(EnginePropertyTest.forEachSeed(TruthPropertyTest::carefulFleet))
         .containsExactly("CLEAR");

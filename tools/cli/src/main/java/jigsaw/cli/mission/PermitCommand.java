@@ -100,7 +100,7 @@ public final class PermitCommand {
         throw new IllegalArgumentException("--to lies in the past, and no permit reaches back");
       }
       Mission held = WholeMission.bestKnown(order.folder());
-      PermitsFile.requireKnown(agents, PermitsFile.namesIn(held.agents()));
+      PermitsFile.requireKnown(agents, Permit.namesIn(held.agents()));
       RuleSpec ofRule = named("rule", rule, held.rules(), RuleSpec::name);
       PlaceSpec at = named("place", place, ofRule.places(), PlaceSpec::name);
       List<Permit> permits =

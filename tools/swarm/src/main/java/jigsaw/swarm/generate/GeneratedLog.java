@@ -28,6 +28,11 @@ final class GeneratedLog implements EventLog {
   private final Bookings idle = new Bookings();
 
   private final double noiseM;
+  private final boolean detailed;
+
+  /** The other fields of each event. */
+  private final String fields;
+
   private final double periodMs;
   private final double phase;
   private long ticks;
@@ -51,6 +56,8 @@ final class GeneratedLog implements EventLog {
       }
     }
     noiseM = workload.preset().hasFieldFaults() ? 2 : 1;
+    detailed = workload.preset() == Preset.RULES;
+    fields = detailed ? RuleForms.heightOf(member).addedTo("") : "";
     periodMs = 1000 / workload.eventsPerS();
     phase = random.nextDouble();
     scheduleTick();
@@ -75,7 +82,7 @@ final class GeneratedLog implements EventLog {
           switch (pieces.removeFirst()) {
             case Assignment.Collect collect -> collect(collect.kind(), collect.site());
             case Assignment.Emit emit -> event(EventType.EMIT, budgets.amount(emit), "", "");
-            case Assignment.Cross _ -> event(EventType.POSITION, 0, "", "");
+            case Assignment.Cross _ -> cross();
             case Assignment.Off off -> off(off.backMs());
           };
       schedulePiece();
@@ -107,6 +114,11 @@ final class GeneratedLog implements EventLog {
     return event(EventType.OTHER, 0, "status", "");
   }
 
+  private Event cross() {
+    Event fix = event(EventType.POSITION, 0, "", "");
+    return detailed ? RuleForms.sprayAt(fix, member) : fix;
+  }
+
   private Event off(long backMs) {
     while (tickMs < backMs) {
       scheduleTick();
@@ -124,7 +136,7 @@ final class GeneratedLog implements EventLog {
     if ((type == EventType.COLLECT || type == EventType.EMIT) && !idle.isFree(nextMs, nextMs + 1)) {
       return Event.position(nextMs, latE7, lonE7).stamped(++seq, nextMs);
     }
-    return new Event(++seq, nextMs, type, latE7, lonE7, value, label, site, "");
+    return new Event(++seq, nextMs, type, latE7, lonE7, value, label, site, fields);
   }
 
   private void scheduleTick() {

@@ -52,8 +52,10 @@ public final class Scenario {
     routes = members.stream().map(member -> Router.plan(member, workload)).toList();
     outages = jamming.fill(routes);
     budgets = new Budgets(workload, jamming.startsMs(), fleet, routes, tasks);
-    mission = new MissionMaker(fleet, budgets).make(workload, jamming.startsMs(), routes);
-    planted = tasks.stream().sorted(Comparator.comparingLong(Planted::atMs)).toList();
+    Mission plain = new MissionMaker(fleet, budgets).make(workload, jamming.startsMs(), routes);
+    List<Planted> all = new ArrayList<>(tasks);
+    mission = workload.preset() == Preset.RULES ? new RuleForms(plain, members, all).add() : plain;
+    planted = all.stream().sorted(Comparator.comparingLong(Planted::atMs)).toList();
   }
 
   /** The agents from this one on go dark and then replay. It is the fleet's size if none does. */

@@ -37,6 +37,10 @@ final class EmissionReducer implements Reducer {
 
   private final Rule rule;
   private final Filter filter;
+
+  /** Whether every piece counts for just the zones whose outlines hold it. */
+  private final boolean byOutline;
+
   private final int squad;
   private final FoldSink sink;
   private final Tallies tallies = new Tallies();
@@ -51,6 +55,7 @@ final class EmissionReducer implements Reducer {
     this.rule = rule;
     this.filter = rule.filter();
     this.squad = squad;
+    this.byOutline = !rule.narrowing().narrowsAny() && filter.fields().isEmpty();
     this.sink = sink;
     this.near =
         IntStream.range(0, rule.places().count()).noneMatch(rule::hasUncertainPieces)
@@ -92,7 +97,7 @@ final class EmissionReducer implements Reducer {
         return;
       }
       int[] zones = locator.holdingAll(run.first(), run, marginM);
-      if (zones != null && (zones.length == 0 || !rule.narrowing().narrowsAny())) {
+      if (zones != null && (zones.length == 0 || byOutline)) {
         for (int i = 0; i < zones.length; i++) {
           countAll(run, zones[i], cursors[Math.min(i, cursors.length - 1)]);
         }
@@ -109,7 +114,7 @@ final class EmissionReducer implements Reducer {
       for (int i = 0; i < run.actionCount(); i++) {
         EventView emit = run.action(i);
         if (filter.takes(emit)) {
-          Tallies.Tally tally = cursor.add(zone, agent, emit);
+          Tallies.Tally tally = cursor.add(zone, agent, emit, filter.amountOf(emit));
           counted(agent, emit, tally);
           if (tally != raised && raised != null) {
             report(agent, raised, run.first().seq(), run.last().seq());
@@ -165,7 +170,7 @@ final class EmissionReducer implements Reducer {
     int[] zones = filter.placesOf(agent, event);
     for (int zone : zones) {
       if (wanted.test(zone)) {
-        Tallies.Tally tally = tallies.add(zone, agent, event);
+        Tallies.Tally tally = tallies.add(zone, agent, event, filter.amountOf(event));
         counted(agent, event, tally);
         report(agent, tally, event.seq(), event.seq());
       }
@@ -181,10 +186,10 @@ final class EmissionReducer implements Reducer {
   private void counted(int agent, EventView emit, Tallies.Tally tally) {
     boolean large = TotalSummary.isLarge(rule, emit, tally.zone);
     if (large) {
-      tally.large = Amounts.plus(tally.large, emit.value());
+      tally.large = Amounts.plus(tally.large, filter.amountOf(emit));
     }
     if (near != null
-        && (large || tally.total == emit.value())
+        && (large || tally.total == filter.amountOf(emit))
         && rule.hasUncertainPieces(tally.zone)) {
       near.counted(agent, emit, tally);
     }

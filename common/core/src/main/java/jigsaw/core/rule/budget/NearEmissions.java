@@ -38,7 +38,7 @@ final class NearEmissions {
 
   /** Counts an emit just outside the zone. */
   void count(int agent, EventView emit, int zone) {
-    Tallies.Tally tally = outside.add(zone, agent, emit);
+    Tallies.Tally tally = outside.add(zone, agent, emit, rule.filter().amountOf(emit));
     sink.fact(
         new Near(
             new SquadTotal(
@@ -55,7 +55,7 @@ final class NearEmissions {
   private void name(int agent, EventView emit, Tallies.Tally tally, Long2LongHashMap named) {
     boolean wanted =
         TotalSummary.isLarge(rule, emit, tally.zone) && tally.agents() <= MOST_NAMED_EACH_SECOND;
-    if (tally.total == emit.value()) {
+    if (tally.total == rule.filter().amountOf(emit)) {
       long window = rule.mission().windowOf(emit.timeMs());
       wanted |= window != named.put(tally.zone, window);
     }

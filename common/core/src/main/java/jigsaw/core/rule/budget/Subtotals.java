@@ -295,7 +295,7 @@ final class Subtotals {
         folded,
         (event, zone) -> {
           long[] sum = byZone.computeIfAbsent(zone, key -> new long[] {key, 0, Long.MAX_VALUE, 0});
-          sum[1] = Amounts.plus(sum[1], event.value());
+          sum[1] = Amounts.plus(sum[1], rule.filter().amountOf(event));
           sum[2] = Math.min(sum[2], event.seq());
           sum[3] = Math.max(sum[3], event.seq());
         });

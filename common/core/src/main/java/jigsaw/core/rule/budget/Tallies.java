@@ -64,8 +64,8 @@ final class Tallies {
       return (int) IntStream.range(0, used / 3).mapToLong(i -> extents[3 * i]).distinct().count();
     }
 
-    void add(int agent, EventView emit) {
-      total = Amounts.plus(total, emit.value());
+    void add(int agent, EventView emit, long amount) {
+      total = Amounts.plus(total, amount);
       if (knowsEvents) {
         include(agent, emit.seq());
       }
@@ -142,7 +142,7 @@ final class Tallies {
     }
 
     /** As {@link Tallies#add}, always for the same agent. */
-    Tally add(int zone, int agent, EventView emit) {
+    Tally add(int zone, int agent, EventView emit, long amount) {
       long second = emit.timeMs() / 1000;
       Tally last = tally;
       Tally now = last == null || last.is(second, zone) ? last : last.next;
@@ -152,7 +152,7 @@ final class Tallies {
           last.next = now;
         }
       }
-      now.total = Amounts.plus(now.total, emit.value());
+      now.total = Amounts.plus(now.total, amount);
       if (now != last) {
         tally = now;
         at = now.knowsEvents ? now.append(agent, emit.seq()) : 0;
@@ -164,9 +164,9 @@ final class Tallies {
   }
 
   /** Counts the emit, and returns the zone's tally for its second. */
-  Tally add(int zone, int agent, EventView emit) {
+  Tally add(int zone, int agent, EventView emit, long amount) {
     Tally tally = find(emit.timeMs() / 1000, zone, 0);
-    tally.add(agent, emit);
+    tally.add(agent, emit, amount);
     return tally;
   }
 

@@ -28,7 +28,7 @@ final class TotalExplanation extends Explanation {
           range,
           event -> {
             if (tells(range.agent(), event, zone)) {
-              bySecond.merge(event.timeMs() / 1000, event.value(), Amounts::plus);
+              bySecond.merge(event.timeMs() / 1000, rule.filter().amountOf(event), Amounts::plus);
             }
           });
     }

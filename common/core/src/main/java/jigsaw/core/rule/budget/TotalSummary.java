@@ -78,7 +78,7 @@ record TotalSummary(Rule rule) implements Summary {
 
   @Override
   public DoubtTerms.Unplaced weigh(EventView emit) {
-    return new DoubtTerms.Unplaced(0, emit.value());
+    return new DoubtTerms.Unplaced(0, rule.filter().amountOf(emit));
   }
 
   @Override
@@ -151,6 +151,6 @@ record TotalSummary(Rule rule) implements Summary {
   }
 
   static boolean isLarge(Rule rule, EventView emit, int zone) {
-    return emit.value() >= rule.bound(zone).breaksAt() / LARGE_SHARE_DIVISOR;
+    return rule.filter().amountOf(emit) >= rule.bound(zone).breaksAt() / LARGE_SHARE_DIVISOR;
   }
 }

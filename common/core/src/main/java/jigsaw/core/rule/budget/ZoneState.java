@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A zone's emissions by second: the largest total that each squad has reported, summed. */
 final class ZoneState implements PlaceState, Outlook {
   static final long NO_SECOND = -1;
-  private static final double WARNING_SHARE = 0.8;
+  static final double WARNING_SHARE = 0.8;
   private static final long UNSEEN_MS = 1000;
 
   /**
@@ -248,7 +248,9 @@ final class ZoneState implements PlaceState, Outlook {
     for (Suspect suspect : suspects) {
       long windowsUnseen = mission.windowOf(toMs - 1) - mission.windowOf(suspect.sinceMs()) + 1;
       long maxEmit =
-          mission.rosterHistory(suspect.agent()).loosestSince(suspect.sinceMs()).maxEmit();
+          rule.filter()
+              .mostInAWindow(
+                  mission.rosterHistory(suspect.agent()).loosestSince(suspect.sinceMs()));
       unseen =
           Amounts.plus(
               unseen, Amounts.times(maxEmit, Math.clamp(windowsUnseen, 0, windowsInLookback)));

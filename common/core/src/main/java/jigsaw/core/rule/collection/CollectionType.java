@@ -1,6 +1,7 @@
 package jigsaw.core.rule.collection;
 
 import java.util.List;
+import java.util.Map;
 import jigsaw.core.filter.CollectFilter;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.geo.Places;
@@ -16,14 +17,26 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Settings;
 import jigsaw.core.verdict.EventRange;
 
-/** Broken when every kind has been collected for a site within the lookback. */
+/**
+ * Broken when every kind, or {@code any} so many of them, has been collected for a site within the
+ * lookback.
+ */
 public final class CollectionType implements RuleType {
   /** A window's first and last sighting stand for all of it only if the lookback spans them. */
   private static final Setting WITHIN = new Setting.Length(Settings.WITHIN, true);
 
+  private static final Setting.Whole ANY = new Setting.Whole("any", 1, 0);
+
   @Override
   public RuleSyntax syntax() {
-    return new RuleSyntax("collection", List.of(WITHIN, Setting.KINDS), "", 0, true);
+    return new RuleSyntax("collection", List.of(WITHIN, Setting.KINDS, ANY), "", 0, true);
+  }
+
+  @Override
+  public Map<String, String> flaws(RuleSpec rule) {
+    return ANY.in(rule) > rule.kinds().size()
+        ? Map.of(ANY.key(), "it is more than the rule's kinds")
+        : Map.of();
   }
 
   @Override
@@ -38,19 +51,23 @@ public final class CollectionType implements RuleType {
 
   @Override
   public Bound bound(RuleSpec rule, long limit) {
-    return Bound.under(rule.kinds().size());
+    return Bound.under(ANY.in(rule) == 0 ? rule.kinds().size() : ANY.in(rule));
   }
 
   @Override
   public String describe(RuleSpec rule) {
-    return "A site is broken once all of %s are collected there within %s."
-        .formatted(String.join(", ", rule.kinds()), DurationText.of(rule.withinMs()));
+    return "A site is broken once %s of %s are collected there within %s."
+        .formatted(
+            ANY.in(rule) == 0 ? "all" : "any " + ANY.in(rule),
+            String.join(", ", rule.kinds()),
+            DurationText.of(rule.withinMs()));
   }
 
   @Override
   public String describeViolation(RuleSpec rule, long limit) {
-    return String.join(", ", rule.kinds())
-        + " were all collected within "
+    String kinds = String.join(", ", rule.kinds());
+    return (ANY.in(rule) == 0 ? kinds + " were all" : ANY.in(rule) + " of " + kinds + " were")
+        + " collected within "
         + DurationText.of(rule.withinMs());
   }
 

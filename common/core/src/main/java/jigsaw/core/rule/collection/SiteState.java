@@ -1,6 +1,7 @@
 package jigsaw.core.rule.collection;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -94,12 +95,16 @@ final class SiteState implements PlaceState {
 
   @Override
   public @Nullable Finding judge(long window) {
-    long instantMs = firstInstantWithAll(kinds, mission.startOf(window), mission.endOf(window));
+    long instantMs =
+        firstInstantWith(bound.breaksAt(), kinds, mission.startOf(window), mission.endOf(window));
     if (instantMs == NO_INSTANT) {
       return null;
     }
     List<EventRange> events = new ArrayList<>();
     for (SortedLongMap<Sighting> held : kinds) {
+      if (firstInstantWith(held, instantMs) > instantMs) {
+        continue;
+      }
       Sighting seen = held.valueAt(held.floor(instantMs));
       events.add(new EventRange(seen.agent(), seen.seq(), seen.seq()));
     }
@@ -111,13 +116,17 @@ final class SiteState implements PlaceState {
     long startMs = mission.startOf(window);
     long nextMs = Long.MAX_VALUE;
     long lapsesMs = Long.MAX_VALUE;
+    int counting = 0;
     for (int kind = 0; kind < kinds.size(); kind++) {
       Sighting seen = latest(kind, startMs);
-      lapsesMs = Math.min(lapsesMs, seen == null ? -1 : summary.lastAffectedMs(seen.timeMs()));
+      if (seen != null && summary.lastAffectedMs(seen.timeMs()) >= startMs) {
+        counting++;
+        lapsesMs = Math.min(lapsesMs, summary.lastAffectedMs(seen.timeMs()));
+      }
       nextMs = Math.min(nextMs, nextMs(kind, startMs));
     }
     long to = Math.max(window + 1, mission.windowOf(nextMs));
-    return lapsesMs < startMs ? to : Math.min(to, mission.windowOf(lapsesMs) + 1);
+    return !bound.isBrokenBy(counting) ? to : Math.min(to, mission.windowOf(lapsesMs) + 1);
   }
 
   @Override
@@ -128,7 +137,8 @@ final class SiteState implements PlaceState {
         needed.add(kinds.get(kind));
       }
     }
-    return firstInstantWithAll(needed, fromMs, toMs) != NO_INSTANT;
+    return firstInstantWith(bound.breaksAt() - (kinds.size() - needed.size()), needed, fromMs, toMs)
+        != NO_INSTANT;
   }
 
   boolean isCarried(int kind, List<Suspect> suspects) {
@@ -143,10 +153,7 @@ final class SiteState implements PlaceState {
 
   @Override
   public Usage usage(long nowMs) {
-    long seen =
-        kinds.stream()
-            .filter(held -> firstInstantWithAll(List.of(held), nowMs, nowMs + 1) != NO_INSTANT)
-            .count();
+    long seen = kinds.stream().filter(held -> firstInstantWith(held, nowMs) == nowMs).count();
     return new Usage(seen, bound.breaksAt(), seen > 0 && seen == bound.most());
   }
 
@@ -156,7 +163,7 @@ final class SiteState implements PlaceState {
     for (SortedLongMap<Sighting> held : kinds) {
       unseen += held.size() == 0 ? 1 : 0;
     }
-    if (unseen > unmerged.size()) {
+    if (!bound.isBrokenBy(kinds.size() - unseen + unmerged.size())) {
       return null;
     }
     SiteState ahead = new SiteState(summary, bound);
@@ -265,22 +272,30 @@ final class SiteState implements PlaceState {
         && mission.windowOf(held.keyAt(index)) == mission.windowOf(timeMs);
   }
 
-  /** Leaps to the next sighting of whichever kind is lacking, until none is. */
-  private long firstInstantWithAll(List<SortedLongMap<Sighting>> needed, long fromMs, long toMs) {
-    long instantMs = fromMs;
-    int covered = 0;
-    for (int kind = 0; covered < needed.size(); kind = (kind + 1) % needed.size()) {
-      SortedLongMap<Sighting> held = needed.get(kind);
-      int latest = held.floor(instantMs);
-      if (latest < 0 || summary.lastAffectedMs(held.keyAt(latest)) < instantMs) {
-        if (latest + 1 == held.size() || held.keyAt(latest + 1) >= toMs) {
-          return NO_INSTANT;
-        }
-        instantMs = held.keyAt(latest + 1);
-        covered = 0;
+  /**
+   * Leaps to the first time by which so many of these kinds can have counted, until they all do.
+   */
+  private long firstInstantWith(
+      long wanted, List<SortedLongMap<Sighting>> among, long fromMs, long toMs) {
+    long[] countsFromMs = new long[among.size()];
+    for (long instantMs = fromMs; instantMs < toMs; instantMs = countsFromMs[(int) wanted - 1]) {
+      for (int kind = 0; kind < countsFromMs.length; kind++) {
+        countsFromMs[kind] = firstInstantWith(among.get(kind), instantMs);
       }
-      covered++;
+      Arrays.sort(countsFromMs);
+      if (wanted <= 0 || countsFromMs[(int) wanted - 1] == instantMs) {
+        return instantMs;
+      }
     }
-    return instantMs;
+    return NO_INSTANT;
+  }
+
+  /** The first instant from that one on at which the kind counts, or {@link Long#MAX_VALUE}. */
+  private long firstInstantWith(SortedLongMap<Sighting> held, long fromMs) {
+    int latest = held.floor(fromMs);
+    if (latest >= 0 && summary.lastAffectedMs(held.keyAt(latest)) >= fromMs) {
+      return fromMs;
+    }
+    return latest + 1 < held.size() ? held.keyAt(latest + 1) : Long.MAX_VALUE;
   }
 }

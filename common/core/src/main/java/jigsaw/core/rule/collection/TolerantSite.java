@@ -1,6 +1,7 @@
 package jigsaw.core.rule.collection;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.rule.Bound;
@@ -10,17 +11,20 @@ import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A site is too close when every kind may have been collected within the lookback. One piece may be
- * later than its stamp and another earlier, so the stamps may lie two clock errors further apart.
+ * A site is too close when enough kinds may have been collected within the lookback. One piece may
+ * be later than its stamp and another earlier, so the stamps may lie two clock errors further
+ * apart.
  */
 final class TolerantSite extends TolerantState<SiteState> {
   private final int kindCount;
+  private final int breaksAt;
   private final long lookbackMs;
 
   TolerantSite(KindSummary summary, Bound bound) {
     super(summary.rule(), new SiteState(summary, bound), new SiteState(summary, bound));
     long clockMs = mission.tolerance().clockMs();
     kindCount = summary.kinds().size();
+    breaksAt = (int) bound.breaksAt();
     lookbackMs = summary.rule().withinMs() + 2 * clockMs;
   }
 
@@ -33,22 +37,24 @@ final class TolerantSite extends TolerantState<SiteState> {
   public void tooClose(
       long fromWindow, long toWindow, List<UnplacedPiece> unplaced, CloseWindows found) {
     long toMs = mission.startOf(toWindow);
+    long[] countsFromMs = new long[kindCount];
+    long[] lapsesMs = new long[kindCount];
     for (long atMs = mission.startOf(fromWindow) - 1; atMs < toMs; ) {
-      long lapsesMs = Long.MAX_VALUE;
-      long nextMs = atMs;
-      for (int kind = 0; kind < kindCount && nextMs < toMs; kind++) {
+      for (int kind = 0, absent = 0; kind < kindCount; kind++) {
         Sighting latest = latest(kind, atMs, unplaced);
-        if (latest == null || latest.timeMs() + lookbackMs < atMs) {
-          nextMs = Math.max(nextMs, nextMs(kind, atMs, unplaced));
-        } else {
-          lapsesMs = Math.min(lapsesMs, latest.timeMs() + lookbackMs);
+        lapsesMs[kind] = latest == null ? Long.MIN_VALUE : latest.timeMs() + lookbackMs;
+        countsFromMs[kind] = lapsesMs[kind] >= atMs ? atMs : nextMs(kind, atMs, unplaced);
+        if (countsFromMs[kind] >= toMs && ++absent > kindCount - breaksAt) {
+          return;
         }
       }
-      if (nextMs > atMs) {
-        atMs = nextMs;
+      Arrays.sort(countsFromMs);
+      if (countsFromMs[breaksAt - 1] > atMs) {
+        atMs = countsFromMs[breaksAt - 1];
         continue;
       }
-      long throughMs = Math.max(atMs, lapsesMs);
+      Arrays.sort(lapsesMs);
+      long throughMs = lapsesMs[kindCount - breaksAt];
       name(
           lapsing(piecesAt(atMs, unplaced), throughMs),
           atMs,
@@ -71,10 +77,12 @@ final class TolerantSite extends TolerantState<SiteState> {
   public boolean mayComeClose(
       long fromMs, long toMs, List<Suspect> suspects, List<UnplacedPiece> unplaced) {
     return IntStream.range(0, kindCount)
-        .allMatch(
-            kind ->
-                nextMs(kind, fromMs - lookbackMs - 2, unplaced) < toMs
-                    || logged.isCarried(kind, suspects));
+            .filter(
+                kind ->
+                    nextMs(kind, fromMs - lookbackMs - 2, unplaced) < toMs
+                        || logged.isCarried(kind, suspects))
+            .count()
+        >= breaksAt;
   }
 
   private long nextSightingMs(long afterMs, List<UnplacedPiece> unplaced) {
@@ -97,7 +105,7 @@ final class TolerantSite extends TolerantState<SiteState> {
     List<Missing> pieces = new ArrayList<>();
     for (int kind = 0; kind < kindCount; kind++) {
       Sighting seen = latest(kind, timeMs, unplaced);
-      if (seen != null) {
+      if (seen != null && seen.timeMs() + lookbackMs >= timeMs) {
         pieces.add(piece(seen.agent(), seen.seq(), seen.seq(), seen.timeMs()));
       }
     }

@@ -4,21 +4,26 @@ import java.util.List;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.filter.PresenceFilter;
 import jigsaw.core.geo.Places;
+import jigsaw.core.presence.StayExplanation;
+import jigsaw.core.presence.StaySummary;
 import jigsaw.core.rule.Bound;
 import jigsaw.core.rule.Explanation;
-import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.RuleSyntax;
 import jigsaw.core.rule.RuleType;
+import jigsaw.core.rule.Setting;
 import jigsaw.core.rule.Summary;
+import jigsaw.core.spec.DurationText;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Settings;
 
-/** Broken when a cell holds more agents at one instant than it may. */
+/** Broken when a cell holds more agents than it may, at one instant or {@code for} some time. */
 public final class OccupancyType implements RuleType {
   @Override
   public RuleSyntax syntax() {
-    return new RuleSyntax("occupancy", List.of(), "at_most", 0, false);
+    return new RuleSyntax(
+        "occupancy", List.of(new Setting.OptionalLength(Settings.FOR)), "at_most", 0, false);
   }
 
   @Override
@@ -28,7 +33,9 @@ public final class OccupancyType implements RuleType {
 
   @Override
   public Summary summary(Rule rule) {
-    return new StaySummary(rule, new Reach(rule.mission()));
+    return rule.withinMs() == 0
+        ? StaySummary.atAnInstant(rule)
+        : StaySummary.over(rule, new Dwell(rule.withinMs()));
   }
 
   @Override
@@ -43,11 +50,15 @@ public final class OccupancyType implements RuleType {
 
   @Override
   public String describe(RuleSpec rule) {
-    return "A cell is broken when it holds more than its limit of agents.";
+    return "A cell is broken when it holds more than its limit of agents"
+        + (rule.withinMs() == 0 ? "." : " for " + DurationText.of(rule.withinMs()) + ".");
   }
 
   @Override
   public String describeViolation(RuleSpec rule, long limit) {
-    return "more agents than the " + limit + " allowed were inside at once";
+    return "more agents than the "
+        + limit
+        + " allowed were inside "
+        + (rule.withinMs() == 0 ? "at once" : "for " + DurationText.of(rule.withinMs()));
   }
 }

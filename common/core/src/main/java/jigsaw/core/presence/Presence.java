@@ -1,4 +1,4 @@
-package jigsaw.core.rule.occupancy;
+package jigsaw.core.presence;
 
 import java.util.ArrayList;
 import java.util.List;

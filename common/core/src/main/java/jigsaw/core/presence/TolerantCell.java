@@ -1,14 +1,14 @@
-package jigsaw.core.rule.occupancy;
+package jigsaw.core.presence;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import jigsaw.core.presence.CellState.Visit;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.TolerantState;
 import jigsaw.core.rule.UnplacedPiece;
-import jigsaw.core.rule.occupancy.CellState.Visit;
 import jigsaw.core.verdict.Missing;
 
 /**

@@ -1,4 +1,4 @@
-package jigsaw.core.rule.occupancy;
+package jigsaw.core.presence;
 
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,11 +23,13 @@ import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
 
 /** Measures a crowd, or a near one, by the agent that kept closest to the cell's edge. */
-final class StayExplanation extends Explanation {
+public final class StayExplanation extends Explanation {
   /** Each search for the fix that an agent came to rest on looks this much further back. */
   private static final int SEARCH_GROWTH = 8;
 
-  StayExplanation(Rule rule) {
+  private static final long LONGEST_READ_MS = 600_000;
+
+  public StayExplanation(Rule rule) {
     super(rule);
   }
 
@@ -51,6 +53,10 @@ final class StayExplanation extends Explanation {
 
   @Override
   public Optional<Measure> ofViolation(Verdict violation, EventLookup lookup) {
+    if (rule.withinMs() > 0) {
+      // It was a matter of time, which the stays' first and last events tell.
+      return Optional.empty();
+    }
     Map<Integer, Double> deepestM = new TreeMap<>();
     violation.events().stream()
         .collect(Collectors.groupingBy(EventRange::agent))
@@ -130,7 +136,9 @@ final class StayExplanation extends Explanation {
   @Override
   public Optional<Measure> ofCloseCall(Verdict unknown, EventLookup lookup) {
     Collection<List<NearPiece>> byAgent =
-        namedPieces(unknown, tolerance.silenceMs(), lookup).stream()
+        namedPieces(
+                unknown, tolerance.silenceMs() + Math.min(rule.withinMs(), LONGEST_READ_MS), lookup)
+            .stream()
             .collect(Collectors.groupingBy(NearPiece::agent))
             .values();
     if (byAgent.isEmpty()) {
@@ -155,7 +163,16 @@ final class StayExplanation extends Explanation {
                         .flatMap(List::stream)
                         .toList(),
                     unknown.place()))
-        .or(() -> Optional.of(byTimeApart(byAgent)));
+        .or(() -> Optional.of(rule.withinMs() == 0 ? byTimeApart(byAgent) : byLength()));
+  }
+
+  private Measure byLength() {
+    return Measure.of(
+        0,
+        (double) tolerance.clockMs() / 1000,
+        "their stays fall short, and could have been long enough; each clock may be %s off, and each fix %,.1f m",
+        DurationText.of(tolerance.clockMs()),
+        tolerance.fixM());
   }
 
   private Measure byApproach(NearPiece fix) {

@@ -1,4 +1,4 @@
-package jigsaw.core.rule.occupancy;
+package jigsaw.core.presence;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +11,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
@@ -264,12 +265,7 @@ final class CellState implements PlaceState, Outlook {
 
   @Override
   public Usage usage(long nowMs) {
-    long inside =
-        agents.entrySet().stream()
-            .filter(
-                own ->
-                    isOpen(own.getKey(), own.getValue().getLast()) && countsAt(own.getKey(), nowMs))
-            .count();
+    long inside = openVisits().filter(last -> countsAt(last.agent(), nowMs)).count();
     return new Usage(inside, atMost + 1, inside > 0 && inside >= atMost);
   }
 
@@ -278,8 +274,14 @@ final class CellState implements PlaceState, Outlook {
     if (agents.size() + unmerged.size() <= atMost) {
       return null;
     }
-    long fromMs = nowMs - PREVIEW_MS;
     CellState ahead = new CellState(rule, cell, near);
+    copyInto(ahead, nowMs - PREVIEW_MS);
+    unmerged.forEach(fact -> ahead.merge(fact, (_, _) -> {}));
+    return ahead.agents.size() > atMost ? ahead : null;
+  }
+
+  /** Gives an empty state the stays that last beyond that time, or may. */
+  void copyInto(CellState ahead, long fromMs) {
     agents.forEach(
         (agent, stays) -> {
           if (stays.getLast().open() || stays.getLast().toMs() > fromMs) {
@@ -290,8 +292,6 @@ final class CellState implements PlaceState, Outlook {
             ahead.agents.put(agent, new ArrayList<>(stays.subList(first, stays.size())));
           }
         });
-    unmerged.forEach(fact -> ahead.merge(fact, (_, _) -> {}));
-    return ahead.agents.size() > atMost ? ahead : null;
   }
 
   @Override
@@ -388,7 +388,14 @@ final class CellState implements PlaceState, Outlook {
     return rule.narrowing().narrows(cell) ? counted(whole, fromMs, toMs) : whole;
   }
 
-  private List<Visit> counted(List<Visit> whole, long fromMs, long toMs) {
+  /** The last stay of each agent that was still inside at its last event. */
+  Stream<Visit> openVisits() {
+    return agents.entrySet().stream()
+        .map(own -> new Visit(own.getKey(), own.getValue().getLast()))
+        .filter(last -> isOpen(last.agent(), last.stay()));
+  }
+
+  List<Visit> counted(List<Visit> whole, long fromMs, long toMs) {
     List<Visit> parts = new ArrayList<>();
     for (Visit visit : whole) {
       Stay stay = visit.stay();

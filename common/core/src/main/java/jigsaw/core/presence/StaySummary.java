@@ -1,4 +1,4 @@
-package jigsaw.core.rule.occupancy;
+package jigsaw.core.presence;
 
 import java.util.Arrays;
 import java.util.List;
@@ -22,9 +22,23 @@ import jigsaw.core.rule.Watch;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import org.jspecify.annotations.Nullable;
 
-/** Counts the different agents whose stays in a cell share an instant. */
-record StaySummary(Rule rule, Reach reach) implements Summary {
+/**
+ * Finds each agent's stays in a rule's places.
+ *
+ * @param measure how they are weighed, or null to count the different agents that share an instant
+ */
+public record StaySummary(Rule rule, Reach reach, @Nullable StayMeasure measure)
+    implements Summary {
+  public static StaySummary atAnInstant(Rule rule) {
+    return new StaySummary(rule, new Reach(rule.mission()), null);
+  }
+
+  public static StaySummary over(Rule rule, StayMeasure measure) {
+    return new StaySummary(rule, new Reach(rule.mission()), measure);
+  }
+
   /**
    * Whether the agent's geofence or range rules the cell out, as it does for reach, and these
    * events keep to it.
@@ -51,7 +65,7 @@ record StaySummary(Rule rule, Reach reach) implements Summary {
 
   @Override
   public long lastAffectedMs(long pieceMs) {
-    return pieceMs;
+    return pieceMs + rule.withinMs();
   }
 
   /** Under a new roster row an agent may count where it did not. */
@@ -96,7 +110,7 @@ record StaySummary(Rule rule, Reach reach) implements Summary {
 
   @Override
   public PlaceState newPlaceState(int place) {
-    return new TolerantCell(rule, place);
+    return measure == null ? new TolerantCell(rule, place) : new LookbackCell(rule, place, measure);
   }
 
   @Override

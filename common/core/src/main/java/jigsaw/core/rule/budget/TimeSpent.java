@@ -1,0 +1,53 @@
+package jigsaw.core.rule.budget;
+
+import java.util.Collection;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.presence.Headcount;
+import jigsaw.core.presence.StayMeasure;
+import jigsaw.core.rule.Amounts;
+import jigsaw.core.rule.Bound;
+import jigsaw.core.rule.PlaceState;
+
+/**
+ * Adds up agents' time in a zone, to the millisecond, over each lookback that ends on a whole
+ * second.
+ */
+record TimeSpent(long withinMs) implements StayMeasure {
+  /** A lookback stands for the instants of its last second. */
+  @Override
+  public RangeSet breaches(Collection<RangeSet> inside, Bound bound, long fromMs, long toMs) {
+    RangeSet broken = new RangeSet();
+    long budgetMs = Amounts.times(bound.breaksAt(), 1000);
+    Headcount heads = new Headcount(inside);
+    for (long endMs = fromMs - Math.floorMod(fromMs, 1000) + 1000; endMs < toMs + 1000; ) {
+      long lackingMs = budgetMs - heads.totalMs(endMs - withinMs, endMs);
+      if (lackingMs <= 0) {
+        broken.add(endMs - 1000, endMs - 1);
+      }
+      // The total grows by no more than a second for each agent and second.
+      long stepMs = Math.clamp(lackingMs / Math.max(1, inside.size()), 1000, toMs - fromMs + 2000);
+      endMs += stepMs - stepMs % 1000;
+    }
+    return broken;
+  }
+
+  @Override
+  public long restsFromMs(long brokenMs) {
+    return brokenMs - Math.floorMod(brokenMs, 1000) + 1000 - withinMs;
+  }
+
+  @Override
+  public long restsToMs(long brokenMs) {
+    return restsFromMs(brokenMs) + withinMs;
+  }
+
+  @Override
+  public PlaceState.Usage usage(Collection<RangeSet> inside, Bound bound, long nowMs) {
+    long used = new Headcount(inside).totalMs(nowMs - withinMs, nowMs) / 1000;
+    return new PlaceState.Usage(
+        used,
+        bound.breaksAt(),
+        !bound.isBrokenBy(used)
+            && (double) used >= ZoneState.WARNING_SHARE * (double) bound.breaksAt());
+  }
+}

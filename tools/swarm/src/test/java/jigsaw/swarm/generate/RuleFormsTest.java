@@ -1,0 +1,55 @@
+package jigsaw.swarm.generate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import jigsaw.core.check.Checker;
+import jigsaw.core.log.Event;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.MissionBundle;
+import jigsaw.files.trace.TraceLine;
+import jigsaw.files.trace.TraceSource;
+import org.junit.jupiter.api.Test;
+
+class RuleFormsTest {
+  @Test
+  void eachFormsAttacksAreViolationsAndItsNearMissesAreNot() {
+    Scenario scenario =
+        new Scenario(new Workload(Preset.RULES, 1, Field.START_MS, 300_000, 1000, 1));
+    Mission mission = scenario.mission();
+    List<Verdict> records = new ArrayList<>();
+    Checker checker = new Checker(mission, records::add);
+    try (TraceSource trace = scenario.trace()) {
+      for (TraceLine line = trace.next(); line != null; line = trace.next()) {
+        if (line instanceof TraceLine.Recorded(int agent, Event event)) {
+          checker.accept(agent, event);
+        }
+      }
+    }
+    checker.finish();
+
+    Set<String> seen = new HashSet<>();
+    for (Planted task : scenario.planted()) {
+      boolean broken =
+          records.stream()
+              .anyMatch(
+                  one ->
+                      one.rule() == task.rule()
+                          && one.place() == task.place()
+                          && one.answer() == Answer.VIOLATION
+                          && one.fromMs() <= task.atMs()
+                          && task.atMs() < one.toMs());
+      assertThat(broken).as("%s", task).isEqualTo(task.attack());
+      seen.add(mission.rules().get(task.rule()).name() + " " + task.attack());
+    }
+    assertThat(seen).hasSize(2 * 12);
+    assertThat(records).noneMatch(one -> one.rule() == Verdict.LIMITS);
+    assertThat(MissionBundle.read(MissionBundle.write(mission)).rules()).isEqualTo(mission.rules());
+  }
+}

@@ -1,12 +1,14 @@
 """What is done to a cluster while it is under load."""
 
 import shutil
+import subprocess
 import time
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 from .clocks import clocks
-from .cluster import JIGSAW, NODES, Cluster
+from .cluster import JIGSAW, NODES, ORDER_S, Cluster
 from .keys import keys
 from .moves import drain, rebalance, revoke
 
@@ -55,6 +57,40 @@ def upgrade(cluster: Cluster) -> None:
     _pause_two(cluster, cluster.await_leader())
 
 
+def rolling(cluster: Cluster) -> None:
+    """Upgrades node by node, goes back, upgrades again and finalizes. The agents stay old."""
+    old = cluster.jigsaw
+    for release in JIGSAW, old, JIGSAW:
+        for node in NODES:
+            _change_release(cluster, node, release)
+            if node == NODES[1]:
+                _expect_refusal(cluster.command("cluster", "finalize", "--reason=early"), "runs")
+    cluster.order("cluster", "finalize")
+    time.sleep(FAULT_S)
+    with cluster.noted("old release", NODES[0]):
+        cluster.stop(NODES[0])
+        _expect_refusal([str(old), "node", str(cluster.data(NODES[0]).parent)], "finalized")
+        cluster.up()
+    cluster.await_health()
+    _cut_and_empty(cluster, NODES[1])
+
+
+def _change_release(cluster: Cluster, node: str, release: Path) -> None:
+    with cluster.noted("upgrade" if release == JIGSAW else "go back", node):
+        cluster.stop(node)
+        cluster.jigsaw = release
+        cluster.up()
+    subprocess.run([release, "cluster", "ready", "--cluster", cluster.folder], check=True)
+    time.sleep(FAULT_S)
+
+
+def _expect_refusal(command: list[str], cause: str) -> None:
+    given = subprocess.run(command, capture_output=True, text=True, timeout=ORDER_S)
+    print(given.stderr.strip().rsplit("\n", 1)[-1], flush=True)
+    if given.returncode != 2 or cause not in given.stderr:
+        raise RuntimeError(f"{command[1:3]} exited {given.returncode}: {given.stderr}")
+
+
 def retention(cluster: Cluster) -> None:
     cluster.order("retention", "5s")
     with cluster.noted("backup"):
@@ -63,7 +99,7 @@ def retention(cluster: Cluster) -> None:
 
 
 SCRIPTS: dict[str, Callable[[Cluster], None]] = {
-    **{script.__name__: script for script in (faults, retention, upgrade, clocks, keys)},
+    **{script.__name__: script for script in (faults, retention, upgrade, rolling, clocks, keys)},
     **{f"drain-{role}": partial(drain, role=role) for role in ("leaver", "survivor", "learner")},
     **{f"rebalance-{role}": partial(rebalance, role=role) for role in ("old", "learner")},
     **{f"revoke-{role}": partial(revoke, role=role) for role in ("survivor", "learner")},

@@ -14,6 +14,7 @@ SMALL = "--agents=400", "--rate=5", "--start=+60s", "--duration=240s"
 STANDARD = "--start=+110s", "--duration=180s"
 QUICK_COMPILER = "-XX:TieredStopAtLevel=1"  # Compiling is most of a small cluster's cost.
 MEANINGS = {WRONG: "WRONG", INCOMPLETE: "INCOMPLETE", LATE: "right, but LATE", 0: "held"}
+FROM_A_RELEASE = "upgrade", "rolling"
 
 
 def main() -> int:
@@ -32,7 +33,7 @@ def main() -> int:
     runs = {}
     for i, name in enumerate(names):
         port = options.base_port + i * PORTS
-        if name == "upgrade" and not options.release:
+        if name in FROM_A_RELEASE and not options.release:
             print(f"{name:20}skipped: it needs --release")
             continue
         if name == "cases":
@@ -45,7 +46,8 @@ def main() -> int:
                 f"--base-port={port}",
             ]
             words += STANDARD if name in options.standard else SMALL
-            words += [f"--seed={i + 1}"] + [f"--release={options.release}"] * (name == "upgrade")
+            words += [f"--seed={i + 1}"]
+            words += [f"--release={options.release}"] * (name in FROM_A_RELEASE)
         with (options.folder / f"{name}.log").open("w") as log:
             environment = os.environ | {"BASE_PORT": str(port)}
             if name not in options.standard:

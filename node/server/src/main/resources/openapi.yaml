@@ -608,7 +608,12 @@ components:
     Node:
       type: object
       required: [node, state]
-      properties: {node: {type: string}, state: {enum: [serving, waiting, unreachable]}}
+      properties:
+        node: {type: string}
+        state: {enum: [serving, waiting, unreachable]}
+        release: {type: string}
+        format: {type: integer, description: What it writes. Below newest_format until an upgrade is finalized}
+        newest_format: {type: integer}
     Status:
       type: object
       required: [mission, now, answer, rules, blockers, shards]

@@ -1,17 +1,32 @@
 package jigsaw.server;
 
-import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.RecordFrames;
+import jigsaw.core.bytes.Release;
 import jigsaw.host.Disk;
 
-/** Whose data a folder holds. Another's data would look like this node's own, and be believed. */
+/**
+ * Whose data a folder holds, and which {@linkplain Release format} a program needs for it.
+ * Another's data would look like this node's own, and be believed. Data of a later format would
+ * look damaged, and be dropped.
+ */
 record DataIdentity(long clusterId, String nodeName) {
   static final String FOLDER = "node";
-
   private static final String FILE = "identity";
-  private static final String HEADER = "Swarm Jigsaw Monitor data, format 1: ";
+
+  /**
+   * Releases up to 0.5.0 quote a mark that is not their own, so it tells their users what to do.
+   */
+  private static final String HEADER =
+      "Swarm Jigsaw Monitor data, format %d, for releases after 0.5.0 only: ";
+
+  private static final Pattern MARK =
+      Pattern.compile("Swarm Jigsaw Monitor data, format (\\d{1,9})[^:]*: (.*)");
 
   static boolean isClaimed(Disk disk) {
     return disk.list().contains(FILE);
@@ -21,35 +36,60 @@ record DataIdentity(long clusterId, String nodeName) {
    * Marks unmarked data as this node's. A damaged mark counts as none, so that one bad bit does not
    * cost the node.
    *
-   * @throws ForeignDataException if it is another's, or of another format
+   * @throws ForeignDataException if it is another's, or of a format that this program lacks
    */
   void claim(Disk disk, boolean isWitness) {
-    String own = text();
-    List<ByteReader> stored = RecordFrames.readAll(disk.readAll(FILE));
-    if (stored.isEmpty()) {
-      mark(disk);
-      return;
-    }
-    String found = stored.getFirst().text();
-    if (!found.equals(own)) {
+    Optional<String> found = markOf(disk);
+    if (found.isPresent() && !owns(disk)) {
       throw new ForeignDataException(
           "is marked '%s', not '%s'. Put this node's own data there, or empty the folder"
-              .formatted(found, own),
+              .formatted(found.get(), owner()),
           isWitness);
     }
+    Release release = Release.current();
+    if (formatOf(disk) > release.newestFormat()) {
+      throw new ForeignDataException(
+          "has been finalized at format %d, and release %s has only %d. Keep the data, and run the later release again"
+              .formatted(formatOf(disk), release.name(), release.newestFormat()),
+          isWitness);
+    }
+    require(Release.BASE_FORMAT, disk);
   }
 
   boolean owns(Disk disk) {
-    return RecordFrames.readAll(disk.readAll(FILE)).stream()
-        .anyMatch(mark -> mark.text().equals(text()));
+    return parsed(disk).filter(mark -> mark.group(2).equals(owner())).isPresent();
   }
 
   /** Whosever it was. */
   void mark(Disk disk) {
-    disk.replace(FILE, RecordFrames.append(new ByteWriter(), out -> out.text(text())).toBytes());
+    write(Math.max(Release.BASE_FORMAT, formatOf(disk)), disk);
   }
 
-  private String text() {
-    return HEADER + "node " + nodeName + " of cluster " + Long.toHexString(clusterId);
+  /** From its return on, a program that lacks that format refuses the data. */
+  void require(int format, Disk disk) {
+    if (formatOf(disk) < format) {
+      write(format, disk);
+    }
+  }
+
+  private void write(int format, Disk disk) {
+    String text = String.format(Locale.ROOT, HEADER, format) + owner();
+    disk.replace(FILE, RecordFrames.append(new ByteWriter(), out -> out.text(text)).toBytes());
+  }
+
+  private static int formatOf(Disk disk) {
+    return parsed(disk).map(mark -> Integer.parseInt(mark.group(1))).orElse(0);
+  }
+
+  private static Optional<Matcher> parsed(Disk disk) {
+    return markOf(disk).map(MARK::matcher).filter(Matcher::matches);
+  }
+
+  private static Optional<String> markOf(Disk disk) {
+    return RecordFrames.readAll(disk.readAll(FILE)).stream().findFirst().map(ByteReader::text);
+  }
+
+  private String owner() {
+    return "node " + nodeName + " of cluster " + Long.toHexString(clusterId);
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.server;
 
+import jigsaw.server.release.Upgrades;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,7 @@ public final class Node {
   private final MoveDriver moves;
   private final RevocationSurvey revocations;
   private final Retention retention;
+  private final Upgrades upgrades;
   private final int self;
   private final Host host;
   private final long clusterId;
@@ -168,7 +170,8 @@ public final class Node {
     regionCalls =
         new RegionCalls(
             regionLinks, host.newLoop("regions"), new SplittableRandom(peers.incarnation()));
-    moves = new MoveDriver(follower, peers, control, squads);
+    upgrades = new Upgrades(host, follower, peers, regionCalls, control, format -> List.of(data, outside).forEach(disk -> identity.require(format, disk)));
+moves = new MoveDriver(follower, peers, control, squads);
     revocations =
         new RevocationSurvey(
             host, follower, peers, control::current, this::groupStatuses, squads::checkCopies);
@@ -259,7 +262,11 @@ public final class Node {
     return inherited;
   }
 
-  public Retention retention() {
+  public Upgrades upgrades() {
+return upgrades;
+}
+
+public Retention retention() {
     return retention;
   }
 

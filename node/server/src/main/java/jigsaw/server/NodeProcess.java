@@ -137,7 +137,8 @@ public final class NodeProcess {
     var _ =
         node.control()
             .misfit()
-            .thenAccept(
+            .acceptEither(
+                node.upgrades().outdated(),
                 cause -> ending.complete(new InputException(folder.path().toString(), 0, cause)));
     peers.open(new InetSocketAddress(folder.bindHost(), self.peerPort()));
     AgentListener.open(
@@ -204,6 +205,7 @@ public final class NodeProcess {
             node::groupStatuses,
             node::checkCopies,
             node.revocations()::ask,
+            node.upgrades()::finalization,
             node.administration(),
             node::guard,
             node::disk,

@@ -3,6 +3,7 @@ package jigsaw.simulation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
@@ -72,7 +73,9 @@ final class ChangeRun {
   private final boolean bursts;
   private final boolean plans;
 
-  private ChangeRun(long seed, boolean expiring) {
+  private final @Nullable RollingUpgrade upgrade;
+
+  private ChangeRun(long seed, boolean expiring, boolean upgrading) {
     extraMs = expiring ? EXPIRING_EXTRA_MS : 0;
     bursts = seed % 3 == 0;
     plans = seed % 5 == 3;
@@ -84,6 +87,7 @@ final class ChangeRun {
             lengthened(Setup.draw(random).forSeed(seed), random, LENGTH_MS + extraMs)
                 .handingIn(seed));
     latest = stage.mission();
+    upgrade = upgrading ? new RollingUpgrade(stage) : null;
     cluster = new SimNodes(stage, SimNodes.MOST_SPARES);
     orders = new OrderSender(stage, cluster, this::learn);
     departures = new Departures(stage, cluster);
@@ -108,12 +112,17 @@ final class ChangeRun {
    * @throws BrokenInvariant at the first one
    */
   static Simulation.Result run(long seed) {
-    return new ChangeRun(seed, false).run();
+    return new ChangeRun(seed, false, false).run();
+  }
+
+  /** The same, while the nodes are upgraded. Every fourth has retention. */
+  static Simulation.Result runUpgrading(long seed) {
+    return new ChangeRun(seed, seed % 4 == 0, true).run();
   }
 
   /** The same, with evidence kept for only a few seconds. */
   static Simulation.Result runExpiring(long seed) {
-    return new ChangeRun(seed, true).run();
+    return new ChangeRun(seed, true, false).run();
   }
 
   static Setup lengthened(Setup drawn, Random random, long lengthMs) {
@@ -155,7 +164,9 @@ final class ChangeRun {
           lostMs - world.wallMs(), () -> new OrderBurst(stage, cluster, orders).give(name));
     }
     orders.after(random.nextInt(7000 + (int) extraMs), plans ? this::plan : () -> amend(2));
-    if (random.nextInt(3) == 0) {
+    if (upgrade != null) {
+      upgrade.begin(List.of(cluster));
+    } else if (random.nextInt(3) == 0) {
       nodeOrders.begin();
     }
     switch (random.nextInt(4)) {
@@ -170,6 +181,7 @@ final class ChangeRun {
     storm.end();
     faults.mend();
     world.runFor(Math.max(0, faults.stalledUntilMs() - world.wallMs()));
+    Optional.ofNullable(upgrade).ifPresent(RollingUpgrade::finish);
     finish();
     return new Simulation.Result(
         world.fingerprint(), stage.elapsedMs(), stage.invariantChecker().counts());

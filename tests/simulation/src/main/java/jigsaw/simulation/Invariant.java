@@ -71,6 +71,8 @@ public enum Invariant {
 
   /** After a restore nothing later is decided until the operator resumes. */
   RESTORE_AWAITS_ORDERS,
+  /** No node runs a release that lacks a format which any node has begun to write. */
+  ALL_READ_THE_FORMAT,
 
   /** Only a place's owner says Clear or Unknown of it. */
   ONE_OWNER,

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -44,7 +45,13 @@ final class RegionRun {
 
   private final boolean losesOne;
 
+  private final @Nullable RollingUpgrade upgrade;
+
   private RegionRun(long seed, boolean changes, boolean losesOne) {
+    this(seed, changes, losesOne, false);
+  }
+
+  private RegionRun(long seed, boolean changes, boolean losesOne, boolean upgrades) {
     this.losesOne = losesOne;
     world = new World(seed);
     random = world.random();
@@ -57,6 +64,7 @@ final class RegionRun {
     Founding founding = found(drawn.mission());
     stage = Stage.of(world, drawn.with(founding.whole(), drawn.actions(), drawn.placement()));
     stage.invariantChecker().note("seed", seed + ": " + drawn.severity() + ", " + founding.whole());
+    upgrade = upgrades ? new RollingUpgrade(stage) : null;
     Supervisor supervisor = new Supervisor(stage);
     regions =
         founding.regions().stream().map(first -> new SimRegion(stage, first, supervisor)).toList();
@@ -78,6 +86,11 @@ final class RegionRun {
   /** The same, with orders in every region. */
   static Simulation.Result runChanging(long seed) {
     return new RegionRun(seed, true, false).run();
+  }
+
+  /** The nodes are upgraded during the storm and its orders. */
+  static Simulation.Result runUpgrading(long seed) {
+    return new RegionRun(seed, true, false, true).run();
   }
 
   /** A region is lost after the storm, and every fourth seed has orders too. */
@@ -197,6 +210,8 @@ final class RegionRun {
             .map(one -> new Storm(one.stage(), one.nodes(), one.robots(), one.faults()))
             .toList();
     storms.forEach(Storm::begin);
+    Optional.ofNullable(upgrade)
+        .ifPresent(one -> one.begin(regions.stream().map(SimRegion::nodes).toList()));
     if (!unhindered) {
       borders.begin();
     }
@@ -211,6 +226,7 @@ final class RegionRun {
     stage.invariantChecker().note("storm ends", "");
     regions.forEach(
         region -> world.runFor(Math.max(0, region.faults().stalledUntilMs() - world.wallMs())));
+    Optional.ofNullable(upgrade).ifPresent(RollingUpgrade::finish);
     return servingMs;
   }
 

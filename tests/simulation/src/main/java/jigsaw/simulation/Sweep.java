@@ -23,6 +23,8 @@ public final class Sweep {
           Map.entry("--region-orders", RegionRun::runChanging),
           Map.entry("--regions", RegionRun::run),
           Map.entry("--region-losses", RegionRun::runLosing),
+          Map.entry("--region-upgrades", RegionRun::runUpgrading),
+          Map.entry("--upgrades", ChangeRun::runUpgrading),
           Map.entry("--restores", ArrivalRun::runRestoring),
           Map.entry("--arrivals", ArrivalRun::run),
           Map.entry("--revocations", RevocationRun::run),

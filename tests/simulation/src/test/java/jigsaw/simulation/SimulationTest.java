@@ -169,6 +169,17 @@ class SimulationTest {
   }
 
   @Test
+  void nodesAreUpgradedTakenBackAndFinalizedDuringAStorm() throws InterruptedException {
+    Sweep sweep = new Sweep(ChangeRun::runUpgrading, 1, 6, 3);
+    sweep.run(2);
+
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached())
+        .contains("node taken back", "finalized", "old release refuses its data");
+    assertThat(RegionRun.runUpgrading(1).counts()).containsKey("finalized");
+  }
+
+  @Test
   void aSeedRepeatsExactly() {
     Simulation.Result first = Simulation.run(7);
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
@@ -54,6 +55,10 @@ class RegionalOrdersTest {
       Jigsaw.succeed(
           "agent", "enrol", "e-3", "--join-token", token, "--cluster", scratch.resolve("robot"));
 
+      assertThat(order("cluster", "finalize").out()).contains("west: ", "east: ", "format");
+      assertThat(Jigsaw.run("status", "--cluster", regions.dir()).out())
+          .contains("release " + Release.NAME);
+
       regions.cutOff("east");
       edit(files.resolve("roster.csv"), "(?m)^e-1(,.*,)[^,\\n]*$", "$0\ne-4$1");
       assertThat(order("mission", "apply", mission, "--region", "east").out())
@@ -66,6 +71,8 @@ class RegionalOrdersTest {
       Jigsaw.Outcome widening = order("mission", "apply", mission, "--region", "east");
       assertThat(widening.status()).isEqualTo(4);
       assertThat(widening.err()).contains("region west is away");
+
+      assertThat(order("cluster", "finalize", "--region", "east").status()).isEqualTo(4);
 
       regions.heal();
       assertThat(order("mission", "apply", mission, "--region", "east").out())

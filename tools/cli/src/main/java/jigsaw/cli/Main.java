@@ -38,6 +38,7 @@ import jigsaw.cli.shift.VerifyCommand;
 import jigsaw.cli.shift.WatchCommand;
 import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
+import jigsaw.core.bytes.Release;
 import jigsaw.files.text.InputException;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -49,7 +50,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "jigsaw",
     description = "Finds rules that a fleet breaks together, though no agent breaks them alone.",
-    version = "jigsaw 0.5.0",
+    version = "jigsaw " + Release.NAME,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
 public final class Main {

@@ -24,6 +24,12 @@ final class AdminActions {
     }
     actions.put("alerts-add", of(AlertRoute::adding, AlertRoute.FIELDS.toArray(String[]::new)));
     actions.put("alerts-remove", of(AlertRoute::removing, "name"));
+    actions.put(
+        "finalize",
+        of(
+            body ->
+                Reply.awaitSilently(
+                    services.finalization().apply(OrderFields.flag(body, "dry_run")))));
     MissionActions.addTo(actions);
     MirrorEndpoints.addTo(actions, services);
     NodeActions.addTo(actions, services);

@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.text.Json;
@@ -130,6 +131,11 @@ final class NodeEndpoints {
         .map(node -> known.placement().nodes().get(node).name())
         .forEach(document.putArray("drained")::add);
     document.put("clock_offset_ms", services.clock().machineMs() - services.clock().nowMs());
+    Release release = Release.current();
+    document
+        .put("release", release.name())
+        .put("format", release.formatInUse())
+        .put("newest_format", release.newestFormat());
     document.set("process", ProcessFigures.now());
     return document;
   }

@@ -28,6 +28,7 @@ import jigsaw.squad.query.TierStatus;
  *
  * @param copies finds out whether the node holds all that was acknowledged
  * @param revocations asks the other nodes whether they can do without the one of that name
+ * @param finalization see {@link jigsaw.server.release.Upgrades#finalization}
  * @param awaited what the node lacks before it serves, for a person; empty once it does
  */
 public record NodeServices(
@@ -44,6 +45,7 @@ public record NodeServices(
     Supplier<List<GroupStatus>> groupStatuses,
     Supplier<CompletableFuture<CopyCheck>> copies,
     Function<String, CompletableFuture<RevocationGuard>> revocations,
+    Function<Boolean, CompletableFuture<Administration.Change>> finalization,
     Administration administration,
     Supplier<Optional<RegionGuard>> guard,
     Function<String, Disk> disks,

@@ -43,7 +43,8 @@ final class OrderRouter {
   private static final String REGION = "region";
 
   /** With no region, these go to every one. */
-  private static final Set<String> FOR_ALL = Set.of("retention-set", "rebalance", "alerts-add");
+  private static final Set<String> FOR_ALL =
+      Set.of("retention-set", "finalize", "rebalance", "alerts-add");
 
   /** With no region, these go to each that does not refuse them. */
   private static final Set<String> WHERE_THEY_FIT =

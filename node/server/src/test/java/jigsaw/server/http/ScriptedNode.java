@@ -93,6 +93,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         () -> CompletableFuture.completedFuture(copies),
         name ->
             CompletableFuture.completedFuture(new RevocationGuard(name, Map.of(0, HOLDS_NO_SQUAD))),
+        _ -> CompletableFuture.completedFuture((current, _) -> new Outcome(current, List.of())),
         this,
         Optional::empty,
         disks,

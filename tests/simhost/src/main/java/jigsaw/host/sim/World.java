@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -40,6 +41,7 @@ public final class World {
   private final Network network;
   private boolean failuresEndTheRun = true;
   private boolean inTask;
+  private BiConsumer<SimHost, Runnable> programRunner = (_, code) -> code.run();
   private long stepMicros;
   private long taskMicros;
   private long scheduled;
@@ -170,9 +172,14 @@ public final class World {
     }
   }
 
+  /** From now on {@code wrapper} runs each start and task of a machine's program. */
+  public void runProgramsBy(BiConsumer<SimHost, Runnable> wrapper) {
+    programRunner = wrapper;
+  }
+
   void guard(SimHost host, Runnable code) {
     try {
-      code.run();
+      programRunner.accept(host, code);
     } catch (RuntimeException | Error thrown) {
       if (!host.alive()) {
         return; // The machine stopped in the middle of this code, which only unwinds.

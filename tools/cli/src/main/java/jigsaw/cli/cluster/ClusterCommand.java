@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       ClusterNodeCommands.Rebalance.class,
       ClusterNodeCommands.Ready.class,
       ClusterNodeCommands.Restart.class,
+      FinalizeCommand.class,
       ClusterNodeCommands.Backup.class,
       ClusterNodeCommands.Restore.class,
       ClusterResumeCommand.class,

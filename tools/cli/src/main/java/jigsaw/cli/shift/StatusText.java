@@ -267,6 +267,10 @@ public final class StatusText {
     if (Math.abs(offsetMs) >= 1000) {
       notes.add("ITS CLOCK is %+d ms from the cluster's time".formatted(offsetMs));
     }
+    if (node.has("release")) {
+      boolean pending = node.path("format").asInt(0) < node.path("newest_format").asInt(0);
+      notes.add("release " + node.get("release").asString() + (pending ? ", not finalized" : ""));
+    }
     if (node.has("agents_connected")) {
       notes.add(node.get("agents_connected").asInt() + " agents connected");
     }

@@ -1,0 +1,35 @@
+package jigsaw.core.bytes;
+
+/**
+ * Every change, since release 0.6.0, to what nodes store or tell each other. To make one:
+ *
+ * <ol>
+ *   <li>Add a constant here, whose format is one more than the last release's newest.
+ *   <li>Have the reader take both forms, and tell them apart by the bytes alone.
+ *   <li>Have the writer ask {@link #isInUse} once for each item, and else write the old form. An
+ *       order that needs the new form is refused until then.
+ * </ol>
+ *
+ * <p>{@code FormatGuardTest} fails if an encoder changes in any other way.
+ */
+public enum FormatChange {
+  ;
+
+  private final int format;
+
+  FormatChange(int format) {
+    this.format = format;
+  }
+
+  public int format() {
+    return format;
+  }
+
+  /**
+   * Whether the cluster has been finalized at its format. That may come at any moment, on each node
+   * at its own.
+   */
+  public boolean isInUse() {
+    return Release.current().formatInUse() >= format;
+  }
+}

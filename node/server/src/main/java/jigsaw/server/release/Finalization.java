@@ -1,0 +1,72 @@
+package jigsaw.server.release;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import jigsaw.core.bytes.Release;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.schema.release.NodeRelease;
+import jigsaw.wire.Placement;
+
+/**
+ * The order that puts a format into use, once every node of every region has said that it reads it.
+ */
+record Finalization(int format, List<NodeRelease> nodes) implements Administration.Change {
+  private static final String SETTING = "format";
+
+  static int formatOf(Configuration configuration) {
+    String value = configuration.settings().get(SETTING);
+    return value == null ? Release.BASE_FORMAT : Integer.parseInt(value);
+  }
+
+  /**
+   * The order for the newest format that any of the nodes has.
+   *
+   * @throws RefusedChangeException unless they all have it
+   */
+  static Finalization of(List<NodeRelease> nodes) {
+    return of(
+        nodes.stream()
+            .mapToInt(NodeRelease::getNewestFormat)
+            .reduce(Release.BASE_FORMAT, Math::max),
+        nodes);
+  }
+
+  /** The same for that format. */
+  static Finalization of(int format, List<NodeRelease> nodes) {
+    String obstacles =
+        nodes.stream()
+            .filter(node -> node.getNewestFormat() < format)
+            .map(
+                node ->
+                    node.getRelease().isEmpty()
+                        ? node.getNode() + " does not answer, so start it or drain it"
+                        : "%s still runs release %s".formatted(node.getNode(), node.getRelease()))
+            .collect(Collectors.joining("; "));
+    if (!obstacles.isEmpty()) {
+      throw new RefusedChangeException(obstacles);
+    }
+    return new Finalization(format, nodes);
+  }
+
+  @Override
+  public Outcome applyTo(Configuration current, long nowMs) {
+    if (formatOf(current) >= format) {
+      return new Outcome(current, List.of("format " + formatOf(current) + " is in use already"));
+    }
+    for (Placement.Node node : current.placement().nodes()) {
+      if (!node.isRevoked()
+          && nodes.stream().noneMatch(asked -> asked.getNode().equals(node.name()))) {
+        throw new RefusedChangeException(
+            node.name() + " has just been added; give the order again");
+      }
+    }
+    return new Outcome(
+        current.withSetting(SETTING, Integer.toString(format)),
+        List.of(
+            "~ format: %d -> %d".formatted(formatOf(current), format),
+            "no node can go back to a release that lacks it"));
+  }
+}

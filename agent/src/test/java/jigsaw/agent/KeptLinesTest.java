@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -59,6 +60,28 @@ class KeptLinesTest {
 
   @Test
   void onlyItsClientCanTellOfASettingBeforeTheAgentEverRan() {
+    long actedMs = keepALineAcrossASettingBeforeTheFirstRun(true);
+
+    assertThat(robot.doubtsPictureAt(actedMs)).isFalse();
+    assertThat(pictures()).hasSize(1);
+    assertThat(pictures().getFirst().timeMs()).isBetween(actedMs - 250, actedMs + 250);
+  }
+
+  @Test
+  void ifItDoesNotTheLineStillCountsOnce() {
+    keepALineAcrossASettingBeforeTheFirstRun(false);
+
+    assertThat(pictures()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "to doubt a source's old first lines would leave every back-dated day Unknown", withExceptions = AssertionError.class)
+  void andItsTrueTimeIsInDoubt() {
+    assertThat(robot.doubtsPictureAt(keepALineAcrossASettingBeforeTheFirstRun(false))).isTrue();
+  }
+
+  /** Returns the line's true time. */
+  private long keepALineAcrossASettingBeforeTheFirstRun(boolean saysSo) {
     robot.rig.robot.kill();
     robot.rig.robot.disk().wipe();
     robot.world.runFor(40_000);
@@ -66,12 +89,9 @@ class KeptLinesTest {
     Line kept = robot.numbered(robot.picture(0));
     robot.rig.robot.stepClock(20_000);
     robot.restart(5000, false);
-    robot.tell(kept.afterClockSet(20_000));
-    robot.work(20, robot::numbered);
-
-    assertThat(robot.doubtsPictureAt(actedMs)).isFalse();
-    assertThat(pictures()).hasSize(1);
-    assertThat(pictures().getFirst().timeMs()).isBetween(actedMs - 250, actedMs + 250);
+    robot.tell(saysSo ? kept.afterClockSet(20_000) : kept);
+robot.work(20, robot::numbered);
+return actedMs;
   }
 
   @Test

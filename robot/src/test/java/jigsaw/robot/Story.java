@@ -72,7 +72,7 @@ final class Story {
   private long jammedUntilMs;
   private long radioFromMs = Long.MAX_VALUE;
   private boolean hasRun;
-  private boolean setUnwatched;
+  private long setUnwatchedMs;
 
   Story(long seed) {
     this(seed, false);
@@ -162,10 +162,9 @@ final class Story {
   }
 
   /**
-   * Whether the clock was set before any agent could see it, so that a kept line may be misdated.
+   * When the clock was last set before any agent could see it, or 0. A line that was kept from before may be misdated.
    */
-  boolean wasClockSetUnwatched() {
-    return setUnwatched;
+  long clockSetUnwatchedMs() { return setUnwatchedMs;
   }
 
   boolean isRunning() {
@@ -270,7 +269,7 @@ final class Story {
       long byMs = CLOCK_STEPS_MS[random.nextInt(CLOCK_STEPS_MS.length)];
       note("the clock steps by %d", byMs);
       machine.stepClock(byMs);
-      setUnwatched |= !hasRun && way != Way.MAVLINK;
+      if (!hasRun && way != Way.MAVLINK) { setUnwatchedMs = world.wallMs(); }
       software.clockChanged(byMs);
     }
   }

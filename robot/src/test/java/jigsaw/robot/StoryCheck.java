@@ -1,5 +1,6 @@
 package jigsaw.robot;
 
+import jigsaw.core.log.RangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +42,9 @@ final class StoryCheck {
   private final List<Verdict> verdicts = new ArrayList<>();
   private final List<String> broken = new ArrayList<>();
 
+/** The numbers of the kept lines that an unwatched setting of the clock has misdated. They count as they are dated. */
+private final RangeSet misdated = new RangeSet();
+
   private StoryCheck(Story story) {
     this.story = story;
     truth = story.truth;
@@ -56,9 +60,7 @@ final class StoryCheck {
     story.agent.log().forEach(event -> checker.accept(0, event));
     checker.finish();
     check.noBreachIsClear();
-    check.noViolationIsFalse();
-    check.eachActionCountsOnce();
-    check.nothingIsMadeUp();
+    check.eachActionCountsOnce(); check.nothingIsMadeUp(); check.noViolationIsFalse();
     check.whatIsRecoveredIsInTheLog();
     check.healthIsClear(
         story.isFaulty() ? JUDGED_MS - 2 * RobotTruth.WINDOW_MS : RobotTruth.STARTS_MS);
@@ -88,7 +90,7 @@ final class StoryCheck {
 
   private void noViolationIsFalse() {
     for (Verdict verdict : verdicts) {
-      if (verdict.answer() == Answer.VIOLATION) {
+      if (verdict.answer() == Answer.VIOLATION && verdict.events().stream().noneMatch(range -> misdated.intersects(range.first(), range.last()))) {
         for (long ms = verdict.fromMs(); ms < verdict.toMs(); ms += RobotTruth.WINDOW_MS) {
           require(
               verdict.rule() != Verdict.LIMITS && comesClose(verdict.rule(), ms, FIX_M),
@@ -104,10 +106,11 @@ final class StoryCheck {
       long timeMs = action.event.timeMs();
       List<Event> records = log.stream().filter(event -> tellsOf(event, action)).toList();
       require(records.size() <= 1, "COUNTED_TWICE", action);
-      require(
-          records.stream().allMatch(record -> Math.abs(record.timeMs() - timeMs) <= CLOCK_MS),
-          "MISDATED",
-          action);
+      for (Event record : records) {
+ if (Math.abs(record.timeMs() - timeMs) > CLOCK_MS) {
+   require(timeMs <= story.clockSetUnwatchedMs(), "MISDATED", action);
+   misdated.add(record.seq(), record.seq());
+ }}
       if (records.isEmpty()) {
         boolean stoodFor = log.stream().anyMatch(event -> standsFor(event, action.deed, timeMs));
         require(action.hidden || stoodFor, "LOST_IN_SILENCE", action);
@@ -125,8 +128,10 @@ final class StoryCheck {
                 .anyMatch(ms -> Math.abs(truth.eastM(ms) - RobotTruth.eastM(event)) <= FIX_M);
         // An autopilot's estimate is doubted only once its receiver has spoken.
         boolean withdrawn = story.way == Story.Way.MAVLINK && isUnplacedAt(event.timeMs());
-        require(
-            wasThere || withdrawn,
+        if (!wasThere && steps(World.START_MS, story.clockSetUnwatchedMs() + 1).anyMatch(ms -> Math.abs(truth.eastM(ms) - RobotTruth.eastM(event)) <= FIX_M)) {
+misdated.add(event.seq(), event.seq());
+}
+require(wasThere || withdrawn || misdated.contains(event.seq()),
             "MISPLACED",
             "number " + event.seq() + " at " + since(event.timeMs()));
       }
@@ -247,11 +252,7 @@ final class StoryCheck {
   }
 
   private void require(boolean holds, String promise, Object subject) {
-    // Such a line counts as it is dated, and its true time must still be in doubt.
-    boolean excused =
-        story.wasClockSetUnwatched()
-            && Set.of("MISDATED", "MISPLACED", "FALSE_VIOLATION").contains(promise);
-    if (!holds && !excused) {
+    if (!holds) {
       broken.add(promise + ": " + subject);
     }
   }

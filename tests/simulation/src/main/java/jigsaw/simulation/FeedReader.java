@@ -104,7 +104,7 @@ final class FeedReader {
     }
     for (Feed.Part part : page.parts()) {
       if (part.block().count() == 0) {
-        shown.skipped(part.shard(), cursor, part.block().firstPosition());
+        shown.skipped(part.shard(), cursor, part.block().firstPosition(), part.block().endPosition());
         cursor = cursor.with(part.shard(), part.block().endPosition());
       }
       for (Feed.Item item : part.items().toList()) {

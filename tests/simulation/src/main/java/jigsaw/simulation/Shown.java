@@ -1,5 +1,6 @@
 package jigsaw.simulation;
 
+import jigsaw.core.log.RangeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,7 +35,8 @@ final class Shown {
   private final Predicate<Verdict> isProxys;
   private final Map<Cell, Verdict> decided = new LinkedHashMap<>();
   private final Map<Position, Verdict> feed = new HashMap<>();
-  private boolean restored;
+  private final Map<Integer, RangeSet> skipped = new HashMap<>();
+private boolean restored;
   private boolean takenOver;
 
   Shown(Stage stage) {
@@ -74,8 +76,9 @@ final class Shown {
         });
   }
 
-  /** The feed skips positions. Unless history was lost, no reader may have had any of them. */
-  void skipped(int shard, Cursor before, long firstPosition) {
+  /** The feed skips positions. Unless history was lost, no reader may ever have any of them. */
+void skipped(int shard, Cursor before, long firstPosition, long endPosition) {
+skipped.computeIfAbsent(shard, _ -> new RangeSet()).add(firstPosition, endPosition - 1);
     if (!restored
         && (before.positions().get(shard) != firstPosition
             || feed.containsKey(new Position(shard, firstPosition + 1)))) {
@@ -92,7 +95,7 @@ final class Shown {
     boolean follows =
         restored
             ? item.cursor().covers(before.with(shard, position + 1))
-            : item.cursor().equals(before.with(shard, position + 1));
+            : item.cursor().equals(before.with(shard, position + 1)) && !skipped.getOrDefault(shard, new RangeSet()).contains(position);
     Verdict first =
         feed.putIfAbsent(new Position(shard, item.cursor().positions().get(shard)), verdict);
     if (first == null) {

@@ -221,4 +221,9 @@ public final class DeciderView {
     Breach.Pieces pieces = news.pieces();
     return pieces == null || pieces.fromMs() < settledThroughMs(pieces.rule(), pieces.place());
   }
+
+  /** See {@link AwaitedLifts#recoveredThroughMs}. */
+  public long awaitedRecoveryThroughMs(int rule, int place, int agent) {
+    return placeDeciders.of(rule, place).awaitedLifts().recoveredThroughMs(agent);
+  }
 }

@@ -122,8 +122,7 @@ public final class Prover {
           }
         });
     bundle.complete(
-        (agent, ahead) ->
-            new ProvableLog(rulebook, signed, agent, logs.signedLog(agent, window + ahead))
+        window, (agent, through) -> new ProvableLog(rulebook, signed, agent, logs.signedLog(agent, through))
                 .linesFor(true, anyViolation));
   }
 

@@ -168,7 +168,12 @@ public final class Verifier {
     return clears == null ? Set.of() : clears.doubted();
   }
 
-  private Proved judge() {
+  /** See {@link Retrial#matesAwaitedBy}. */
+Map<Integer, Long> matesAwaitedBy(int agent) {
+return clears == null ? Map.of() : clears.matesAwaitedBy(agent);
+}
+
+private Proved judge() {
     List<Verdict> reached =
         Stream.concat(Stream.ofNullable(violations), Stream.ofNullable(clears))
             .flatMap(retrial -> retrial.confirm().stream())

@@ -1,5 +1,7 @@
 package jigsaw.judge.engine;
 
+import jigsaw.judge.oracle.Held;
+import jigsaw.core.verdict.Evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -102,11 +104,11 @@ class TruthPropertyTest {
     Mission mission =
         mission(drawn, drawn.agents(), drawn.rules(), RandomMission.tolerance(random));
     TrueMotion world = new TrueMotion(mission, roaming(random), true, random);
-    Trace trace = random.nextBoolean() ? world.trace() : HandIns.of(world.trace(), random, true);
-    List<Verdict> late = LongJam.settledRecords(trace, 0);
+    Trace trace = random.nextBoolean() ? world.trace() : HandIns.of(world.trace(), random, true); List<Verdict> late = LongJam.settledRecords(trace, 0);
     List<Verdict> inOrder = TrueMotion.check(trace);
-    Map<List<Long>, String> expected = answers(mission, inOrder);
-    assertThat(answers(mission, late))
+    Oracle oracle = new Oracle(trace);
+Map<List<Long>, String> expected = answers(oracle, inOrder);
+    assertThat(answers(oracle, late))
         .hasSameSizeAs(expected)
         .allSatisfy(
             (window, answer) ->
@@ -117,15 +119,15 @@ class TruthPropertyTest {
 
   /**
    * A later record replaces an earlier one. A close call that a late record makes may find its
-   * window Clear, and then marks it.
-   */
-  private static Map<List<Long>, String> answers(Mission mission, List<Verdict> records) {
+   * window Clear, and then marks it. Only such a Clear stands for an Unknown. */
+private static Map<List<Long>, String> answers(Oracle oracle, List<Verdict> records) {
+Mission mission = oracle.mission();
     Map<List<Long>, String> answers = new HashMap<>();
     for (Verdict record : records) {
       for (long ms = record.fromMs(); ms < record.toMs(); ms += mission.windowMs()) {
-        answers.put(
-            List.of((long) record.rule(), (long) record.place(), ms),
-            (record.answer() == Answer.VIOLATION ? "broken " : "unbroken ")
+        boolean markedByALatePiece = record.answer() == Answer.CLEAR && record.evidence() == Evidence.LOST
+  && oracle.closeness(record.rule()).hasLatePiece(record.place(), mission.windowOf(ms), Held.EVERYTHING);
+answers.put(List.of((long) record.rule(), (long) record.place(), ms), (markedByALatePiece ? Answer.UNKNOWN : record.answer()) + " "
                 + record.evidence()
                 + record.contradicted());
       }

@@ -1,5 +1,6 @@
 package jigsaw.consensus;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -170,7 +171,8 @@ final class GatedGroup implements Group {
           String result =
               "This member of group %s %s."
                   .formatted(name, gate == null ? overridePairing() : gate.override());
-          LOG.warn("An operator overrode the gate. {}", result);
+          RareBranch.GATE_IS_OVERRIDDEN.reached();
+LOG.warn("An operator overrode the gate. {}", result);
           outcome.accept(result);
         });
   }
@@ -265,7 +267,8 @@ final class GatedGroup implements Group {
     RaftHistory history = passage.history();
     overridden = passage.overridden();
     if (passage.mayLackCommits()) {
-      LOG.warn("Two members of group {} may have lost entries that no other has", name);
+      RareBranch.GATE_OPENS_ON_POSSIBLE_LOSS.reached();
+LOG.warn("Two members of group {} may have lost entries that no other has", name);
       Objects.requireNonNull(machine).onCommitsInDoubt();
     }
     parts.store().adopt(history, parts.channel().self(), passage.mayLackCommits());

@@ -1,5 +1,6 @@
 package jigsaw.consensus;
 
+import jigsaw.core.probe.RareBranch;
 import io.microraft.model.log.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -101,7 +102,8 @@ final class HistoryStore {
         committed = Objects.requireNonNull(history()).allAsCommitted();
       }
     } else if (file != null) {
-      LOG.warn("The stored state of group {} is damaged, and counts as an empty disk", group);
+      RareBranch.RAFT_STATE_IS_DAMAGED.reached();
+LOG.warn("The stored state of group {} is damaged, and counts as an empty disk", group);
     }
     witness.recover(snapshot != null);
   }

@@ -1,5 +1,6 @@
 package jigsaw.consensus;
 
+import jigsaw.core.probe.RareBranch;
 import io.microraft.Ordered;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
@@ -196,7 +197,8 @@ final class RaftMember {
 
   void stepDown() {
     if (node.state().role() == RaftRole.LEADER && stepDowns.take(parts.loop.monotonicNanos())) {
-      LOG.warn("The links to this node are too narrow, so it stops leading {}", parts.group);
+      RareBranch.LEADER_YIELDS_TO_NARROW_LINKS.reached();
+LOG.warn("The links to this node are too narrow, so it stops leading {}", parts.group);
       becomeFollower();
     }
   }

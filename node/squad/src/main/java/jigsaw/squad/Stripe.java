@@ -1,5 +1,6 @@
 package jigsaw.squad;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -174,7 +175,8 @@ final class Stripe implements PeerChannels.Listener {
   }
 
   private void onShardLostReports(int shard) {
-    LOG.warn("shard {} has lost reports that it had committed; folding all evidence anew", shard);
+    RareBranch.SHARD_HAS_LOST_REPORTS.reached();
+LOG.warn("shard {} has lost reports that it had committed; folding all evidence anew", shard);
     replicas.squads().forEach(squad -> squad.snapshots.clear());
     refoldAll();
   }
@@ -281,7 +283,8 @@ final class Stripe implements PeerChannels.Listener {
     reports.tick();
     context.scheduler().tick();
     if (reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {
-      LOG.warn("a shard is back after its outbox overflowed; folding again from the snapshots");
+      RareBranch.OUTBOX_OVERFLOWS.reached();
+LOG.warn("a shard is back after its outbox overflowed; folding again from the snapshots");
       refoldAll();
     }
     if (ticks % TICKS_PER_REPORT == 0) {

@@ -1,5 +1,6 @@
 package jigsaw.store;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -391,7 +392,8 @@ public final class DiskStore implements EvidenceStore {
   }
 
   private void reportLost(int agent, RangeSet events, RangeSet windows) {
-    LOG.warn("damage on disk: agent {} lost events {} and markers {}", agent, events, windows);
+    RareBranch.READ_FINDS_EVIDENCE_DAMAGED.reached();
+LOG.warn("damage on disk: agent {} lost events {} and markers {}", agent, events, windows);
     loop.execute(() -> listener.lost(agent, events, windows));
   }
 }

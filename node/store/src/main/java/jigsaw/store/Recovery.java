@@ -1,5 +1,6 @@
 package jigsaw.store;
 
+import jigsaw.core.probe.RareBranch;
 import java.nio.ByteBuffer;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
@@ -24,7 +25,8 @@ final class Recovery {
         Generation generation = new Generation(journal.generation(), nowMs);
         long skippedBytes = JournalFrame.replay(read(disk, journal), journal.detail(), generation);
         if (skippedBytes > 0) {
-          LOG.warn("{} has {} damaged bytes; what follows them is kept", journal, skippedBytes);
+          RareBranch.JOURNAL_IS_DAMAGED.reached();
+LOG.warn("{} has {} damaged bytes; what follows them is kept", journal, skippedBytes);
         }
         compactor.compact(generation, nowMs);
         compactor.discard(compactor.merge());
@@ -34,7 +36,8 @@ final class Recovery {
     disk.syncFolder();
     for (IndexFile index : compactor.indexes()) {
       if (!index.isReadable()) {
-        LOG.warn("{} is damaged; its evidence must come from other replicas", index.name());
+        RareBranch.INDEX_IS_DAMAGED.reached();
+LOG.warn("{} is damaged; its evidence must come from other replicas", index.name());
       }
     }
     return compactor;

@@ -19,7 +19,8 @@ final class FeedReader {
   private final Shown shown;
   private final boolean restless;
   private final List<Run.Seen> seen = new ArrayList<>();
-  private Cursor cursor;
+  private final List<PagingCheck.Heard> heard = new ArrayList<>();
+private Cursor cursor;
   private @Nullable Cursor end;
   private int node;
   private int requests;
@@ -35,7 +36,9 @@ final class FeedReader {
     moveOn();
   }
 
-  List<Run.Seen> seen() {
+  List<PagingCheck.Heard> heard() { return heard; }
+
+List<Run.Seen> seen() {
     return seen;
   }
 
@@ -67,7 +70,7 @@ final class FeedReader {
     }
     if (restless && stage.random().nextInt(8) == 0) {
       cursor = start();
-      seen.clear();
+      seen.clear(); heard.clear();
     }
     pull(next.missionTier().queries().feed(cursor));
   }
@@ -111,7 +114,7 @@ final class FeedReader {
         shown.fed(part.shard(), cursor, item);
         cursor = item.cursor();
         if (!item.verdict().isUnavailable()) {
-          seen.add(new Run.Seen((double) stage.world().wallMs(), item.verdict()));
+          heard.add(new PagingCheck.Heard(part.shard(), item, stage.world().wallMs())); seen.add(new Run.Seen((double) stage.world().wallMs(), item.verdict()));
         }
       }
     }

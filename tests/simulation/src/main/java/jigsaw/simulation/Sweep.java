@@ -1,5 +1,7 @@
 package jigsaw.simulation;
 
+import jigsaw.core.probe.RareBranch;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -92,7 +94,9 @@ public final class Sweep {
     long startNanos = System.nanoTime();
     sweep.run(option.applyAsLong("--threads"));
     sweep.seedsReaching.forEach((kind, seeds) -> System.out.printf("%9d seeds: %s%n", seeds, kind));
-    if (count == 1) {
+    if (count > 1) {
+ Arrays.stream(RareBranch.values()).filter(branch -> !branch.wasReached()).forEach(branch -> System.out.println("  never reached: " + branch));
+} else {
       sweep.failures.values().forEach(failure -> failure.printStackTrace(System.out));
     }
     System.out.printf(

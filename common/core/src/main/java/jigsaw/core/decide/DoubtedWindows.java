@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.function.IntPredicate;
 import jigsaw.core.bytes.ByteReader;
@@ -101,7 +102,8 @@ final class DoubtedWindows {
     for (Lift lift : awaited.takeSealed(rule, isNews)) {
       changed.addAll(inMemory.apply(lift, rule));
       if (concernsArchive(lift, savedTo)) {
-        inMemory.keepForArchive(lift);
+        RareBranch.LIFT_REACHES_THE_ARCHIVE.reached();
+inMemory.keepForArchive(lift);
         changed.addAll(lift.windows(rule).within(0, savedTo - 1));
       }
     }

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.Objects;
 import jigsaw.core.log.Concerns;
@@ -178,7 +179,8 @@ final class Doubts {
 
   /** One span stands for many agents, so no lift and no end of a service may shorten it. */
   private void loseForGood(Doubt doubt, RangeSet open, long to) {
-    RangeSet left = open.minus(lost.lasting(doubt.cause()));
+    RareBranch.CROWD_IS_BLIND_AT_ONCE.reached();
+RangeSet left = open.minus(lost.lasting(doubt.cause()));
     Missing named =
         missing(doubt, doubt.seq()).until(Math.min(mission.startOf(to), Event.MAX_TIME_MS));
     for (int i = 0; i < left.rangeCount(); i++) {
@@ -332,7 +334,8 @@ final class Doubts {
     for (int i = 0; i < windows.rangeCount(); i++) {
       times.add(mission.startOf(windows.first(i)), mission.endOf(windows.last(i)) - 1);
     }
-    Missing key = stolenKey(agent, theftMs);
+    RareBranch.THEFT_PUTS_DOUBT_BACK.reached();
+Missing key = stolenKey(agent, theftMs);
     pager.noteInputAt(times.first(0));
     doubted.add(
         new Spell(

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -179,7 +180,8 @@ final class Offenders {
     Collection<Breach> offences = offencesIn(contradiction);
     if (offences.stream().anyMatch(breach -> windowOf(breach) >= now.begun())) {
       // A fence holds that breach back.
-      unexplained.add(contradiction);
+      RareBranch.FENCE_HOLDS_AN_OFFENDER_BACK.reached();
+unexplained.add(contradiction);
       changed = true;
     } else if (!offences.isEmpty()) {
       offences.forEach(breach -> out.add(recordOf(breach, contradiction)));

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -234,7 +235,8 @@ final class PlaceDecider {
     WindowProgress now = calendar.before(findings.endWindow());
     ArchivedPages.Results recalled = recaller.beginDecision();
     if (recalled != null) {
-      findings.regain(recalled.clear());
+      RareBranch.ARCHIVE_IS_RECALLED.reached();
+findings.regain(recalled.clear());
       findings.state().boundStays(coverage::of);
       findings.state().endServices();
     }
@@ -331,7 +333,8 @@ final class PlaceDecider {
 
   /** Judges anew the windows from this one on, of which no Violation has been given. */
   void retractFrom(long window) {
-    findings.retractFrom(window);
+    RareBranch.FORESEEN_PROOF_IS_RETRACTED.reached();
+findings.retractFrom(window);
     violations.remove(window, Long.MAX_VALUE);
     pager.saveAgain();
   }

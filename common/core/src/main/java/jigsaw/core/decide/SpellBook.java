@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -64,7 +65,8 @@ final class SpellBook {
     List<Spell> own = merge(spell);
     int most = spell.terms().amount() > 0 ? MOST_AMOUNTS : MOST_OF_A_SORT;
     if (own.size() > most && own.stream().filter(spell::isOfOneSortWith).count() > most) {
-      joinOlder(own, spell, most);
+      RareBranch.SPELLS_ARE_JOINED.reached();
+joinOlder(own, spell, most);
     }
   }
 

@@ -1,5 +1,6 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -112,7 +113,8 @@ final class Lookback {
       return 0;
     }
     overtaken.remove(0, batch.lastSeq());
-    batch.events().forEach(positionTracker::acceptLifts);
+    RareBranch.LOOKBACK_IS_OVERTAKEN.reached();
+batch.events().forEach(positionTracker::acceptLifts);
     return batch.events().size();
   }
 
@@ -191,7 +193,8 @@ final class Lookback {
 
   /** The kept events are still owed, for what they prove. The doubt covers all else. */
   private void skipTo(LogBase base) {
-    ExpiredDoubt.raise(rulebook, base, sink);
+    RareBranch.LOOKBACK_MEETS_EXPIRED_EVENTS.reached();
+ExpiredDoubt.raise(rulebook, base, sink);
     for (Event carriedEvent : base.carriedEvents()) {
       if (carriedEvent.seq() >= owed.first(0)
           && carriedEvent.seq() <= wholeThroughSeq

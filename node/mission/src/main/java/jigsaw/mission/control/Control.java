@@ -1,5 +1,6 @@
 package jigsaw.mission.control;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -456,7 +457,8 @@ public final class Control implements Administration, Start {
 
   private void beginHistory() {
     if (Objects.requireNonNull(machine).committed().revision() <= current.revision()) {
-      LOG.warn("The control group's log may lack orders, so a new history begins");
+      RareBranch.NEW_HISTORY_BEGINS.reached();
+LOG.warn("The control group's log may lack orders, so a new history begins");
       commitAfterTheLog(
           Restores.begin(current, restoreWatch.marks(), restoreWatch.lost(current), loop.wallMs()));
     }

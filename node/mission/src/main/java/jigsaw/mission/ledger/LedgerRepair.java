@@ -1,5 +1,6 @@
 package jigsaw.mission.ledger;
 
+import jigsaw.core.probe.RareBranch;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -312,7 +313,8 @@ public final class LedgerRepair {
       // If a part was skipped, the note may be what is wrong.
       trustOwnFile = skippedSome;
       if (!trustOwnFile) {
-        LOG.warn("{} holds another history than the shard's; fetching all of it", topic);
+        RareBranch.LEDGER_IS_OF_ANOTHER_HISTORY.reached();
+LOG.warn("{} holds another history than the shard's; fetching all of it", topic);
       }
       file.checked().write(Extent.EMPTY);
       checked = Extent.EMPTY;

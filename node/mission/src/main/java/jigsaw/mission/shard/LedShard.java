@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -81,7 +82,8 @@ record LedShard(
       ExportItems page = task.apply(archive.ledger()::archived);
       loop.execute(() -> then.accept(page));
     } catch (DamagedLedgerException e) {
-      LOG.warn("{}; repairing it from the other members", e.getMessage());
+      RareBranch.LEADER_FINDS_LEDGER_DAMAGED.reached();
+LOG.warn("{}; repairing it from the other members", e.getMessage());
       loop.execute(archive.repair()::scrub);
       loop.execute(() -> loop.schedule(RETRY_MICROS, () -> then.accept(null)));
     }

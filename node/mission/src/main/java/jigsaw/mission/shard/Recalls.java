@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -50,7 +51,8 @@ final class Recalls {
   /** Starts to read the next few. */
   void update() {
     if (reading && reader.delay().shouldHandOver(loop.monotonicNanos())) {
-      LOG.warn("the disk is slow to read the archive; offering the lead to another member");
+      RareBranch.LEADER_YIELDS_TO_SLOW_ARCHIVE.reached();
+LOG.warn("the disk is slow to read the archive; offering the lead to another member");
       handOver.run();
     }
     if (reading || queuedBytes > MOST_QUEUED_BYTES || !state.isDeciderAtHand()) {

@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -233,7 +234,8 @@ public final class ShardMember implements StateMachine {
     state.apply(entry, queries::onApplied);
     queries.onEntry();
     if (leadership != null && writeDelay.shouldHandOver(group.loop().monotonicNanos())) {
-      LOG.warn("the disk is slow to write the ledger; offering the lead to another member");
+      RareBranch.LEADER_YIELDS_TO_SLOW_LEDGER.reached();
+LOG.warn("the disk is slow to write the ledger; offering the lead to another member");
       group.handOver();
     }
   }

@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -154,7 +155,8 @@ final class ShardState implements ShardView {
 
   /** The decider takes for shown what it has just given, and only going back undoes that. */
   private void beginToAdopt() {
-    LOG.warn(
+    RareBranch.MEMBER_ADOPTS_RECORDS.reached();
+LOG.warn(
         "shard {}: this member would have decided otherwise than the leader, whose records it takes."
             + " That is usual only while they run different releases",
         shard);

@@ -1,5 +1,6 @@
 package jigsaw.squad.checkpoint;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -99,7 +100,8 @@ public final class Checkpointer {
           ? Checkpoint.NONE
           : Checkpoint.read(file, stripe.rulebook(), stripe.peers().self());
     } catch (MalformedException e) {
-      LOG.warn("reading all stored evidence, as a checkpoint is unusable: {}", e.getMessage());
+      RareBranch.CHECKPOINT_IS_UNUSABLE.reached();
+LOG.warn("reading all stored evidence, as a checkpoint is unusable: {}", e.getMessage());
       return Checkpoint.NONE;
     }
   }

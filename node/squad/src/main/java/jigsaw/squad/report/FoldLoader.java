@@ -1,5 +1,6 @@
 package jigsaw.squad.report;
 
+import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -81,7 +82,8 @@ record FoldLoader(
       }
       return fold;
     } catch (MalformedException e) {
-      LOG.warn(
+      RareBranch.SQUAD_IS_FOLDED_ANEW.reached();
+LOG.warn(
           "folding squad {} anew, from an earlier state if it has one: {}",
           squad.index,
           e.getMessage());

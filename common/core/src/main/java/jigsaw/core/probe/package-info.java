@@ -1,0 +1,2 @@
+/** Shows which rare branches the simulation reaches. */
+package jigsaw.core.probe;

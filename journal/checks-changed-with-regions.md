@@ -73,3 +73,10 @@ the only replica whose true address its robot could learn. It now leaves that re
 | `SimRobot`'s wait | See above | Deleted. The oracle carries the last early event to the joining |
 | `servesAt` | See above | It excuses only a prompt first fix |
 | A Clear that a theft marks | It allowed no mark before the theft, which [hid a bug](bugs/stolen-fix-clears-the-past.md) | It allows them back to the beginning of the doubts that awaited an event then |
+| `TruthPropertyTest` | See above | A marked Clear stands for an Unknown only where the oracle has a late piece for that place and window |
+| `StoryCheck` | See above | It excuses only lines from before the setting, and Violations that name one |
+| `Shown` | See above | It remembers the skipped ranges |
+| `FeedsTest`, `SourcesTest` | See above | They have their old form. `PagedSpoolTest` does not: without `clock_set`, five cases with a reboot store too few pictures (633 of 635 in one), presumably as doubt. That was not traced |
+| `leaving-drops-doubt` | It patched code that only data of 0.5.0 reaches | It patches `Weighing.inService` |
+| `StolenNodeTest` (second reading) | **Weaker.** A replica could hold the port, and then no `Moved` was sent. The form before also allowed that, less often | It stops all other nodes until the spare has the port |
+| `KeptLinesTest` (second reading) | **Weaker.** It lost the case of a client that gives no `clock_set`, when the agent [stopped doubting](agent-limits.md) such lines | The line must still count once. That its true time is in doubt is back, and expected to fail: it is a listed false Clear |

@@ -177,7 +177,8 @@ class FeedsTest {
     assertThat(robot.squad.markers).isEmpty();
     robot.reboot(500, 0);
     robot.work(1, robot::numbered);
-    robot.tell(picture); robot.tell(Line.of(Line.Kind.END, 0).onArrival().numbered("camera", 1));
+    robot.tell(picture);
+    robot.tell(Line.of(Line.Kind.END, 0).onArrival().numbered("camera", 1));
     robot.work(5, robot::numbered);
 
     assertThat(robot.stored(EventType.COLLECT))

@@ -1,6 +1,5 @@
 package jigsaw.agent;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import jigsaw.core.log.LateRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that gives no {@code clock_set} sends a line whose clock has been set since. */
 class KeptLinesTest {
@@ -75,7 +75,9 @@ class KeptLinesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "to doubt a source's old first lines would leave every back-dated day Unknown", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "to doubt a source's old first lines would leave every back-dated day Unknown",
+      withExceptions = AssertionError.class)
   void andItsTrueTimeIsInDoubt() {
     assertThat(robot.doubtsPictureAt(keepALineAcrossASettingBeforeTheFirstRun(false))).isTrue();
   }
@@ -90,8 +92,8 @@ class KeptLinesTest {
     robot.rig.robot.stepClock(20_000);
     robot.restart(5000, false);
     robot.tell(saysSo ? kept.afterClockSet(20_000) : kept);
-robot.work(20, robot::numbered);
-return actedMs;
+    robot.work(20, robot::numbered);
+    return actedMs;
   }
 
   @Test

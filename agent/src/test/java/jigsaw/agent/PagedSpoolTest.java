@@ -274,7 +274,7 @@ class PagedSpoolTest {
       long number = picturesMs.size() + 1L;
       picturesMs.add(robot.world.wallMs() - 200);
       assertThat(
-              robot.tell(robot.picture(200).numbered("camera", number)).refusal())
+              robot.tell(robot.picture(200).afterClockSet(0).numbered("camera", number)).refusal())
           .isNull();
       for (int i = 0; i < 19; i++) {
         assertThat(robot.tell(robot.numbered(robot.position(0))).refusal()).isNull();

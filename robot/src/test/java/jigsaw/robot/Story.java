@@ -162,9 +162,11 @@ final class Story {
   }
 
   /**
-   * When the clock was last set before any agent could see it, or 0. A line that was kept from before may be misdated.
+   * When the clock was last set before any agent could see it, or 0. A line that was kept from
+   * before may be misdated.
    */
-  long clockSetUnwatchedMs() { return setUnwatchedMs;
+  long clockSetUnwatchedMs() {
+    return setUnwatchedMs;
   }
 
   boolean isRunning() {
@@ -269,7 +271,9 @@ final class Story {
       long byMs = CLOCK_STEPS_MS[random.nextInt(CLOCK_STEPS_MS.length)];
       note("the clock steps by %d", byMs);
       machine.stepClock(byMs);
-      if (!hasRun && way != Way.MAVLINK) { setUnwatchedMs = world.wallMs(); }
+      if (!hasRun && way != Way.MAVLINK) {
+        setUnwatchedMs = world.wallMs();
+      }
       software.clockChanged(byMs);
     }
   }

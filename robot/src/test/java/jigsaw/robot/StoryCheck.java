@@ -1,9 +1,7 @@
 package jigsaw.robot;
 
-import jigsaw.core.log.RangeSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 import jigsaw.core.check.Checker;
 import jigsaw.core.log.Concerns;
@@ -11,6 +9,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
@@ -42,8 +41,11 @@ final class StoryCheck {
   private final List<Verdict> verdicts = new ArrayList<>();
   private final List<String> broken = new ArrayList<>();
 
-/** The numbers of the kept lines that an unwatched setting of the clock has misdated. They count as they are dated. */
-private final RangeSet misdated = new RangeSet();
+  /**
+   * The numbers of the kept lines that an unwatched setting of the clock has misdated. They count
+   * as they are dated.
+   */
+  private final RangeSet misdated = new RangeSet();
 
   private StoryCheck(Story story) {
     this.story = story;
@@ -60,7 +62,9 @@ private final RangeSet misdated = new RangeSet();
     story.agent.log().forEach(event -> checker.accept(0, event));
     checker.finish();
     check.noBreachIsClear();
-    check.eachActionCountsOnce(); check.nothingIsMadeUp(); check.noViolationIsFalse();
+    check.eachActionCountsOnce();
+    check.nothingIsMadeUp();
+    check.noViolationIsFalse();
     check.whatIsRecoveredIsInTheLog();
     check.healthIsClear(
         story.isFaulty() ? JUDGED_MS - 2 * RobotTruth.WINDOW_MS : RobotTruth.STARTS_MS);
@@ -90,7 +94,9 @@ private final RangeSet misdated = new RangeSet();
 
   private void noViolationIsFalse() {
     for (Verdict verdict : verdicts) {
-      if (verdict.answer() == Answer.VIOLATION && verdict.events().stream().noneMatch(range -> misdated.intersects(range.first(), range.last()))) {
+      if (verdict.answer() == Answer.VIOLATION
+          && verdict.events().stream()
+              .noneMatch(range -> misdated.intersects(range.first(), range.last()))) {
         for (long ms = verdict.fromMs(); ms < verdict.toMs(); ms += RobotTruth.WINDOW_MS) {
           require(
               verdict.rule() != Verdict.LIMITS && comesClose(verdict.rule(), ms, FIX_M),
@@ -107,10 +113,11 @@ private final RangeSet misdated = new RangeSet();
       List<Event> records = log.stream().filter(event -> tellsOf(event, action)).toList();
       require(records.size() <= 1, "COUNTED_TWICE", action);
       for (Event record : records) {
- if (Math.abs(record.timeMs() - timeMs) > CLOCK_MS) {
-   require(timeMs <= story.clockSetUnwatchedMs(), "MISDATED", action);
-   misdated.add(record.seq(), record.seq());
- }}
+        if (Math.abs(record.timeMs() - timeMs) > CLOCK_MS) {
+          require(timeMs <= story.clockSetUnwatchedMs(), "MISDATED", action);
+          misdated.add(record.seq(), record.seq());
+        }
+      }
       if (records.isEmpty()) {
         boolean stoodFor = log.stream().anyMatch(event -> standsFor(event, action.deed, timeMs));
         require(action.hidden || stoodFor, "LOST_IN_SILENCE", action);
@@ -128,10 +135,13 @@ private final RangeSet misdated = new RangeSet();
                 .anyMatch(ms -> Math.abs(truth.eastM(ms) - RobotTruth.eastM(event)) <= FIX_M);
         // An autopilot's estimate is doubted only once its receiver has spoken.
         boolean withdrawn = story.way == Story.Way.MAVLINK && isUnplacedAt(event.timeMs());
-        if (!wasThere && steps(World.START_MS, story.clockSetUnwatchedMs() + 1).anyMatch(ms -> Math.abs(truth.eastM(ms) - RobotTruth.eastM(event)) <= FIX_M)) {
-misdated.add(event.seq(), event.seq());
-}
-require(wasThere || withdrawn || misdated.contains(event.seq()),
+        if (!wasThere
+            && steps(World.START_MS, story.clockSetUnwatchedMs() + 1)
+                .anyMatch(ms -> Math.abs(truth.eastM(ms) - RobotTruth.eastM(event)) <= FIX_M)) {
+          misdated.add(event.seq(), event.seq());
+        }
+        require(
+            wasThere || withdrawn || misdated.contains(event.seq()),
             "MISPLACED",
             "number " + event.seq() + " at " + since(event.timeMs()));
       }

@@ -1,12 +1,12 @@
 package jigsaw.consensus;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
@@ -172,7 +172,7 @@ final class GatedGroup implements Group {
               "This member of group %s %s."
                   .formatted(name, gate == null ? overridePairing() : gate.override());
           RareBranch.GATE_IS_OVERRIDDEN.reached();
-LOG.warn("An operator overrode the gate. {}", result);
+          LOG.warn("An operator overrode the gate. {}", result);
           outcome.accept(result);
         });
   }
@@ -268,7 +268,7 @@ LOG.warn("An operator overrode the gate. {}", result);
     overridden = passage.overridden();
     if (passage.mayLackCommits()) {
       RareBranch.GATE_OPENS_ON_POSSIBLE_LOSS.reached();
-LOG.warn("Two members of group {} may have lost entries that no other has", name);
+      LOG.warn("Two members of group {} may have lost entries that no other has", name);
       Objects.requireNonNull(machine).onCommitsInDoubt();
     }
     parts.store().adopt(history, parts.channel().self(), passage.mayLackCommits());

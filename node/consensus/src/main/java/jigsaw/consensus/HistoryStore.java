@@ -1,6 +1,5 @@
 package jigsaw.consensus;
 
-import jigsaw.core.probe.RareBranch;
 import io.microraft.model.log.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.function.Predicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.RecordFrames;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import jigsaw.host.GroupCommit;
@@ -103,7 +103,7 @@ final class HistoryStore {
       }
     } else if (file != null) {
       RareBranch.RAFT_STATE_IS_DAMAGED.reached();
-LOG.warn("The stored state of group {} is damaged, and counts as an empty disk", group);
+      LOG.warn("The stored state of group {} is damaged, and counts as an empty disk", group);
     }
     witness.recover(snapshot != null);
   }

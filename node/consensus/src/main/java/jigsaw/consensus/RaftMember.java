@@ -1,6 +1,5 @@
 package jigsaw.consensus;
 
-import jigsaw.core.probe.RareBranch;
 import io.microraft.Ordered;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
@@ -23,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.host.Loop;
 import jigsaw.host.Slices;
 import org.slf4j.Logger;
@@ -198,7 +198,7 @@ final class RaftMember {
   void stepDown() {
     if (node.state().role() == RaftRole.LEADER && stepDowns.take(parts.loop.monotonicNanos())) {
       RareBranch.LEADER_YIELDS_TO_NARROW_LINKS.reached();
-LOG.warn("The links to this node are too narrow, so it stops leading {}", parts.group);
+      LOG.warn("The links to this node are too narrow, so it stops leading {}", parts.group);
       becomeFollower();
     }
   }

@@ -1,6 +1,5 @@
 package jigsaw.server;
 
-import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,12 +17,6 @@ import jigsaw.host.Disk;
 record DataIdentity(long clusterId, String nodeName) {
   static final String FOLDER = "node";
   private static final String FILE = "identity";
-
-  /**
-   * Releases up to 0.5.0 quote a mark that is not their own, so it tells their users what to do.
-   */
-  private static final String HEADER =
-      "Swarm Jigsaw Monitor data, format %d, for releases after 0.5.0 only: ";
 
   private static final Pattern MARK =
       Pattern.compile("Swarm Jigsaw Monitor data, format (\\d{1,9})[^:]*: (.*)");
@@ -73,7 +66,12 @@ record DataIdentity(long clusterId, String nodeName) {
   }
 
   private void write(int format, Disk disk) {
-    String text = String.format(Locale.ROOT, HEADER, format) + owner();
+    // Releases up to 0.5.0 quote a mark that is not their own, so it tells their users what to do.
+    String text =
+        "Swarm Jigsaw Monitor data, format "
+            + format
+            + ", for releases after 0.5.0 only: "
+            + owner();
     disk.replace(FILE, RecordFrames.append(new ByteWriter(), out -> out.text(text)).toBytes());
   }
 

@@ -1,6 +1,5 @@
 package jigsaw.server;
 
-import jigsaw.server.release.Upgrades;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +37,7 @@ import jigsaw.mission.shard.ShardConfig;
 import jigsaw.server.growth.GrowthDriver;
 import jigsaw.server.growth.InheritedGroups;
 import jigsaw.server.growth.OwnSide;
+import jigsaw.server.release.Upgrades;
 import jigsaw.server.takeover.RegionGuard;
 import jigsaw.server.takeover.StandInHost;
 import jigsaw.squad.SquadTier;
@@ -170,8 +170,15 @@ public final class Node {
     regionCalls =
         new RegionCalls(
             regionLinks, host.newLoop("regions"), new SplittableRandom(peers.incarnation()));
-    upgrades = new Upgrades(host, follower, peers, regionCalls, control, format -> List.of(data, outside).forEach(disk -> identity.require(format, disk)));
-moves = new MoveDriver(follower, peers, control, squads);
+    upgrades =
+        new Upgrades(
+            host,
+            follower,
+            peers,
+            regionCalls,
+            control,
+            format -> List.of(data, outside).forEach(disk -> identity.require(format, disk)));
+    moves = new MoveDriver(follower, peers, control, squads);
     revocations =
         new RevocationSurvey(
             host, follower, peers, control::current, this::groupStatuses, squads::checkCopies);
@@ -263,10 +270,10 @@ moves = new MoveDriver(follower, peers, control, squads);
   }
 
   public Upgrades upgrades() {
-return upgrades;
-}
+    return upgrades;
+  }
 
-public Retention retention() {
+  public Retention retention() {
     return retention;
   }
 

@@ -1,6 +1,5 @@
 package jigsaw.squad;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
@@ -176,7 +176,7 @@ final class Stripe implements PeerChannels.Listener {
 
   private void onShardLostReports(int shard) {
     RareBranch.SHARD_HAS_LOST_REPORTS.reached();
-LOG.warn("shard {} has lost reports that it had committed; folding all evidence anew", shard);
+    LOG.warn("shard {} has lost reports that it had committed; folding all evidence anew", shard);
     replicas.squads().forEach(squad -> squad.snapshots.clear());
     refoldAll();
   }
@@ -284,7 +284,7 @@ LOG.warn("shard {} has lost reports that it had committed; folding all evidence 
     context.scheduler().tick();
     if (reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {
       RareBranch.OUTBOX_OVERFLOWS.reached();
-LOG.warn("a shard is back after its outbox overflowed; folding again from the snapshots");
+      LOG.warn("a shard is back after its outbox overflowed; folding again from the snapshots");
       refoldAll();
     }
     if (ticks % TICKS_PER_REPORT == 0) {

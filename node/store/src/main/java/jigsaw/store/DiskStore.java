@@ -1,6 +1,5 @@
 package jigsaw.store;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -12,6 +11,7 @@ import jigsaw.core.log.LogBase;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.host.Disk;
 import jigsaw.host.GroupCommit;
 import jigsaw.host.Host;
@@ -393,7 +393,7 @@ public final class DiskStore implements EvidenceStore {
 
   private void reportLost(int agent, RangeSet events, RangeSet windows) {
     RareBranch.READ_FINDS_EVIDENCE_DAMAGED.reached();
-LOG.warn("damage on disk: agent {} lost events {} and markers {}", agent, events, windows);
+    LOG.warn("damage on disk: agent {} lost events {} and markers {}", agent, events, windows);
     loop.execute(() -> listener.lost(agent, events, windows));
   }
 }

@@ -1,7 +1,7 @@
 package jigsaw.store;
 
-import jigsaw.core.probe.RareBranch;
 import java.nio.ByteBuffer;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import org.slf4j.Logger;
@@ -26,7 +26,7 @@ final class Recovery {
         long skippedBytes = JournalFrame.replay(read(disk, journal), journal.detail(), generation);
         if (skippedBytes > 0) {
           RareBranch.JOURNAL_IS_DAMAGED.reached();
-LOG.warn("{} has {} damaged bytes; what follows them is kept", journal, skippedBytes);
+          LOG.warn("{} has {} damaged bytes; what follows them is kept", journal, skippedBytes);
         }
         compactor.compact(generation, nowMs);
         compactor.discard(compactor.merge());
@@ -37,7 +37,7 @@ LOG.warn("{} has {} damaged bytes; what follows them is kept", journal, skippedB
     for (IndexFile index : compactor.indexes()) {
       if (!index.isReadable()) {
         RareBranch.INDEX_IS_DAMAGED.reached();
-LOG.warn("{} is damaged; its evidence must come from other replicas", index.name());
+        LOG.warn("{} is damaged; its evidence must come from other replicas", index.name());
       }
     }
     return compactor;

@@ -20,7 +20,7 @@ final class FeedReader {
   private final boolean restless;
   private final List<Run.Seen> seen = new ArrayList<>();
   private final List<PagingCheck.Heard> heard = new ArrayList<>();
-private Cursor cursor;
+  private Cursor cursor;
   private @Nullable Cursor end;
   private int node;
   private int requests;
@@ -36,9 +36,11 @@ private Cursor cursor;
     moveOn();
   }
 
-  List<PagingCheck.Heard> heard() { return heard; }
+  List<PagingCheck.Heard> heard() {
+    return heard;
+  }
 
-List<Run.Seen> seen() {
+  List<Run.Seen> seen() {
     return seen;
   }
 
@@ -70,7 +72,8 @@ List<Run.Seen> seen() {
     }
     if (restless && stage.random().nextInt(8) == 0) {
       cursor = start();
-      seen.clear(); heard.clear();
+      seen.clear();
+      heard.clear();
     }
     pull(next.missionTier().queries().feed(cursor));
   }
@@ -107,14 +110,16 @@ List<Run.Seen> seen() {
     }
     for (Feed.Part part : page.parts()) {
       if (part.block().count() == 0) {
-        shown.skipped(part.shard(), cursor, part.block().firstPosition(), part.block().endPosition());
+        shown.skipped(
+            part.shard(), cursor, part.block().firstPosition(), part.block().endPosition());
         cursor = cursor.with(part.shard(), part.block().endPosition());
       }
       for (Feed.Item item : part.items().toList()) {
         shown.fed(part.shard(), cursor, item);
         cursor = item.cursor();
         if (!item.verdict().isUnavailable()) {
-          heard.add(new PagingCheck.Heard(part.shard(), item, stage.world().wallMs())); seen.add(new Run.Seen((double) stage.world().wallMs(), item.verdict()));
+          heard.add(new PagingCheck.Heard(part.shard(), item, stage.world().wallMs()));
+          seen.add(new Run.Seen((double) stage.world().wallMs(), item.verdict()));
         }
       }
     }

@@ -73,10 +73,10 @@ public enum Invariant {
   RESTORE_AWAITS_ORDERS,
   /** No node runs a release that lacks a format which any node has begun to write. */
   ALL_READ_THE_FORMAT,
-/** Each breach in the feed lies in an incident, whose id lasts and is the same on every node. */
-BREACH_HAS_AN_INCIDENT,
-/** Each such incident is paged. */
-BREACH_IS_PAGED,
+  /** Each breach in the feed lies in an incident, whose id lasts and is the same on every node. */
+  BREACH_HAS_AN_INCIDENT,
+  /** Each such incident is paged. */
+  BREACH_IS_PAGED,
 
   /** Only a place's owner says Clear or Unknown of it. */
   ONE_OWNER,

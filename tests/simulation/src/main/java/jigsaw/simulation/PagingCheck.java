@@ -1,22 +1,25 @@
 package jigsaw.simulation;
 
-import jigsaw.judge.Run;
-import jigsaw.core.spec.Mission;
-import java.util.Set;
-import jigsaw.files.mission.Names;
-import java.util.TreeSet;
-import jigsaw.operator.incident.Incident;
-import jigsaw.core.verdict.Answer;
 import java.util.List;
-import jigsaw.operator.incident.IncidentBook;
-import jigsaw.core.log.RangeSet;
-import jigsaw.mission.query.Feed;
-import jigsaw.core.verdict.Verdict;
-import jigsaw.core.bytes.ByteReader;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.Names;
+import jigsaw.judge.Run;
+import jigsaw.mission.query.Feed;
 import jigsaw.operator.alert.PageRehearsal;
-/** Gives a run's feed, as its reader got it, to the code that groups incidents and decides on pages. */
+import jigsaw.operator.incident.Incident;
+import jigsaw.operator.incident.IncidentBook;
+
+/**
+ * Gives a run's feed, as its reader got it, to the code that groups incidents and decides on pages.
+ */
 final class PagingCheck {
   record Heard(int shard, Feed.Item item, long atMs) {}
 
@@ -49,16 +52,26 @@ final class PagingCheck {
     }
     List<Incident> all = node.incidents(nowMs);
     feed.forEach(heard -> requireIncident(heard.item.verdict(), all));
-    all.stream().filter(one -> one.kind().isProved() && !one.isMerged()).forEach(one -> requirePage(one, all));
+    all.stream()
+        .filter(one -> one.kind().isProved() && !one.isMerged())
+        .forEach(one -> requirePage(one, all));
     Set<String> elsewhere = idsOfPlaces(readShardByShard(feed, nowMs));
     if (!elsewhere.equals(idsOfPlaces(all))) {
-      checker.broken(Invariant.BREACH_HAS_AN_INCIDENT, "one node has %s, another %s", idsOfPlaces(all), elsewhere);
+      checker.broken(
+          Invariant.BREACH_HAS_AN_INCIDENT,
+          "one node has %s, another %s",
+          idsOfPlaces(all),
+          elsewhere);
     }
   }
 
   private void round(long nowMs) {
     node.page(nowMs, pages::append);
-    Set<String> ids = node.incidents(nowMs).stream().filter(one -> one.kind().isProved()).map(Incident::id).collect(Collectors.toSet());
+    Set<String> ids =
+        node.incidents(nowMs).stream()
+            .filter(one -> one.kind().isProved())
+            .map(Incident::id)
+            .collect(Collectors.toSet());
     if (!ids.containsAll(shownIds)) {
       checker.broken(Invariant.BREACH_HAS_AN_INCIDENT, "of %s only %s are left", shownIds, ids);
     }
@@ -71,8 +84,12 @@ final class PagingCheck {
     }
     RangeSet uncovered = RangeSet.of(record.fromMs(), record.toMs() - 1);
     all.stream()
-        .filter(one -> one.kind().isProved() && !one.isMerged() && one.rule().equals(names.rule(record.rule()))
-            && one.place().equals(names.place(record.rule(), record.place())))
+        .filter(
+            one ->
+                one.kind().isProved()
+                    && !one.isMerged()
+                    && one.rule().equals(names.rule(record.rule()))
+                    && one.place().equals(names.place(record.rule(), record.place())))
         .forEach(one -> uncovered.remove(one.fromMs(), one.toMs() - 1));
     if (!uncovered.isEmpty()) {
       checker.broken(Invariant.BREACH_HAS_AN_INCIDENT, "none has %s", record);
@@ -89,13 +106,16 @@ final class PagingCheck {
 
   private boolean wasPaged(Incident incident, List<Incident> all) {
     return pages.indexOf(incident.id()) >= 0
-        || all.stream().anyMatch(part -> part.course().mergedInto().equals(incident.id()) && wasPaged(part, all));
+        || all.stream()
+            .anyMatch(
+                part -> part.course().mergedInto().equals(incident.id()) && wasPaged(part, all));
   }
 
   /** As a node that was away would, which also restarts after each shard. */
   private List<Incident> readShardByShard(List<Heard> feed, long nowMs) {
     IncidentBook book = new IncidentBook();
-    for (List<Heard> ofShard : feed.stream().collect(Collectors.groupingBy(Heard::shard)).values()) {
+    for (List<Heard> ofShard :
+        feed.stream().collect(Collectors.groupingBy(Heard::shard)).values()) {
       for (Heard heard : ofShard) {
         book.accept(mission, names, heard.shard, heard.item.verdict(), heard.item.decidedMs());
       }
@@ -109,7 +129,9 @@ final class PagingCheck {
 
   /** Two shards may report one agent's limits, so those ids can differ. */
   private static Set<String> idsOfPlaces(List<Incident> incidents) {
-    return incidents.stream().filter(one -> one.kind().isProved() && one.kind() != Incident.Kind.LIMITS)
-        .map(Incident::id).collect(Collectors.toCollection(TreeSet::new));
+    return incidents.stream()
+        .filter(one -> one.kind().isProved() && one.kind() != Incident.Kind.LIMITS)
+        .map(Incident::id)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 }

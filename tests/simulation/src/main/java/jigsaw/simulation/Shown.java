@@ -1,6 +1,5 @@
 package jigsaw.simulation;
 
-import jigsaw.core.log.RangeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
@@ -36,7 +36,7 @@ final class Shown {
   private final Map<Cell, Verdict> decided = new LinkedHashMap<>();
   private final Map<Position, Verdict> feed = new HashMap<>();
   private final Map<Integer, RangeSet> skipped = new HashMap<>();
-private boolean restored;
+  private boolean restored;
   private boolean takenOver;
 
   Shown(Stage stage) {
@@ -77,8 +77,8 @@ private boolean restored;
   }
 
   /** The feed skips positions. Unless history was lost, no reader may ever have any of them. */
-void skipped(int shard, Cursor before, long firstPosition, long endPosition) {
-skipped.computeIfAbsent(shard, _ -> new RangeSet()).add(firstPosition, endPosition - 1);
+  void skipped(int shard, Cursor before, long firstPosition, long endPosition) {
+    skipped.computeIfAbsent(shard, _ -> new RangeSet()).add(firstPosition, endPosition - 1);
     if (!restored
         && (before.positions().get(shard) != firstPosition
             || feed.containsKey(new Position(shard, firstPosition + 1)))) {
@@ -95,7 +95,8 @@ skipped.computeIfAbsent(shard, _ -> new RangeSet()).add(firstPosition, endPositi
     boolean follows =
         restored
             ? item.cursor().covers(before.with(shard, position + 1))
-            : item.cursor().equals(before.with(shard, position + 1)) && !skipped.getOrDefault(shard, new RangeSet()).contains(position);
+            : item.cursor().equals(before.with(shard, position + 1))
+                && !skipped.getOrDefault(shard, new RangeSet()).contains(position);
     Verdict first =
         feed.putIfAbsent(new Position(shard, item.cursor().positions().get(shard)), verdict);
     if (first == null) {

@@ -1,6 +1,5 @@
 package jigsaw.simulation;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.core.probe.RareBranch;
 
 /** Runs a range of seeds on several threads; {@code tests/simulation/sweep} starts it. */
 public final class Sweep {
@@ -95,8 +95,10 @@ public final class Sweep {
     sweep.run(option.applyAsLong("--threads"));
     sweep.seedsReaching.forEach((kind, seeds) -> System.out.printf("%9d seeds: %s%n", seeds, kind));
     if (count > 1) {
- Arrays.stream(RareBranch.values()).filter(branch -> !branch.wasReached()).forEach(branch -> System.out.println("  never reached: " + branch));
-} else {
+      Arrays.stream(RareBranch.values())
+          .filter(branch -> !branch.wasReached())
+          .forEach(branch -> System.out.println("  never reached: " + branch));
+    } else {
       sweep.failures.values().forEach(failure -> failure.printStackTrace(System.out));
     }
     System.out.printf(

@@ -1,12 +1,12 @@
 package jigsaw.system;
 
-import java.net.InetAddress;
-import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -171,12 +171,17 @@ class StolenNodeTest {
     // The squads now live on n2, n3 and n4, so n5 can only send a robot on.
     addSpare("n5");
     int port = enrolled.nodes().getFirst().agentPort();
-// Any node of this machine may take the port, so all but n5 are stopped until it has.
-IntStream.range(0, 4).forEach(cluster::kill);
-ScriptedAgent.await(() -> {
- try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) { return true; } catch (IOException refused) { return false; }
-});
-cluster.up();
+    // Any node of this machine may take the port, so all but n5 are stopped until it has.
+    IntStream.range(0, 4).forEach(cluster::kill);
+    ScriptedAgent.await(
+        () -> {
+          try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            return true;
+          } catch (IOException refused) {
+            return false;
+          }
+        });
+    cluster.up();
     Placement onlyThatPort =
         enrolled
             .withNodes(

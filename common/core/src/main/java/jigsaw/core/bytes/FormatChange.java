@@ -17,6 +17,7 @@ public enum FormatChange {
 
   private final int format;
 
+  @SuppressWarnings("UnusedMethod") // Until the first change.
   FormatChange(int format) {
     this.format = format;
   }

@@ -54,11 +54,15 @@ final class AwaitedLifts {
   }
 
   /** The end of the latest span that the agent has recovered and that does not count yet, or -1. */
-long recoveredThroughMs(int agent) {
- return awaited.stream().filter(lift -> lift.agent() == agent && lift.terms() instanceof DoubtTerms.Recovered).mapToLong(Lift::throughMs).max().orElse(-1);
-}
+  long recoveredThroughMs(int agent) {
+    return awaited.stream()
+        .filter(lift -> lift.agent() == agent && lift.terms() instanceof DoubtTerms.Recovered)
+        .mapToLong(Lift::throughMs)
+        .max()
+        .orElse(-1);
+  }
 
-/** Removes those that count by now, among the lifts of the agents that there is news of. */
+  /** Removes those that count by now, among the lifts of the agents that there is news of. */
   List<Lift> takeSealed(Rule rule, IntPredicate isNews) {
     List<Lift> sealed = new ArrayList<>(0);
     for (Iterator<Lift> all = awaited.iterator(); all.hasNext(); ) {

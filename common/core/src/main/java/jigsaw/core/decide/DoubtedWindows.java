@@ -1,12 +1,12 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.function.IntPredicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.BreachFinder.Proof;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +103,7 @@ final class DoubtedWindows {
       changed.addAll(inMemory.apply(lift, rule));
       if (concernsArchive(lift, savedTo)) {
         RareBranch.LIFT_REACHES_THE_ARCHIVE.reached();
-inMemory.keepForArchive(lift);
+        inMemory.keepForArchive(lift);
         changed.addAll(lift.windows(rule).within(0, savedTo - 1));
       }
     }

@@ -1,11 +1,11 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.Objects;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.Reach;
@@ -180,7 +180,7 @@ final class Doubts {
   /** One span stands for many agents, so no lift and no end of a service may shorten it. */
   private void loseForGood(Doubt doubt, RangeSet open, long to) {
     RareBranch.CROWD_IS_BLIND_AT_ONCE.reached();
-RangeSet left = open.minus(lost.lasting(doubt.cause()));
+    RangeSet left = open.minus(lost.lasting(doubt.cause()));
     Missing named =
         missing(doubt, doubt.seq()).until(Math.min(mission.startOf(to), Event.MAX_TIME_MS));
     for (int i = 0; i < left.rangeCount(); i++) {
@@ -335,7 +335,7 @@ RangeSet left = open.minus(lost.lasting(doubt.cause()));
       times.add(mission.startOf(windows.first(i)), mission.endOf(windows.last(i)) - 1);
     }
     RareBranch.THEFT_PUTS_DOUBT_BACK.reached();
-Missing key = stolenKey(agent, theftMs);
+    Missing key = stolenKey(agent, theftMs);
     pager.noteInputAt(times.first(0));
     doubted.add(
         new Spell(

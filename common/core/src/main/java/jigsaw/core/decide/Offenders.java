@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.retain.NeededEvidence;
@@ -181,7 +181,7 @@ final class Offenders {
     if (offences.stream().anyMatch(breach -> windowOf(breach) >= now.begun())) {
       // A fence holds that breach back.
       RareBranch.FENCE_HOLDS_AN_OFFENDER_BACK.reached();
-unexplained.add(contradiction);
+      unexplained.add(contradiction);
       changed = true;
     } else if (!offences.isEmpty()) {
       offences.forEach(breach -> out.add(recordOf(breach, contradiction)));

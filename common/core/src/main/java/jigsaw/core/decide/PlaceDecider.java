@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -10,6 +9,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.BreachFinder.Proof;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
@@ -236,7 +236,7 @@ final class PlaceDecider {
     ArchivedPages.Results recalled = recaller.beginDecision();
     if (recalled != null) {
       RareBranch.ARCHIVE_IS_RECALLED.reached();
-findings.regain(recalled.clear());
+      findings.regain(recalled.clear());
       findings.state().boundStays(coverage::of);
       findings.state().endServices();
     }
@@ -334,7 +334,7 @@ findings.regain(recalled.clear());
   /** Judges anew the windows from this one on, of which no Violation has been given. */
   void retractFrom(long window) {
     RareBranch.FORESEEN_PROOF_IS_RETRACTED.reached();
-findings.retractFrom(window);
+    findings.retractFrom(window);
     violations.remove(window, Long.MAX_VALUE);
     pager.saveAgain();
   }

@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.BreachFinder.Proof;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
@@ -66,7 +66,7 @@ final class SpellBook {
     int most = spell.terms().amount() > 0 ? MOST_AMOUNTS : MOST_OF_A_SORT;
     if (own.size() > most && own.stream().filter(spell::isOfOneSortWith).count() > most) {
       RareBranch.SPELLS_ARE_JOINED.reached();
-joinOlder(own, spell, most);
+      joinOlder(own, spell, most);
     }
   }
 

@@ -1,6 +1,5 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -14,6 +13,7 @@ import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Lookalike;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Reducer;
@@ -114,7 +114,7 @@ final class Lookback {
     }
     overtaken.remove(0, batch.lastSeq());
     RareBranch.LOOKBACK_IS_OVERTAKEN.reached();
-batch.events().forEach(positionTracker::acceptLifts);
+    batch.events().forEach(positionTracker::acceptLifts);
     return batch.events().size();
   }
 
@@ -194,7 +194,7 @@ batch.events().forEach(positionTracker::acceptLifts);
   /** The kept events are still owed, for what they prove. The doubt covers all else. */
   private void skipTo(LogBase base) {
     RareBranch.LOOKBACK_MEETS_EXPIRED_EVENTS.reached();
-ExpiredDoubt.raise(rulebook, base, sink);
+    ExpiredDoubt.raise(rulebook, base, sink);
     for (Event carriedEvent : base.carriedEvents()) {
       if (carriedEvent.seq() >= owed.first(0)
           && carriedEvent.seq() <= wholeThroughSeq

@@ -62,7 +62,8 @@ class AmendedMissionTest implements EventSource {
             Event.blind(
                 START_MS + 8000, Field.lat(0), Field.lon(0), START_MS + 9000, Concerns.EMIT)));
     decider.accept(1, outbox.take(Integer.MAX_VALUE));
-follow(Amendment.apply(mission, withZones(40), START_MS + 10_000)); Event later = Event.position(START_MS + 11_000, Field.lat(0), Field.lon(0));
+    follow(Amendment.apply(mission, withZones(40), START_MS + 10_000));
+    Event later = Event.position(START_MS + 11_000, Field.lat(0), Field.lon(0));
     deliver(record(0, new RecoveredSpan(START_MS, START_MS + 9000, Concerns.EMIT).at(later)));
     decider.accept(1, outbox.take(Integer.MAX_VALUE));
 

@@ -1,6 +1,5 @@
 package jigsaw.mission.control;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -18,6 +17,7 @@ import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
@@ -458,7 +458,7 @@ public final class Control implements Administration, Start {
   private void beginHistory() {
     if (Objects.requireNonNull(machine).committed().revision() <= current.revision()) {
       RareBranch.NEW_HISTORY_BEGINS.reached();
-LOG.warn("The control group's log may lack orders, so a new history begins");
+      LOG.warn("The control group's log may lack orders, so a new history begins");
       commitAfterTheLog(
           Restores.begin(current, restoreWatch.marks(), restoreWatch.lost(current), loop.wallMs()));
     }

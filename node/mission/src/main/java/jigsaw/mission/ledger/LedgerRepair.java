@@ -1,6 +1,5 @@
 package jigsaw.mission.ledger;
 
-import jigsaw.core.probe.RareBranch;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import org.jspecify.annotations.Nullable;
@@ -314,7 +314,7 @@ public final class LedgerRepair {
       trustOwnFile = skippedSome;
       if (!trustOwnFile) {
         RareBranch.LEDGER_IS_OF_ANOTHER_HISTORY.reached();
-LOG.warn("{} holds another history than the shard's; fetching all of it", topic);
+        LOG.warn("{} holds another history than the shard's; fetching all of it", topic);
       }
       file.checked().write(Extent.EMPTY);
       checked = Extent.EMPTY;

@@ -1,12 +1,12 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.ExportItems;
 import jigsaw.core.decide.Import;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.rule.Rulebook;
@@ -83,7 +83,7 @@ record LedShard(
       loop.execute(() -> then.accept(page));
     } catch (DamagedLedgerException e) {
       RareBranch.LEADER_FINDS_LEDGER_DAMAGED.reached();
-LOG.warn("{}; repairing it from the other members", e.getMessage());
+      LOG.warn("{}; repairing it from the other members", e.getMessage());
       loop.execute(archive.repair()::scrub);
       loop.execute(() -> loop.schedule(RETRY_MICROS, () -> then.accept(null)));
     }

@@ -1,6 +1,5 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import jigsaw.core.decide.Recall;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.mission.ledger.DamagedLedgerException;
@@ -52,7 +52,7 @@ final class Recalls {
   void update() {
     if (reading && reader.delay().shouldHandOver(loop.monotonicNanos())) {
       RareBranch.LEADER_YIELDS_TO_SLOW_ARCHIVE.reached();
-LOG.warn("the disk is slow to read the archive; offering the lead to another member");
+      LOG.warn("the disk is slow to read the archive; offering the lead to another member");
       handOver.run();
     }
     if (reading || queuedBytes > MOST_QUEUED_BYTES || !state.isDeciderAtHand()) {

@@ -1,6 +1,5 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +11,7 @@ import jigsaw.consensus.GroupStatus;
 import jigsaw.consensus.StateMachine;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -235,7 +235,7 @@ public final class ShardMember implements StateMachine {
     queries.onEntry();
     if (leadership != null && writeDelay.shouldHandOver(group.loop().monotonicNanos())) {
       RareBranch.LEADER_YIELDS_TO_SLOW_LEDGER.reached();
-LOG.warn("the disk is slow to write the ledger; offering the lead to another member");
+      LOG.warn("the disk is slow to write the ledger; offering the lead to another member");
       group.handOver();
     }
   }

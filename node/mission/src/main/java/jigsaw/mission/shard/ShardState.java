@@ -1,6 +1,5 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -8,6 +7,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.core.spec.Mission;
 import jigsaw.migration.FormerShard;
 import jigsaw.mission.ledger.EncodedRecords;
@@ -156,7 +156,7 @@ final class ShardState implements ShardView {
   /** The decider takes for shown what it has just given, and only going back undoes that. */
   private void beginToAdopt() {
     RareBranch.MEMBER_ADOPTS_RECORDS.reached();
-LOG.warn(
+    LOG.warn(
         "shard {}: this member would have decided otherwise than the leader, whose records it takes."
             + " That is usual only while they run different releases",
         shard);

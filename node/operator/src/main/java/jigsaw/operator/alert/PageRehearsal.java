@@ -32,12 +32,16 @@ public final class PageRehearsal {
   }
 
   public void accept(Verdict record, long decidedMs) {
-    accept(0, record, decidedMs); }
+    accept(0, record, decidedMs);
+  }
 
-public void accept(int shard, Verdict record, long decidedMs) {
-book.accept(mission, names, shard, record, decidedMs); }
+  public void accept(int shard, Verdict record, long decidedMs) {
+    book.accept(mission, names, shard, record, decidedMs);
+  }
 
-public List<Incident> incidents(long nowMs) { return book.incidents(nowMs); }
+  public List<Incident> incidents(long nowMs) {
+    return book.incidents(nowMs);
+  }
 
   /** Gives the content of each page that has fallen due since the last call. An update is none. */
   public void page(long nowMs, Consumer<JsonNode> pages) {

@@ -122,7 +122,9 @@ public final class Prover {
           }
         });
     bundle.complete(
-        window, (agent, through) -> new ProvableLog(rulebook, signed, agent, logs.signedLog(agent, through))
+        window,
+        (agent, through) ->
+            new ProvableLog(rulebook, signed, agent, logs.signedLog(agent, through))
                 .linesFor(true, anyViolation));
   }
 

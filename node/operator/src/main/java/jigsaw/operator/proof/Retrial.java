@@ -1,10 +1,10 @@
 package jigsaw.operator.proof;
 
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.decide.Decider;
@@ -167,26 +167,32 @@ final class Retrial {
   }
 
   /**
- * The agents whose logs must go further before this one's {@code recovered} counts, each with the window that it must seal. A
- * total is whole only with all that its squad did near the place, to the end of the recovered span.
- */
-Map<Integer, Long> matesAwaitedBy(int agent) {
-  Verdict last = claims.getLast();
-  long throughMs = lookbackOfTotalsMs(last) == 0 ? -1 : decider.view().awaitedRecoveryThroughMs(last.rule(), last.place(), agent);
-  Map<Integer, Long> mates = new TreeMap<>();
-  if (throughMs >= last.toMs()) {
-    long window = mission.windowOf(throughMs);
-    Verdict then = last.over(mission.startOf(window), mission.endOf(window), List.of());
-    for (int mate : Prover.neededSeqs(rulebook, then).keySet()) {
-      if (rulebook.roster().squadOf(mate) == rulebook.roster().squadOf(agent) && mate != agent && fold.coverage(mate).sealedThroughMs() < then.toMs()) {
-        mates.put(mate, window);
+   * The agents whose logs must go further before this one's {@code recovered} counts, each with the
+   * window that it must seal. A total is whole only with all that its squad did near the place, to
+   * the end of the recovered span.
+   */
+  Map<Integer, Long> matesAwaitedBy(int agent) {
+    Verdict last = claims.getLast();
+    long throughMs =
+        lookbackOfTotalsMs(last) == 0
+            ? -1
+            : decider.view().awaitedRecoveryThroughMs(last.rule(), last.place(), agent);
+    Map<Integer, Long> mates = new TreeMap<>();
+    if (throughMs >= last.toMs()) {
+      long window = mission.windowOf(throughMs);
+      Verdict then = last.over(mission.startOf(window), mission.endOf(window), List.of());
+      for (int mate : Prover.neededSeqs(rulebook, then).keySet()) {
+        if (rulebook.roster().squadOf(mate) == rulebook.roster().squadOf(agent)
+            && mate != agent
+            && fold.coverage(mate).sealedThroughMs() < then.toMs()) {
+          mates.put(mate, window);
+        }
       }
     }
+    return mates;
   }
-  return mates;
-}
 
-/** The records that stand for these milliseconds of the claim, last first. It removes theirs. */
+  /** The records that stand for these milliseconds of the claim, last first. It removes theirs. */
   private static List<Verdict> latest(Verdict claim, List<Verdict> records, RangeSet unanswered) {
     List<Verdict> latest = new ArrayList<>();
     for (Verdict record : records.reversed()) {

@@ -29,7 +29,7 @@ final class Sequels {
   private final Consumer<String> out;
   private final Map<Integer, String> lastLines = new HashMap<>();
   private final Map<Integer, Long> readThrough = new HashMap<>();
-private @Nullable Verifier rehearsal;
+  private @Nullable Verifier rehearsal;
 
   Sequels(JsonNode header, boolean anyClear, Consumer<String> out) {
     this.out = out;
@@ -51,29 +51,34 @@ private @Nullable Verifier rehearsal;
   void complete(long lastClaimedWindow, Reader reader) {
     for (long ahead = 1; ahead <= MOST_AHEAD_WINDOWS; ahead *= GROWTH) {
       for (int agent : doubted()) {
-        List<String> lines = reader.lines(agent, lastClaimedWindow + ahead); int next = firstUnwritten(agent, lines);
+        List<String> lines = reader.lines(agent, lastClaimedWindow + ahead);
+        int next = firstUnwritten(agent, lines);
         // Only a marker lifts doubt, so the log ends with one.
         while (next > 0 && next < lines.size() && doubted().contains(agent)) {
           write(agent, List.of(lines.get(next++)));
-addMatesOf(agent, reader);
-} } } }
-
-private void addMatesOf(int agent, Reader reader) {
-  Map<Integer, Long> mates = rehearsal == null ? Map.of() : rehearsal.matesAwaitedBy(agent);
-  mates.forEach((mate, window) -> {
-    if (!window.equals(readThrough.put(mate, window))) {
-      List<String> lines = reader.lines(mate, window);
-      int next = firstUnwritten(mate, lines);
-      if (next > 0 || !lastLines.containsKey(mate)) {
-        write(mate, lines.subList(next, lines.size()));
+          addMatesOf(agent, reader);
+        }
       }
     }
-  });
-}
+  }
 
-private int firstUnwritten(int agent, List<String> lines) {
-  return lines.lastIndexOf(lastLines.getOrDefault(agent, "")) + 1;
-}
+  private void addMatesOf(int agent, Reader reader) {
+    Map<Integer, Long> mates = rehearsal == null ? Map.of() : rehearsal.matesAwaitedBy(agent);
+    mates.forEach(
+        (mate, window) -> {
+          if (!window.equals(readThrough.put(mate, window))) {
+            List<String> lines = reader.lines(mate, window);
+            int next = firstUnwritten(mate, lines);
+            if (next > 0 || !lastLines.containsKey(mate)) {
+              write(mate, lines.subList(next, lines.size()));
+            }
+          }
+        });
+  }
+
+  private int firstUnwritten(int agent, List<String> lines) {
+    return lines.lastIndexOf(lastLines.getOrDefault(agent, "")) + 1;
+  }
 
   private Set<Integer> doubted() {
     return rehearsal == null ? Set.of() : rehearsal.doubted();

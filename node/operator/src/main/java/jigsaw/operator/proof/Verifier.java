@@ -169,11 +169,11 @@ public final class Verifier {
   }
 
   /** See {@link Retrial#matesAwaitedBy}. */
-Map<Integer, Long> matesAwaitedBy(int agent) {
-return clears == null ? Map.of() : clears.matesAwaitedBy(agent);
-}
+  Map<Integer, Long> matesAwaitedBy(int agent) {
+    return clears == null ? Map.of() : clears.matesAwaitedBy(agent);
+  }
 
-private Proved judge() {
+  private Proved judge() {
     List<Verdict> reached =
         Stream.concat(Stream.ofNullable(violations), Stream.ofNullable(clears))
             .flatMap(retrial -> retrial.confirm().stream())

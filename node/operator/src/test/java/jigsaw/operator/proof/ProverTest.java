@@ -1,7 +1,5 @@
 package jigsaw.operator.proof;
 
-import jigsaw.core.log.RecoveredSpan;
-import jigsaw.core.log.Concerns;
 import static jigsaw.operator.proof.SignedFlight.END;
 import static jigsaw.operator.proof.SignedFlight.FIRST;
 import static jigsaw.operator.proof.SignedFlight.MISSION;
@@ -14,11 +12,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.core.change.Amendment;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -281,28 +281,49 @@ class ProverTest {
   }
 
   @Test
-void aZonesClearThatARecoveryGaveTakesTheMatesLogToTheEndOfItsSpan() {
-  PlaceSpec zone = new PlaceSpec("zone", MISSION.rules().getFirst().places().getFirst().shape(), 100);
-  Mission budget = MISSION.withRules(List.of(new RuleSpec("radio", "budget", RuleSpec.Scope.REACH, List.of(zone), 2000, List.of())));
-  long fromMs = MISSION.startsMs() + 500;
-  RecoveredSpan span = new RecoveredSpan(fromMs, fromMs + 7000, Concerns.EMIT);
-  SignedFlight blind = new SignedFlight((_, _) -> false, event -> switch ((int) event.seq()) {
-    case 1 -> Event.blind(fromMs, event.latE7(), event.lonE7(), span.untilMs(), Concerns.EMIT).stamped(1, fromMs);
-    case 12 -> span.at(event).stamped(12, event.timeMs());
-    default -> event;
-  });
-  SignedFlight mate = new SignedFlight((_, _) -> false);
-  List<String> proof = new ArrayList<>();
+  void aZonesClearThatARecoveryGaveTakesTheMatesLogToTheEndOfItsSpan() {
+    PlaceSpec zone =
+        new PlaceSpec("zone", MISSION.rules().getFirst().places().getFirst().shape(), 100);
+    Mission budget =
+        MISSION.withRules(
+            List.of(
+                new RuleSpec(
+                    "radio", "budget", RuleSpec.Scope.REACH, List.of(zone), 2000, List.of())));
+    long fromMs = MISSION.startsMs() + 500;
+    RecoveredSpan span = new RecoveredSpan(fromMs, fromMs + 7000, Concerns.EMIT);
+    SignedFlight blind =
+        new SignedFlight(
+            (_, _) -> false,
+            event ->
+                switch ((int) event.seq()) {
+                  case 1 ->
+                      Event.blind(
+                              fromMs, event.latE7(), event.lonE7(), span.untilMs(), Concerns.EMIT)
+                          .stamped(1, fromMs);
+                  case 12 -> span.at(event).stamped(12, event.timeMs());
+                  default -> event;
+                });
+    SignedFlight mate = new SignedFlight((_, _) -> false);
+    List<String> proof = new ArrayList<>();
 
-  Prover.write(TestWitness.terms(budget),
-     (agent, window) -> (agent == 0 ? blind : mate).lines(agent, FIRST).stream().limit(2 * (window + 1 - FIRST)).toList(),
-     WITNESS, List.of(Verdict.clear(SignedFlight.about(FIRST), false)), proof::add);
+    Prover.write(
+        TestWitness.terms(budget),
+        (agent, window) ->
+            (agent == 0 ? blind : mate)
+                .lines(agent, FIRST).stream().limit(2 * (window + 1 - FIRST)).toList(),
+        WITNESS,
+        List.of(Verdict.clear(SignedFlight.about(FIRST), false)),
+        proof::add);
 
-  assertThat(Verifier.verify(proof.iterator()).verdicts()).singleElement().matches(Verdict::isAllClear);
-  assertThat(proof).contains(LogLines.of(mate.leg(1, FIRST + 3).marker())).doesNotContain(LogLines.of(mate.leg(1, FIRST + 4).marker()));
-}
+    assertThat(Verifier.verify(proof.iterator()).verdicts())
+        .singleElement()
+        .matches(Verdict::isAllClear);
+    assertThat(proof)
+        .contains(LogLines.of(mate.leg(1, FIRST + 3).marker()))
+        .doesNotContain(LogLines.of(mate.leg(1, FIRST + 4).marker()));
+  }
 
-private void assertRejected(Prover.Witness witness, String why) {
+  private void assertRejected(Prover.Witness witness, String why) {
     List<String> proof = new ArrayList<>();
     Prover.write(TERMS, (agent, _) -> flight.lines(agent, FIRST), witness, period, proof::add);
     assertThatThrownBy(() -> Verifier.verify(proof.iterator())).hasMessageContaining(why);

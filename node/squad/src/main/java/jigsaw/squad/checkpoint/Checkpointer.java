@@ -1,6 +1,5 @@
 package jigsaw.squad.checkpoint;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,6 +12,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.EntryRanges;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
 import jigsaw.squad.context.Counters;
@@ -101,7 +101,7 @@ public final class Checkpointer {
           : Checkpoint.read(file, stripe.rulebook(), stripe.peers().self());
     } catch (MalformedException e) {
       RareBranch.CHECKPOINT_IS_UNUSABLE.reached();
-LOG.warn("reading all stored evidence, as a checkpoint is unusable: {}", e.getMessage());
+      LOG.warn("reading all stored evidence, as a checkpoint is unusable: {}", e.getMessage());
       return Checkpoint.NONE;
     }
   }

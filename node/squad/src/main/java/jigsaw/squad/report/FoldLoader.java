@@ -1,6 +1,5 @@
 package jigsaw.squad.report;
 
-import jigsaw.core.probe.RareBranch;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -11,6 +10,7 @@ import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.core.report.FoldSink;
 import jigsaw.migration.FormerFold;
 import jigsaw.squad.context.StoredLogs;
@@ -83,7 +83,7 @@ record FoldLoader(
       return fold;
     } catch (MalformedException e) {
       RareBranch.SQUAD_IS_FOLDED_ANEW.reached();
-LOG.warn(
+      LOG.warn(
           "folding squad {} anew, from an earlier state if it has one: {}",
           squad.index,
           e.getMessage());

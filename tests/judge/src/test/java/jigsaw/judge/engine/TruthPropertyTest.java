@@ -1,7 +1,5 @@
 package jigsaw.judge.engine;
 
-import jigsaw.judge.oracle.Held;
-import jigsaw.core.verdict.Evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -22,7 +20,9 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.HandIns;
@@ -104,10 +104,11 @@ class TruthPropertyTest {
     Mission mission =
         mission(drawn, drawn.agents(), drawn.rules(), RandomMission.tolerance(random));
     TrueMotion world = new TrueMotion(mission, roaming(random), true, random);
-    Trace trace = random.nextBoolean() ? world.trace() : HandIns.of(world.trace(), random, true); List<Verdict> late = LongJam.settledRecords(trace, 0);
+    Trace trace = random.nextBoolean() ? world.trace() : HandIns.of(world.trace(), random, true);
+    List<Verdict> late = LongJam.settledRecords(trace, 0);
     List<Verdict> inOrder = TrueMotion.check(trace);
     Oracle oracle = new Oracle(trace);
-Map<List<Long>, String> expected = answers(oracle, inOrder);
+    Map<List<Long>, String> expected = answers(oracle, inOrder);
     assertThat(answers(oracle, late))
         .hasSameSizeAs(expected)
         .allSatisfy(
@@ -119,15 +120,23 @@ Map<List<Long>, String> expected = answers(oracle, inOrder);
 
   /**
    * A later record replaces an earlier one. A close call that a late record makes may find its
-   * window Clear, and then marks it. Only such a Clear stands for an Unknown. */
-private static Map<List<Long>, String> answers(Oracle oracle, List<Verdict> records) {
-Mission mission = oracle.mission();
+   * window Clear, and then marks it. Only such a Clear stands for an Unknown.
+   */
+  private static Map<List<Long>, String> answers(Oracle oracle, List<Verdict> records) {
+    Mission mission = oracle.mission();
     Map<List<Long>, String> answers = new HashMap<>();
     for (Verdict record : records) {
       for (long ms = record.fromMs(); ms < record.toMs(); ms += mission.windowMs()) {
-        boolean markedByALatePiece = record.answer() == Answer.CLEAR && record.evidence() == Evidence.LOST
-  && oracle.closeness(record.rule()).hasLatePiece(record.place(), mission.windowOf(ms), Held.EVERYTHING);
-answers.put(List.of((long) record.rule(), (long) record.place(), ms), (markedByALatePiece ? Answer.UNKNOWN : record.answer()) + " "
+        boolean markedByALatePiece =
+            record.answer() == Answer.CLEAR
+                && record.evidence() == Evidence.LOST
+                && oracle
+                    .closeness(record.rule())
+                    .hasLatePiece(record.place(), mission.windowOf(ms), Held.EVERYTHING);
+        answers.put(
+            List.of((long) record.rule(), (long) record.place(), ms),
+            (markedByALatePiece ? Answer.UNKNOWN : record.answer())
+                + " "
                 + record.evidence()
                 + record.contradicted());
       }

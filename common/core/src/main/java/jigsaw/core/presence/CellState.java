@@ -232,10 +232,11 @@ final class CellState implements PlaceState, Outlook {
     // Whoever was seen inside may have stayed, up to their next known stay. If that would make a
     // crowd, now or while the rest of those stays may be held back, a proof needs only that rest.
     long heldFromMs = nowMs - FoldSink.LONGEST_DEFERRAL_MS;
-    long unprovedFromMs = Long.MAX_VALUE;
+    IntPredicate counted = agent -> rule.narrowing().counts(agent, cell, heldFromMs, nowMs, 0);
+long unprovedFromMs = Long.MAX_VALUE;
     List<Visit> visits = new ArrayList<>();
     for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
-      List<Stay> stays = countsAt(entry.getKey(), nowMs) ? entry.getValue() : List.of();
+      List<Stay> stays = counted.test(entry.getKey()) ? entry.getValue() : List.of();
       long untilMs = Long.MAX_VALUE;
       for (int i = stays.size() - 1; i >= 0 && untilMs > heldFromMs; i--) {
         Stay stay = stays.get(i);
@@ -250,7 +251,7 @@ final class CellState implements PlaceState, Outlook {
       return false;
     }
     visits.addAll(wholeVisits(Math.max(unprovedFromMs, heldFromMs), Long.MAX_VALUE, Set.of()));
-    visits.removeIf(visit -> !countsAt(visit.agent(), nowMs));
+    visits.removeIf(visit -> !counted.test(visit.agent()));
     return !firstCrowd(atMost, visits).isEmpty();
   }
 

@@ -120,6 +120,6 @@ public record StaySummary(Rule rule, Reach reach, @Nullable StayMeasure measure)
         place,
         columns.source.readIndex(in),
         in.list(from -> Stay.read(columns, from)),
-        rule.narrowing().narrows(place) ? in.index() : Hindsight.NOT_STATED);
+        rule.narrowing().narrows(place) ? Hindsight.readVersion(in) : Hindsight.NOT_STATED);
   }
 }

@@ -1,5 +1,7 @@
 package jigsaw.cli.mission;
 
+import jigsaw.client.RefusedException;
+import jigsaw.files.text.InputException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -90,17 +92,11 @@ public final class PermitCommand {
 
     @Override
     public Integer call() {
-      Permit permit =
-          PermitsFile.checked(
-              name,
-              agents,
-              Times.parse(order.time("--from", from)),
-              Times.parse(order.time("--to", to)));
-      if (permit.toMs() <= Times.parse(order.time("--as-of", asOf == null ? "now" : asOf))) {
-        throw new IllegalArgumentException("--to lies in the past, and no permit reaches back");
-      }
       Mission held = WholeMission.bestKnown(order.folder());
-      PermitsFile.requireKnown(agents, Permit.namesIn(held.agents()));
+Permit permit = permitIn(held);
+if (permit.toMs() <= Times.parse(order.time("--as-of", asOf == null ? "now" : asOf))) {
+  throw new InputException("--to", 0, "it lies in the past, and no permit reaches back");
+}
       RuleSpec ofRule = named("rule", rule, held.rules(), RuleSpec::name);
       PlaceSpec at = named("place", place, ofRule.places(), PlaceSpec::name);
       List<Permit> permits =
@@ -116,6 +112,17 @@ public final class PermitCommand {
                   : each);
       return 0;
     }
+
+private Permit permitIn(Mission held) {
+  long fromMs = Times.parse(order.time("--from", from));
+  long toMs = Times.parse(order.time("--to", to));
+  try {
+    PermitsFile.requireKnown(agents, Permit.namesIn(held.agents()));
+    return PermitsFile.checked(name, agents, fromMs, toMs);
+  } catch (IllegalArgumentException e) {
+    throw new RefusedException(String.valueOf(e.getMessage()));
+  }
+}
   }
 
   @Command(
@@ -199,7 +206,7 @@ public final class PermitCommand {
     List<String> names = all.stream().map(nameOf).toList();
     int index = Unicode.indexOf(names, name);
     if (index < 0) {
-      throw new IllegalArgumentException(Spelling.unknown(what, name, new TreeSet<>(names)));
+      throw new RefusedException(Spelling.unknown(what, name, new TreeSet<>(names)));
     }
     return all.get(index);
   }

@@ -147,7 +147,7 @@ record TotalSummary(Rule rule) implements Summary {
         second,
         total,
         (flagged & 1) == 0 ? 0 : Math.clamp(in.varint(), 0, total),
-        rule.narrowing().narrows(place) ? in.index() : Hindsight.NOT_STATED);
+        rule.narrowing().narrows(place) ? Hindsight.readVersion(in) : Hindsight.NOT_STATED);
   }
 
   static boolean isLarge(Rule rule, EventView emit, int zone) {

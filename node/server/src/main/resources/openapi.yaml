@@ -195,6 +195,7 @@ paths:
         - {name: window, in: query, description: Counted from the epoch, schema: {type: integer}, example: 0}
         - {name: relay, in: query, description: "With false, a node that holds no replica asks no other", schema: {type: boolean}, example: true}
         - {name: region, in: query, schema: {type: string}}
+        - {name: unsealed, in: query, description: "With true, all later events and markers follow, whatever gaps they have", schema: {type: boolean}, example: true}
         - {name: number, in: query, description: What its lines call the agent, schema: {type: integer}}
       responses:
         "200":

@@ -515,23 +515,30 @@ public final class ClusterClient {
 
   /** An agent's log, exactly as signed, through its first marker from the window on or its last. */
   public List<String> signedLog(int agent, long window) {
-    return signedLog(agent, window, agent);
+    return signedLog(agent, window, agent, false);
   }
 
-  /** The same, for a mission in which the agent has that number. */
-  public List<String> signedLog(int agent, long window, int number) {
-    return signedLog(mission(), agent, window, number, replicasOf(agent), relayOf(agent));
+  /**
+   * The same, for a mission in which the agent has that number.
+   *
+   * @param unsealed whether all later events and markers follow, whatever gaps they have
+   */
+  public List<String> signedLog(int agent, long window, int number, boolean unsealed) {
+    return signedLog(mission(), agent, window, number, unsealed);
   }
 
   /** The same for an agent of some region's mission, with its number there. */
   public List<String> signedLog(Mission terms, int agent, long window) {
-    return regions == null
-        ? signedLog(agent, window)
-        : signedLog(terms, agent, window, agent, List.of(), "true");
+    return signedLog(terms, agent, window, agent, false);
+  }
+
+  /** All that is stored of such an agent, sealed or not. */
+  public List<String> wholeLog(Mission terms, int agent) {
+    return signedLog(terms, agent, Long.MAX_VALUE, agent, true);
   }
 
   private List<String> signedLog(
-      Mission terms, int agent, long window, int number, List<Integer> replicas, String relay) {
+      Mission terms, int agent, long window, int number, boolean unsealed) {
     String target =
         NodeRequests.target(
             "log",
@@ -543,10 +550,12 @@ public final class ClusterClient {
             Long.toString(window),
             "number",
             Integer.toString(number),
+            "unsealed",
+            unsealed ? "true" : "",
             "relay",
-            relay);
+            relayOf(agent));
     return failover.ask(
-        replicas,
+        regions == null ? replicasOf(agent) : List.of(),
         node -> {
           List<String> lines = new ArrayList<>();
           requests.stream(node, target, lines::add);

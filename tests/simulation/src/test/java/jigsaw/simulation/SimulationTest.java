@@ -126,7 +126,8 @@ class SimulationTest {
     for (Sweep sweep :
         List.of(
             new Sweep(Setup.NARROWED_FROM_SEED, 3, 3),
-            new Sweep(Setup.OTHER_FORMS_FROM_SEED, 4, 3), new Sweep(RegionRun::run, Setup.OTHER_FORMS_FROM_SEED, 6, 3),
+            new Sweep(Setup.OTHER_FORMS_FROM_SEED, 4, 3),
+            new Sweep(RegionRun::run, Setup.OTHER_FORMS_FROM_SEED, 6, 3),
             new Sweep(ChangeRun::run, Setup.OTHER_FORMS_FROM_SEED, 4, 3))) {
       sweep.run(2);
       assertThat(sweep.failures()).isEmpty();

@@ -157,6 +157,30 @@ class OperatorTest {
 
   @Test
   @Order(3)
+  void aBacktestTriesOtherRulesAndStillAwaitsTheDarkAgent() throws Exception {
+    Path shorter =
+        Files.writeString(
+            folder.resolve("shorter.yaml"),
+            Files.readString(folder.resolve("mission.yaml")).replace("1h", "5s"));
+    Jigsaw.Outcome same =
+        Jigsaw.run(
+            "mission",
+            "backtest",
+            folder.resolve("mission.yaml"),
+            "--from",
+            STARTS_MS + 20_000,
+            "--cluster",
+            cluster.dir());
+    assertThat(same.status()).as(same.err()).isEqualTo(1);
+    assertThat(same.out()).contains("1 Violation, 1 Unknown and 0 Clear windows");
+    Jigsaw.Outcome other =
+        Jigsaw.run("mission", "backtest", shorter, "--from", STARTS_MS, "--cluster", cluster.dir());
+    assertThat(other.status()).isEqualTo(3);
+    assertThat(other.out()).contains("dark", "0 Violation, 3 Unknown and 3 Clear windows");
+  }
+
+  @Test
+  @Order(3)
   void theApiAnswersAsItsDescriptionSays() throws Exception {
     Map<String, String> required =
         Map.of(

@@ -233,7 +233,7 @@ final class CellState implements PlaceState, Outlook {
     // crowd, now or while the rest of those stays may be held back, a proof needs only that rest.
     long heldFromMs = nowMs - FoldSink.LONGEST_DEFERRAL_MS;
     IntPredicate counted = agent -> rule.narrowing().counts(agent, cell, heldFromMs, nowMs, 0);
-long unprovedFromMs = Long.MAX_VALUE;
+    long unprovedFromMs = Long.MAX_VALUE;
     List<Visit> visits = new ArrayList<>();
     for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
       List<Stay> stays = counted.test(entry.getKey()) ? entry.getValue() : List.of();

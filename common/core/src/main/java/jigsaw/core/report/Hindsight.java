@@ -1,8 +1,8 @@
 package jigsaw.core.report;
 
+import java.util.function.IntToLongFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.MalformedException;
-import java.util.function.IntToLongFunction;
 import jigsaw.core.spec.Mission;
 
 /**
@@ -49,12 +49,12 @@ public record Hindsight(Mission mission, IntToLongFunction sealedSeqs, int heede
     return new Hindsight(mission, sealedSeqs, ANY_VERSION);
   }
 
-/** Reads a version's number, which may be {@link #ANY_VERSION}. */
-public static int readVersion(ByteReader in) {
-  long version = in.varint();
-  if (version < 0 || version > ANY_VERSION) {
-    throw new MalformedException(version + " is no version of a mission");
+  /** Reads a version's number, which may be {@link #ANY_VERSION}. */
+  public static int readVersion(ByteReader in) {
+    long version = in.varint();
+    if (version < 0 || version > ANY_VERSION) {
+      throw new MalformedException(version + " is no version of a mission");
+    }
+    return (int) version;
   }
-  return (int) version;
-}
 }

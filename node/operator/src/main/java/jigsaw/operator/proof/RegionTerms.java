@@ -13,10 +13,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
+import jigsaw.core.region.MissionParts;
+import jigsaw.core.region.SliceUnion;
 import jigsaw.core.region.WithheldMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
+import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Revocation;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Span;
 import jigsaw.mission.atlas.Atlas;
@@ -70,6 +74,41 @@ public final class RegionTerms {
       terms = withGuestsOf(terms, told(home).slice, told(home).keys);
     }
     return terms;
+  }
+
+  /** Every region's own agents, each with its history and keys. The rules are not for judging. */
+  public ProofTerms ofAllAgents() {
+    regions().forEach(this::ask);
+    List<Told> parts = regions().stream().map(this::told).toList();
+    Map<Integer, Revocation> revocations = new HashMap<>();
+    Map<Integer, List<KeyRing.Key>> keys = new HashMap<>();
+    Map<String, String> homes = new HashMap<>();
+    int number = 0;
+    for (Told part : parts) {
+      Mission slice = part.slice;
+      for (int agent = 0; agent < slice.agents().size(); agent++) {
+        if (slice.isGuest(agent)) {
+          continue;
+        }
+        String name = slice.agents().get(agent).name();
+        if (!homes.computeIfAbsent(name, _ -> slice.homes().own()).equals(slice.homes().own())) {
+          throw new RefusedException(
+              name + " has had logs in two regions, and only one can be read");
+        }
+        Revocation revocation = slice.history().revocations().get(agent);
+        if (revocation != null) {
+          revocations.put(number, revocation);
+        }
+        keys.put(number++, part.keys.of(slice, agent));
+      }
+    }
+    Mission all = SliceUnion.of(parts.stream().map(part -> MissionParts.own(part.slice)).toList());
+    MissionHistory history =
+        new MissionHistory(all.history().changesFromMs(), all.history().services(), revocations);
+    return new ProofTerms(
+        all.withContent(all.agents(), all.areas(), all.rules(), history),
+        new KeyRing(keys),
+        witnesses);
   }
 
   /**

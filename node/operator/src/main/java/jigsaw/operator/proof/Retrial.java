@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
@@ -139,18 +141,23 @@ final class Retrial {
   }
 
   private void decide() {
-    long toMs = claims.getLast().toMs();
-    decided.addAll(decider.decide(toMs));
+    decided.addAll(decideAll(decider, claims.getLast().toMs(), fold::ofSquad));
+  }
+
+  /** All that the decider can say by that time, with these squads to name events for it. */
+  static List<Verdict> decideAll(Decider decider, long toMs, IntFunction<SquadFold> squads) {
+    List<Verdict> records = new ArrayList<>(decider.decide(toMs));
     // Each proof of a total may bring the next event request.
-    for (int before = -1; before < decided.size(); ) {
-      before = decided.size();
+    for (int before = -1; before < records.size(); ) {
+      before = records.size();
       for (EventRequest eventRequest : decider.eventRequests()) {
         eventRequest
             .squads()
-            .forEach(squad -> decider.accept(fold.ofSquad(squad).respondTo(eventRequest)));
+            .forEach(squad -> decider.accept(squads.apply(squad).respondTo(eventRequest)));
       }
-      decided.addAll(decider.decide(toMs));
+      records.addAll(decider.decide(toMs));
     }
+    return records;
   }
 
   /** The agents whose blinds or lost fixes stand against the claims, by the logs so far. */

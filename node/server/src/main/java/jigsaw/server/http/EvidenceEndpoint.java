@@ -3,6 +3,7 @@ package jigsaw.server.http;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -131,9 +132,14 @@ final class EvidenceEndpoint {
     int agent = chosenLog(parameters);
     int number = parameters.parse("number", Integer::parseUnsignedInt, agent);
     long window = parameters.parse("window", Long::parseLong, Long.MAX_VALUE);
+    boolean unsealed = parameters.text("unsealed").equals("true");
     if (isRelayed(agent, parameters)) {
-      relay(lines -> cluster.get().signedLog(agent, window, number).forEach(lines), reply);
+      relay(
+          lines -> cluster.get().signedLog(agent, window, number, unsealed).forEach(lines), reply);
       return;
+    }
+    if (unsealed && guard.isPresent()) {
+      requireWhole(reply.await(guard.get().holdsAll(agent, 1, Long.MAX_VALUE, Mission.NO_END)));
     }
     // Only a reconciled replica of the squad answers this, so the markers below are all there are.
     page(agent, 1, 1, reply);
@@ -153,6 +159,7 @@ final class EvidenceEndpoint {
     long sentSeq = 0;
     long nextWindow = 0;
     Deque<Marker> markers = new ArrayDeque<>();
+    sealed:
     while (nextWindow <= window
         && (!markers.isEmpty()
             || markers.addAll(reply.await(markerPages.from(agent, nextWindow))))) {
@@ -168,8 +175,7 @@ final class EvidenceEndpoint {
         if (!(page instanceof EvidencePage.Events(List<Event> events))
             || events.isEmpty()
             || events.getFirst().seq() != sentSeq + 1) {
-          reply.end(Json.MAPPER.createObjectNode().put("records", records));
-          return;
+          break sealed;
         }
         reply.line(LogLines.of(new EventBatch(number, events)));
         records++;
@@ -186,7 +192,33 @@ final class EvidenceEndpoint {
       }
       nextWindow = marker.window() + 1;
     }
+    if (unsealed) {
+      records += sendRest(agent, number, sentSeq, nextWindow, reply);
+    }
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
+  }
+
+  /** Sends the later events and markers, whatever gaps they have, and returns how many lines. */
+  private long sendRest(int agent, int number, long afterSeq, long fromWindow, Reply reply)
+      throws IOException {
+    // Markers are read first, so that none counts events that arrive meanwhile.
+    List<Marker> markers = new ArrayList<>();
+    for (long window = fromWindow; markers.addAll(reply.await(markerPages.from(agent, window))); ) {
+      window = markers.getLast().window() + 1;
+    }
+    long records = markers.size();
+    for (long sentSeq = afterSeq;
+        page(agent, sentSeq + 1, Long.MAX_VALUE, reply)
+                instanceof EvidencePage.Events(List<Event> events)
+            && !events.isEmpty(); ) {
+      reply.line(LogLines.of(new EventBatch(number, events)));
+      records++;
+      sentSeq = events.getLast().seq();
+    }
+    for (Marker marker : markers) {
+      reply.line(LogLines.of(numbered(marker, number)));
+    }
+    return records;
   }
 
   /**

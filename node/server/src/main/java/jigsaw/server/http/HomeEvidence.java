@@ -39,7 +39,8 @@ final class HomeEvidence {
   void signedLog(Context request, Reply reply) throws IOException {
     answer(
         LOG,
-        new Parameters(request, "agent", "log", "window", "number", "relay", Gateway.REGION),
+        new Parameters(
+            request, "agent", "log", "window", "number", "unsealed", "relay", Gateway.REGION),
         reply);
   }
 

@@ -63,6 +63,11 @@ public final class CheckCommand implements Callable<Integer> {
             : TraceReader.open(traceFile, mission, notes)) {
       verdicts = TraceCheck.verdicts(mission, trace, new ProgressLine(err));
     }
+    return print(mission, verdicts, json);
+  }
+
+  /** Returns the exit code. */
+  static int print(Mission mission, List<Verdict> verdicts, boolean json) {
     try (Output out = new Output()) {
       if (json) {
         VerdictJson records = new VerdictJson(mission);

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       MissionCheckCommand.class,
       MissionTestCommand.class,
+      MissionBacktestCommand.class,
       MissionExportCommand.class,
       MissionApplyCommand.class,
       MissionPlansCommand.class,

@@ -1,7 +1,5 @@
 package jigsaw.cli.mission;
 
-import jigsaw.client.RefusedException;
-import jigsaw.files.text.InputException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +12,7 @@ import java.util.stream.Stream;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.RegionOption;
+import jigsaw.client.RefusedException;
 import jigsaw.client.WholeMission;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
@@ -25,6 +24,7 @@ import jigsaw.core.spec.Unicode;
 import jigsaw.files.mission.ItemDigests;
 import jigsaw.files.mission.MissionBundle;
 import jigsaw.files.mission.PermitsFile;
+import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
@@ -93,10 +93,10 @@ public final class PermitCommand {
     @Override
     public Integer call() {
       Mission held = WholeMission.bestKnown(order.folder());
-Permit permit = permitIn(held);
-if (permit.toMs() <= Times.parse(order.time("--as-of", asOf == null ? "now" : asOf))) {
-  throw new InputException("--to", 0, "it lies in the past, and no permit reaches back");
-}
+      Permit permit = permitIn(held);
+      if (permit.toMs() <= Times.parse(order.time("--as-of", asOf == null ? "now" : asOf))) {
+        throw new InputException("--to", 0, "it lies in the past, and no permit reaches back");
+      }
       RuleSpec ofRule = named("rule", rule, held.rules(), RuleSpec::name);
       PlaceSpec at = named("place", place, ofRule.places(), PlaceSpec::name);
       List<Permit> permits =
@@ -113,16 +113,16 @@ if (permit.toMs() <= Times.parse(order.time("--as-of", asOf == null ? "now" : as
       return 0;
     }
 
-private Permit permitIn(Mission held) {
-  long fromMs = Times.parse(order.time("--from", from));
-  long toMs = Times.parse(order.time("--to", to));
-  try {
-    PermitsFile.requireKnown(agents, Permit.namesIn(held.agents()));
-    return PermitsFile.checked(name, agents, fromMs, toMs);
-  } catch (IllegalArgumentException e) {
-    throw new RefusedException(String.valueOf(e.getMessage()));
-  }
-}
+    private Permit permitIn(Mission held) {
+      long fromMs = Times.parse(order.time("--from", from));
+      long toMs = Times.parse(order.time("--to", to));
+      try {
+        PermitsFile.requireKnown(agents, Permit.namesIn(held.agents()));
+        return PermitsFile.checked(name, agents, fromMs, toMs);
+      } catch (IllegalArgumentException e) {
+        throw new RefusedException(String.valueOf(e.getMessage()));
+      }
+    }
   }
 
   @Command(

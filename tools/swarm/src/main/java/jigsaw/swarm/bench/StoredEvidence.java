@@ -93,7 +93,7 @@ final class StoredEvidence {
     Mission mission = truth.trace().mission();
     long[] nextSeq = {1};
     if (truth.trace().log(agent).size() > DENSE_EVENTS) {
-      for (String line : client.signedLog(atHome, Long.MAX_VALUE, agent)) {
+      for (String line : client.signedLog(atHome, Long.MAX_VALUE, agent, false)) {
         LogLines.read(
             line,
             mission.agents().size(),

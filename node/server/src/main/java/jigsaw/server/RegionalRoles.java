@@ -1,5 +1,8 @@
 package jigsaw.server;
 
+import jigsaw.wire.Placement;
+import java.util.stream.Stream;
+
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -126,9 +129,15 @@ final class RegionalRoles implements Administration, Mirroring {
     return mirroring.partner();
   }
 
+  /** With no name, it gives those of all regions, for a relay. Their numbers then mean nothing. */
   @Override
   public Optional<ToAgent.Nodes> nodesOf(String region) {
-    return mirroring.nodesOf(region);
+    if (!region.isEmpty()) {
+      return mirroring.nodesOf(region);
+    }
+    Configuration known = current();
+    Stream<Placement.Node> others = known.atlas().regions().stream().filter(other -> !other.name().equals(known.region())).flatMap(other -> other.nodes().stream());
+    return Optional.of(ToAgent.Nodes.of(0, Stream.concat(known.placement().nodes().stream(), others).toList()));
   }
 
   @Override

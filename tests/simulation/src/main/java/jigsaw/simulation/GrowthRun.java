@@ -1,5 +1,8 @@
 package jigsaw.simulation;
 
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.region.MissionSplit;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,12 +33,12 @@ import jigsaw.mission.control.Order;
 import jigsaw.mission.control.PlacementPlanner;
 
 /**
- * One seed's run in which three nodes become three regions on the same crowded ground. A reader of
+ * One seed's run in which three nodes become three or twelve regions on the same crowded ground. A reader of
  * each new region's feed goes on where it was split off, and what all have read must pass as one
  * cluster's feed.
  */
 final class GrowthRun {
-  private static final long LENGTH_MS = 30_000;
+  private static final long LENGTH_MS_A_REGION = 10_000;
   private static final long PATIENCE_MS = 20_000;
 
   /** A split that was put off is tried again after up to a minute. */
@@ -44,7 +47,7 @@ final class GrowthRun {
   /** The halt, and the new region's first election. */
   private static final long UNHINDERED_WAIT_MS = 2000;
 
-  private static final List<String> REGIONS = List.of("r0", "r1", "r2");
+  
 
   private final World world;
   private final RandomGenerator random;
@@ -56,29 +59,24 @@ final class GrowthRun {
   /** By new region, the last position of the first nodes' feed at which they were its home. */
   private final Map<String, Long> splits = new TreeMap<>();
 
-  private GrowthRun(long seed) {
+  private GrowthRun(long seed, int count) {
     world = new World(seed);
     random = world.random();
     Setup drawn =
-        Stream.generate(() -> Setup.draw(new Random(random.nextLong())).forSeed(seed))
-            .filter(setup -> setup.agentCount() >= REGIONS.size())
-            .map(setup -> ChangeRun.lengthened(setup, new Random(random.nextLong()), LENGTH_MS))
-            .findFirst()
-            .orElseThrow();
-    Mission mission = RegionRun.inRegions(drawn.mission(), REGIONS.size(), random);
+        ChangeRun.lengthened(withAgents(Setup.draw(new Random(random.nextLong())).forSeed(seed), count), new Random(random.nextLong()), LENGTH_MS_A_REGION * count);
+    Mission mission = RegionRun.inRegions(drawn.mission(), count, random);
     int stripes = Setup.oneOf(random, 1, 1, 2);
     IntFunction<Setup> onNodes =
-        count ->
-            drawn.with(
+        nodes -> drawn.with(
                 mission,
                 drawn.actions(),
                 PlacementPlanner.plan(
-                    mission, IntStream.range(0, count).mapToObj(Trio::nodeOn).toList(), stripes));
+                    mission, IntStream.range(0, nodes).mapToObj(Trio::nodeOn).toList(), stripes));
     // Copies are counted on all the machines, though robots know only the first three.
-    stage = Stage.of(world, onNodes.apply(3 * REGIONS.size())).with(onNodes.apply(3));
+    stage = Stage.of(world, onNodes.apply(3 * count)).with(onNodes.apply(3));
     stage.invariantChecker().note("seed", seed + ": " + stage.setup());
     Configuration first = new Configuration(mission, stage.setup().placement());
-    trios = REGIONS.stream().map(_ -> new Trio(stage, first)).toList();
+    trios = IntStream.range(0, count).mapToObj(_ -> new Trio(stage, first)).toList();
     trios.getFirst().start(first.placement());
     trios.getFirst().readAfter(0);
     robots =
@@ -89,7 +87,21 @@ final class GrowthRun {
   }
 
   static Simulation.Result run(long seed) {
-    return new GrowthRun(seed).run();
+    return new GrowthRun(seed, 3).run();
+  }
+
+  static Simulation.Result runToTwelve(long seed) {
+    return new GrowthRun(seed, 12).run();
+  }
+
+  /** Repeats the roster's rows until each region can have one. */
+  private static Setup withAgents(Setup drawn, int least) {
+    List<AgentSpec> agents = new ArrayList<>(drawn.mission().agents());
+    for (int row = 0; agents.size() < least; row++) {
+      AgentSpec like = agents.get(row);
+      agents.add(new AgentSpec("agent-" + agents.size(), like.squad(), like.region(), like.start(), like.maxSpeedMps(), like.kinds(), like.sensorRangeM(), like.maxEmit(), like.area(), Setup.key(agents.size()).publicBase64()).withTether(like.tether()));
+    }
+    return drawn.with(drawn.mission().withAgents(agents), drawn.actions(), drawn.placement());
   }
 
   private Simulation.Result run() {
@@ -101,7 +113,7 @@ final class GrowthRun {
             .map(robot -> robot.machine().radio())
             .toList();
     jammed.forEach(Radio::jam);
-    List<String> names = new ArrayList<>(REGIONS);
+    List<String> names = new ArrayList<>(MissionSplit.regionsOf(stage.mission()));
     for (Trio added : trios.subList(1, trios.size())) {
       world.runFor(random.nextInt(6000));
       add(names.remove(random.nextInt(names.size())), added);

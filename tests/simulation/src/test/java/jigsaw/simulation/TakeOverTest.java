@@ -231,6 +231,25 @@ class TakeOverTest {
   }
 
   @Test
+  void aBreachOfLimitsThatTheMirrorLacksIsUnavailableAndNotAbsent() {
+    regions.cutOff(WEST);
+    long brokenMs = regions.intoNextWindow(2000);
+    regions.robot("w-3").collect("a kind that it lacks", "west");
+    world.runFor(1000);
+    assertThat(regions.place(regions.node("n1"), Verdict.LIMITS, "w-3").get(brokenMs)).extracting(Verdict::answer).isEqualTo(Answer.VIOLATION);
+
+    regions.burn("n1", "n2", "n3", "w-3");
+    regions.takeOver("west", regions.node("n4"));
+    regions.order(regions.any("west"), Restores.resume());
+    long laterMs = regions.intoNextWindow(33_000);
+
+    NavigableMap<Long, Verdict> limits = regions.place(regions.any("west"), Verdict.LIMITS, "w-3");
+    assertThat(limits.get(brokenMs)).isNotNull().matches(Verdict::isUnavailable);
+    assertThat(limits.tailMap(laterMs)).isEmpty();
+    assertThat(regions.place(regions.any("west"), Verdict.LIMITS, "w-1")).isEmpty();
+  }
+
+  @Test
   void aRegionThatWasOnlyCutOffStopsAndHandsOverWhatOnlyItHas() {
     regions.cutOff(WEST);
     regions.takeOver("west", regions.node("n4"));

@@ -29,6 +29,11 @@ public record FormerEpochs(Map<String, Long> shownUntilMs, Map<Long, RangeSet> c
     return new FormerEpochs(untilMs, clearSeconds);
   }
 
+  /** That of the slice's own region, or 0. */
+  long ownShownUntilMs(Mission slice) {
+    return shownUntilMs.getOrDefault(slice.homes().own(), 0L);
+  }
+
   public FormerEpochs withClears(List<Verdict.Subject> clears) {
     Map<Long, RangeSet> all = new TreeMap<>();
     clearSeconds.forEach((place, seconds) -> all.put(place, seconds.copy()));

@@ -1,5 +1,7 @@
 package jigsaw.mission.query;
 
+import jigsaw.core.verdict.Answer;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -97,8 +99,14 @@ final class PageBuilder {
   /** Nearly every agent, in a scan without seals. It takes no room on a page. */
   private boolean hasNothing(Selector.Place place, ShardView state) {
     return place.rule() == Verdict.LIMITS
-        && (scan.detail() == ShardQuery.Detail.FULL || !selector.judges(shard, place))
+        && ((scan.detail() == ShardQuery.Detail.FULL && !mayLackBreaches(place.place(), state.decider())) || !selector.judges(shard, place))
         && !state.ledger().hasHistory(place.rule(), place.place());
+  }
+
+  /** Whether an earlier epoch may have shown a breach of the agent's limits that this one has yet to find. */
+  private boolean mayLackBreaches(int agent, Decider decider) {
+    long shownUntilMs = formerEpochs.ownShownUntilMs(selector.mission());
+    return shownUntilMs > 0 && Math.min(decider.view().sealed(agent).throughMs(), doubtFromMs) < shownUntilMs;
   }
 
   /** An agent's own seal matters only once the places' blockers are too many to list. */
@@ -198,9 +206,18 @@ final class PageBuilder {
       }
       return open;
     }
-    if (scan.detail() == ShardQuery.Detail.FULL) {
-      return List.of();
+    if (scan.detail() != ShardQuery.Detail.FULL) {
+      return seals(decider, span, nowMs);
     }
+    long toMs = Math.min(span.toMs(), formerEpochs.ownShownUntilMs(selector.mission()));
+    return span.fromMs() < toMs
+        ? Runs.within(new Verdict.Subject(span.rule(), span.place(), span.fromMs(), toMs),
+            seals(decider, span, nowMs).stream().filter(one -> one.answer() == Answer.UNKNOWN).toList())
+        : List.of();
+  }
+
+  /** An agent's windows, by how far it is sealed. */
+  private List<Verdict> seals(Decider decider, Verdict.Subject span, long nowMs) {
     Mission mission = selector.mission();
     Coverage coverage = decider.view().coverageOf(span.place());
 

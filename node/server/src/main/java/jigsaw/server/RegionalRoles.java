@@ -1,11 +1,9 @@
 package jigsaw.server;
 
-import jigsaw.wire.Placement;
-import java.util.stream.Stream;
-
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import jigsaw.host.Host;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.Descent;
@@ -17,6 +15,7 @@ import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.neighbour.Neighbours;
 import jigsaw.server.takeover.RegionGuard;
 import jigsaw.wire.Histories;
+import jigsaw.wire.Placement;
 import jigsaw.wire.agent.Mirroring;
 import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
@@ -136,8 +135,12 @@ final class RegionalRoles implements Administration, Mirroring {
       return mirroring.nodesOf(region);
     }
     Configuration known = current();
-    Stream<Placement.Node> others = known.atlas().regions().stream().filter(other -> !other.name().equals(known.region())).flatMap(other -> other.nodes().stream());
-    return Optional.of(ToAgent.Nodes.of(0, Stream.concat(known.placement().nodes().stream(), others).toList()));
+    Stream<Placement.Node> others =
+        known.atlas().regions().stream()
+            .filter(other -> !other.name().equals(known.region()))
+            .flatMap(other -> other.nodes().stream());
+    return Optional.of(
+        ToAgent.Nodes.of(0, Stream.concat(known.placement().nodes().stream(), others).toList()));
   }
 
   @Override

@@ -1,8 +1,5 @@
 package jigsaw.simulation;
 
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.region.MissionSplit;
-
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +13,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import jigsaw.core.region.MissionSplit;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
@@ -33,9 +31,9 @@ import jigsaw.mission.control.Order;
 import jigsaw.mission.control.PlacementPlanner;
 
 /**
- * One seed's run in which three nodes become three or twelve regions on the same crowded ground. A reader of
- * each new region's feed goes on where it was split off, and what all have read must pass as one
- * cluster's feed.
+ * One seed's run in which three nodes become three or twelve regions on the same crowded ground. A
+ * reader of each new region's feed goes on where it was split off, and what all have read must pass
+ * as one cluster's feed.
  */
 final class GrowthRun {
   private static final long LENGTH_MS_A_REGION = 10_000;
@@ -46,8 +44,6 @@ final class GrowthRun {
 
   /** The halt, and the new region's first election. */
   private static final long UNHINDERED_WAIT_MS = 2000;
-
-  
 
   private final World world;
   private final RandomGenerator random;
@@ -63,11 +59,15 @@ final class GrowthRun {
     world = new World(seed);
     random = world.random();
     Setup drawn =
-        ChangeRun.lengthened(withAgents(Setup.draw(new Random(random.nextLong())).forSeed(seed), count), new Random(random.nextLong()), LENGTH_MS_A_REGION * count);
+        ChangeRun.lengthened(
+            withAgents(Setup.draw(new Random(random.nextLong())).forSeed(seed), count),
+            new Random(random.nextLong()),
+            LENGTH_MS_A_REGION * count);
     Mission mission = RegionRun.inRegions(drawn.mission(), count, random);
     int stripes = Setup.oneOf(random, 1, 1, 2);
     IntFunction<Setup> onNodes =
-        nodes -> drawn.with(
+        nodes ->
+            drawn.with(
                 mission,
                 drawn.actions(),
                 PlacementPlanner.plan(
@@ -99,7 +99,19 @@ final class GrowthRun {
     List<AgentSpec> agents = new ArrayList<>(drawn.mission().agents());
     for (int row = 0; agents.size() < least; row++) {
       AgentSpec like = agents.get(row);
-      agents.add(new AgentSpec("agent-" + agents.size(), like.squad(), like.region(), like.start(), like.maxSpeedMps(), like.kinds(), like.sensorRangeM(), like.maxEmit(), like.area(), Setup.key(agents.size()).publicBase64()).withTether(like.tether()));
+      agents.add(
+          new AgentSpec(
+                  "agent-" + agents.size(),
+                  like.squad(),
+                  like.region(),
+                  like.start(),
+                  like.maxSpeedMps(),
+                  like.kinds(),
+                  like.sensorRangeM(),
+                  like.maxEmit(),
+                  like.area(),
+                  Setup.key(agents.size()).publicBase64())
+              .withTether(like.tether()));
     }
     return drawn.with(drawn.mission().withAgents(agents), drawn.actions(), drawn.placement());
   }

@@ -22,7 +22,7 @@ public final class Sweep {
   private static final List<Map.Entry<String, LongFunction<Simulation.Result>>> SCENARIOS =
       List.of(
           Map.entry("--growth", GrowthRun::run),
- Map.entry("--growth-to-twelve", GrowthRun::runToTwelve),
+          Map.entry("--growth-to-twelve", GrowthRun::runToTwelve),
           Map.entry("--region-orders", RegionRun::runChanging),
           Map.entry("--regions", RegionRun::run),
           Map.entry("--region-losses", RegionRun::runLosing),

@@ -236,7 +236,9 @@ class TakeOverTest {
     long brokenMs = regions.intoNextWindow(2000);
     regions.robot("w-3").collect("a kind that it lacks", "west");
     world.runFor(1000);
-    assertThat(regions.place(regions.node("n1"), Verdict.LIMITS, "w-3").get(brokenMs)).extracting(Verdict::answer).isEqualTo(Answer.VIOLATION);
+    assertThat(regions.place(regions.node("n1"), Verdict.LIMITS, "w-3").get(brokenMs))
+        .extracting(Verdict::answer)
+        .isEqualTo(Answer.VIOLATION);
 
     regions.burn("n1", "n2", "n3", "w-3");
     regions.takeOver("west", regions.node("n4"));

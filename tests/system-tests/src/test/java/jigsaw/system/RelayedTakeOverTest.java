@@ -1,25 +1,25 @@
 package jigsaw.system;
 
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import jigsaw.files.mission.MissionFiles;
-import java.util.ArrayList;
-import java.util.concurrent.TimeUnit;
-import jigsaw.core.sample.Field;
-import java.time.Duration;
-import jigsaw.core.sample.Borderland;
-import java.nio.file.Files;
-import org.junit.jupiter.api.AfterEach;
-import jigsaw.files.text.Times;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import jigsaw.client.Polling;
-import java.io.Writer;
-import org.junit.jupiter.api.Tag;
-import jigsaw.client.ClusterClient;
-import java.io.IOException;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.Polling;
+import jigsaw.core.sample.Borderland;
+import jigsaw.core.sample.Field;
+import jigsaw.files.mission.MissionFiles;
+import jigsaw.files.text.Times;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A robot and its relay have joined west, and first start once it is lost. Neither has a token. */
 @Tag("slow")
@@ -36,28 +36,55 @@ class RelayedTakeOverTest {
   @Test
   void theyFindTheStandInsAndUntilThenTheLogIsNotWhole() throws Exception {
     Path file = MissionFiles.write(Borderland.mission(), scratch.resolve("first"));
-    Files.writeString(file, Files.readString(file).replaceFirst("starts: .*", "starts: " + Times.format(System.currentTimeMillis())));
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replaceFirst("starts: .*", "starts: " + Times.format(System.currentTimeMillis())));
     Path robot = scratch.resolve("robot");
-    try (RunningRegions regions = new RunningRegions(scratch.resolve("cluster"), MissionFiles.read(file), List.of("west", "east"))) {
+    try (RunningRegions regions =
+        new RunningRegions(
+            scratch.resolve("cluster"), MissionFiles.read(file), List.of("west", "east"))) {
       regions.up();
-      String token = Jigsaw.succeed("agent", "join-token", "w-1", "--reason", "test", "--cluster", regions.dir()).strip();
+      String token =
+          Jigsaw.succeed(
+                  "agent", "join-token", "w-1", "--reason", "test", "--cluster", regions.dir())
+              .strip();
       Jigsaw.succeed("agent", "enrol", "w-1", "--join-token", token, "--cluster", robot);
       long joinedMs = System.currentTimeMillis();
       ClusterClient west = ClusterClient.connect(regions.folder().region("west"));
-      assertThat(Polling.until(Duration.ofSeconds(60), () -> {
-            long askedMs = System.currentTimeMillis();
-            return west.document("node").at("/mirror/lag_ms").longValueOpt().orElse(Long.MAX_VALUE) < askedMs - joinedMs;
-          })).isTrue();
+      assertThat(
+              Polling.until(
+                  Duration.ofSeconds(60),
+                  () -> {
+                    long askedMs = System.currentTimeMillis();
+                    return west.document("node")
+                            .at("/mirror/lag_ms")
+                            .longValueOpt()
+                            .orElse(Long.MAX_VALUE)
+                        < askedMs - joinedMs;
+                  }))
+          .isTrue();
       List.of(0, 1, 2).forEach(regions.processes("west")::kill);
-      Jigsaw.succeed("cluster", "take-over", "west", "--reason", "test", "--cluster", regions.dir());
+      Jigsaw.succeed(
+          "cluster", "take-over", "west", "--reason", "test", "--cluster", regions.dir());
       Object[] evidence = {"evidence", "--agent", "w-1", "--json", "--cluster", regions.dir()};
       assertThat(Jigsaw.run(evidence).err()).contains("UNAVAILABLE: w-1");
 
       Process relay = start("relay", "--cluster", robot, "--listen", "127.0.0.1:0");
-      String port = relay.errorReader().lines().filter(line -> line.startsWith("Relaying")).findFirst().orElseThrow().replaceAll("\\D", "");
-      Process agent = start("agent", "run", "w-1", "--cluster", robot, "--via", "127.0.0.1:" + port);
+      String port =
+          relay
+              .errorReader()
+              .lines()
+              .filter(line -> line.startsWith("Relaying"))
+              .findFirst()
+              .orElseThrow()
+              .replaceAll("\\D", "");
+      Process agent =
+          start("agent", "run", "w-1", "--cluster", robot, "--via", "127.0.0.1:" + port);
       try (Writer lines = agent.outputWriter()) {
-        lines.write("{\"type\":\"position\",\"lat\":%s,\"lon\":%s}\n".formatted(Field.lat(0) / 1e7, Field.lon(0) / 1e7));
+        lines.write(
+            "{\"type\":\"position\",\"lat\":%s,\"lon\":%s}\n"
+                .formatted(Field.lat(0) / 1e7, Field.lon(0) / 1e7));
       }
 
       assertThat(agent.waitFor(60, TimeUnit.SECONDS)).isTrue();
@@ -66,7 +93,10 @@ class RelayedTakeOverTest {
   }
 
   private Process start(Object... words) throws IOException {
-    started.add(new ProcessBuilder(Jigsaw.command(words)).redirectOutput(ProcessBuilder.Redirect.DISCARD).start());
+    started.add(
+        new ProcessBuilder(Jigsaw.command(words))
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start());
     return started.getLast();
   }
 }

@@ -1,7 +1,5 @@
 package jigsaw.mission.query;
 
-import jigsaw.core.verdict.Answer;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +12,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -99,14 +98,20 @@ final class PageBuilder {
   /** Nearly every agent, in a scan without seals. It takes no room on a page. */
   private boolean hasNothing(Selector.Place place, ShardView state) {
     return place.rule() == Verdict.LIMITS
-        && ((scan.detail() == ShardQuery.Detail.FULL && !mayLackBreaches(place.place(), state.decider())) || !selector.judges(shard, place))
+        && ((scan.detail() == ShardQuery.Detail.FULL
+                && !mayLackBreaches(place.place(), state.decider()))
+            || !selector.judges(shard, place))
         && !state.ledger().hasHistory(place.rule(), place.place());
   }
 
-  /** Whether an earlier epoch may have shown a breach of the agent's limits that this one has yet to find. */
+  /**
+   * Whether an earlier epoch may have shown a breach of the agent's limits that this one has yet to
+   * find.
+   */
   private boolean mayLackBreaches(int agent, Decider decider) {
     long shownUntilMs = formerEpochs.ownShownUntilMs(selector.mission());
-    return shownUntilMs > 0 && Math.min(decider.view().sealed(agent).throughMs(), doubtFromMs) < shownUntilMs;
+    return shownUntilMs > 0
+        && Math.min(decider.view().sealed(agent).throughMs(), doubtFromMs) < shownUntilMs;
   }
 
   /** An agent's own seal matters only once the places' blockers are too many to list. */
@@ -211,8 +216,11 @@ final class PageBuilder {
     }
     long toMs = Math.min(span.toMs(), formerEpochs.ownShownUntilMs(selector.mission()));
     return span.fromMs() < toMs
-        ? Runs.within(new Verdict.Subject(span.rule(), span.place(), span.fromMs(), toMs),
-            seals(decider, span, nowMs).stream().filter(one -> one.answer() == Answer.UNKNOWN).toList())
+        ? Runs.within(
+            new Verdict.Subject(span.rule(), span.place(), span.fromMs(), toMs),
+            seals(decider, span, nowMs).stream()
+                .filter(one -> one.answer() == Answer.UNKNOWN)
+                .toList())
         : List.of();
   }
 

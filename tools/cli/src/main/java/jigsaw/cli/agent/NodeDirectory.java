@@ -1,21 +1,21 @@
 package jigsaw.cli.agent;
 
-import jigsaw.net.TlsDialer;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.net.InetSocketAddress;
-import jigsaw.host.Link;
-import jigsaw.wire.agent.FromAgent;
-import jigsaw.host.Loop;
-import jigsaw.wire.agent.ToAgent;
-import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterFolder;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+import jigsaw.net.TlsDialer;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.ToAgent;
 
 /**
- * Where a relay finds each node. If the folder lacks one, it asks the nodes that it knows, as an agent
- * would and with no token. Any thread may call it.
+ * Where a relay finds each node. If the folder lacks one, it asks the nodes that it knows, as an
+ * agent would and with no token. Any thread may call it.
  */
 final class NodeDirectory {
   /** Whoever calls the relay can make it ask only so often. */
@@ -47,28 +47,38 @@ final class NodeDirectory {
   }
 
   private static Optional<InetSocketAddress> find(String name, List<ToAgent.Address> among) {
-    return among.stream().filter(node -> node.name().equals(name)).map(node -> InetSocketAddress.createUnresolved(node.host(), node.port())).findFirst();
+    return among.stream()
+        .filter(node -> node.name().equals(name))
+        .map(node -> InetSocketAddress.createUnresolved(node.host(), node.port()))
+        .findFirst();
   }
 
   private synchronized Optional<InetSocketAddress> lookAgain(String name) {
     if (System.nanoTime() - lookedNanos >= LOOK_EVERY_NANOS) {
       CompletableFuture<List<ToAgent.Address>> found = new CompletableFuture<>();
-      Stream.concat(nodes.stream(), inFolder()).distinct().forEach(node -> loop.execute(() -> ask(node, name, found)));
+      Stream.concat(nodes.stream(), inFolder())
+          .distinct()
+          .forEach(node -> loop.execute(() -> ask(node, name, found)));
       nodes = found.completeOnTimeout(nodes, PATIENCE_S, TimeUnit.SECONDS).join();
       lookedNanos = System.nanoTime();
     }
     return find(name, nodes);
   }
 
-  private void ask(ToAgent.Address node, String name, CompletableFuture<List<ToAgent.Address>> found) {
+  private void ask(
+      ToAgent.Address node, String name, CompletableFuture<List<ToAgent.Address>> found) {
     TlsDialer dialer = new TlsDialer(folder.trust(), List.of());
     dialer.learn(0, node.name(), node.host(), node.port());
     Runnable hangUp =
-        dialer.dial(0, loop, link -> link.send(new FromAgent.Seek(folder.mission().name(), "").encode()),
+        dialer.dial(
+            0,
+            loop,
+            link -> link.send(new FromAgent.Seek(folder.mission().name(), "").encode()),
             new Link.Handler() {
               @Override
               public void onFrame(byte[] frame) {
-                if (ToAgent.decode(frame) instanceof ToAgent.Nodes told && find(name, told.addresses()).isPresent()) {
+                if (ToAgent.decode(frame) instanceof ToAgent.Nodes told
+                    && find(name, told.addresses()).isPresent()) {
                   found.complete(told.addresses());
                 }
               }

@@ -1,22 +1,14 @@
 package jigsaw.cli.agent;
 
-import jigsaw.net.NettyHost;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import jigsaw.cli.io.ClusterOption;
 import jigsaw.cli.io.Output;
-import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.RefusedException;
-import jigsaw.client.UnreachableException;
 import jigsaw.files.text.InputException;
+import jigsaw.net.NettyHost;
 import jigsaw.net.SquadRelay;
-import jigsaw.wire.Placement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,7 +18,6 @@ import picocli.CommandLine.Option;
     description =
         "Passes other robots' links on to the cluster. They give it as 'agent run --via'.")
 public final class RelayCommand implements Callable<Integer> {
-  
 
   @Mixin private ClusterOption cluster = new ClusterOption();
 
@@ -37,16 +28,17 @@ public final class RelayCommand implements Callable<Integer> {
       description = "Where agents reach it. By default on every address.")
   private String listen = "";
 
-  
-
   @Override
   public Integer call() throws InterruptedException {
     ClusterFolder folder = cluster.folder();
-    
+
     InetSocketAddress address = Addresses.resolved("--listen", listen, "0.0.0.0");
-    try (NettyHost host = new NettyHost(folder.path()); SquadRelay relay =
-        new SquadRelay(
-            address, new NodeDirectory(folder, host.newLoop("directory"))::addressOf, RelayCommand::say)) {
+    try (NettyHost host = new NettyHost(folder.path());
+        SquadRelay relay =
+            new SquadRelay(
+                address,
+                new NodeDirectory(folder, host.newLoop("directory"))::addressOf,
+                RelayCommand::say)) {
       say("Relaying on port " + relay.port() + ".");
       relay.serve();
     } catch (IOException e) {

@@ -5,12 +5,15 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.HomeFinder;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.trace.AckLine;
@@ -62,13 +65,16 @@ final class StoredEvidence {
         .filter(readBack.negate())
         .forEach(audit::notReadBack);
     // Each agent's home is asked itself, and by its own numbers.
-    for (ClusterFolder part : cluster.parts()) {
+    for (var homed :
+        HomeFinder.ofAgents(cluster, mission.agents().stream().map(AgentSpec::name).toList())
+            .entrySet()) {
+      ClusterFolder part = homed.getKey();
+      Set<String> names = Set.copyOf(homed.getValue());
       int[] agents =
           IntStream.range(0, mission.agents().size())
               .filter(
                   agent ->
-                      readBack.test(agent)
-                          && cluster.mission().homeOfAgent(agent).equals(part.region()))
+                      readBack.test(agent) && names.contains(mission.agents().get(agent).name()))
               .toArray();
       if (agents.length > 0) {
         ClusterClient home = ClusterClient.connect(part);

@@ -51,6 +51,7 @@ paths:
       summary: The state now, each rule's roll-up so far, the blockers and the shards
       parameters:
         - {name: region, in: query, schema: {type: string}}
+        - {name: limit, in: query, description: Rows of each list; by default 10000, schema: {type: integer, minimum: 1, maximum: 20000}}
       responses:
         "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -59,6 +60,7 @@ paths:
       summary: Each rule's state now, the open incidents and whom to chase
       parameters:
         - {name: region, in: query, schema: {type: string}}
+        - {name: limit, in: query, description: Rows of each list; by default 10000, schema: {type: integer, minimum: 1, maximum: 20000}}
       responses:
         "200": {description: The state now, content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -111,6 +113,7 @@ paths:
       summary: The status, with every node's health and the agents' problems
       parameters:
         - {name: region, in: query, schema: {type: string}}
+        - {name: limit, in: query, description: Rows of each list; by default 10000, schema: {type: integer, minimum: 1, maximum: 20000}}
       responses:
         "200":
           description: What jigsaw status --json prints
@@ -127,6 +130,7 @@ paths:
       summary: The blockers, the shards and the nodes' health, without the counts that need the whole ledger
       parameters:
         - {name: region, in: query, schema: {type: string}}
+        - {name: limit, in: query, description: Rows of each list; by default 10000, schema: {type: integer, minimum: 1, maximum: 20000}}
       responses:
         "200":
           description: Those fields of /v1/cluster. Unless whole is true, a shard's blockers are missing
@@ -356,7 +360,7 @@ paths:
         - {name: unconfirmed, in: query, description: "With true, the node's copy even if the control group does not confirm it", schema: {type: boolean}, example: true}
         - {name: region, in: query, schema: {type: string}}
         - {name: offset, in: query, schema: {type: integer}, example: 0}
-        - {name: limit, in: query, description: Places and agents; by default all, schema: {type: integer, minimum: 1, maximum: 20000}}
+        - {name: limit, in: query, description: Places and agents; by default 20000, schema: {type: integer, minimum: 1, maximum: 20000}}
       responses:
         "200":
           description: A FeatureCollection
@@ -367,6 +371,8 @@ paths:
       summary: Each agent's last sealed fix, and the places near their limit
       parameters:
         - {name: region, in: query, schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer}, example: 0}
+        - {name: limit, in: query, description: Agents; by default 20000, schema: {type: integer, minimum: 1, maximum: 20000}}
       responses:
         "200":
           description: The situation

@@ -451,13 +451,18 @@ public final class ClusterClient {
 
   /** The same, narrowed to a region unless that is empty. */
   public ObjectNode status(String region) {
+    return status(region, ShortLists.USUAL);
+  }
+
+  /** The same with at most so many rows in each of the {@link ShortLists}. */
+  public ObjectNode status(String region, int limit) {
     if (regions != null
         || !mission().homes().equals(Homes.NONE)
         || WithheldMission.is(mission())
         || !region.isEmpty()) {
-      return document("cluster", "region", region);
+      return document("cluster", "region", region, "limit", Integer.toString(limit));
     }
-    return new ClusterStatus(requests, roster.get(), region).gather(failover);
+    return new ClusterStatus(requests, roster.get(), region).gather(failover, limit);
   }
 
   /** The cluster's time. */

@@ -17,15 +17,18 @@ final class ClusterStatus {
     this.roster = roster;
   }
 
-  ObjectNode gather(Failover failover) {
+  ObjectNode gather(Failover failover, int limit) {
     NodeReports nodes =
         new NodeReports(
             requests.nodes(),
             Homes.NONE,
             roster,
             node -> requests.get(node, NodeRequests.target("node", "clocks", "true")));
-    String target = NodeRequests.target("status", "region", region);
-    return nodes.addTo(
-        failover.askForWhole(node -> requests.get(node, target), ClusterClient::isWhole));
+    String target =
+        NodeRequests.target("status", "region", region, "limit", Integer.toString(limit));
+    return ShortLists.cut(
+        nodes.addTo(
+            failover.askForWhole(node -> requests.get(node, target), ClusterClient::isWhole)),
+        limit);
   }
 }

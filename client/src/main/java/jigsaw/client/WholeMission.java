@@ -3,10 +3,13 @@ package jigsaw.client;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import jigsaw.core.change.MissionItem;
+import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.region.MissionParts;
 import jigsaw.core.spec.Mission;
@@ -90,5 +93,22 @@ public final class WholeMission {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+  }
+
+  /**
+   * What files are compared with. For a region it is that region's own part, if they hold nothing
+   * else but what their author has edited.
+   */
+  public static Mission toCompareWith(
+      ClusterFolder folder, Mission files, Set<MissionItem> edited) {
+    if (folder.spansRegions()) {
+      return bestKnown(folder);
+    }
+    Mission own = MissionParts.join(List.of(ClusterClient.connect(folder).mission()));
+    Set<MissionItem> held = MissionItems.of(own).items();
+    return MissionItems.of(files).items().stream()
+            .allMatch(item -> held.contains(item) || edited.contains(item))
+        ? own
+        : bestKnown(folder);
   }
 }

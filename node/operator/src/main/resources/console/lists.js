@@ -163,7 +163,7 @@ const LISTS = {
     sheet: unknowns,
     count: (now) => (now.board.live ? unknownPlaces(now).length : undefined),
   },
-  chase: { title: "To chase", sheet: chase, count: (now) => now.status.fresh?.blockers.length },
+  chase: { title: "To chase", sheet: chase, count: (now) => now.status.fresh?.blockers_total },
   near: {
     title: "Near limit",
     sheet: warnings,

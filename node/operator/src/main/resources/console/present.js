@@ -68,7 +68,13 @@ function situation(board) {
   return poll(["situation"], {
     async load() {
       /** @type {Situation} */
-      const { now_ms, agents, warnings, unavailable_shards: away } = await ask("situation");
+      let page = await ask("situation");
+      const { now_ms, agents, warnings, unavailable_shards: away } = page;
+      while (page.next_offset) {
+        page = await ask("situation", { offset: page.next_offset });
+        agents.push(...page.agents);
+        away.push(...page.unavailable_shards);
+      }
       const dueMs = board.dueBy(now_ms);
       const inService = new Map(agents.map((agent) => [agent.agent, agent]));
       for (const { agent, lost_ms = Infinity } of board.mission.agents)

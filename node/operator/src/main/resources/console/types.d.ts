@@ -123,6 +123,7 @@ export interface AgentNow extends Roll {
   places_at_least?: boolean;
 }
 export interface Situation {
+  next_offset: number | null;
   unavailable_shards: Shard[];
   now_ms: number;
   agents: Agent[];
@@ -159,6 +160,7 @@ export interface Status {
   }[];
   mirrors?: { region: string; partner: string | null; lag_ms: number | null }[];
   blockers: Blocker[];
+  blockers_total: number;
   shards: { shard: Shard; available: boolean }[];
   problems: { agent: string; cause: string }[];
   short_of_copies: { squad: string; copies: number }[];

@@ -151,6 +151,7 @@ class PeopleTest {
       }
       stayInEast(api);
       watchAsText();
+      readInPages(api);
       if (regional) {
         changeEast();
       }
@@ -296,6 +297,22 @@ class PeopleTest {
     assertThat(told)
         .anyMatch(text -> text.contains("radio at in-far") && text.contains("f-1 #3"))
         .anyMatch(text -> text.contains("radio at in-west") && text.contains("w-1 #3"));
+  }
+
+  private static void readInPages(Api api) {
+    for (String route : List.of("agents", "situation")) {
+      List<String> agents = new ArrayList<>();
+      for (int offset = 0; offset < 5; offset += 2) {
+        JsonNode page = api.json("vera", route + "?limit=2&offset=" + offset);
+        assertThat(page.path("total").asInt()).isEqualTo(5);
+        assertThat(page.hasNonNull("next_offset")).isEqualTo(offset < 4);
+        page.path("agents").forEach(row -> agents.add(row.path("agent").asString()));
+      }
+      assertThat(agents).as(route).containsExactlyInAnyOrder("w-1", "w-2", "e-1", "e-2", "f-1");
+    }
+    JsonNode status = api.json("vera", "cluster?limit=1");
+    assertThat(status.path("clock_offsets_ms").size()).isEqualTo(1);
+    assertThat(status.path("clock_offsets_ms_total").asInt()).isEqualTo(5);
   }
 
   private void changeEast() throws Exception {

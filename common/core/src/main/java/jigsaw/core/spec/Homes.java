@@ -34,6 +34,7 @@ public record Homes(
   public Homes {
     ofRegion = Collections.unmodifiableMap(new TreeMap<>(ofRegion));
     ofSquad = Collections.unmodifiableMap(new TreeMap<>(ofSquad));
+    farSites = farSites.isEmpty() ? List.of() : FarSiteList.of(farSites);
   }
 
   public Homes(String own, Map<String, String> ofRegion, Map<String, String> ofSquad) {

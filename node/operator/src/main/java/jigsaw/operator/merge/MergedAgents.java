@@ -12,11 +12,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class MergedAgents {
   private MergedAgents() {}
 
-  /** Each part has its own agents up to the page's end, those that need attention first. */
+  /** Each part has its own agents of the page, those that need attention first. */
   public static ObjectNode page(List<RegionPart> parts, int offset, int limit) {
-    // Every node must cut the same pages, whichever region is its own.
-    ObjectNode whole =
-        RegionPart.join(parts.stream().sorted(Comparator.comparing(RegionPart::region)).toList());
+    ObjectNode whole = RegionPart.joinPage(parts, offset, limit);
     List<JsonNode> rows =
         whole
             .path("agents")
@@ -26,17 +24,13 @@ public final class MergedAgents {
                     row ->
                         Json.constant(
                             AgentStates.State.values(), row.path("state").asString(), "state")))
-            .skip(offset)
-            .limit(limit)
             .toList();
     whole.putArray("agents").addAll(rows);
     whole.set(
         "states",
         RegionPart.summed(parts.stream().map(part -> part.within("states").document()), "")
             .getFirst());
-    long total = sum(parts, "total");
-    long next = (long) offset + limit;
-    return whole.put("total", total).put("next_offset", next < total ? Long.valueOf(next) : null);
+    return whole;
   }
 
   /** Empty if no part is from the agent's home. */

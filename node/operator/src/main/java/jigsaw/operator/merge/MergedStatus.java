@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
+import jigsaw.client.ShortLists;
 import jigsaw.client.VerdictQuery;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
@@ -27,6 +28,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class MergedStatus {
   /** In an overview's part: the places that have had a Violation, each with its {@code owner}. */
   public static final String BROKEN = "broken";
+
+  /** In a part: by list, how many of its rows are other regions' agents. */
+  public static final String GUESTS = "guests";
 
   private static final String UNAVAILABLE = VerdictQuery.UNAVAILABLE;
 
@@ -100,6 +104,7 @@ public final class MergedStatus {
     for (String list : List.of("chase", "lost")) {
       whole.putArray(list).addAll(byAgent(overviews, list));
     }
+    addTotals(overviews, whole);
     whole.set("to_do", TwinIncidents.toDo(overviews));
     whole.put(
         "all_clear",
@@ -131,6 +136,7 @@ public final class MergedStatus {
               Atlas.shardName(shard.path("region").asString(), shard.path("shard").asInt()));
     }
     whole.putArray("blockers").addAll(byAgent(parts, "blockers"));
+    addTotals(parts, whole);
     if (whole.has("whole")) {
       whole.put(
           "whole", parts.stream().allMatch(part -> part.document().path("whole").asBoolean()));
@@ -145,6 +151,21 @@ public final class MergedStatus {
       parts.forEach(part -> part.document().path("clock_offsets_ms").forEachEntry(clocks::set));
     }
     return whole;
+  }
+
+  /** An agent counts at its home. One that only a neighbour awaits counts while all are listed. */
+  private static void addTotals(List<RegionPart> parts, ObjectNode whole) {
+    whole.remove(GUESTS);
+    for (String list : ShortLists.NAMES.stream().filter(whole::has).toList()) {
+      ShortLists.putTotal(
+          whole,
+          list,
+          parts.stream()
+              .map(RegionPart::document)
+              .mapToLong(
+                  part -> ShortLists.totalOf(part, list) - part.path(GUESTS).path(list).asLong(0))
+              .sum());
+    }
   }
 
   private Stream<RegionPart> inAtlasOrder(List<RegionPart> parts) {
@@ -164,7 +185,7 @@ public final class MergedStatus {
             .put("answer", answer);
     row.put("all_clear", answer.equals("clear") && isCalm(part))
         .set("open", part.document().get("open"));
-    row.put("chase", part.document().path("chase").size()).putArray("rules").addAll(rules);
+    row.put("chase", ShortLists.totalOf(part.document(), "chase")).putArray("rules").addAll(rules);
     row.set(
         ClusterClient.UNAVAILABLE_SHARDS,
         RegionPart.join(List.of(part)).get(ClusterClient.UNAVAILABLE_SHARDS));

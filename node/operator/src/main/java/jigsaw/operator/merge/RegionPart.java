@@ -54,6 +54,15 @@ public record RegionPart(String region, boolean away, ObjectNode document) {
     return whole;
   }
 
+  /** The same for parts that each have their rows of one page, and their own {@code total}. */
+  public static ObjectNode joinPage(List<RegionPart> parts, int offset, int limit) {
+    long total = parts.stream().mapToLong(part -> part.document.path("total").asLong()).sum();
+    long next = (long) offset + limit;
+    return join(parts)
+        .put("total", total)
+        .put("next_offset", next < total ? Long.valueOf(next) : null);
+  }
+
   public RegionPart within(String field) {
     return new RegionPart(region, away, (ObjectNode) document.path(field));
   }

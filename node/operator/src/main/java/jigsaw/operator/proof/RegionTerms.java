@@ -15,6 +15,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
 import jigsaw.core.region.MissionParts;
 import jigsaw.core.region.SliceUnion;
+import jigsaw.client.UnreachableException;
 import jigsaw.core.region.WithheldMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
@@ -33,7 +34,7 @@ import tools.jackson.databind.JsonNode;
  * be made while it is cut off and outlast a far region's changes. Any node gives them.
  */
 public final class RegionTerms {
-  private record Told(Mission slice, KeyRing keys, boolean confirmed) {}
+  private record Told(Mission slice, KeyRing keys, boolean confirmed, boolean whole) {}
 
   private final ClusterClient cluster;
   private final Atlas atlas;
@@ -67,6 +68,10 @@ public final class RegionTerms {
 
   public ProofTerms of(String region) {
     Told own = told(region);
+    if (!own.whole) {
+      throw new UnreachableException(
+          "a proof rests on the mission of " + region + ", which is away");
+    }
     List<String> homes = own.slice.homes().ofSquad().values().stream().distinct().sorted().toList();
     homes.forEach(this::ask);
     ProofTerms terms = new ProofTerms(own.slice, own.keys, witnesses);
@@ -172,7 +177,8 @@ public final class RegionTerms {
                       return new Told(
                           MissionCodec.decode(told.path("mission").binaryValue()),
                           KeyRing.decode(told.path("keys").binaryValue()),
-                          told.path("confirmed").asBoolean());
+                          told.path("confirmed").asBoolean(),
+                          told.path("whole").asBoolean());
                     },
                     Thread::startVirtualThread));
   }

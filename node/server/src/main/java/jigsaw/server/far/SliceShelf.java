@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +12,14 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Unicode;
 import jigsaw.host.Disk;
 import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.mission.atlas.RegionMessages;
@@ -37,6 +43,9 @@ public final class SliceShelf {
   /** A region answers this with a {@link StoredSlice}. */
   public static final String SLICE = "slice";
 
+  /** The same with the names of far sites, which only a proof needs. */
+  public static final String WHOLE_SLICE = "whole-slice";
+
   /** And this with the text of a recent cursor. */
   public static final String HEAD = "head";
 
@@ -56,6 +65,8 @@ public final class SliceShelf {
 
     SliceVersion version = SliceVersion.getDefaultInstance();
 
+    int[] names = {};
+
     /** Kept while the disk has failed to take it. */
     @Nullable StoredSlice unsaved;
 
@@ -69,7 +80,7 @@ public final class SliceShelf {
       String name = UUID.nameUUIDFromBytes(region.getBytes(StandardCharsets.UTF_8)).toString();
       sliceFile = new SavedState(disk.get(), name + ".slice");
       headFile = new SavedState(disk.get(), name + ".head");
-      stored().ifPresent(slice -> version = slice.getVersion());
+      stored().ifPresent(this::note);
       headFile.load(in -> head = Cursor.parse(in.text()));
     }
 
@@ -90,6 +101,15 @@ public final class SliceShelf {
       return Optional.ofNullable(inMemory);
     }
 
+    private void note(StoredSlice slice) {
+      version = slice.getVersion();
+      names = slice.getNamesList().stream().mapToInt(hash -> hash).toArray();
+    }
+
+    synchronized boolean mayName(String name) {
+      return Arrays.binarySearch(names, hashOf(name)) >= 0;
+    }
+
     synchronized SliceVersion version() {
       return version;
     }
@@ -98,7 +118,7 @@ public final class SliceShelf {
       if (AGE.compare(told.getVersion(), version) > 0) {
         sliceFile.save(new ByteWriter().raw(told.toByteArray()));
         unsaved = stored().filter(told::equals).isPresent() ? null : told;
-        version = told.getVersion();
+        note(told);
         inMemory = null;
       }
     }
@@ -132,14 +152,21 @@ public final class SliceShelf {
     this.disk = disk;
   }
 
-  public static StoredSlice encode(Configuration own) {
+  public static StoredSlice encode(Configuration own, boolean whole) {
+    Mission mission = own.mission();
+    Stream<String> names =
+        Stream.concat(
+            mission.agents().stream().map(AgentSpec::name),
+            mission.rules().stream().flatMap(rule -> rule.places().stream()).map(PlaceSpec::name));
+    Mission told = whole ? mission : mission.withHomes(mission.homes().withFarSites(List.of()));
     ByteWriter placement = new ByteWriter();
     own.placement().write(placement);
     return StoredSlice.newBuilder()
         .setVersion(versionOf(own))
         .addAllSplitOff(own.atlas().splitOffFrom(own.region()))
         .setKeys(ByteString.copyFrom(own.keys().encode()))
-        .setMission(ByteString.copyFrom(MissionCodec.encode(own.mission())))
+        .setMission(ByteString.copyFrom(MissionCodec.encode(told)))
+        .addAllNames(names.map(SliceShelf::hashOf).sorted().toList())
         .setPlacement(ByteString.copyFrom(placement.toBytes()))
         .build();
   }
@@ -159,6 +186,21 @@ public final class SliceShelf {
   /** Empty if this node has never heard the region. */
   public Optional<KnownSlice> lastKnown(String region) {
     return copyOf(region).slice();
+  }
+
+  /** False if the copy has no agent or place of that name. It need not be read for this. */
+  public boolean mayName(String region, String name) {
+    return copyOf(region).mayName(name);
+  }
+
+  /** The region's slice as it is now, with nothing left out; empty if it is away. */
+  public Optional<KnownSlice> whole(String region) {
+    try (FarAnswer answer =
+        new FarAnswer(calls, region, ViewQuestion.newBuilder().setRoute(WHOLE_SLICE).build())) {
+      return Optional.of(decode(RegionMessages.parse(StoredSlice.parser(), answer.next())));
+    } catch (RegionAwayException e) {
+      return Optional.empty();
+    }
   }
 
   public SliceVersion version(String region) {
@@ -224,6 +266,10 @@ public final class SliceShelf {
         }
       }
     }
+  }
+
+  private static int hashOf(String name) {
+    return Unicode.composed(name).hashCode();
   }
 
   private Copy copyOf(String region) {

@@ -19,6 +19,7 @@ import jigsaw.files.verdict.VerdictJson;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.mission.query.Situation;
 import jigsaw.operator.merge.MergedAgents;
+import jigsaw.operator.merge.RegionPart;
 import jigsaw.operator.status.AgentStates;
 import jigsaw.operator.status.LatestWindow;
 import jigsaw.operator.status.Overview;
@@ -60,13 +61,23 @@ final class AgentEndpoints {
         new Parameters(request, "state", "squad", "region", "name", "offset", "limit");
     Paging paging = Paging.of(parameters);
     ReaderScope scope = gateway.scope(parameters).atHome();
-    reply.document(
+    Set<AgentStates.State> states = parameters.choices("state", AgentStates.State.class);
+    RegionPages pages =
+        new RegionPages(
+            gateway,
+            AGENTS,
+            part ->
+                states.stream()
+                    .sorted()
+                    .map(state -> part.path("states").path(Json.word(state)).asLong())
+                    .toList());
+    List<RegionPart> parts =
         reply.awaitDocument(
-            gateway.merged(
-                scope,
-                AGENTS,
-                paging.ofEachRegion(parameters, scope.isRegional()),
-                parts -> MergedAgents.page(parts, paging.offset(), paging.limit()))));
+            OperatorEndpoints.inBackground(() -> pages.parts(scope, parameters, paging)));
+    reply.document(
+        scope.isRegional()
+            ? MergedAgents.page(parts, paging.offset(), paging.limit())
+            : parts.getFirst().document());
   }
 
   private ObjectNode pageOf(Viewpoint view, Parameters parameters) {
@@ -87,7 +98,7 @@ final class AgentEndpoints {
     }
     List<AgentStates.Row> chosen =
         rows.stream().filter(row -> states.contains(row.state())).toList();
-    return Paging.ofRegion(parameters).put(chosen, roll::describe, AGENTS, document);
+    return RegionPages.ofRegion(view, parameters).put(chosen, roll::describe, AGENTS, document);
   }
 
   void agent(Context request, Reply reply) throws IOException {

@@ -72,9 +72,14 @@ final class Gateway {
     desk = new FarDesk(this::answer, () -> known.version(known.own()));
     defineLong(
         SliceShelf.SLICE,
-        (_, _) -> () -> new FarDesk.Piece(SliceShelf.encode(current.get()).toByteString(), true));
+        (_, _) ->
+            () -> new FarDesk.Piece(SliceShelf.encode(current.get(), false).toByteString(), true));
+    defineLong(
+        SliceShelf.WHOLE_SLICE,
+        (_, _) ->
+            () -> new FarDesk.Piece(SliceShelf.encode(current.get(), true).toByteString(), true));
     defineLong(SliceShelf.HEAD, (_, _) -> () -> whole(tracker.cursor().text()));
-    needNoShard(SliceShelf.SLICE, SliceShelf.HEAD);
+    needNoShard(SliceShelf.SLICE, SliceShelf.WHOLE_SLICE, SliceShelf.HEAD);
   }
 
   void define(String route, Part part) {
@@ -119,7 +124,7 @@ final class Gateway {
         ? scope
         : scope.narrowed(
             region -> {
-              NamedHomes homes = known.slice(region).get(NamedHomes.class, NamedHomes::new);
+              NamedHomes homes = known.homesAbout(region, name);
               boolean owns =
                   homes.ofPlace(name).contains(region)
                       || scope.provers().stream()

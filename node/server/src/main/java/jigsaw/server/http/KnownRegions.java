@@ -1,6 +1,7 @@
 package jigsaw.server.http;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,6 +35,12 @@ import jigsaw.wire.keys.KeyRing;
 final class KnownRegions {
   /** One region is looked at each time, so that a node's cost is the same for any number. */
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+
+  /** With more regions each look would open a link, so only neighbours are looked at that often. */
+  private static final int FEW = 15;
+
+  private static final int ROUNDS_IF_MANY = 10;
+  private static final int UNHEARD_AT_ONCE = 4;
 
   /** The regions that a slice has agents or places of, and those of its roster. */
   private record Mentioned(Set<String> homes, Set<String> ofRoster) {
@@ -88,6 +95,16 @@ final class KnownRegions {
     return region.equals(own())
         ? ownSlice.get()
         : shelf.lastKnown(region).or(() -> asSplitOff(region)).orElseGet(() -> emptySlice(region));
+  }
+
+  /** The region's homes, as far as that name goes. A slice that lacks it is not read. */
+  NamedHomes homesAbout(String region, String name) {
+    return (region.equals(own())
+                || shelf.mayName(region, name)
+                || shelf.version(region).getVersion() == 0
+            ? slice(region)
+            : emptySlice(region))
+        .get(NamedHomes.class, NamedHomes::new);
   }
 
   KeyRing keys(String region) {
@@ -167,9 +184,7 @@ final class KnownRegions {
     Supplier<Optional<String>> find =
         () ->
             scope.regions().stream()
-                .flatMap(
-                    region ->
-                        slice(region).get(NamedHomes.class, NamedHomes::new).ofAgent(name).stream())
+                .flatMap(region -> homesAbout(region, name).ofAgent(name).stream())
                 .findFirst();
     return find.get()
         .orElseGet(
@@ -198,11 +213,22 @@ final class KnownRegions {
     for (int round = 0; ; round++) {
       List<String> others =
           atlas().names().stream().filter(region -> !region.equals(own())).toList();
-      String due = others.isEmpty() ? "" : others.get(Math.floorMod(round, others.size()));
-      lookAt(
-          others.stream()
-              .filter(region -> region.equals(due) || shelf.version(region).getVersion() == 0)
-              .toList());
+      List<String> unheard =
+          new ArrayList<>(
+              others.stream().filter(region -> shelf.version(region).getVersion() == 0).toList());
+      // Nodes that start together should not all ask the same region.
+      int turn = round + Math.floorMod(own().hashCode(), 1000) * ROUNDS_IF_MANY;
+      Collections.rotate(unheard, -turn * UNHEARD_AT_ONCE);
+      Set<String> due = new LinkedHashSet<>(unheard.stream().limit(UNHEARD_AT_ONCE).toList());
+      List<String> often =
+          others.size() <= FEW ? others : neighbours().stream().limit(FEW).toList();
+      if (!often.isEmpty()) {
+        due.add(often.get(Math.floorMod(turn, often.size())));
+      }
+      if (others.size() > FEW && turn % ROUNDS_IF_MANY == 0) {
+        due.add(others.get(Math.floorMod(turn / ROUNDS_IF_MANY, others.size())));
+      }
+      lookAt(List.copyOf(due));
       shelf.dropUnused();
       eachRound.run();
       Thread.sleep(LOOK_EVERY);

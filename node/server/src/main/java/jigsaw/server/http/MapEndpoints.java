@@ -32,22 +32,29 @@ final class MapEndpoints {
     this.clockMs = clockMs;
     gateway.define(
         SITUATION,
-        (view, _) ->
-            view.away()
-                ? situationOf(view)
-                : situations
-                    .computeIfAbsent(view.outlook(), _ -> new Batched<>(() -> situationOf(view)))
-                    .get()
-                    .join());
+        (view, parameters) -> {
+          ObjectNode all =
+              view.away()
+                  ? situationOf(view)
+                  : situations
+                      .computeIfAbsent(view.outlook(), _ -> new Batched<>(() -> situationOf(view)))
+                      .get()
+                      .join();
+          return RegionPages.ofRegion(view, parameters)
+              .put(
+                  all.path("agents").valueStream().toList(),
+                  row -> row,
+                  "agents",
+                  all.objectNode().setAll(all));
+        });
   }
 
   /** It is made from this node's copies of the regions' slices, so only changes cross borders. */
   void map(Context request, Reply reply) throws IOException {
     Parameters parameters =
         new Parameters(request, ConfirmedAnswers.UNCONFIRMED, Gateway.REGION, "offset", "limit");
-    Paging paging = Paging.of(parameters);
-    int limit = parameters.text("limit").isEmpty() ? Integer.MAX_VALUE : paging.limit();
-    answer(parameters, reply, map -> map.page(paging.offset(), limit));
+    Paging paging = Paging.of(parameters, Paging.LARGEST);
+    answer(parameters, reply, map -> map.page(paging.offset(), paging.limit()));
   }
 
   void permits(Context request, Reply reply) throws IOException {
@@ -82,15 +89,19 @@ final class MapEndpoints {
   }
 
   void situation(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, Gateway.REGION);
+    Parameters parameters = new Parameters(request, Gateway.REGION, "offset", "limit");
+    Paging paging = Paging.of(parameters, Paging.LARGEST);
     ReaderScope scope = gateway.scope(parameters);
-    reply.document(
+    RegionPages pages =
+        new RegionPages(gateway, SITUATION, part -> List.of(part.path("total").asLong()));
+    List<RegionPart> parts =
         reply.awaitDocument(
-            gateway.merged(
-                scope,
-                SITUATION,
-                parameters,
-                parts -> RegionPart.join(parts).put("version", gateway.known().versionOf(scope)))));
+            OperatorEndpoints.inBackground(() -> pages.parts(scope, parameters, paging)));
+    reply.document(
+        scope.isRegional()
+            ? RegionPart.joinPage(parts, paging.offset(), paging.limit())
+                .put("version", gateway.known().versionOf(scope))
+            : parts.getFirst().document());
   }
 
   private ObjectNode situationOf(Viewpoint view) {

@@ -7,26 +7,31 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.NodeReports;
+import jigsaw.client.ShortLists;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Answer;
+import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.query.AwaitedAgents;
 import jigsaw.mission.query.MissionStatus;
+import jigsaw.operator.incident.NamedHomes;
 import jigsaw.operator.merge.MergedStatus;
 import jigsaw.operator.merge.RegionPart;
 import jigsaw.operator.status.Overview;
 import jigsaw.server.far.KnownSlice;
 import jigsaw.wire.Placement;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -36,6 +41,7 @@ final class MissionStatusEndpoint {
   private static final String STATUS = "status";
   private static final String CLUSTER = "cluster";
   private static final String ATTENTION = "attention";
+  private static final int MOST_MERGED = 60_000;
 
   private final Gateway gateway;
   private final Overviews overviews;
@@ -57,11 +63,10 @@ final class MissionStatusEndpoint {
     this.twins = twins;
     this.cluster = cluster;
     this.current = current;
-    gateway.define(
-        OVERVIEW, (view, _) -> overviews.describe(view, overviews.of(view, false).join()));
-    gateway.define(STATUS, (view, _) -> statusOf(view));
-    gateway.define(CLUSTER, (view, _) -> clusterOf(view));
-    gateway.define(
+    define(OVERVIEW, (view, _) -> overviews.describe(view, overviews.of(view, false).join()));
+    define(STATUS, (view, _) -> statusOf(view));
+    define(CLUSTER, (view, _) -> clusterOf(view));
+    define(
         ATTENTION,
         (view, _) ->
             view.away()
@@ -73,12 +78,11 @@ final class MissionStatusEndpoint {
   }
 
   void overview(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, Gateway.REGION);
+    Parameters parameters = new Parameters(request, Gateway.REGION, "limit");
     ReaderScope scope = gateway.scope(parameters);
     reply.document(
         reply.awaitDocument(
-            gateway.merged(
-                scope, OVERVIEW, parameters, parts -> merging(scope, parts).overview())));
+            merged(scope, OVERVIEW, parameters, parts -> merging(scope, parts).overview())));
   }
 
   void status(Context request, Reply reply) throws IOException {
@@ -95,10 +99,10 @@ final class MissionStatusEndpoint {
 
   /** What every open console asks for again and again. It reads no history. */
   void attention(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, Gateway.REGION);
+    Parameters parameters = new Parameters(request, Gateway.REGION, "limit");
     reply.document(
         reply.awaitDocument(
-            gateway.merged(
+            merged(
                 gateway.scope(parameters),
                 ATTENTION,
                 parameters,
@@ -106,14 +110,64 @@ final class MissionStatusEndpoint {
   }
 
   private CompletableFuture<ObjectNode> withNow(String route, Context request) {
-    Parameters parameters = new Parameters(request, Gateway.REGION);
+    Parameters parameters = new Parameters(request, Gateway.REGION, "limit");
     ReaderScope scope = gateway.scope(parameters);
-    return gateway.merged(
+    return merged(
         scope,
         route,
         parameters,
         parts ->
             merging(scope, parts.stream().map(part -> part.within("now")).toList()).status(parts));
+  }
+
+  private void define(String route, Gateway.Part whole) {
+    gateway.define(
+        route,
+        (view, parameters) -> {
+          ObjectNode all = whole.of(view, parameters);
+          ObjectNode part = ShortLists.cut(all, limitIn(parameters));
+          if (view.mission().homes().isSlice()) {
+            countGuests(view, all, part);
+          }
+          return part;
+        });
+  }
+
+  private static void countGuests(Viewpoint view, JsonNode all, ObjectNode part) {
+    if (part.path("now") instanceof ObjectNode now) {
+      countGuests(view, all.path("now"), now);
+    }
+    NamedHomes homes = view.slice().get(NamedHomes.class, NamedHomes::new);
+    ObjectNode counts = part.putObject(MergedStatus.GUESTS);
+    for (String list : List.of("blockers", "chase", "lost")) {
+      counts.put(
+          list,
+          all.path(list)
+              .valueStream()
+              .filter(
+                  row ->
+                      !homes.of(Names.LIMITS, row.path("agent").asString()).equals(view.region()))
+              .count());
+    }
+  }
+
+  private CompletableFuture<ObjectNode> merged(
+      ReaderScope scope,
+      String route,
+      Parameters parameters,
+      Function<List<RegionPart>, ObjectNode> merge) {
+    int limit = limitIn(parameters);
+    // With many regions, each gives only its share of the rows that one node can merge at once.
+    int ofEach = Math.clamp(MOST_MERGED / scope.regions().size(), 1, limit);
+    return gateway.merged(
+        scope,
+        route,
+        parameters.with("limit", ofEach),
+        merge.andThen(whole -> ShortLists.cut(whole, limit)));
+  }
+
+  private static int limitIn(Parameters parameters) {
+    return Paging.of(parameters, ShortLists.USUAL).limit();
   }
 
   private MergedStatus merging(ReaderScope scope, List<RegionPart> nows) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import jigsaw.client.ShortLists;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.files.text.Json;
@@ -129,7 +130,10 @@ final class MonitoringEndpoints {
             .set(rule.path(Json.word(state)).asLong());
       }
     }
-    out.gauge("blocking_agents", "Agents that verdicts wait for.", status.path("blockers").size());
+    out.gauge(
+        "blocking_agents",
+        "Agents that verdicts wait for.",
+        ShortLists.totalOf(status, "blockers"));
     Gauge shards = shardGauge(out);
     status
         .path("shards")

@@ -8,11 +8,15 @@ import tools.jackson.databind.node.ObjectNode;
 /** The part of a long list that a request asks for. */
 record Paging(int offset, int limit) {
   private static final int USUAL = 1000;
-  private static final int LARGEST = 20_000;
+  static final int LARGEST = 20_000;
 
   static Paging of(Parameters parameters) {
+    return of(parameters, USUAL);
+  }
+
+  static Paging of(Parameters parameters, int usual) {
     int offset = parameters.parse("offset", Integer::parseInt, 0);
-    int limit = parameters.parse("limit", Integer::parseInt, USUAL);
+    int limit = parameters.parse("limit", Integer::parseInt, usual);
     if (offset < 0 || limit < 1 || limit > LARGEST) {
       throw ApiException.badRequest(
           "offset must not be negative, and limit must be from 1 to " + LARGEST);

@@ -3,6 +3,7 @@ package jigsaw.server.http;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import jigsaw.core.region.Ground;
 import jigsaw.core.spec.Mission;
@@ -10,6 +11,8 @@ import jigsaw.core.spec.MissionCodec;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Spelling;
 import jigsaw.mission.atlas.Atlas;
+import jigsaw.server.far.KnownSlice;
+import jigsaw.wire.keys.KeyRing;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -57,9 +60,17 @@ record RegionEndpoints(Gateway gateway, ConfirmedAnswers confirmed) {
                     ? confirmed.tryBriefly()
                     : OperatorEndpoints.inBackground(() -> known.shelf().look(region)));
     long history = known.version(region).getHistory();
+    Optional<KnownSlice> whole =
+        isConfirmed && !region.equals(known.own())
+            ? reply.awaitDocument(OperatorEndpoints.inBackground(() -> known.shelf().whole(region)))
+            : Optional.empty();
     Mission mission =
         gateway.missionFor(
-            parameters.caller(), gateway.scope(parameters).named(), known.slice(region).mission());
+            parameters.caller(),
+            gateway.scope(parameters).named(),
+            whole.orElseGet(() -> known.slice(region)).mission());
+    KeyRing keys = whole.map(KnownSlice::keys).orElseGet(() -> known.keys(region));
+    boolean isWhole = whole.isPresent() || region.equals(known.own());
     if (known.version(region).getHistory() != history || known.version(region).getVersion() == 0) {
       throw ApiException.unavailable("it does not know the mission of " + region + " yet");
     }
@@ -67,8 +78,9 @@ record RegionEndpoints(Gateway gateway, ConfirmedAnswers confirmed) {
         Json.MAPPER
             .createObjectNode()
             .put("history", history)
-            .put("confirmed", isConfirmed)
-            .put("keys", Gateway.keysFor(mission, known.keys(region)).encode())
+            .put("confirmed", isConfirmed && isWhole)
+            .put("whole", isWhole)
+            .put("keys", Gateway.keysFor(mission, keys).encode())
             .put("mission", MissionCodec.encode(mission)));
   }
 }

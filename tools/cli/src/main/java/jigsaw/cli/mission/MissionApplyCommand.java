@@ -62,8 +62,6 @@ final class MissionApplyCommand implements Callable<Integer> {
     ClusterFolder folder = order.folder();
     Mission stated = MissionFiles.read(file, System.err::println);
     boolean regional = !folder.regions().isEmpty();
-    Mission current =
-        regional ? WholeMission.bestKnown(folder) : ClusterClient.connect(folder).mission();
     ObjectNode fields = Json.MAPPER.createObjectNode();
 
     fields.put("retire", retire).put("overwrite", overwrite);
@@ -80,6 +78,10 @@ final class MissionApplyCommand implements Callable<Integer> {
     Predicate<SeenFile.Applied> mayBeLost = one -> one.history() != history && one.atMs() > sinceMs;
     Optional<Map<MissionItem, List<String>>> edited =
         seen.map(known -> known.editedBy(stated, mayBeLost));
+    Mission current =
+        regional
+            ? WholeMission.toCompareWith(folder, stated, edited.map(Map::keySet).orElse(Set.of()))
+            : ClusterClient.connect(folder).mission();
     List<MissionPatch> pages =
         MissionPatch.between(
             StatedMission.latest(current),

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import jigsaw.cli.io.Output;
 import jigsaw.client.ClusterClient;
+import jigsaw.client.ShortLists;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictText;
@@ -52,6 +53,7 @@ public final class StatusText {
           lines,
           whole ? "Blockers to chase" : "Blockers to chase, in the shards that answer",
           blockers,
+          ShortLists.totalOf(status.path("now"), "chase"),
           this::blocker);
     } else {
       lines.addAll(List.of("", "Blockers to chase: NOT KNOWN, since verdicts are unavailable"));
@@ -69,6 +71,7 @@ public final class StatusText {
         lines,
         "Agents' problems",
         status.path("problems"),
+        ShortLists.totalOf(status, "problems"),
         one -> one.path("agent").asString() + ": " + problem(one));
     shortSection(
         lines, "Clocks that are off by a second or more", badClocks(status), JsonNode::asString);
@@ -77,7 +80,12 @@ public final class StatusText {
     if (status.has("mirrors")) {
       section(lines, "Mirrors", status.path("mirrors"), MirrorText::of);
     }
-    shortSection(lines, "Short of copies", status.path("short_of_copies"), StatusText::shortage);
+    shortSection(
+        lines,
+        "Short of copies",
+        status.path("short_of_copies"),
+        ShortLists.totalOf(status, "short_of_copies"),
+        StatusText::shortage);
     return lines.stream().map(Output::printable).toList();
   }
 
@@ -125,6 +133,7 @@ public final class StatusText {
           lines,
           "Agents whose lost evidence keeps places Unknown",
           now.path("lost"),
+          ShortLists.totalOf(now, "lost"),
           StatusText::loss);
     }
   }
@@ -188,10 +197,24 @@ public final class StatusText {
 
   private static void shortSection(
       List<String> lines, String title, JsonNode items, Function<JsonNode, String> describe) {
-    lines.addAll(List.of("", title + ": " + (items.isEmpty() ? "none" : items.size())));
+    shortSection(lines, title, items, items.size(), describe);
+  }
+
+  private static void shortSection(
+      List<String> lines,
+      String title,
+      JsonNode items,
+      long total,
+      Function<JsonNode, String> describe) {
+    lines.addAll(List.of("", title + ": " + (total == 0 ? "none" : total)));
     items.valueStream().limit(MAX_LISTED).forEach(item -> lines.add("  " + describe.apply(item)));
-    if (items.size() > MAX_LISTED) {
-      lines.add("  and " + (items.size() - MAX_LISTED) + " more, which --json lists");
+    long more = total - Math.min(items.size(), MAX_LISTED);
+    if (more > 0) {
+      lines.add(
+          "  and "
+              + more
+              + " more"
+              + (total > ShortLists.USUAL ? "; see 'jigsaw agent list'" : ", which --json lists"));
     }
   }
 

@@ -29,10 +29,7 @@ final class OutcomeCheck {
     blockers = subject.oracle().blockers(subject.rule());
     place = subject.place();
     long lastWindow = subject.oracle().markers().lastWindow();
-    allSealed =
-        IntStream.range(0, subject.oracle().mission().agents().size())
-            .allMatch(
-                agent -> subject.latest().sealedThrough(agent, Arrivals.IN_THE_END) >= lastWindow);
+    allSealed = subject.latest().allSealed(lastWindow, Arrivals.IN_THE_END);
   }
 
   /**

@@ -1,7 +1,9 @@
 package jigsaw.judge.oracle;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -23,6 +25,7 @@ public final class OracleBlockers {
   private final Afterwards afterwards;
   private final LostFixes lostFixes;
   private final List<Off> offsCutShort;
+  private final List<Optional<int[]>> placesInRange;
 
   private record Off(int agent, int seq) {}
 
@@ -32,6 +35,14 @@ public final class OracleBlockers {
     mission = oracle.mission();
     markers = oracle.markers();
     reach = new OracleReach(oracle, rule);
+    placesInRange =
+        IntStream.range(0, mission.agents().size())
+            .parallel()
+            .mapToObj(
+                agent ->
+                    Optional.ofNullable(reach.placesInRange(agent))
+                        .filter(_ -> oracle.breaches(agent).isEmpty()))
+            .toList();
     offsCutShort =
         IntStream.range(0, mission.agents().size())
             .parallel()
@@ -69,7 +80,14 @@ public final class OracleBlockers {
   public IntStream ideallyAwaited(int place, long window, Seals seals, long atMs) {
     return seals
         .unsealed(window, atMs)
+        .filter(agent -> !staysAway(agent, place))
         .filter(agent -> reaches(agent, seals.sealedThrough(agent, atMs), place, window));
+  }
+
+  /** A large run has a million verdicts, and a thousand unsealed agents for each. */
+  private boolean staysAway(int agent, int place) {
+    Optional<int[]> near = placesInRange.get(agent);
+    return near.isPresent() && Arrays.binarySearch(near.get(), place) < 0;
   }
 
   /**
@@ -101,6 +119,7 @@ public final class OracleBlockers {
     IntStream unsealed =
         earliest
             .unsealed(window, atMs)
+            .filter(agent -> !staysAway(agent, place))
             .filter(
                 agent -> {
                   long sealed = earliest.sealedThrough(agent, atMs);

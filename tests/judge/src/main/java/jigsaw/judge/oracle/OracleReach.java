@@ -9,6 +9,7 @@ import jigsaw.core.spec.Tolerance;
 import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
 
 /**
  * Whether an agent's limits let it affect a place. The contract allows rounding outwards, so a
@@ -103,6 +104,32 @@ final class OracleReach {
             || shape.within(
                 rounded(radiusM(agent, anchor, byMs) + rangeM), anchor.latE7(), anchor.lonE7()))
         && (area == null || area.within(rounded(errorM + rangeM), shape));
+  }
+
+  /**
+   * The only places, ascending, for which {@link #surely} can hold from any of the agent's anchors;
+   * null if its range does not tell. This only saves time.
+   */
+  int @Nullable [] placesInRange(int agent) {
+    Tether tether = oracle.mission().agents().get(agent).tether();
+    if (tether == null || everywhere() || !oracle.mission().service(agent).standDowns().isEmpty()) {
+      return null;
+    }
+    Markers markers = oracle.markers();
+    for (long window = markers.firstWindow() - 1; window <= markers.lastWindow(); window++) {
+      if (tetherKept(agent, markers.anchor(agent, window), 0, errorM * 1.001 + MEASURING_M)
+          == null) {
+        return null;
+      }
+    }
+    // A metre is at most 91 units of latitude, and up to 60 degrees at most twice that of
+    // longitude.
+    double latE7 = 100 * (tether.rangeM() + errorM + rangeM(agent));
+    Envelope box = new Envelope(new Coordinate(tether.baseLonE7(), tether.baseLatE7()));
+    box.expandBy(2 * latE7, latE7);
+    return new Envelope(-179e7, 179e7, -60e7, 60e7).contains(box)
+        ? rule.placesTouching(box).stream().mapToInt(place -> place).sorted().toArray()
+        : null;
   }
 
   /** The agent's area, unless the anchor lies further outside it than that. */

@@ -65,6 +65,10 @@ public final class Seals {
     return firstWindow + low - 1;
   }
 
+  public boolean allSealed(long window, long atMs) {
+    return unsealed(window, atMs).findAny().isEmpty();
+  }
+
   IntStream unsealed(long window, long atMs) {
     return Arrays.stream(latestFirst[(int) (window - firstWindow)])
         .takeWhile(agent -> sealedAtMs(agent, window) > atMs);

@@ -17,6 +17,9 @@ public record Truth(Trace trace, LinkHistory links) {
   /** Small parts share a dark squad's long logs among the cores. */
   private static final int AGENTS_PER_PART = 8;
 
+  /** Each part goes through the whole fleet and all its jams. */
+  private static final int MOST_PARTS = 750;
+
   private static final int SLICE_MS = 3_600_000;
 
   /** Reads the sources side by side. Each agent's lines must all be in one of them. */
@@ -28,7 +31,9 @@ public record Truth(Trace trace, LinkHistory links) {
 
   /** Generates a portion's lines again. The other agents' logs stay empty. */
   static Truth of(Scenario scenario, Portion portion) {
-    int parts = Math.ceilDiv(portion.sizeIn(scenario.mission().agents().size()), AGENTS_PER_PART);
+    int agents = portion.sizeIn(scenario.mission().agents().size());
+    int ofEach = Math.max(AGENTS_PER_PART, agents / MOST_PARTS);
+    int parts = Math.ceilDiv(agents, ofEach);
     return read(
         scenario.mission(),
         IntStream.range(0, parts)
@@ -36,9 +41,7 @@ public record Truth(Trace trace, LinkHistory links) {
                 part ->
                     () ->
                         scenario.bursts(
-                            agent ->
-                                portion.holds(agent)
-                                    && portion.rankOf(agent) / AGENTS_PER_PART == part,
+                            agent -> portion.holds(agent) && portion.rankOf(agent) / ofEach == part,
                             SLICE_MS))
             .toList());
   }

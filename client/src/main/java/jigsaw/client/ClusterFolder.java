@@ -209,7 +209,7 @@ public final class ClusterFolder extends SettingsFolder {
           sides.forEach((name, side) -> new ClusterFolder(path(), name, token).keepSide(side));
           keepPartners(latestAtlas().knowing(told));
           write(LATEST_ATLAS, latestAtlas().knowing(told).encode());
-          write(PrometheusTargets.FILE, PrometheusTargets.of(whole().latestPlacement()));
+          write(PrometheusTargets.FILE, PrometheusTargets.of(whole().latestNodes()));
         });
   }
 
@@ -308,7 +308,7 @@ public final class ClusterFolder extends SettingsFolder {
     write(AUTHORITY_KEY, authority.keyPem());
     writeBrowserAuthority(authority, whole.placement());
     useAdminToken(OperatorTokens.newToken());
-    write(PrometheusTargets.FILE, PrometheusTargets.of(whole.placement()));
+    write(PrometheusTargets.FILE, PrometheusTargets.of(whole.placement().nodes()));
     write(AUTHORITY, authority.trust().pem());
     write(READ_TOKEN, OperatorTokens.newToken() + "\n");
     for (Configuration first : regions) {
@@ -329,7 +329,8 @@ public final class ClusterFolder extends SettingsFolder {
             authority,
             placementVersion,
             first.mission().agents().size(),
-            first.placement().nodes().size());
+            first.placement().nodes().size(),
+            first.atlas().regions().size() - 1);
     giveAdminDigest(folder);
     for (String file : List.of(AUTHORITY, READ_TOKEN)) {
       folder.write(file, this.<byte[]>read(file, bytes -> bytes));
@@ -554,7 +555,7 @@ public final class ClusterFolder extends SettingsFolder {
   @Override
   void keep(Placement latest) {
     super.keep(latest);
-    write(PrometheusTargets.FILE, PrometheusTargets.of(whole().latestPlacement()));
+    write(PrometheusTargets.FILE, PrometheusTargets.of(whole().latestNodes()));
   }
 
   /**
@@ -564,8 +565,7 @@ public final class ClusterFolder extends SettingsFolder {
     if (regions().isEmpty()) {
       return OperatorTokens.newToken(nodes);
     }
-    List<Placement.Node> all =
-        OperatorTokens.withRevocations(adminToken(), whole().latestPlacement().nodes());
+    List<Placement.Node> all = OperatorTokens.withRevocations(adminToken(), whole().latestNodes());
     return OperatorTokens.newTokenByNames(Stream.concat(nodes.stream(), all.stream()));
   }
 

@@ -27,6 +27,13 @@ public final class HomeFinder {
     return ofAgents(folder, List.of(name)).firstEntry().getKey();
   }
 
+  /** The same, but one region's part is looked at before any other is read. */
+  public static ClusterFolder ofAgentLikelyIn(ClusterFolder region, String name) {
+    return !region.region().isEmpty() && homes(region.latestMission()).test(name)
+        ? region
+        : ofAgent(region.whole(), name);
+  }
+
   /** The names, grouped by their homes. */
   public static SequencedMap<ClusterFolder, List<String>> ofAgents(
       ClusterFolder folder, Collection<String> names) {

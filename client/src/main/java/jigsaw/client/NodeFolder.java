@@ -40,6 +40,9 @@ public final class NodeFolder extends SettingsFolder {
   private static final int KNOWN_AGENTS_PER_HEAP_MIB = 80;
   private static final int HELD_AGENTS_PER_HEAP_MIB = 9;
 
+  // A reader of the whole fleet's feed or map has its node hold every region's slice meanwhile.
+  private static final int FEW_REGIONS = 11;
+  private static final int HEAP_MIB_PER_REGION = 16;
   private static final String DEFAULT_JVM_OPTIONS =
       """
       # Options for this node's JVM. Buffers and code take up to 768 MiB beside the heap.
@@ -117,7 +120,8 @@ public final class NodeFolder extends SettingsFolder {
       Authority authority,
       long placementVersion,
       int agents,
-      int nodes) {
+      int nodes,
+      int otherRegions) {
     NodeFolder folder = new NodeFolder(path);
     NodeIdentity identity = authority.issue(node.name(), node.host(), placementVersion);
     boolean local = node.host().startsWith("127.") || node.host().equals("localhost");
@@ -144,7 +148,10 @@ public final class NodeFolder extends SettingsFolder {
         DEFAULT_JVM_OPTIONS
             .replace("{start}", Integer.toString(heapMib * 2 / 5))
             .replace("{usual}", Integer.toString(heapMib * 3 / 4))
-            .replace("{most}", Integer.toString(heapMib)));
+            .replace(
+                "{most}",
+                Integer.toString(
+                    heapMib + Math.max(0, otherRegions - FEW_REGIONS) * HEAP_MIB_PER_REGION)));
     folder.write(CERTIFICATE, identity.certificatePem());
     folder.write(KEY, identity.keyPem());
     return folder;

@@ -1,6 +1,7 @@
 package jigsaw.client;
 
 import java.net.URI;
+import java.util.List;
 import jigsaw.files.text.Json;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.node.ArrayNode;
@@ -11,10 +12,10 @@ final class PrometheusTargets {
 
   private PrometheusTargets() {}
 
-  static String of(Placement placement) {
+  static String of(List<Placement.Node> nodes) {
     ArrayNode groups = Json.MAPPER.createArrayNode();
     ArrayNode targets = groups.addObject().putArray("targets");
-    placement.nodes().stream()
+    nodes.stream()
         .filter(node -> !node.isRevoked())
         .forEach(node -> targets.add(URI.create(node.consoleAddress()).getRawAuthority()));
     return groups + "\n";

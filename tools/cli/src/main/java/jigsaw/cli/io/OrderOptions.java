@@ -91,7 +91,7 @@ public final class OrderOptions {
    * Orders are for the agent's home from now on. If --region names another, its nodes pass them on.
    */
   public void atHomeOf(String agent) {
-    chosen = HomeFinder.ofAgent(folder().whole(), agent);
+    chosen = HomeFinder.ofAgentLikelyIn(folder(), agent);
   }
 
   public void atHomeOfSquad(String squad) {

@@ -66,6 +66,21 @@ class TraceTest {
   }
 
   @Test
+  void aLongTraceKeepsItsOrderAndItsLinesNumbers() {
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < 100_000; i++) {
+      text.append("{\"agent\":\"18\",\"t\":").append(2000 + i).append(",\"type\":\"position\"}\r\n\n");
+    }
+
+    assertThat(read(bytes(text.toString())))
+        .hasSize(100_000)
+        .allMatch(line -> ((TraceLine.Recorded) line).event().seq() == line.timeMs() - 1999);
+    assertThatThrownBy(() -> read(bytes(text + "{"))).hasMessageContaining("trace:200001");
+    assertThatThrownBy(() -> read(bytes(text + "x".repeat(5 << 20))))
+        .hasMessageContainingAll("trace:200001", "longer than 4 MiB");
+  }
+
+  @Test
   void givesSeveralErrorsAtOnce() {
     String bad =
         """

@@ -18,7 +18,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 
-/** Judges a whole trace in one thread, with the same folds and decider as the cluster. */
+/** Judges a whole trace in one process, with the same folds and decider as the cluster. */
 public final class Checker {
   private static final long NO_WINDOW = -1;
 
@@ -74,11 +74,15 @@ public final class Checker {
 
   /** {@code out} gets the final records at {@link #finish}, by rule, place and time. */
   public Checker(Mission mission, Consumer<Verdict> out) {
+    this(mission, out, SteppedCheck.Workers.IN_TURN);
+  }
+
+  public Checker(Mission mission, Consumer<Verdict> out, SteppedCheck.Workers workers) {
     this.rulebook = new Rulebook(mission);
     this.mission = mission;
     this.sealedWindow = mission.firstWindow() - 1;
     this.out = out;
-    this.check = new SteppedCheck(rulebook, SteppedCheck.Workers.IN_TURN);
+    this.check = new SteppedCheck(rulebook, workers);
     this.lookbackMs =
         rulebook.rules().stream().mapToLong(rule -> rule.summary().unnamedMs()).max().orElse(0);
   }
@@ -151,9 +155,7 @@ public final class Checker {
     if (last < mission.firstWindow()) {
       return;
     }
-    for (int agent = 0; agent < mission.agents().size(); agent++) {
-      check.seal(agent, last);
-    }
+    check.sealAll(last);
     sealedWindow = last;
     long nowMs = mission.endOf(last);
     check.decide(nowMs, this::keep);

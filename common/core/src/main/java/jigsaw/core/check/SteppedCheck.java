@@ -1,5 +1,6 @@
 package jigsaw.core.check;
 
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -66,6 +67,10 @@ public final class SteppedCheck {
   public void seal(int agent, long window) {
     Squad squad = squads.get(roster.squadOf(agent));
     logs.get(agent).foldThrough(window, squad.fold, squad.run);
+  }
+
+  void sealAll(long window) {
+    workers.forEach(squads.size(), squad -> roster.members(squad).forEach(agent -> seal(agent, window)));
   }
 
   /** Delivers what the agent has recorded, and then the rest, with no marker. */

@@ -1,5 +1,7 @@
 package jigsaw.files.text;
 
+import org.jspecify.annotations.Nullable;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -12,7 +14,7 @@ public final class LineSplitter {
   private static final byte[] UTF8_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   private final InputStream in;
-  private byte[] buffer = new byte[CHUNK_BYTES];
+  private byte[] buffer;
   private int filled;
   private int start;
   private int end;
@@ -29,6 +31,29 @@ public final class LineSplitter {
       throw new IOException("it is saved as UTF-16; save it as UTF-8");
     }
     in = peeked;
+    buffer = new byte[CHUNK_BYTES];
+  }
+
+  private LineSplitter(byte[] block) {
+    in = InputStream.nullInputStream();
+    buffer = block;
+    filled = block.length;
+  }
+
+  /**
+   * In place of {@link #advance}: the next whole lines, for any thread to go through, or null at the
+   * end. They are numbered from 1.
+   */
+  public @Nullable LineSplitter takeBlock() throws IOException {
+    if (!cut()) {
+      return null;
+    }
+    int last = filled;
+    while (last > next && buffer[last - 1] != '\n') {
+      last--;
+    }
+    next = last;
+    return new LineSplitter(Arrays.copyOfRange(buffer, start, last));
   }
 
   /** Moves to the next line that is not blank, or returns false at the end. */

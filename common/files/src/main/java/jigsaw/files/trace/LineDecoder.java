@@ -29,14 +29,14 @@ final class LineDecoder {
   private final Roster roster;
   private final Set<String> kinds;
   private final Set<String> ownActions;
-  private final List<String> agentNames;
+  private final Mission mission;
 
-  LineDecoder(LineFields fields, Mission mission) {
+  LineDecoder(LineFields fields, Mission mission, Roster roster, Set<String> kinds) {
     this.fields = fields;
     this.ownActions = mission.ownActions();
-    this.kinds = Names.kindsOf(mission);
-    this.roster = new Roster(mission);
-    this.agentNames = mission.agents().stream().map(AgentSpec::name).toList();
+    this.mission = mission;
+    this.roster = roster;
+    this.kinds = kinds;
   }
 
   boolean isLink() {
@@ -131,7 +131,7 @@ final class LineDecoder {
     int agent = roster.agentNamed(name);
     if (agent < 0) {
       throw new IllegalArgumentException(
-          "agent '" + name + "' is not on the roster" + Spelling.hint(name, agentNames));
+          "agent '" + name + "' is not on the roster" + Spelling.hint(name, mission.agents().stream().map(AgentSpec::name).toList()));
     }
     return agent;
   }

@@ -1,5 +1,8 @@
 package jigsaw.files.trace;
 
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.core.StreamReadFeature;
+
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -8,6 +11,8 @@ import jigsaw.files.text.LineSplitter;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationFeature;
@@ -39,8 +44,13 @@ final class LineFields {
   private static final Map<String, Field> BY_NAME =
       Stream.of(FIELDS).collect(Collectors.toMap(Json::word, field -> field));
   private static final int OTHERS = 1 << FIELDS.length;
+  /** Each line has its own parser, and threads would queue for a shared pool of buffers. */
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder(JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build())
+          .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
+
   static final ObjectReader EXACT =
-      Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+      MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   private final LineSplitter line;
   private final JsonToken[] tokens = new JsonToken[FIELDS.length];
@@ -58,7 +68,7 @@ final class LineFields {
   void parse() {
     present = 0;
     used = 0;
-    try (JsonParser in = Json.MAPPER.createParser(line.bytes(), line.start(), line.length())) {
+    try (JsonParser in = MAPPER.createParser(line.bytes(), line.start(), line.length())) {
       if (in.nextToken() != JsonToken.START_OBJECT) {
         throw new IllegalArgumentException("expected one JSON object on each line");
       }

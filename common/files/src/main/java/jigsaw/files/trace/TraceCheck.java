@@ -1,5 +1,8 @@
 package jigsaw.files.trace;
 
+import java.util.stream.IntStream;
+import jigsaw.core.check.SteppedCheck;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,7 +18,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.InputException;
 
-/** Judges a trace as all that its agents recorded, on one thread while the caller's reads it. */
+/** Judges a trace as all that its agents recorded, on other threads while the caller's reads it. */
 public final class TraceCheck {
   private static final int CHUNK_EVENTS = 4096;
 
@@ -36,7 +39,7 @@ public final class TraceCheck {
   private TraceCheck(Mission mission, String file, ExecutorService judge) {
     this.file = file;
     this.judge = judge;
-    steps.add(CompletableFuture.supplyAsync(() -> new Checker(mission, verdicts::add), judge));
+    steps.add(CompletableFuture.supplyAsync(() -> new Checker(mission, verdicts::add, AllCores::forEach), judge));
   }
 
   /**

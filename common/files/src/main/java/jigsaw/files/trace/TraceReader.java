@@ -44,9 +44,7 @@ public final class TraceReader implements TraceSource {
   private final Mission mission;
   private final boolean evidence;
   private final Consumer<FileProblem> notes;
-  private final LineSplitter lines;
-  private final LineFields fields;
-  private final LineDecoder decoder;
+  private final ParsedLines lines;
   private final Set<String> kinds;
   private final Set<String> ownActions;
   private final Set<String> sites = new HashSet<>();
@@ -63,16 +61,14 @@ public final class TraceReader implements TraceSource {
     this.mission = mission;
     this.evidence = evidence;
     this.notes = notes;
+    kinds = Names.kindsOf(mission);
     try {
-      lines = new LineSplitter(in);
+      lines = new ParsedLines(in, mission, kinds, evidence);
     } catch (IOException e) {
       closeAfterFailure(in, e);
       throw InputException.of(file, e);
     }
-    fields = new LineFields(lines);
-    decoder = new LineDecoder(fields, mission);
     lastSeq = new long[mission.agents().size()];
-    kinds = Names.kindsOf(mission);
     ownActions = mission.ownActions();
     for (RuleSpec rule : evidence ? List.<RuleSpec>of() : mission.rules()) {
       for (PlaceSpec place : rule.places()) {
@@ -109,8 +105,8 @@ public final class TraceReader implements TraceSource {
   @Override
   public @Nullable TraceLine next() {
     try {
-      while (problems.size() < MAX_PROBLEMS && lines.advance()) {
-        TraceLine line = decodeOrComplain();
+      while (problems.size() < MAX_PROBLEMS && lines.next() instanceof ParsedLines.Parsed parsed) {
+        TraceLine line = admitOrComplain(parsed);
         if (problems.isEmpty()) {
           return line;
         }
@@ -135,10 +131,17 @@ public final class TraceReader implements TraceSource {
     }
   }
 
-  private @Nullable TraceLine decodeOrComplain() {
+  private @Nullable TraceLine admitOrComplain(ParsedLines.Parsed parsed) {
     try {
-      fields.parse();
-      TraceLine line = decoder.isLink() ? decoder.link() : recorded();
+      long seq = evidence || parsed.agent() == ParsedLines.NONE ? parsed.seq() : nextSeq(parsed);
+      TraceLine line = parsed.line();
+      if (line == null) {
+        throw new IllegalArgumentException(parsed.problem());
+      }
+      if (!evidence && line instanceof TraceLine.Recorded(int agent, Event event)) {
+        vet(event);
+        line = new TraceLine.Recorded(agent, event.stamped(seq, event.timeMs()));
+      }
       long beforeMs = lastTimeMs;
       lastTimeMs = line.timeMs();
       if (!evidence && lastTimeMs < beforeMs) {
@@ -151,20 +154,15 @@ public final class TraceReader implements TraceSource {
       return line;
     } catch (IllegalArgumentException e) {
       problems.add(here(String.valueOf(e.getMessage())));
-    } catch (JacksonException e) {
-      problems.add(here("not valid JSON: " + Json.cause(e)));
     }
     return null;
   }
 
-  private TraceLine recorded() {
-    int agent = decoder.agent();
-    if (evidence) {
-      return new TraceLine.Recorded(agent, decoder.event(fields.count(Field.SEQ)));
-    }
+  private long nextSeq(ParsedLines.Parsed parsed) {
+    int agent = parsed.agent();
     long seq = ++lastSeq[agent];
-    if (fields.has(Field.SEQ) && fields.count(Field.SEQ) != seq) {
-      lastSeq[agent] = fields.count(Field.SEQ);
+    if (parsed.seq() != ParsedLines.NONE && parsed.seq() != seq) {
+      lastSeq[agent] = parsed.seq();
       throw new IllegalArgumentException(
           "'seq' is "
               + lastSeq[agent]
@@ -172,10 +170,7 @@ public final class TraceReader implements TraceSource {
               + seq
               + "; a trace holds all of an agent's events");
     }
-    Event event = decoder.event(seq);
-    decoder.refuseMisnamedPosition();
-    vet(event);
-    return new TraceLine.Recorded(agent, event);
+    return seq;
   }
 
   private void vet(Event event) {

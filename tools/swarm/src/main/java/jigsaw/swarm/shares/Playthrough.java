@@ -1,5 +1,7 @@
 package jigsaw.swarm.shares;
 
+import jigsaw.files.trace.AllCores;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,7 +44,7 @@ final class Playthrough {
   Playthrough(Scenario scenario) {
     mission = scenario.mission();
     Rulebook rulebook = new Rulebook(mission);
-    check = new SteppedCheck(rulebook, Playthrough::inParallel);
+    check = new SteppedCheck(rulebook, AllCores::forEach);
     logs = scenario.logs(_ -> true);
     links = new ArrayDeque<>(scenario.links());
     cutOff = new boolean[logs.size()];
@@ -59,7 +61,7 @@ final class Playthrough {
     while (!links.isEmpty() && links.getFirst().timeMs() <= nowMs) {
       follow(links.removeFirst());
     }
-    inParallel(squads.size(), squad -> squads.get(squad).forEach(agent -> deliver(agent, window)));
+    AllCores.forEach(squads.size(), squad -> squads.get(squad).forEach(agent -> deliver(agent, window)));
     check.reportOverdue(nowMs);
     check.decide(nowMs, out);
     check.forgetBefore(nowMs - KEPT_MS);
@@ -86,16 +88,4 @@ final class Playthrough {
     }
   }
 
-  /** Each core takes the next number when it is free, since squads differ in size. */
-  private static void inParallel(int count, IntConsumer work) {
-    AtomicInteger next = new AtomicInteger();
-    IntStream.range(0, Runtime.getRuntime().availableProcessors())
-        .parallel()
-        .forEach(
-            _ -> {
-              for (int each = next.getAndIncrement(); each < count; each = next.getAndIncrement()) {
-                work.accept(each);
-              }
-            });
-  }
 }

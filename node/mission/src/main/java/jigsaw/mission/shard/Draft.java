@@ -74,7 +74,7 @@ final class Draft {
   }
 
   /**
-   * Catches up with the last decision. Call it once that is on its way, or the next will have to.
+   * Catches up with the last decision. Call it once that is committed, or the next will have to.
    */
   void place() {
     unplaced.forEach(records -> ledger.append(records, decider.timeMs(), () -> {}));

@@ -61,8 +61,9 @@ final class Proposer {
             dropDraft();
           }
           committed.accept(applied);
+          // Not sooner: at a window's start this takes longer than the commit, which needs the loop.
+          group.loop().schedule(1, author::place);
         });
-    group.loop().execute(author::place);
   }
 
   /** The present draft, if this member leads and has proposed something. */

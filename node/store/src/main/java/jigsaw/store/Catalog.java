@@ -1,5 +1,9 @@
 package jigsaw.store;
 
+import java.util.TreeSet;
+import java.util.Set;
+import jigsaw.host.Disk;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -102,6 +106,36 @@ final class Catalog {
       }
     }
     return true;
+  }
+
+  /** Adds all that the indexes list, as a store starts. It blocks. */
+  void findHeld(Disk disk, long firstRecent, ByAgent<HeldRanges> held) {
+    Set<Integer> disputed = new TreeSet<>();
+    IndexRanges.Sink undisputed =
+        (agent, log, entries) -> {
+          if (!isDisputed(agent)) {
+            held.get(agent).of(log).addAll(entries);
+          }
+        };
+    for (IndexFile index : indexes) {
+      boolean known = index.lastGeneration() < firstRecent && IndexRanges.read(disk, index, undisputed);
+      for (int agent : index.agents()) {
+        if (isDisputed(agent)) {
+          disputed.add(agent);
+        } else if (!known) {
+          index.blocksOf(agent).forEach(held.get(agent)::add);
+        }
+      }
+    }
+    for (int agent : disputed) {
+      visit(
+          agent,
+          0,
+          block -> {
+            held.get(agent).add(block);
+            return true;
+          });
+    }
   }
 
   static boolean visitAll(List<? extends Block> blocks, Predicate<Block> visitor) {

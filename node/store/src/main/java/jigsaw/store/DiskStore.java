@@ -30,6 +30,9 @@ public final class DiskStore implements EvidenceStore {
   /** A commit starts at this size even if nobody has asked for one. */
   private static final int EAGER_COMMIT_BYTES = 1 << 20;
 
+  /** A start checks this many, some 25 minutes of the standard load. The scrub checks the rest. */
+  private static final int RECENT_GENERATIONS = 64;
+
   private static final long SEGMENT_POLL_MICROS = 50_000;
 
   private final Loop loop;
@@ -75,17 +78,15 @@ public final class DiskStore implements EvidenceStore {
     segments = new SegmentReader(disk);
     excerpts = new Excerpts(loop, host.newWorker(folder + "-reads"), disk);
     reader = new EvidenceReader(catalog, segments, excerpts, entryRanges, this::reportLost);
-    compactor.indexes().stream()
-        .flatMapToInt(index -> IntStream.of(index.agents()))
-        .distinct()
-        .forEach(this::recoverHolding);
+    long firstRecent = nextGeneration - RECENT_GENERATIONS;
+    catalog.findHeld(disk, firstRecent, entryRanges);
     maintenance =
         new Maintenance(
             loop, host.clock(), host.newWorker(folder + "-upkeep"), disk, compactor, excerpts);
     expiry = new Expiry(loop, this, disk, maintenance, compactor, entryRanges);
     Consumer<Scrubber.Finding> found = finding -> audit(finding.agent(), finding.block());
     // One task later, so that the listener has heard of the last finding.
-    maintenance.verify(nextGeneration - 1, found, () -> loop.execute(() -> verified = true));
+    maintenance.verify(firstRecent, nextGeneration - 1, found, () -> loop.execute(() -> verified = true));
     maintenance.scrub(scrubber, settings.scrubIntervalMicros(), found);
   }
 
@@ -366,17 +367,6 @@ public final class DiskStore implements EvidenceStore {
     if (conflicts.add(agent, proof)) {
       changed();
     }
-  }
-
-  private void recoverHolding(int agent) {
-    HeldRanges holding = entryRanges.get(agent);
-    catalog.visit(
-        agent,
-        0,
-        block -> {
-          holding.of(block.log()).add(block.first(), block.last());
-          return true;
-        });
   }
 
   private void compact(Generation full) {

@@ -17,6 +17,7 @@ record FileName(String kind, long generation, long detail) {
   static final String JOURNAL = "journal";
   static final String SEGMENT = "segment";
   static final String INDEX = "index";
+  static final String RANGES = "ranges";
   static final String DRAFT_SUFFIX = ".draft";
 
   /** Keeps a salt within the eighteen digits that always fit a long. */

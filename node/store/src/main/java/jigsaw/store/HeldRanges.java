@@ -19,6 +19,10 @@ final class HeldRanges {
     return log == LogKind.EVENTS ? events : windows;
   }
 
+  void add(Block block) {
+    of(block.log()).add(block.first(), block.last());
+  }
+
   RangeSet expired(LogKind log) {
     return log == LogKind.EVENTS ? expiredEvents : expiredWindows;
   }

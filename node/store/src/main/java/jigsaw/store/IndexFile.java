@@ -94,6 +94,11 @@ final class IndexFile {
     return write(disk, firstGeneration(), lastGeneration(), agents, left);
   }
 
+  /** It tells an index from one that has been written {@link #without} some of its entries. */
+  long fingerprint() {
+    return directory == null ? 0 : file.size() << 32 ^ Arrays.hashCode(directory.offsets());
+  }
+
   boolean isReadable() {
     return directory != null;
   }

@@ -21,6 +21,7 @@ final class Maintenance {
   private final Disk disk;
   private final Compactor compactor;
   private final Excerpts excerpts;
+  private final IndexRanges ranges;
   private @Nullable Trimmer trimmer;
   private volatile long freeBytes;
   private volatile boolean closed;
@@ -33,6 +34,7 @@ final class Maintenance {
     this.worker = worker;
     this.disk = disk;
     this.compactor = compactor;
+    ranges = new IndexRanges(disk);
     measure();
   }
 
@@ -51,22 +53,24 @@ final class Maintenance {
                         done.accept(indexes);
                         afterReads(() -> worker.execute(() -> compactor.discard(replaced)));
                       }));
+              ranges.follow(indexes);
             }));
   }
 
   /**
-   * Checks every segment up to a generation once, and then tells the loop. It rests for as long as
+   * Checks the segments of those generations once, and then tells the loop. It rests for as long as
    * it works, and compaction gets in between.
    */
-  void verify(long lastGeneration, Consumer<Scrubber.Finding> found, Runnable done) {
+  void verify(long firstGeneration, long lastGeneration, Consumer<Scrubber.Finding> found, Runnable done) {
     worker.execute(
-        unlessClosed(() -> verifyOn(new Scrubber(disk, 0), lastGeneration, found, done)));
+        unlessClosed(() -> verifyOn(new Scrubber(disk, firstGeneration), lastGeneration, found, done)));
   }
 
   private void verifyOn(
       Scrubber scrubber, long lastGeneration, Consumer<Scrubber.Finding> found, Runnable done) {
     if (scrubber.hasPassed(lastGeneration, compactor.indexes())) {
       loop.execute(unlessClosed(done));
+      ranges.follow(compactor.indexes());
       return;
     }
     long startNanos = worker.monotonicNanos();

@@ -9,6 +9,7 @@ import jigsaw.host.Disk;
 final class Scrubber {
   private final Disk disk;
   private long generation;
+  private boolean begun;
 
   /** A block that cannot be read, or a hole in the agent's index. */
   record Finding(int agent, StoredBlock block) {}
@@ -35,6 +36,7 @@ final class Scrubber {
         indexes.stream().filter(i -> i.lastGeneration() >= generation).findFirst().orElseThrow();
     generation = Math.max(generation, index.firstGeneration());
     List<Finding> findings = check(index, present);
+    begun = true;
     generation = Math.min(present.nextPresent(generation + 1), index.lastGeneration() + 1);
     return findings;
   }
@@ -43,7 +45,7 @@ final class Scrubber {
     List<Finding> findings = new ArrayList<>();
     SegmentReader segments = new SegmentReader(disk);
     boolean sound = !present.contains(generation) || segments.isSound(generation);
-    if (!sound || generation == index.firstGeneration()) {
+    if (!sound || !begun || generation == index.firstGeneration()) {
       for (int agent : index.agents()) {
         for (StoredBlock block : index.blocksOf(agent)) {
           boolean suspect =

@@ -1,0 +1,90 @@
+package jigsaw.store;
+
+import java.util.Set;
+import jigsaw.core.log.RangeSet;
+import java.nio.ByteBuffer;
+import jigsaw.host.DiskFile;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A start reads no more of a long history than of a short one. */
+class AgedStoreTest {
+  private static final int EVENTS = 6000;
+
+  private final StoreRig rig = new StoreRig(1, 512);
+
+  @BeforeEach
+  void age() {
+    rig.fill(3, 1, EVENTS);
+    assertThat(rig.files("segment")).hasSizeGreaterThan(200);
+  }
+
+  @Test
+  void oldDamageIsLeftToTheScrub() {
+    spoil(rig.files("segment").getFirst());
+    spoil(rig.files("index").getFirst());
+
+    restart();
+
+    assertAllHeld();
+    assertThat(rig.reportedLost).isEmpty();
+    rig.world.runFor(StoreRig.SCRUB_MS * (rig.files("segment").size() + 1));
+    assertThat(rig.lost(1).contains(1)).isTrue();
+    assertThat(rig.verified(1)).isEqualTo(RangeSet.of(1, EVENTS).minus(rig.lost(1)));
+  }
+
+  @Test
+  void recentDamageIsKnownBeforeTheStoreIsVerified() {
+    spoil(rig.files("segment").reversed().get(60));
+
+    restart();
+
+    assertThat(rig.reportedLost).isNotEmpty();
+  }
+
+  @Test
+  void rangesThatAreDamagedOrAbsentAreFoundAgain() {
+    List<String> files = rig.files("ranges");
+    byte[] sound = rig.disk().readAll(files.getFirst());
+    spoil(files.getFirst());
+    rig.disk().delete(files.get(1));
+
+    restart();
+
+    assertAllHeld();
+    assertThat(rig.files("ranges")).containsAll(files);
+    assertThat(rig.disk().readAll(files.getFirst())).isEqualTo(sound);
+  }
+
+  @Test
+  void theRangesOfAnIndexThatWasRewrittenAreNotBelieved() {
+    FileName oldest = FileName.list(rig.disk(), FileName.INDEX).getFirst();
+    new IndexFile(rig.disk(), oldest).without(rig.disk(), RangeSet.of(1, 1), Set.of());
+
+    restart();
+
+    assertThat(rig.store().heldEvents(0).contains(1)).isFalse();
+  }
+
+  private void assertAllHeld() {
+    for (int agent = 0; agent < 3; agent++) {
+      assertThat(rig.store().heldEvents(agent)).isEqualTo(RangeSet.of(1, EVENTS));
+    }
+  }
+
+  private void spoil(String name) {
+    try (DiskFile file = rig.disk().open(name)) {
+      file.write(file.size() / 2, ByteBuffer.wrap(new byte[] {-1, -2, -3, -4}));
+      file.sync();
+    }
+  }
+
+  private void restart() {
+    rig.machine.restart();
+    assertThat(rig.world.runUntil(() -> rig.store().isVerified(), 10_000)).isTrue();
+    rig.world.runFor(100);
+  }
+}

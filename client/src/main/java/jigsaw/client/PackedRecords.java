@@ -44,7 +44,7 @@ public record PackedRecords(
     BitSet hidden,
     String names,
     String base64) {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /** Every Violation waits for this line, so its layout is fixed and needs no JSON parser. */
   private static final Pattern HEAD =

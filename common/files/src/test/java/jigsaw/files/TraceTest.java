@@ -69,7 +69,9 @@ class TraceTest {
   void aLongTraceKeepsItsOrderAndItsLinesNumbers() {
     StringBuilder text = new StringBuilder();
     for (int i = 0; i < 100_000; i++) {
-      text.append("{\"agent\":\"18\",\"t\":").append(2000 + i).append(",\"type\":\"position\"}\r\n\n");
+      text.append("{\"agent\":\"18\",\"t\":")
+          .append(2000 + i)
+          .append(",\"type\":\"position\"}\r\n\n");
     }
 
     assertThat(read(bytes(text.toString())))

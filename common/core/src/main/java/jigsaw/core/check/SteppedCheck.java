@@ -1,6 +1,5 @@
 package jigsaw.core.check;
 
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -70,7 +69,8 @@ public final class SteppedCheck {
   }
 
   void sealAll(long window) {
-    workers.forEach(squads.size(), squad -> roster.members(squad).forEach(agent -> seal(agent, window)));
+    workers.forEach(
+        squads.size(), squad -> roster.members(squad).forEach(agent -> seal(agent, window)));
   }
 
   /** Delivers what the agent has recorded, and then the rest, with no marker. */

@@ -1,11 +1,10 @@
 package jigsaw.files.text;
 
-import org.jspecify.annotations.Nullable;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts a plain or gzipped stream into lines of bytes, without copying or decoding them. */
 public final class LineSplitter {
@@ -41,8 +40,8 @@ public final class LineSplitter {
   }
 
   /**
-   * In place of {@link #advance}: the next whole lines, for any thread to go through, or null at the
-   * end. They are numbered from 1.
+   * In place of {@link #advance}: the next whole lines, for any thread to go through, or null at
+   * the end. They are numbered from 1.
    */
   public @Nullable LineSplitter takeBlock() throws IOException {
     if (!cut()) {

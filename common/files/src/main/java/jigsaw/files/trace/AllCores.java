@@ -1,12 +1,12 @@
 package jigsaw.files.trace;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Folds a trace's squads side by side. */
 public final class AllCores {
- private AllCores() {}
+  private AllCores() {}
 
   /** Each core takes the next number when it is free, since squads differ in size. */
   public static void forEach(int count, IntConsumer work) {

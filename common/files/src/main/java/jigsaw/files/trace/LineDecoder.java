@@ -9,7 +9,6 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
-import jigsaw.files.mission.Names;
 import jigsaw.files.text.Degrees;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Spelling;
@@ -131,7 +130,10 @@ final class LineDecoder {
     int agent = roster.agentNamed(name);
     if (agent < 0) {
       throw new IllegalArgumentException(
-          "agent '" + name + "' is not on the roster" + Spelling.hint(name, mission.agents().stream().map(AgentSpec::name).toList()));
+          "agent '"
+              + name
+              + "' is not on the roster"
+              + Spelling.hint(name, mission.agents().stream().map(AgentSpec::name).toList()));
     }
     return agent;
   }

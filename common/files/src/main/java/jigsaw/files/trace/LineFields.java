@@ -1,8 +1,5 @@
 package jigsaw.files.trace;
 
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.core.StreamReadFeature;
-
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -11,12 +8,14 @@ import jigsaw.files.text.LineSplitter;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -44,10 +43,13 @@ final class LineFields {
   private static final Map<String, Field> BY_NAME =
       Stream.of(FIELDS).collect(Collectors.toMap(Json::word, field -> field));
   private static final int OTHERS = 1 << FIELDS.length;
+
   /** Each line has its own parser, and threads would queue for a shared pool of buffers. */
   private static final JsonMapper MAPPER =
-      JsonMapper.builder(JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build())
-          .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
+      JsonMapper.builder(
+              JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build())
+          .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+          .build();
 
   static final ObjectReader EXACT =
       MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);

@@ -1,22 +1,21 @@
 package jigsaw.files.trace;
 
-import java.util.Set;
-import java.util.ArrayDeque;
-import jigsaw.files.text.Json;
-import java.io.InputStream;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
-import jigsaw.files.text.LineSplitter;
-import java.util.List;
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ForkJoinTask;
+import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
-import jigsaw.core.log.Event;
-import java.util.ArrayList;
-import tools.jackson.core.JacksonException;
-
-import java.util.concurrent.ForkJoinTask;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.LineSplitter;
 import jigsaw.files.trace.LineFields.Field;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /** Gives a trace's lines in order, and parses them ahead on all cores. No line knows of another. */
 final class ParsedLines {
@@ -30,7 +29,8 @@ final class ParsedLines {
    * @param seq the number that the line itself gives, or {@link #NONE}
    * @param line null if there is a problem
    */
-  record Parsed(long numberInBlock, int agent, long seq, @Nullable TraceLine line, String problem) {}
+  record Parsed(
+      long numberInBlock, int agent, long seq, @Nullable TraceLine line, String problem) {}
 
   private record Block(List<Parsed> lines, long lineCount) {}
 
@@ -50,7 +50,8 @@ final class ParsedLines {
   private @Nullable IOException failure;
 
   /** Lines of {@code evidence} must have a {@code seq}. */
-  ParsedLines(InputStream in, Mission mission, Set<String> kinds, boolean evidence) throws IOException {
+  ParsedLines(InputStream in, Mission mission, Set<String> kinds, boolean evidence)
+      throws IOException {
     source = new LineSplitter(in);
     roster = new Roster(mission);
     this.mission = mission;

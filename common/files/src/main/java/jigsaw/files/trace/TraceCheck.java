@@ -1,8 +1,5 @@
 package jigsaw.files.trace;
 
-import java.util.stream.IntStream;
-import jigsaw.core.check.SteppedCheck;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,7 +36,9 @@ public final class TraceCheck {
   private TraceCheck(Mission mission, String file, ExecutorService judge) {
     this.file = file;
     this.judge = judge;
-    steps.add(CompletableFuture.supplyAsync(() -> new Checker(mission, verdicts::add, AllCores::forEach), judge));
+    steps.add(
+        CompletableFuture.supplyAsync(
+            () -> new Checker(mission, verdicts::add, AllCores::forEach), judge));
   }
 
   /**

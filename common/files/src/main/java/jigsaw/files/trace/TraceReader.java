@@ -21,13 +21,9 @@ import jigsaw.core.spec.Unicode;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.FileProblem;
 import jigsaw.files.text.InputException;
-import jigsaw.files.text.Json;
-import jigsaw.files.text.LineSplitter;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
-import jigsaw.files.trace.LineFields.Field;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -105,7 +101,11 @@ public final class TraceReader implements TraceSource {
   @Override
   public @Nullable TraceLine next() {
     try {
-      while (problems.size() < MAX_PROBLEMS && lines.next() instanceof ParsedLines.Parsed parsed) {
+      while (problems.size() < MAX_PROBLEMS) {
+        ParsedLines.Parsed parsed = lines.next();
+        if (parsed == null) {
+          break;
+        }
         TraceLine line = admitOrComplain(parsed);
         if (problems.isEmpty()) {
           return line;

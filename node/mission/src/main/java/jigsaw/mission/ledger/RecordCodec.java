@@ -14,15 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packs a list of verdicts. Most differ from the one before only in their place, and neighbouring
- * Unknowns share their blockers, so a Clear takes about one byte and a repeated blocker one or two.
+ * Unknowns share their blockers, so a Clear takes about one byte and a blocker one or two.
  */
 public final class RecordCodec {
   private static final int CLEAR_LIKE_PREVIOUS = 0;
   private static final int UNKNOWN_LIKE_PREVIOUS = 1;
   private static final int WHOLE = 2;
 
+  /** Before the head of a record whose list of blockers is long. */
+  private static final int LONG_LIST = 3;
+
   private final ByteWriter body = new ByteWriter();
-  private final Map<Missing, Integer> blockers = new HashMap<>();
+  private final BlockerLists blockers = new BlockerLists();
   private @Nullable Verdict previous;
   private int count;
 
@@ -34,9 +37,10 @@ public final class RecordCodec {
 
   public static List<Verdict> read(ByteReader in) {
     List<Verdict> verdicts = new ArrayList<>();
-    List<Missing> blockers = new ArrayList<>();
+    BlockerLists blockers = new BlockerLists();
     for (int left = in.count(); left > 0; left--) {
-      long head = in.signed();
+      long first = in.signed();
+ long head = first == LONG_LIST ? in.signed() : first;
       Verdict bare;
       if ((head & 3) == WHOLE) {
         bare = Verdict.read(in);
@@ -51,7 +55,7 @@ public final class RecordCodec {
         }
         bare = Verdict.unknown(about, Evidence.INCOMPLETE, List.of(), in.bool());
       }
-      verdicts.add(withMissing(bare, in.list(from -> readBlocker(from, blockers))));
+      verdicts.add(withMissing(bare, blockers.read(in, first == LONG_LIST)));
     }
     return verdicts;
   }
@@ -89,6 +93,9 @@ public final class RecordCodec {
       body.signed(step | CLEAR_LIKE_PREVIOUS);
       return;
     }
+    if (BlockerLists.isLong(verdict.missing())) {
+      body.signed(LONG_LIST);
+    }
     if (alike
         && verdict.equals(
             Verdict.unknown(about, Evidence.INCOMPLETE, verdict.missing(), verdict.atRisk()))) {
@@ -96,7 +103,7 @@ public final class RecordCodec {
     } else {
       withMissing(verdict, List.of()).write(body.signed(WHOLE));
     }
-    body.list(verdict.missing(), this::writeBlocker);
+    blockers.write(verdict.missing(), body);
   }
 
   public int count() {
@@ -114,23 +121,5 @@ public final class RecordCodec {
 
   private static Verdict.Subject moved(Verdict verdict, int place) {
     return new Verdict.Subject(verdict.rule(), place, verdict.fromMs(), verdict.toMs());
-  }
-
-  private void writeBlocker(Missing missing, ByteWriter out) {
-    Integer known = blockers.putIfAbsent(missing, blockers.size());
-    if (known == null) {
-      missing.write(out.varint(0));
-    } else {
-      out.varint(known + 1L);
-    }
-  }
-
-  private static Missing readBlocker(ByteReader in, List<Missing> blockers) {
-    int reference = in.index(blockers.size() + 1);
-    if (reference > 0) {
-      return blockers.get(reference - 1);
-    }
-    blockers.add(Missing.read(in));
-    return blockers.getLast();
   }
 }

@@ -16,6 +16,7 @@ import jigsaw.mission.control.ControlSettings;
 import jigsaw.mission.control.Lineage;
 import jigsaw.net.Authority;
 import jigsaw.net.NodeIdentity;
+import jigsaw.net.OwnCertificate;
 import jigsaw.net.Pem;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
@@ -278,6 +279,15 @@ public final class NodeFolder extends SettingsFolder {
     }
     return new NodeIdentity(
         trust(), readText(CERTIFICATE, Pem::certificate), readText(KEY, Pem::privateKey));
+  }
+
+  public OwnCertificate ownCertificate() {
+    return standIn != null
+        ? standIn.host.ownCertificate()
+        : new OwnCertificate(
+            latestPlacement().nodes().get(index()).host(),
+            path().resolve("console.pem"),
+            path().resolve("console.key"));
   }
 
   public Path data() {

@@ -33,7 +33,7 @@ useToken(keptToken, keptId);
 
 /** Has every node turn the session's other tabs away. It outlasts the page. */
 export function endSession() {
-  const headers = { Authorization: `Bearer ${session.token}` };
+  const headers = { Authorization: `Bearer ${session.token}`, "Console-Session": session.id };
   fetch(`/console/sign-out?session=${session.id}`, {
     method: "POST",
     headers,

@@ -7,6 +7,14 @@ import { redraw } from "./redraw.js";
 
 const TOKEN_WANTED = "jigsaw-token-wanted";
 
+/** In place of a token: the node goes by a cookie, which no script can read. */
+const BY_COOKIE = "sso";
+
+/** What the operator was about to see before going to the provider. */
+const VIEW = "jigsaw-view";
+
+let hasProvider = false;
+
 /** The other nodes' consoles that the operator has opened from here. @type {Set<string>} */
 const opened = new Set();
 
@@ -93,7 +101,18 @@ export function signIn() {
     "form",
     { id: "login", onSubmit },
     h("h1", null, "Jigsaw"),
+    hasProvider &&
+      h(
+        "a",
+        {
+          id: "provider",
+          href: `/console/sign-in?session=${session.id}`,
+          onClick: () => sessionStorage.setItem(VIEW, `/${location.search}${location.hash}`),
+        },
+        "Sign in with your organisation",
+      ),
     session.refused &&
+      session.token !== BY_COOKIE &&
       h(
         "p",
         { class: "problem", role: "alert" },
@@ -115,5 +134,20 @@ function focus(input) {
   input?.focus();
 }
 
+/** Asks the node whether it has single sign-on, and whether this browser has used it. */
+async function askForSession() {
+  const answer = await (await fetch("/console/session", { cache: "no-store" })).json();
+  hasProvider = answer.offered;
+  if (answer.id && (!session.token || session.refused)) useToken(BY_COOKIE, answer.id);
+  redraw();
+}
+
+const view = sessionStorage.getItem(VIEW);
+if (view) {
+  sessionStorage.removeItem(VIEW);
+  useToken(BY_COOKIE, session.id);
+  location.replace(view);
+}
+askForSession().catch(() => {});
 window.opener?.postMessage(TOKEN_WANTED, "*");
 if (!session.token && !field("token")) siblings.postMessage(TOKEN_WANTED);

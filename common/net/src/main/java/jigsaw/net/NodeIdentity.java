@@ -1,13 +1,12 @@
 package jigsaw.net;
 
-import java.io.IOException;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.Signature;
-import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
-import javax.net.ssl.KeyManagerFactory;
+import java.util.List;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.wire.Placement;
@@ -30,11 +29,7 @@ public record NodeIdentity(ClusterTrust trust, X509Certificate certificate, Priv
   public NodeIdentity checkedFor(String name) {
     try {
       certificate.verify(trust.certificate().getPublicKey());
-      Signature proof = Signature.getInstance("SHA256withECDSA");
-      proof.initSign(key);
-      byte[] signed = proof.sign();
-      proof.initVerify(certificate.getPublicKey());
-      if (proof.verify(signed)
+      if (belongTogether(certificate.getPublicKey(), key)
           && certificate
               .getSubjectX500Principal()
               .getName()
@@ -47,19 +42,23 @@ public record NodeIdentity(ClusterTrust trust, X509Certificate certificate, Priv
     throw new MalformedException("not a certificate for " + name + " with its own key");
   }
 
+  static boolean belongTogether(PublicKey certified, PrivateKey key)
+      throws GeneralSecurityException {
+    Signature proof =
+        Signature.getInstance(
+            key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA");
+    proof.initSign(key);
+    byte[] signed = proof.sign();
+    proof.initVerify(certified);
+    return proof.verify(signed);
+  }
+
   /** For the HTTP server. */
-  public SSLContext sslContext() {
-    try {
-      // The store never leaves memory, and PKCS12 would spend 20,000 rounds on hiding the key.
-      KeyStore store = KeyStore.getInstance("JKS");
-      store.load(null, null);
-      store.setKeyEntry("node", key, new char[0], new Certificate[] {certificate});
-      KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
-      keys.init(store, new char[0]);
-      return trust.sslContext(keys.getKeyManagers());
-    } catch (GeneralSecurityException | IOException e) {
-      throw new IllegalStateException("this JVM cannot use the node's key", e);
-    }
+  public SSLContext sslContext(OwnCertificate forOtherNames) {
+    return trust.sslContext(
+        new KeyManager[] {
+          new KeysByName(new OwnCertificate.Pair(List.of(certificate), key), forOtherNames)
+        });
   }
 
   @Override

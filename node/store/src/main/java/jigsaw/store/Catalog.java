@@ -1,13 +1,12 @@
 package jigsaw.store;
 
-import java.util.TreeSet;
-import java.util.Set;
-import jigsaw.host.Disk;
-
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import jigsaw.core.log.LogKind;
+import jigsaw.host.Disk;
 import org.jspecify.annotations.Nullable;
 
 /** Finds an agent's blocks, in memory and on disk. It belongs to the loop. */
@@ -118,7 +117,8 @@ final class Catalog {
           }
         };
     for (IndexFile index : indexes) {
-      boolean known = index.lastGeneration() < firstRecent && IndexRanges.read(disk, index, undisputed);
+      boolean known =
+          index.lastGeneration() < firstRecent && IndexRanges.read(disk, index, undisputed);
       for (int agent : index.agents()) {
         if (isDisputed(agent)) {
           disputed.add(agent);

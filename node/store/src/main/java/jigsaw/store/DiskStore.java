@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.LogBase;
@@ -86,7 +85,8 @@ public final class DiskStore implements EvidenceStore {
     expiry = new Expiry(loop, this, disk, maintenance, compactor, entryRanges);
     Consumer<Scrubber.Finding> found = finding -> audit(finding.agent(), finding.block());
     // One task later, so that the listener has heard of the last finding.
-    maintenance.verify(firstRecent, nextGeneration - 1, found, () -> loop.execute(() -> verified = true));
+    maintenance.verify(
+        firstRecent, nextGeneration - 1, found, () -> loop.execute(() -> verified = true));
     maintenance.scrub(scrubber, settings.scrubIntervalMicros(), found);
   }
 

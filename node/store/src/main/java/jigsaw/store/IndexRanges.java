@@ -1,22 +1,22 @@
 package jigsaw.store;
 
-import jigsaw.core.bytes.ByteReader;
-import java.util.Objects;
-import jigsaw.core.bytes.Checksums;
-import jigsaw.core.log.RangeSet;
-import jigsaw.core.log.LogKind;
-import java.util.HashSet;
-import jigsaw.core.bytes.ByteWriter;
-import java.util.List;
-import java.util.Set;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
+import jigsaw.core.log.LogKind;
+import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file beside a wide index, with the ranges that it lists for each agent. A start reads that in its
- * place. The index stands in for one that is damaged or absent.
+ * A file beside a wide index, with the ranges that it lists for each agent. A start reads that in
+ * its place. The index stands in for one that is damaged or absent.
  */
 final class IndexRanges {
   private static final int FORMAT = 1;
@@ -55,7 +55,9 @@ final class IndexRanges {
     FileName.list(disk, FileName.RANGES).stream()
         .filter(name -> !wanted.contains(name))
         .forEach(name -> disk.delete(name.toString()));
-    wide.stream().filter(index -> !written.contains(index) && open(disk, index) == null).forEach(this::write);
+    wide.stream()
+        .filter(index -> !written.contains(index) && open(disk, index) == null)
+        .forEach(this::write);
     written.clear();
     written.addAll(wide);
   }

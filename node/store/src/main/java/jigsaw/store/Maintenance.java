@@ -61,9 +61,11 @@ final class Maintenance {
    * Checks the segments of those generations once, and then tells the loop. It rests for as long as
    * it works, and compaction gets in between.
    */
-  void verify(long firstGeneration, long lastGeneration, Consumer<Scrubber.Finding> found, Runnable done) {
+  void verify(
+      long firstGeneration, long lastGeneration, Consumer<Scrubber.Finding> found, Runnable done) {
     worker.execute(
-        unlessClosed(() -> verifyOn(new Scrubber(disk, firstGeneration), lastGeneration, found, done)));
+        unlessClosed(
+            () -> verifyOn(new Scrubber(disk, firstGeneration), lastGeneration, found, done)));
   }
 
   private void verifyOn(

@@ -1,14 +1,14 @@
 package jigsaw.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import jigsaw.core.log.RangeSet;
-import java.nio.ByteBuffer;
 import jigsaw.host.DiskFile;
 import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A start reads no more of a long history than of a short one. */
 class AgedStoreTest {

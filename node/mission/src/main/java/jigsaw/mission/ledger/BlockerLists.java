@@ -1,18 +1,18 @@
 package jigsaw.mission.ledger;
 
-import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.verdict.Missing;
-import java.util.HashMap;
-import jigsaw.core.bytes.ByteWriter;
 import java.util.ArrayList;
-import java.util.Map;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.verdict.Missing;
 
 /**
  * Writes or reads the lists of blockers of one block of records. Each blocker is given once, and
- * then by its number. As a window begins, its Violations name most of the fleet, and every stage
- * of their way to a reader takes time for each byte. So a long list has a shorter form.
+ * then by its number. As a window begins, its Violations name most of the fleet, and every stage of
+ * their way to a reader takes time for each byte. So a long list has a shorter form.
  */
 final class BlockerLists {
   private static final int LONG_LIST = 16;
@@ -68,7 +68,9 @@ final class BlockerLists {
     Integer number = numbers.putIfAbsent(next, known.size());
     if (number != null) {
       int count = 1;
-      while (at + count < list.size() && number + count < known.size() && known.get(number + count).equals(list.get(at + count))) {
+      while (at + count < list.size()
+          && number + count < known.size()
+          && known.get(number + count).equals(list.get(at + count))) {
         count++;
       }
       out.signed((long) count << 2 | KNOWN_RUN).varint(number);
@@ -104,6 +106,13 @@ final class BlockerLists {
   }
 
   private static Missing like(Missing other, int agent, long first) {
-    return new Missing(agent, first, other.last(), other.sinceMs(), other.cause(), other.untilMs(), other.inPart());
+    return new Missing(
+        agent,
+        first,
+        other.last(),
+        other.sinceMs(),
+        other.cause(),
+        other.untilMs(),
+        other.inPart());
   }
 }

@@ -1,9 +1,7 @@
 package jigsaw.mission.ledger;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -40,7 +38,7 @@ public final class RecordCodec {
     BlockerLists blockers = new BlockerLists();
     for (int left = in.count(); left > 0; left--) {
       long first = in.signed();
- long head = first == LONG_LIST ? in.signed() : first;
+      long head = first == LONG_LIST ? in.signed() : first;
       Verdict bare;
       if ((head & 3) == WHOLE) {
         bare = Verdict.read(in);

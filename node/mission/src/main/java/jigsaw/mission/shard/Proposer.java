@@ -61,7 +61,8 @@ final class Proposer {
             dropDraft();
           }
           committed.accept(applied);
-          // Not sooner: at a window's start this takes longer than the commit, which needs the loop.
+          // Not sooner: at a window's start this takes longer than the commit, which needs the
+          // loop.
           group.loop().schedule(1, author::place);
         });
   }

@@ -21,12 +21,16 @@ import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.schema.view.StoredPerson;
 
 /**
- * The named tokens in a configuration, which has only their digests. Every region has them all. A
- * name that is removed stays, with no digest, so that a region which was cut off cannot bring it
- * back.
+ * The named tokens in a configuration, which has only their digests, and what single sign-on
+ * grants. Every region has them all. A name that is removed stays, with no digest, so that a region
+ * which was cut off cannot bring it back.
  */
 public final class People {
   private static final String SETTING = "person ";
+
+  // No token's name has a space, so these are free.
+  private static final String PROVIDER = "single sign-on";
+  private static final String GROUP = "group ";
 
   private final Map<String, StoredPerson> byName = new TreeMap<>();
   private final Map<String, Person> byDigest = new HashMap<>();
@@ -38,7 +42,7 @@ public final class People {
             StoredPerson stored =
                 RegionMessages.parse(StoredPerson.parser(), Base64.getDecoder().decode(text));
             byName.put(stored.getName(), stored);
-            if (!isRemoved(stored)) {
+            if (!stored.getTokenSha256().isEmpty()) {
               byDigest.put(stored.getTokenSha256(), personOf(stored));
             }
           }
@@ -49,11 +53,47 @@ public final class People {
     return Optional.ofNullable(byDigest.get(sha256));
   }
 
+  public Optional<SignOnProvider> provider() {
+    return held(PROVIDER)
+        .map(one -> new SignOnProvider(one.getIssuer(), one.getClientId(), one.getChangedMs()));
+  }
+
+  /** The name under which a group's grant is listed. */
+  public static String nameOfGroup(String group) {
+    return GROUP + Unicode.composed(group);
+  }
+
+  /** The highest role that any of the groups has, in the regions in which they have that role. */
+  public Optional<Person> inGroups(String name, List<String> groups) {
+    List<Person> grants =
+        groups.stream()
+            .flatMap(group -> held(nameOfGroup(group)).stream())
+            .map(People::personOf)
+            .toList();
+    return grants.stream()
+        .map(Person::role)
+        .max(Comparator.naturalOrder())
+        .map(
+            role -> {
+              List<Person> highest = grants.stream().filter(one -> one.role() == role).toList();
+              return new Person(
+                  name,
+                  role,
+                  highest.stream().allMatch(Person::isConfined)
+                      ? highest.stream().flatMap(one -> one.regions().stream()).distinct().toList()
+                      : List.of());
+            });
+  }
+
+  private Optional<StoredPerson> held(String name) {
+    return Optional.ofNullable(byName.get(name)).filter(one -> !isRemoved(one));
+  }
+
   /** The folder's two come first. */
   public Stream<Person> all() {
     return Stream.concat(
         Stream.of(Person.ADMIN, Person.READ),
-        byName.values().stream().filter(one -> !isRemoved(one)).map(People::personOf));
+        byName.values().stream().filter(one -> !one.getRole().isEmpty()).map(People::personOf));
   }
 
   /** What another region needs to make the same. */
@@ -62,6 +102,20 @@ public final class People {
         .collect(Collectors.toMap(one -> SETTING + one.getName(), People::textOf));
   }
 
+  /** An empty issuer ends single sign-on. */
+  public static Administration.Change trusting(String issuer, String clientId) {
+    return (current, nowMs) -> {
+      StoredPerson stored =
+          new People(current.settings())
+              .next(PROVIDER, nowMs)
+              .setIssuer(issuer)
+              .setClientId(clientId)
+              .build();
+      return new Outcome(with(current, stored), List.of(describe(stored)));
+    };
+  }
+
+  /** A group has no token. */
   public static Administration.Change adding(Person person, String tokenSha256) {
     return (current, nowMs) -> {
       People known = new People(current.settings());
@@ -79,7 +133,7 @@ public final class People {
               .addAllRegions(person.regions())
               .setTokenSha256(tokenSha256)
               .build();
-      return new Outcome(with(current, stored), List.of("+ access for " + person.describe()));
+      return new Outcome(with(current, stored), List.of(describe(stored)));
     };
   }
 
@@ -116,10 +170,7 @@ public final class People {
       List<String> changes = new ArrayList<>();
       for (StoredPerson one : new People(current.settings()).newsOf(told).toList()) {
         next = with(next, one);
-        changes.add(
-            isRemoved(one)
-                ? "- access for " + one.getName()
-                : "+ access for " + personOf(one).describe());
+        changes.add(describe(one));
       }
       return new Outcome(next, Outcome.abridged(changes));
     };
@@ -128,7 +179,9 @@ public final class People {
   private Stream<StoredPerson> newsOf(People other) {
     Comparator<StoredPerson> age =
         Comparator.comparingLong(StoredPerson::getChangedMs)
-            .thenComparing(StoredPerson::getTokenSha256, Comparator.reverseOrder());
+            .thenComparing(StoredPerson::getTokenSha256, Comparator.reverseOrder())
+            .thenComparing(People::isRemoved)
+            .thenComparing(People::textOf);
     return other.byName.values().stream()
         .filter(
             told ->
@@ -146,12 +199,21 @@ public final class People {
     return current.withSetting(SETTING + stored.getName(), textOf(stored));
   }
 
+  private static String describe(StoredPerson stored) {
+    return isRemoved(stored)
+        ? "- access for " + stored.getName()
+        : stored.getName().equals(PROVIDER)
+            ? "+ single sign-on at %s, as the client %s"
+                .formatted(stored.getIssuer(), stored.getClientId())
+            : "+ access for " + personOf(stored).describe();
+  }
+
   private static String textOf(StoredPerson stored) {
     return Base64.getEncoder().encodeToString(stored.toByteArray());
   }
 
   private static boolean isRemoved(StoredPerson stored) {
-    return stored.getTokenSha256().isEmpty();
+    return stored.getRole().isEmpty() && stored.getIssuer().isEmpty();
   }
 
   private static Person personOf(StoredPerson stored) {

@@ -22,6 +22,13 @@ public record Person(String name, Role role, List<String> regions) {
     ADMIN
   }
 
+  /** The cluster's own orders have names with a space, and the folder's two may give any name. */
+  public static boolean mayBeCalled(String name) {
+    return name.matches("[\\p{L}\\p{M}\\p{N}._@+-]{1,100}")
+        && !name.equals(ADMIN.name)
+        && !name.equals(READ.name);
+  }
+
   public boolean isOfTheFolder() {
     return name.equals(ADMIN.name) || name.equals(READ.name);
   }

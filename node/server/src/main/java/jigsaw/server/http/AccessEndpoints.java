@@ -14,6 +14,7 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Order;
 import jigsaw.operator.access.People;
 import jigsaw.operator.access.Person;
+import jigsaw.operator.access.SignOnProvider;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -54,6 +55,15 @@ final class AccessEndpoints {
   void list(Context request, Reply reply) throws IOException {
     Person caller = Tokens.callerOf(request);
     ObjectNode document = Json.MAPPER.createObjectNode().set("you", caller.toJson());
+    people
+        .get()
+        .provider()
+        .ifPresent(
+            one ->
+                document
+                    .putObject("oidc")
+                    .put("issuer", one.issuer())
+                    .put("client_id", one.clientId()));
     document
         .putArray("people")
         .addAll(people.get().all().filter(caller::holdsAllOf).map(Person::toJson).toList());
@@ -66,6 +76,21 @@ final class AccessEndpoints {
         AdminActions.addressed(
             AdminActions.of(AccessEndpoints::add, "name", "role", "regions", "sha256"),
             this::requireGrant));
+    actions.put(
+        "access-grant",
+        AdminActions.addressed(
+            AdminActions.of(AccessEndpoints::grant, "name", "role", "regions"),
+            this::requireGrant));
+    actions.put(
+        "access-oidc",
+        AdminActions.addressed(
+            AdminActions.of(
+                body ->
+                    People.trusting(
+                        body.path("issuer").asString(""), body.path("client_id").asString("")),
+                "issuer",
+                "client_id"),
+            (body, _) -> requireProvider(body)));
     actions.put(
         "access-remove",
         AdminActions.addressed(
@@ -131,13 +156,31 @@ final class AccessEndpoints {
   private static Administration.Change add(JsonNode body) {
     String digest = AdminEndpoints.text(body, "sha256");
     Person person = personIn(body);
-    // The cluster's own orders have names with a space.
     if (!digest.matches("[0-9a-f]{64}")
-        || !person.name().matches("[\\p{L}\\p{M}\\p{N}._@+-]{1,100}")) {
+        || !(Person.mayBeCalled(person.name()) || person.isOfTheFolder())) {
       throw new IllegalArgumentException(
           "'name' takes up to 100 letters, digits and ._@+-, and 'sha256' 64 hex digits");
     }
     return People.adding(person, digest);
+  }
+
+  private static Administration.Change grant(JsonNode body) {
+    Person group = personIn(body);
+    if (!group.name().matches("\\P{C}{1,200}")) {
+      throw new IllegalArgumentException("a group's name has up to 200 printable characters");
+    }
+    return People.adding(
+        new Person(People.nameOfGroup(group.name()), group.role(), group.regions()), "");
+  }
+
+  /** A mistyped issuer would otherwise show only when somebody signs in. */
+  private static void requireProvider(JsonNode body) {
+    if (body.has("issuer")) {
+      new OidcClient(
+              new SignOnProvider(
+                  AdminEndpoints.text(body, "issuer"), AdminEndpoints.text(body, "client_id"), 0))
+          .requireReachable();
+    }
   }
 
   private static Administration.Change remove(JsonNode body) {

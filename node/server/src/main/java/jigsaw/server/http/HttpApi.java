@@ -19,6 +19,7 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.net.NodeIdentity;
+import jigsaw.net.OwnCertificate;
 import jigsaw.server.backup.FreezableHost;
 import jigsaw.server.far.FarCalls;
 import jigsaw.server.far.KnownSlice;
@@ -41,12 +42,14 @@ public final class HttpApi implements AutoCloseable {
 
   private final SslContextFactory.Server tls = new SslContextFactory.Server();
   private final VerdictDelays delays = new VerdictDelays();
+  private final OwnCertificate ownCertificate;
   private final Javalin javalin;
   private final Thread diskSampler;
   private final OperatorEndpoints operator;
 
   /** Binds the node's HTTP port and starts to serve. */
   public HttpApi(NodeFolder node, NodeServices services, FarCalls far, FreezableHost data) {
+    ownCertificate = node.ownCertificate();
     operator =
         new OperatorEndpoints(node, services, far, delays, services.disks().apply("operator"));
     // A disk may come back old, and a restore loses removals that no other region can give back.
@@ -56,10 +59,11 @@ public final class HttpApi implements AutoCloseable {
           return operator.access().hasBeenConfirmed()
               && (now.atlas().isRegional() || Restores.doubtSinceMs(now).isEmpty());
         };
+    SingleSignOn signOn = new SingleSignOn(node, services.administration()::current);
     Supplier<Tokens> tokens =
         new Derived<>(
             services.administration()::current,
-            now -> new Tokens(node.tokens(now.settings()), now.settings(), knowsRemovals));
+            now -> new Tokens(node.tokens(now.settings()), now.settings(), signOn, knowsRemovals));
     BackupEndpoint backup = new BackupEndpoint(node.name(), services, data, tokens);
     DiskForecast disk = DiskForecast.of(node.data());
     javalin =
@@ -84,9 +88,11 @@ public final class HttpApi implements AutoCloseable {
               config.routes.post(
                   ClusterClient.SIGN_OUT,
                   request -> {
+                    signOn.forget(request);
                     tokens.get().admitReader(request);
                     Reply.serve(request, signOuts::signOut);
                   });
+              signOn.route(config);
               route(config, node, services, tokens, disk);
               config.routes.post("/v1/backup", request -> Reply.serve(request, backup::backup));
               config.routes.exception(HttpResponseException.class, HttpApi::fail);
@@ -105,7 +111,7 @@ public final class HttpApi implements AutoCloseable {
   /** New connections get this certificate. Open ones carry on. */
   public void renew(NodeIdentity identity) {
     try {
-      tls.reload(factory -> factory.setSslContext(identity.sslContext()));
+      tls.reload(factory -> factory.setSslContext(identity.sslContext(ownCertificate)));
     } catch (Exception e) {
       throw new IllegalStateException("cannot use the renewed certificate", e);
     }
@@ -167,7 +173,7 @@ public final class HttpApi implements AutoCloseable {
                         throw ApiException.unavailable("a region has just been added; ask again");
                       }
                       Tokens now = tokens.get();
-                      if (!now.equals(admittedBy.getAndSet(now))) {
+                      if (!now.equals(admittedBy.getAndSet(now)) || Tokens.hasExpired(request)) {
                         now.admit(request);
                       }
                     };
@@ -269,7 +275,7 @@ public final class HttpApi implements AutoCloseable {
   }
 
   private ServerConnector connector(Server server, HttpConfiguration http, NodeFolder node) {
-    tls.setSslContext(node.identity().sslContext());
+    tls.setSslContext(node.identity().sslContext(ownCertificate));
     tls.setIncludeProtocols("TLSv1.3");
     // A node has one certificate, and it is for the client to check the name in it.
     http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));

@@ -87,7 +87,8 @@ final class Rights {
       Set.of("alerts-add", "alerts-remove", "mission-apply", "mission-cancel", "restore-resume");
 
   /** They look up what they name as the caller sees it. */
-  private static final Set<String> AS_SEEN = Set.of("access-add", "access-remove", "acknowledge");
+  private static final Set<String> AS_SEEN =
+      Set.of("access-add", "access-grant", "access-remove", "acknowledge");
 
   private Rights() {}
 

@@ -26,7 +26,7 @@ import jigsaw.wire.Placement;
  * the others', so a page learns from its own node that it must drop the token.
  */
 final class SignOuts {
-  private static final String HEADER = "Console-Session";
+  static final String HEADER = "Console-Session";
   private static final String ROUTE = "sign-out";
   private static final int MOST_KEPT = 10_000;
   private static final int MOST_BEING_TOLD = 100;
@@ -128,7 +128,7 @@ final class SignOuts {
     return ended.contains(session);
   }
 
-  private static UUID parse(String session) {
+  static UUID parse(String session) {
     try {
       return UUID.fromString(session);
     } catch (IllegalArgumentException e) {

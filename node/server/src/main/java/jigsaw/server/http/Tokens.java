@@ -13,18 +13,26 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.operator.access.People;
 import jigsaw.operator.access.Person;
+import org.jspecify.annotations.Nullable;
 
 /** Says whose a request's bearer token is. {@link Rights} says what they may do. */
 final class Tokens {
   private static final String SCHEME = "Bearer ";
   private static final String CALLER = "caller";
+  private static final String SIGNED_ON = "signed-on";
 
   private final OperatorTokens ofFolder;
+  private final SingleSignOn signOn;
   private final People people;
   private final BooleanSupplier knowsRemovals;
 
   /** {@code knowsRemovals} is false while the settings may be from before a name was removed. */
-  Tokens(OperatorTokens ofFolder, Map<String, String> settings, BooleanSupplier knowsRemovals) {
+  Tokens(
+      OperatorTokens ofFolder,
+      Map<String, String> settings,
+      SingleSignOn signOn,
+      BooleanSupplier knowsRemovals) {
+    this.signOn = signOn;
     this.ofFolder = ofFolder;
     this.people = new People(settings);
     this.knowsRemovals = knowsRemovals;
@@ -41,9 +49,17 @@ final class Tokens {
     Rights.requireRoute(callerOf(request), request);
   }
 
+  static boolean hasExpired(Context request) {
+    return request.attribute(SIGNED_ON) instanceof SignedOn person && person.hasExpired();
+  }
+
   /** For a request that changes nothing of the cluster, whatever its method. */
   void admitReader(Context request) {
-    Optional<Person> caller = holderOf(tokenIn(request));
+    Optional<Person> caller = holderOf(tokenIn(request), request.attribute(SIGNED_ON));
+    if (caller.isEmpty()) {
+      request.attribute(SIGNED_ON, signOn.holderOf(tokenIn(request), request).orElse(null));
+      caller = holderOf(tokenIn(request), request.attribute(SIGNED_ON));
+    }
     if (caller.isEmpty()) {
       request.header("WWW-Authenticate", "Bearer");
     }
@@ -56,8 +72,9 @@ final class Tokens {
    */
   Administration.Change guard(Context request, Administration.Change change) {
     String token = tokenIn(request);
+    SignedOn signedOn = request.attribute(SIGNED_ON);
     return (current, nowMs) -> {
-      if (asOf(current).holderOf(token).isEmpty()) {
+      if (asOf(current).holderOf(token, signedOn).isEmpty()) {
         throw refusal();
       }
       return change.applyTo(current, nowMs);
@@ -74,7 +91,7 @@ final class Tokens {
             .map(OperatorTokens::parse)
             .filter(stated -> stated.generation() > generation())
             .orElse(ofFolder);
-    return new Tokens(latest, configuration.settings(), knowsRemovals);
+    return new Tokens(latest, configuration.settings(), signOn, knowsRemovals);
   }
 
   private static String tokenIn(Context request) {
@@ -84,7 +101,7 @@ final class Tokens {
         : "";
   }
 
-  private Optional<Person> holderOf(String token) {
+  private Optional<Person> holderOf(String token, @Nullable SignedOn signedOn) {
     String digest = OperatorTokens.sha256(token);
     if (token.isEmpty()) {
       return Optional.empty();
@@ -93,7 +110,10 @@ final class Tokens {
     } else if (isEqual(token, ofFolder.read())) {
       return Optional.of(Person.READ);
     }
-    Optional<Person> named = people.withToken(digest);
+    Optional<Person> named =
+        signedOn == null || signedOn.hasExpired()
+            ? people.withToken(digest)
+            : signedOn.among(people);
     if (named.isPresent() && !knowsRemovals.getAsBoolean()) {
       throw ApiException.unavailable(
           "it takes named tokens once its control group has answered, and after a restore once 'cluster resume' has been given");

@@ -8,7 +8,9 @@ import jigsaw.cli.io.Output;
 import jigsaw.cli.io.ReadOptions;
 import jigsaw.client.OperatorTokens;
 import jigsaw.client.PersonalFolder;
+import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
+import jigsaw.operator.access.People;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,10 +21,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "access",
-    description = "Gives people tokens of their own.",
+    description = "Gives people tokens of their own, or single sign-on.",
     subcommands = {
       AccessCommand.Add.class,
       AccessCommand.Remove.class,
+      AccessCommand.Oidc.class,
+      AccessCommand.Grant.class,
+      AccessCommand.Revoke.class,
       AccessCommand.Holders.class
     })
 public final class AccessCommand {
@@ -81,6 +86,84 @@ public final class AccessCommand {
     @Override
     public Integer call() {
       order.send("access-remove", Json.MAPPER.createObjectNode().put("name", name));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "oidc",
+      description =
+          "Lets people sign in through an OpenID Connect provider. It ends all earlier such sessions.")
+  static final class Oidc implements Callable<Integer> {
+    @Parameters(
+        paramLabel = "ISSUER",
+        description = "The provider's issuer, such as https://id.example.com/realms/field, or off.")
+    private String issuer = "";
+
+    @Option(
+        names = "--client-id",
+        paramLabel = "ID",
+        description = "The public client that the provider has for this cluster.")
+    private String clientId = "";
+
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Override
+    public Integer call() {
+      ObjectNode fields = Json.MAPPER.createObjectNode();
+      if (issuer.equals("off") != clientId.isEmpty()) {
+        throw new InputException("--client-id", 0, "give it with an issuer, and not with off");
+      }
+      order.send(
+          "access-oidc",
+          clientId.isEmpty() ? fields : fields.put("issuer", issuer).put("client_id", clientId));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "grant",
+      description =
+          "Gives a role to all whom the provider puts in a group. Each --region confines it to that region of the roster.")
+  static final class Grant implements Callable<Integer> {
+    @Option(
+        names = "--group",
+        paramLabel = "GROUP",
+        required = true,
+        description = "As the claim 'groups' has it.")
+    private String group = "";
+
+    @Option(
+        names = "--role",
+        paramLabel = "ROLE",
+        required = true,
+        description = "viewer, operator or admin.")
+    private String role = "";
+
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Override
+    public Integer call() {
+      ObjectNode fields = Json.MAPPER.createObjectNode().put("name", group).put("role", role);
+      order.takeRegions().forEach(fields.putArray("regions")::add);
+      order.send("access-grant", fields);
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Takes a group's role away, also from those who are signed in.")
+  static final class Revoke implements Callable<Integer> {
+    @Option(names = "--group", paramLabel = "GROUP", required = true, description = "The group.")
+    private String group = "";
+
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Override
+    public Integer call() {
+      order.send(
+          "access-remove", Json.MAPPER.createObjectNode().put("name", People.nameOfGroup(group)));
       return 0;
     }
   }

@@ -1,21 +1,18 @@
 package jigsaw.swarm.shares;
 
-import jigsaw.files.trace.AllCores;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import jigsaw.core.check.SteppedCheck;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.trace.AllCores;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.swarm.generate.EventLog;
 import jigsaw.swarm.generate.Scenario;
@@ -61,7 +58,8 @@ final class Playthrough {
     while (!links.isEmpty() && links.getFirst().timeMs() <= nowMs) {
       follow(links.removeFirst());
     }
-    AllCores.forEach(squads.size(), squad -> squads.get(squad).forEach(agent -> deliver(agent, window)));
+    AllCores.forEach(
+        squads.size(), squad -> squads.get(squad).forEach(agent -> deliver(agent, window)));
     check.reportOverdue(nowMs);
     check.decide(nowMs, out);
     check.forgetBefore(nowMs - KEPT_MS);
@@ -87,5 +85,4 @@ final class Playthrough {
       check.seal(agent, nextWindow[agent]);
     }
   }
-
 }

@@ -61,6 +61,7 @@ final class ChangeRun {
   private final NodeOrders nodeOrders;
   private final KeyOrders keyOrders;
   private final Departures departures;
+  private final StintSchedule stints;
   private final SimRobot lost;
   private final long jammedMs;
   private final long lostMs;
@@ -81,11 +82,9 @@ final class ChangeRun {
     plans = seed % 5 == 3;
     world = new World(seed);
     random = new Random(world.random().nextLong());
-    stage =
-        Stage.of(
-            world,
-            lengthened(Setup.draw(random).forSeed(seed), random, LENGTH_MS + extraMs)
-                .handingIn(seed));
+    Setup drawn = lengthened(Setup.draw(random).forSeed(seed), random, LENGTH_MS + extraMs);
+    stints = new StintSchedule(drawn.mission(), seed);
+    stage = Stage.of(world, stints.followedIn(drawn).handingIn(seed));
     latest = stage.mission();
     upgrade = upgrading ? new RollingUpgrade(stage) : null;
     cluster = new SimNodes(stage, SimNodes.MOST_SPARES);
@@ -177,6 +176,7 @@ final class ChangeRun {
     if (extraMs > 0) {
       setRetention();
     }
+    stints.order(stage, orders);
     world.runFor(extraMs + random.nextLong(8000, 20_000));
     storm.end();
     faults.mend();
@@ -222,7 +222,11 @@ final class ChangeRun {
     }
     lost.machine().radio().up();
     robots.add(lost);
-    Predicate<Verdict> open = verdict -> !verdict.settled() || awaitsLostRobot(verdict);
+    Predicate<Verdict> open =
+        verdict ->
+            !verdict.settled()
+                || awaitsLostRobot(verdict)
+                || ProgressCheck.awaitsStint(verdict, wiped);
     List<Verdict> finals = settle(open);
     if (retiredAgentWorksOn) {
       // No verdict waits for it, so nothing shows that its last pieces are still being reported.

@@ -3,6 +3,7 @@ package jigsaw.simulation;
 import java.util.List;
 import java.util.Set;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 
 /** Whether the verdicts say all that they can, once some of the agents have been heard in full. */
@@ -49,7 +50,15 @@ final class ProgressCheck {
 
   private boolean waitsNeedlessly(Verdict verdict) {
     return verdict.rule() != Verdict.LIMITS
-        && !verdict.settled()
+        && (!verdict.settled() || awaitsStint(verdict, Set.of()))
         && verdict.missing().stream().allMatch(missing -> heard.contains(missing.agent()));
+  }
+
+  /**
+   * Whether it lacks the end of a stint, of an agent whose log is not among those that are gone.
+   */
+  static boolean awaitsStint(Verdict verdict, Set<Integer> gone) {
+    return verdict.missing().stream()
+        .anyMatch(gap -> gap.cause() == Missing.Cause.STOOD_DOWN && !gone.contains(gap.agent()));
   }
 }

@@ -33,7 +33,7 @@ final class RegionOrders {
   private int agentCount;
 
   /** Each region amends its own places and roster twice. */
-  RegionOrders(Stage whole, List<SimRegion> regions) {
+  RegionOrders(Stage whole, List<SimRegion> regions, StintSchedule stints) {
     this.whole = whole;
     this.regions = regions;
     random = new Random(whole.random().nextLong());
@@ -42,6 +42,7 @@ final class RegionOrders {
       OrderSender sender = new OrderSender(region.stage(), region.nodes(), () -> {});
       senders.put(region, sender);
       sender.after(random.nextInt(7000), () -> amend(region, sender, 2));
+      stints.order(region.stage(), sender);
     }
     startNewRobots();
   }

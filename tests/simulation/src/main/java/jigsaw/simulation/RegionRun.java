@@ -61,6 +61,8 @@ final class RegionRun {
     } else if (losesOne) {
       drawn = ChangeRun.lengthened(drawn, new Random(random.nextLong()), LOSS_LENGTH_MS);
     }
+    StintSchedule stints = new StintSchedule(drawn.mission(), changes ? seed : 0);
+    drawn = stints.followedIn(drawn);
     Founding founding = found(drawn.mission());
     stage = Stage.of(world, drawn.with(founding.whole(), drawn.actions(), drawn.placement()));
     stage.invariantChecker().note("seed", seed + ": " + drawn.severity() + ", " + founding.whole());
@@ -70,7 +72,7 @@ final class RegionRun {
         founding.regions().stream().map(first -> new SimRegion(stage, first, supervisor)).toList();
     regions.forEach(SimRegion::addRobots);
     regions.forEach(region -> region.nodes().tapStandInsBy(this::tapStandIn));
-    orders = changes ? new RegionOrders(stage, regions) : null;
+    orders = changes ? new RegionOrders(stage, regions, stints) : null;
     borders = new BorderFaults(stage, regions);
     world
         .network()

@@ -57,6 +57,11 @@ record Setup(
   /** From this seed on, they also use any, of, where, sum and for. */
   static final long OTHER_FORMS_FROM_SEED = 21_000_000_000L;
 
+  /** In these seeds, a mission that changes also has agents stood down, carried and resumed. */
+  static final long STANDING_DOWN_FROM_SEED = 7_000_000_000L;
+
+  static final long STANDING_DOWN_TO_SEED = 8_000_000_000L;
+
   static final SigningKey REPLACEMENT_KEY = KEYS.get(KEYS.size() - 2);
   static final SigningKey NEW_LOG_KEY = KEYS.getLast();
 

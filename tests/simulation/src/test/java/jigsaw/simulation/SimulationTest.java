@@ -70,6 +70,20 @@ class SimulationTest {
   }
 
   @Test
+  void agentsAreStoodDownCarriedAndResumedDuringAStorm() throws InterruptedException {
+    Sweep alone = new Sweep(ChangeRun::run, Setup.STANDING_DOWN_FROM_SEED, 6, 3);
+    Sweep regions = new Sweep(RegionRun::runChanging, Setup.STANDING_DOWN_FROM_SEED, 3, 3);
+
+    alone.run(2);
+    regions.run(2);
+
+    for (Sweep sweep : List.of(alone, regions)) {
+      assertThat(sweep.failures()).isEmpty();
+      assertThat(sweep.reached()).contains("stood down", "resumed");
+    }
+  }
+
+  @Test
   void evidenceExpiresDuringAStormAndNothingNeededGoes() throws InterruptedException {
     Sweep sweep = new Sweep(ChangeRun::runExpiring, 1, 6, 3);
     sweep.run(2);

@@ -493,9 +493,11 @@ public final class ClusterClient {
   }
 
   /** Tells one node that a session of the console has ended. */
-  public void passOnSignOut(int node, String session) throws IOException {
+  public void passOnSignOut(int node, String session, String user) throws IOException {
     requests.post(
-        node, SIGN_OUT + "?passed_on=true&session=" + session, Json.MAPPER.createObjectNode());
+        node,
+        SIGN_OUT + "?passed_on=true&session=" + session + "&user=" + user,
+        Json.MAPPER.createObjectNode());
   }
 
   /**

@@ -14,7 +14,9 @@ import java.util.stream.Stream;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
+import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
@@ -34,6 +36,7 @@ import jigsaw.mission.control.KeyChanges;
 import jigsaw.mission.control.MissionApplication;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Restores;
+import jigsaw.mission.control.StintOrders;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +79,36 @@ class BorderOrdersTest {
     assertThat(regions.configuration("east").revision())
         .as("regions that agree are quiet")
         .isEqualTo(revision);
+  }
+
+  @Test
+  void anAgentIsStoodDownDuringACutButResumedOnlyOnceItsNewNeighbourHasHeard() {
+    StintOrders orders =
+        new StintOrders(
+            List.of("w-1"),
+            "",
+            MissionChanges.SOON,
+            _ -> {
+              throw new IllegalStateException("no shard is asked");
+            });
+    Administration.Change resume =
+        orders.resume(new Fix(0, Field.lat(0), Field.lon(Borderland.EAST_M)), 100);
+    regions.cutOff("west");
+
+    regions.order("west", orders.standDown(true, 0));
+    world.runFor(3 * WINDOW_MS);
+    assertThatThrownBy(() -> regions.order("west", resume))
+        .hasCauseInstanceOf(RegionAwayException.class)
+        .hasMessageContaining("east");
+    world.network().heal();
+    world.runFor(3 * WINDOW_MS);
+    regions.order("west", resume);
+    regions.cutOff("west");
+
+    long resumesMs = guest("east", "w-1").service().standDowns().all().getLast().untilMs();
+    world.runFor(resumesMs + 2 * WINDOW_MS - world.wallMs());
+    expect(Answer.CLEAR, "east", "east", resumesMs - WINDOW_MS - 1);
+    expect(Answer.UNKNOWN, "east", "east", resumesMs);
   }
 
   @Test

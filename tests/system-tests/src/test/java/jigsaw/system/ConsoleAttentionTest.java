@@ -72,7 +72,10 @@ class ConsoleAttentionTest {
 
       page.navigate(shift.console(0) + "#list=nodes");
       Page atThird = page.waitForPopup(() -> page.click("#lists a:has-text('Open n3')"));
-      Page atSecond = page.waitForPopup(() -> page.click("#lists a:has-text('Open n2')"));
+      Page atSecond = page.context().newPage();
+      atSecond.navigate(shift.console(1));
+      atSecond.fill("#login input", shift.folder().adminToken());
+      atSecond.press("#login input", "Enter");
       Page second = page.context().newPage();
       second.navigate(shift.console(0));
       List.of(atThird, atSecond, second)

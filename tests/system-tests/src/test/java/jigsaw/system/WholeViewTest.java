@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.FeedSubscription;
@@ -58,6 +59,7 @@ class WholeViewTest {
 
   private final RunningRegions regions;
   private final ClusterClient any;
+  private final Webhook pager = new Webhook(Duration.ZERO);
   private final Path temp;
   private final Path dir;
 
@@ -71,6 +73,7 @@ class WholeViewTest {
   @AfterEach
   void stop() {
     regions.close();
+    pager.close();
   }
 
   @Test
@@ -80,6 +83,7 @@ class WholeViewTest {
         () ->
             ClusterClient.isWhole(document(EAST, "overview"))
                 && ClusterClient.isWhole(document(WEST, "overview")));
+    Jigsaw.succeed("alerts", "add", "pager", pager.url(), "--reason", "On call", "--cluster", dir);
     regions.cutOff("east");
     Jigsaw.succeed("swarm", Files.write(temp.resolve("trace.jsonl"), trace()), "--cluster", dir);
 
@@ -205,6 +209,30 @@ class WholeViewTest {
     assertThat(
             document(EAST, "incidents", "rule", "radio", "pending", "true").path("total").asInt())
         .isZero();
+    await(() -> pagesOf("jigsaw").size() == 1);
+    Thread.sleep(1000);
+    assertThat(pagesOf("radio")).as("only east has paged").hasSize(1);
+  }
+
+  /** The regions that have paged for a breach of the rule, each by its first node. */
+  private Set<Integer> pagesOf(String rule) {
+    return pager.accepted.stream()
+        .filter(
+            one ->
+                one.path("rule").asString("").equals(rule)
+                    && one.path("kind").asString().equals("breach")
+                    && one.path("state").asString().equals("firing"))
+        .map(
+            one ->
+                IntStream.range(WEST, EAST)
+                        .anyMatch(
+                            node ->
+                                one.path("link")
+                                    .asString()
+                                    .startsWith(any.nodes().get(node).consoleAddress()))
+                    ? WEST
+                    : EAST)
+        .collect(Collectors.toSet());
   }
 
   private void lookAtEastsConsole() {

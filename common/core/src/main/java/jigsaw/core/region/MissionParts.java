@@ -153,12 +153,15 @@ public final class MissionParts {
     Map<String, RuleSpec> rules = new LinkedHashMap<>();
     Map<String, String> ofRegion = new HashMap<>();
     Map<String, String> ofSquad = new HashMap<>();
+    BitSet stored = new BitSet();
     Mission first = slices.getFirst();
     first.rules().forEach(rule -> rules.put(rule.name(), rule.withPlaces(List.of())));
     for (Mission slice : slices) {
       Mission stated = StatedMission.latest(slice);
       ofRegion.putAll(slice.homes().ofRegion());
-      for (AgentSpec row : stated.agents()) {
+      for (int agent = 0; agent < stated.agents().size(); agent++) {
+        AgentSpec row = stated.agents().get(agent);
+        stored.set(agents.size(), stated.isStored(agent));
         ofSquad.putIfAbsent(row.squad(), slice.homes().own());
         agents.add(
             row.area() == AgentSpec.NO_AREA
@@ -183,6 +186,7 @@ public final class MissionParts {
             List.copyOf(agents),
             List.copyOf(areas.keySet()),
             rules.values().stream().filter(rule -> !rule.places().isEmpty()).toList())
+        .withStored(stored::get)
         .withTolerance(first.tolerance())
         .withHomes(first.homes().isSlice() ? new Homes("", ofRegion, ofSquad) : Homes.NONE);
   }

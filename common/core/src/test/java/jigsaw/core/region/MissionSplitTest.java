@@ -91,6 +91,16 @@ class MissionSplitTest {
     }
   }
 
+  @Test
+  void joinKeepsWhoIsStored() {
+    MissionSplit split =
+        new MissionSplit(WHOLE.withStored(agent -> agent == 3), Borderland.REGIONS);
+
+    Mission joined = MissionParts.join(Borderland.REGIONS.stream().map(split::slice).toList());
+
+    assertThat(IntStream.range(0, 5).filter(joined::isStored)).containsExactly(3);
+  }
+
   /**
    * Against reach itself: both homes hold each pair that could meet, and some ground holds both.
    */

@@ -14,6 +14,8 @@ import jigsaw.operator.incident.ToDo;
  * @param nodes by name, since when each has not served, or 0 if it does. One that has not been
  *     watched long enough is left out
  * @param shards the same for each shard, by number, and whether it decides
+ * @param loneNode this node's name if it may be cut off, so that the others only seem down; or
+ *     empty
  * @param judging whether some shard is heard, and may decide
  * @param doubtSinceMs since when a restore keeps the cluster from deciding, or 0
  * @param restoredMs when the cluster was last restored, or 0
@@ -24,6 +26,7 @@ record AlertInputs(
     IncidentAcknowledgements acknowledgements,
     Map<String, Long> nodes,
     Map<Integer, Long> shards,
+    String loneNode,
     List<Integer> unheardShards,
     boolean judging,
     long doubtSinceMs,

@@ -1,9 +1,13 @@
 package jigsaw.operator.alert;
 
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.http.HttpTimeoutException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -61,6 +65,7 @@ public final class Dispatcher {
   private final Map<Integer, DeliveryCopier> copiers = new ConcurrentHashMap<>();
   private final NodeWatch nodes = new NodeWatch();
   private final Senders others = new Senders();
+  private final TwinWaits twinWaits = new TwinWaits();
 
   /** The latest question to each node. One that hangs holds up no other. */
   private final Map<Integer, Thread> questions = new HashMap<>();
@@ -116,6 +121,10 @@ public final class Dispatcher {
   public List<String> newsIn(String id) {
     List<String> members = id.contains(".") ? RouteDeliveries.members(deliveries, id) : List.of();
     return members.isEmpty() ? List.of(id) : members;
+  }
+
+  public TwinWaits twinWaits() {
+    return twinWaits;
   }
 
   /** Sends until the thread is interrupted. */
@@ -232,7 +241,10 @@ public final class Dispatcher {
   private void startRounds(List<AlertRoute> routes, Configuration now) {
     long nowMs = clockMs.getAsLong();
     // A shard that is away must not silence the others' breaches, nor the news of dead nodes.
-    List<Incident> incidents = tracker.isCaughtUp() ? tracker.recentIncidents() : List.of();
+    List<Incident> incidents =
+        tracker.isCaughtUp()
+            ? twinWaits.withoutHeld(tracker.recentIncidents(), now.mission(), nowMs)
+            : List.of();
     // An epoch that has been superseded is never resumed, so nothing would end that alert.
     long doubtSinceMs =
         Succession.stoppedMs(now).isPresent() ? 0 : Restores.doubtSinceMs(now).orElse(0);
@@ -245,6 +257,7 @@ public final class Dispatcher {
             tracker.acknowledgements(),
             nodes.nodes(nowMs),
             others.shards(steadyMs(), nowMs),
+            others.mayBeCutOff(steadyMs()) ? now.placement().nodes().get(self).name() : "",
             unheard,
             tracker.isCaughtUp()
                 && unheard.size() < now.placement().shardCount()
@@ -308,6 +321,7 @@ public final class Dispatcher {
               .computeIfAbsent(node, _ -> new DeliveryCopier(deliveries))
               .copyFrom(
                   after -> cluster.get().documentOf(node, "alerts", "after", Long.toString(after)));
+      others.noteStopped(node, false);
       return Optional.of(
           new Senders.Word(
               askedMs,
@@ -318,7 +332,19 @@ public final class Dispatcher {
                   .collect(Collectors.toSet()),
               Cursor.parse(page.path("cursor").asString())));
     } catch (IOException | RefusedException | MalformedException away) {
+      others.noteStopped(node, wasRefused(away));
       return Optional.empty();
     }
+  }
+
+  /** The client wraps a timeout and a missing route in the same exception as a closed port. */
+  private static boolean wasRefused(Exception failure) {
+    List<Throwable> causes =
+        Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause).toList();
+    return causes.stream().anyMatch(ConnectException.class::isInstance)
+        && causes.stream()
+            .noneMatch(
+                one ->
+                    one instanceof HttpTimeoutException || one instanceof NoRouteToHostException);
   }
 }

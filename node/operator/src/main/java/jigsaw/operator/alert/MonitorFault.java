@@ -51,6 +51,35 @@ sealed interface MonitorFault {
     }
   }
 
+  /**
+   * What a node says that hears no other. It is critical because those may be down. If they are
+   * not, they send {@link OfNode} under the same id, and a webhook pages once.
+   *
+   * @param ownId for Alertmanager, where one id cannot have two severities
+   */
+  record Alone(String node, boolean ownId) implements MonitorFault {
+    @Override
+    public String name() {
+      return ownId ? "alone-" + node : new OfNode(node).name();
+    }
+
+    @Override
+    public ObjectNode content(String id) {
+      return about(id, "node", "critical").put("node", node);
+    }
+
+    @Override
+    public String began(long sinceMs) {
+      return "Node %s has heard no other node since %s. It is cut off, or else they are down and nothing is judged"
+          .formatted(node, Times.format(sinceMs));
+    }
+
+    @Override
+    public String ended() {
+      return new OfNode(node).ended();
+    }
+  }
+
   /** It is critical because no breach at its places can page meanwhile. */
   record OfShard(int shard) implements MonitorFault {
     @Override

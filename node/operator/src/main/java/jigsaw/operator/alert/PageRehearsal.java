@@ -52,7 +52,17 @@ public final class PageRehearsal {
     for (Alert alert :
         pending.due(
             new AlertInputs(
-                incidents, () -> toDo, notes, Map.of(), Map.of(), List.of(), false, 0, 0, nowMs))) {
+                incidents,
+                () -> toDo,
+                notes,
+                Map.of(),
+                Map.of(),
+                "",
+                List.of(),
+                false,
+                0,
+                0,
+                nowMs))) {
       pending.delivered(alert, nowMs, nowMs);
       if (alert.firing() && paged.add(alert.id())) {
         pages.accept(alert.content());

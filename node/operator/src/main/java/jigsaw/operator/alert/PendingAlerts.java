@@ -78,12 +78,7 @@ final class PendingAlerts {
         news,
         (id, incident, firedMs) -> endOf(id, incident, firedMs, news.acknowledgements()),
         due);
-    news.nodes()
-        .forEach((node, sinceMs) -> addOutage(new MonitorFault.OfNode(node), sinceMs, news, due));
-    news.shards()
-        .forEach(
-            (shard, sinceMs) -> addOutage(new MonitorFault.OfShard(shard), sinceMs, news, due));
-    addOutage(new MonitorFault.AfterRestore(), news.doubtSinceMs(), news, due);
+    addOutages(news, due);
     addReset(news, due);
     Alert heartbeat = Alert.heartbeat(route, news.unheardShards(), news.nowMs());
     if (news.judging() && !route.hasEnded() && !sent.hasFired(heartbeat.id())) {
@@ -144,6 +139,7 @@ final class PendingAlerts {
     long closedMs = notes.closedMs(incident);
     boolean untold =
         !incident.isMerged()
+            && !notes.wasAcknowledgedElsewhere(incident)
             && route.carries(incident)
             && !sent.hasFired(id)
             && !sent.hasEnded(id)
@@ -177,10 +173,43 @@ final class PendingAlerts {
   }
 
   /**
+   * A node that may be cut off says only that, and nothing new of the nodes and shards that it
+   * misses.
+   */
+  private void addOutages(AlertInputs news, List<Alert> due) {
+    boolean inTouch = news.loneNode().isEmpty();
+    news.nodes()
+        .forEach(
+            (node, sinceMs) -> {
+              if (!node.equals(news.loneNode())) {
+                addOutage(new MonitorFault.OfNode(node), sinceMs, inTouch, news, due);
+                if (sinceMs == 0 && sent.isAlertmanager()) {
+                  addOutage(new MonitorFault.Alone(node, true), 0, false, news, due);
+                }
+              }
+            });
+    news.shards()
+        .forEach(
+            (shard, sinceMs) ->
+                addOutage(new MonitorFault.OfShard(shard), sinceMs, inTouch, news, due));
+    long aloneSinceMs = news.shards().values().stream().reduce(0L, Math::max);
+    if (!inTouch && aloneSinceMs != 0) {
+      addOutage(
+          new MonitorFault.Alone(news.loneNode(), sent.isAlertmanager()),
+          aloneSinceMs,
+          true,
+          news,
+          due);
+    }
+    addOutage(new MonitorFault.AfterRestore(), news.doubtSinceMs(), true, news, due);
+  }
+
+  /**
    * An outage is numbered by those that the route has seen end, so every sender gives one id. A
    * restore takes that count back, so the id also says which restore it follows.
    */
-  private void addOutage(MonitorFault fault, long downSinceMs, AlertInputs news, List<Alert> due) {
+  private void addOutage(
+      MonitorFault fault, long downSinceMs, boolean mayBegin, AlertInputs news, List<Alert> due) {
     long nowMs = news.nowMs();
     String stem = fault.name() + "-" + route.serial();
     String series = news.restoredMs() == 0 ? stem : stem + AFTER_RESTORE + news.restoredMs();
@@ -191,7 +220,7 @@ final class PendingAlerts {
             .findFirst()
             .orElseThrow();
     if (downSinceMs != 0
-        && (sent.isFiring(id) ? sent.needsRefresh(id, nowMs) : !route.hasEnded())) {
+        && (sent.isFiring(id) ? sent.needsRefresh(id, nowMs) : mayBegin && !route.hasEnded())) {
       outages.put(id, fault.firing(id, downSinceMs));
       due.add(outages.get(id));
     } else if (!sent.hasFired(id) && outages.containsKey(id)) {

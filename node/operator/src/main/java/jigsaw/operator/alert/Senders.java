@@ -26,6 +26,9 @@ final class Senders {
   /** A feed that has just been opened takes a moment to notice that a shard is away. */
   private static final long SHARD_UP_AFTER_MS = 2000;
 
+  /** After a cut, a node's checks of the others take this long to succeed again. */
+  static final long BACK_IN_TOUCH_MS = 10_000;
+
   private static final long REMEMBERED_MS = 10_000;
 
   /**
@@ -42,6 +45,9 @@ final class Senders {
 
   /** The nodes to which some question has ended, with an answer or without. */
   private final Set<Integer> tried = new HashSet<>();
+
+  private final Set<Integer> stopped = new HashSet<>();
+  private long doubtsItselfUntilMs = Long.MIN_VALUE;
 
   /** This node's own progress through the feed, oldest first. */
   private final Deque<Step> steps = new ArrayDeque<>();
@@ -63,6 +69,33 @@ final class Senders {
   synchronized void note(int node, Optional<Word> word) {
     tried.add(node);
     word.ifPresent(heard -> words.put(node, heard));
+  }
+
+  /** Whether its machine has said that the node does not run. */
+  synchronized void noteStopped(int node, boolean isStopped) {
+    if (isStopped) {
+      stopped.add(node);
+    } else {
+      stopped.remove(node);
+    }
+  }
+
+  /**
+   * Whether this node has lately heard no shard and no other node, though enough of those may run
+   * to serve.
+   */
+  synchronized boolean mayBeCutOff(long nowMs) {
+    boolean othersMayServe = tried.size() - stopped.size() >= 2;
+    if (othersMayServe && heardSinceMs.isEmpty() && freshWords(nowMs).isEmpty()) {
+      doubtsItselfUntilMs = nowMs + BACK_IN_TOUCH_MS;
+    }
+    return othersMayServe && nowMs < doubtsItselfUntilMs;
+  }
+
+  private List<Word> freshWords(long nowMs) {
+    return words.values().stream()
+        .filter(word -> nowMs - word.askedMs < SHARD_DOWN_AFTER_MS)
+        .toList();
   }
 
   synchronized boolean hasTried(int node) {
@@ -95,8 +128,7 @@ final class Senders {
    * alone may be the one that is cut off, so it waits as long as for a dead node.
    */
   synchronized Map<Integer, Long> shards(long nowMs, long clusterMs) {
-    List<Word> fresh =
-        words.values().stream().filter(word -> nowMs - word.askedMs < SHARD_DOWN_AFTER_MS).toList();
+    List<Word> fresh = freshWords(nowMs);
     long downAfterMs =
         fresh.isEmpty() && heardSinceMs.isEmpty() ? NodeWatch.DOWN_AFTER_MS : SHARD_DOWN_AFTER_MS;
     Map<Integer, Long> known = new TreeMap<>();

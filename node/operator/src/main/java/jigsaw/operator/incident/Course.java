@@ -54,6 +54,20 @@ public record Course(
     return timeMs == resolvedMs || timeMs == returnedMs;
   }
 
+  Course foundEarlier(long timeMs) {
+    return new Course(
+        timeMs,
+        resolvedMs,
+        waitedMs,
+        news,
+        pagedNews,
+        recurrences,
+        returnedMs,
+        renewedMs,
+        mergedInto,
+        kin);
+  }
+
   Course resolvedAt(long timeMs) {
     return ended(timeMs, waitedMs, mergedInto);
   }

@@ -114,6 +114,11 @@ public record Incident(
     return renamed(own, shard).with(course.splitFrom(id, partFoundMs, nowMs));
   }
 
+  /** The same with the id of a part that was found before it. */
+  Incident foundAs(Incident first) {
+    return renamed(first.id, shard).with(course.foundEarlier(first.foundMs()));
+  }
+
   private Incident renamed(String own, int finder) {
     return new Incident(
         own,

@@ -59,6 +59,11 @@ public final class IncidentAcknowledgements {
     return inForce(incident).isPresent();
   }
 
+  /** Whether that note was given in another region, which has therefore told somebody of it all. */
+  public boolean wasAcknowledgedElsewhere(Incident incident) {
+    return inForce(incident).filter(IncidentNote::isCopy).isPresent();
+  }
+
   public boolean isOpen(Incident incident) {
     return closedMs(incident) == 0;
   }

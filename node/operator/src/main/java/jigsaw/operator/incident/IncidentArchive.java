@@ -25,6 +25,11 @@ final class IncidentArchive {
   /** Memory is bounded even if nobody ever acknowledges anything. */
   private static final int MOST_IN_ALL = 100_000;
 
+  /**
+   * A node that hears every shard takes no record before one that was decided this much earlier.
+   */
+  private static final long MOST_OVERTAKEN_MS = 5000;
+
   /** For each kind, by id, oldest first. */
   private final Map<Incident.Kind, LinkedHashMap<String, Incident>> byKind =
       new EnumMap<>(Incident.Kind.class);
@@ -96,6 +101,23 @@ final class IncidentArchive {
       }
     }
     return whole;
+  }
+
+  /**
+   * Another node may have heard the latest part first, from another shard, and given the whole its
+   * id. So the id of the part that was decided first goes on, and the other leads to it.
+   *
+   * @param whole with that part, and not in the archive
+   */
+  Incident underFirstId(Incident whole, Incident part) {
+    boolean first = part.foundMs() < whole.foundMs();
+    Incident kept = first ? whole.foundAs(part) : whole;
+    if (part.id().equals(whole.id()) || part.foundMs() - whole.foundMs() > MOST_OVERTAKEN_MS) {
+      return kept;
+    }
+    Incident other = first ? whole : part;
+    put(other.mergedInto(kept, other.foundMs()));
+    return kept.withNotesOf(other);
   }
 
   /** Forgets the oldest of these closed ones, which come newest first, with the parts of each. */

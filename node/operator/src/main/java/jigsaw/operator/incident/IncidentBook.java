@@ -321,11 +321,13 @@ public final class IncidentBook {
         || (fresh.kind() != Incident.Kind.LIMITS && whole.lacksAgentsOf(fresh))) {
       whole = whole.renewedAt(nowMs);
     }
-    archive.put(whole.including(fresh));
+    Incident joined = whole.including(fresh);
+    archive.put(
+        fresh.kind() == Incident.Kind.LIMITS ? archive.underFirstId(joined, fresh) : joined);
   }
 
   private void keepIfLong(Incident wait) {
-    if (wait.waitedMs() >= LEAST_WAIT_MS / 2) {
+    if (!SquadIncidents.isFleeting(wait)) {
       archive.put(wait);
     }
   }

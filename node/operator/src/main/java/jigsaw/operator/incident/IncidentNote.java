@@ -20,6 +20,7 @@ record IncidentNote(AuditEntry entry, String incident, int seen, int latest) {
   private static final int UNNUMBERED = Integer.MAX_VALUE;
 
   private static final String SUBJECT = "acknowledged incident ";
+  private static final String ORIGIN = "as given in region ";
   private static final Pattern SCOPE =
       Pattern.compile("covers (\\d+) of its (\\d+) pieces of news");
 
@@ -42,6 +43,15 @@ record IncidentNote(AuditEntry entry, String incident, int seen, int latest) {
         ? new IncidentNote(
             entry, incident, Integer.parseInt(scope.group(1)), Integer.parseInt(scope.group(2)))
         : new IncidentNote(entry, incident, UNNUMBERED, UNNUMBERED);
+  }
+
+  /** What the audit log adds for the copy of another region's note. */
+  static String origin(String region, String time) {
+    return ORIGIN + region + " at " + time;
+  }
+
+  boolean isCopy() {
+    return entry.changes().getLast().startsWith(ORIGIN);
   }
 
   long atMs() {

@@ -33,8 +33,14 @@ final class SquadIncidents {
             .flatMap(SquadIncidents::join));
   }
 
+  /** Such a wait is forgotten if it ends now, so it must lend its id to no other. */
+  static boolean isFleeting(Incident incident) {
+    return incident.kind() == Incident.Kind.BLOCKED
+        && incident.waitedMs() < IncidentBook.LEAST_WAIT_MS / 2;
+  }
+
   private static boolean isPart(Incident incident) {
-    return incident.isOfSquad() && !incident.isMerged();
+    return incident.isOfSquad() && !incident.isMerged() && !isFleeting(incident);
   }
 
   private static List<List<Incident>> overlapping(List<Incident> inOrder) {

@@ -38,9 +38,7 @@ public record TwinNote(Order order, List<String> changes) {
     int latest = notes.latest(own).number();
     List<String> changes =
         new ArrayList<>(IncidentNote.changes(own.id(), sawAll ? latest : 0, latest));
-    changes.add(
-        "as given in region %s at %s"
-            .formatted(twin.path("kept_by").asString(), note.path("at").asString()));
+    changes.add(IncidentNote.origin(twin.path("kept_by").asString(), note.path("at").asString()));
     String id =
         UUID.nameUUIDFromBytes((own.id() + note).getBytes(StandardCharsets.UTF_8)).toString();
     return Optional.of(

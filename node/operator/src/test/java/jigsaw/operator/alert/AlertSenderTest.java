@@ -53,6 +53,7 @@ class AlertSenderTest {
           new Placement(1, List.of(), 1, List.of(), List.of(), List.of(), List.of()));
   private long doubtSinceMs;
   private long restoredMs;
+  private String loneNode = "";
   private final Map<Integer, Long> shards = new HashMap<>();
   private volatile String listed = "[]";
 
@@ -307,6 +308,24 @@ class AlertSenderTest {
   }
 
   @Test
+  void aNodeThatMayBeCutOffSendsOnlyTheAlertThatTheOthersSendOfIt() {
+    AlertSender alertSender = route("webhook", url(""));
+    loneNode = "n1";
+    List.of("n1", "n2", "n3").forEach(node -> nodes.note(node, false, shift.nowMs));
+    shards.putAll(Map.of(0, shift.nowMs, 1, shift.nowMs));
+
+    round(alertSender, NodeWatch.DOWN_AFTER_MS);
+    loneNode = "";
+    List.of("n1", "n2", "n3").forEach(node -> nodes.note(node, true, shift.nowMs));
+    shards.replaceAll((_, _) -> 0L);
+    round(alertSender, 1000);
+
+    String id = "node-n1-" + AlertRoute.in(configuration).getFirst().serial() + "-1";
+    assertThat(told()).containsExactly(id + " firing", id + " resolved");
+    assertThat(accepted.getFirst().path("severity").asString()).isEqualTo("critical");
+  }
+
+  @Test
   void aWebhookIsToldOnceWhichAlertsHaveOutlivedARestore() {
     AlertSender alertSender = route("webhook", url(""));
     restoredMs = shift.nowMs;
@@ -508,6 +527,7 @@ class AlertSenderTest {
             shift.notes(),
             nodes.nodes(nowMs),
             shards,
+            loneNode,
             shards.keySet().stream().filter(shard -> shards.getOrDefault(shard, 0L) != 0).toList(),
             restoredMs != 0 && doubtSinceMs == 0,
             doubtSinceMs,

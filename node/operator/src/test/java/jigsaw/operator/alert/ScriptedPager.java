@@ -69,6 +69,7 @@ final class ScriptedPager {
                   shift.notes(),
                   Map.of(),
                   Map.of(),
+                  "",
                   List.of(),
                   false,
                   0,

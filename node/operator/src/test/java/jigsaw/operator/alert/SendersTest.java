@@ -77,6 +77,24 @@ class SendersTest {
     assertThat(senders.shards(nowMs, nowMs)).containsOnlyKeys(0, 1);
   }
 
+  @Test
+  void aLoneNodeMayBeCutOffUnlessTheOthersHaveStoppedAndUntilItHasCaughtUp() {
+    unheard = List.of(0, 1);
+    step(Optional.empty());
+    senders.note(2, Optional.empty());
+
+    senders.noteStopped(2, true);
+    assertThat(senders.mayBeCutOff(nowMs)).isFalse();
+    senders.noteStopped(2, false);
+    assertThat(senders.mayBeCutOff(nowMs)).isTrue();
+    step(word(START));
+    assertThat(senders.mayBeCutOff(nowMs)).as("its checks are stale").isTrue();
+    while (nowMs < 2 * Senders.BACK_IN_TOUCH_MS) {
+      step(word(START));
+    }
+    assertThat(senders.mayBeCutOff(nowMs)).isFalse();
+  }
+
   private long msUntilTakeOver(Supplier<Optional<Senders.Word>> answers) {
     long fromMs = nowMs;
     while (serves() && nowMs < 60_000) {

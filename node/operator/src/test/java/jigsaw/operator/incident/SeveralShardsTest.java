@@ -58,6 +58,46 @@ class SeveralShardsTest {
     }
   }
 
+  @Test
+  void anAgentsLimitsHaveOneIdInEveryOrderAndTheOtherLeadsToIt() {
+    List<EventRange> own = List.of(new EventRange(0, 1, 1));
+    List<Verdict> records =
+        List.of(
+            Verdict.limits(0, 0, 10_000, Limit.SPEED, own, List.of()),
+            Verdict.limits(0, 20_000, 30_000, Limit.SPEED, own, List.of()));
+    List<ScriptedShift> nodes = List.of(new ScriptedShift(), new ScriptedShift());
+    List<String> shown = new ArrayList<>();
+
+    for (int first = 0; first < 2; first++) {
+      ScriptedShift node = nodes.get(first);
+      node.hear(first, records.get(first), 31_000 + first);
+      shown.add(node.only().id());
+      node.hear(1 - first, records.get(1 - first), 31_001 - first);
+    }
+
+    for (ScriptedShift node : nodes) {
+      assertThat(shown).map(id -> node.withId(id).id()).containsOnly(shown.getFirst());
+    }
+  }
+
+  @Test
+  void aWaitKeepsItsIdWhenAShortOneOfAnotherShardEnds() {
+    ScriptedShift shift = new ScriptedShift();
+    shift.nowMs = 92_000;
+    shift.hear(0, awaiting(0, 8), 91_000);
+    shift.hear(1, awaiting(1, 1), 91_500);
+    String id =
+        shift.incidents().stream()
+            .filter(one -> one.fromMs() == 10_000)
+            .findAny()
+            .orElseThrow()
+            .id();
+
+    shift.hear(0, clear(0, 8), 92_000);
+
+    assertThat(shift.only().id()).isEqualTo(id);
+  }
+
   private static Incident inEveryOrder(List<Verdict> one, List<Verdict> other) {
     List<Incident> found = new ArrayList<>();
     int length = one.size() + other.size();

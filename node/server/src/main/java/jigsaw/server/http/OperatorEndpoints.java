@@ -91,7 +91,9 @@ final class OperatorEndpoints implements AutoCloseable {
             thread("people", access::share),
             thread(
                 "twin-incidents",
-                new TwinKeeper(gateway, twins, tracker, services.administration())::run),
+                new TwinKeeper(
+                        gateway, twins, tracker, dispatcher.twinWaits(), services.administration())
+                    ::run),
             thread("other-regions", gateway::run),
             thread("incidents", () -> tracker.follow(listener)),
             thread("node-checks", dispatcher::watchNodes),

@@ -50,10 +50,18 @@ final class OrderRound {
 
   /** Gives each region its own fields. */
   ObjectNode inAll(Map<String, ObjectNode> fields) {
-    Map<String, RoutedOrder> orders = new HashMap<>();
-    fields.forEach((region, own) -> orders.put(region, orderWith(own)));
+    Map<String, RoutedOrder> orders = ordersWith(fields);
     if (orders.size() > 1 && !dryRun) {
       send(orders, true).forEach(OrderRound::requireDone);
+    }
+    return merged(send(orders, false));
+  }
+
+  /** The same, but that a region with nothing to change is passed over. */
+  ObjectNode whereItIsNews(Map<String, ObjectNode> fields) {
+    Map<String, RoutedOrder> orders = ordersWith(fields);
+    if (orders.size() > 1) {
+      orders.keySet().retainAll(fitting(orders, RoutedAnswer::getIdle));
     }
     return merged(send(orders, false));
   }
@@ -109,6 +117,12 @@ final class OrderRound {
   private Map<String, RoutedOrder> forEach(List<String> regions) {
     RoutedOrder order = orderWith(body);
     return regions.stream().collect(Collectors.toMap(region -> region, _ -> order));
+  }
+
+  private Map<String, RoutedOrder> ordersWith(Map<String, ObjectNode> fields) {
+    Map<String, RoutedOrder> orders = new HashMap<>();
+    fields.forEach((region, own) -> orders.put(region, orderWith(own)));
+    return orders;
   }
 
   private RoutedOrder orderWith(ObjectNode fields) {

@@ -50,6 +50,9 @@ final class OrderRouter {
   private static final Set<String> WHERE_THEY_FIT =
       Set.of("alerts-remove", "restore-resume", "mission-cancel");
 
+  /** These pass over agents that need no change, and so over a region that has only such. */
+  private static final Set<String> WHERE_THEY_ARE_NEWS = Set.of("agent-stand-down", "agent-resume");
+
   private final LocalOrders local;
   private final RegionCalls calls;
   private final OrderDesk desk;
@@ -98,7 +101,8 @@ final class OrderRouter {
     String fallback = addressed.orElse(calls.links().own());
     List<String> all = calls.links().atlas().names();
     if (body.has("agent") || body.has("agents") || name.equals("key-rotate")) {
-      return round.inAll(byAgents(body, fallback));
+      Map<String, ObjectNode> parts = byAgents(body, fallback);
+      return WHERE_THEY_ARE_NEWS.contains(name) ? round.whereItIsNews(parts) : round.inAll(parts);
     } else if (body.has("squad")) {
       return round.whereItFits(
           addressed.map(List::of).orElseGet(() -> homesOfSquad(body, all)), false);

@@ -3,10 +3,14 @@ package jigsaw.server.http;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
@@ -17,13 +21,16 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
+import jigsaw.core.bytes.Sha256;
 import jigsaw.files.text.Json;
 import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.wire.Placement;
 
 /**
  * The console's sessions that have ended. A browser keeps what each node's page stores apart from
- * the others', so a page learns from its own node that it must drop the token.
+ * the others', so a page learns from its own node that it must drop the token. A token that was
+ * typed at two nodes has two sessions, so all that have the same token, address and browser end
+ * together.
  */
 final class SignOuts {
   static final String HEADER = "Console-Session";
@@ -40,6 +47,10 @@ final class SignOuts {
   private final Gateway gateway;
   private final Supplier<ClusterClient> cluster;
   private final SequencedSet<UUID> ended = new LinkedHashSet<>();
+
+  /** By session, what {@link #userOf} last gave. */
+  private final SequencedMap<UUID, String> users = new LinkedHashMap<>();
+
   private final Semaphore telling = new Semaphore(MOST_BEING_TOLD);
 
   SignOuts(int self, Supplier<ClusterClient> cluster, Gateway gateway) {
@@ -49,8 +60,9 @@ final class SignOuts {
         ROUTE,
         (_, parameters) -> {
           UUID session = parse(parameters.text("session"));
-          if (end(session)) {
-            Thread.startVirtualThread(() -> passOn(session, List.of()));
+          String user = parameters.text("user");
+          if (end(session, user)) {
+            Thread.startVirtualThread(() -> passOn(session, user, List.of()));
           }
           return Json.MAPPER.createObjectNode();
         });
@@ -60,23 +72,24 @@ final class SignOuts {
 
   void admit(Context request) {
     String session = request.header(HEADER);
-    if (session != null && hasEnded(parse(session))) {
+    if (session != null && !goesOn(parse(session), userOf(request))) {
       throw new ApiException(HttpStatus.GONE, "you have signed out");
     }
   }
 
   /** The node that a page tells passes it on to all others. */
   void signOut(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, "session", "passed_on");
+    Parameters parameters = new Parameters(request, "session", "user", "passed_on");
     UUID session = parse(parameters.text("session"));
     boolean passedOn = parameters.flag("passed_on").orElse(false);
-    if (end(session) && !passedOn) {
-      Thread.startVirtualThread(() -> passOn(session, gateway.known().atlas().names()));
+    String user = passedOn ? parameters.text("user") : userOf(request);
+    if (end(session, user) && !passedOn) {
+      Thread.startVirtualThread(() -> passOn(session, user, gateway.known().atlas().names()));
     }
     reply.document(Json.MAPPER.createObjectNode());
   }
 
-  private void passOn(UUID session, List<String> regions) {
+  private void passOn(UUID session, String user, List<String> regions) {
     boolean mayRetry = telling.tryAcquire();
     Duration patience = mayRetry ? PATIENCE : Duration.ZERO;
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -88,10 +101,10 @@ final class SignOuts {
                   threads.execute(
                       () ->
                           tell(
-                              () -> cluster.get().passOnSignOut(node, session.toString()),
+                              () -> cluster.get().passOnSignOut(node, session.toString(), user),
                               patience)));
       ReaderScope all = gateway.known().scopeOf(List.of());
-      Parameters told = new Parameters(Map.of("session", session.toString()));
+      Parameters told = new Parameters(Map.of("session", session.toString(), "user", user));
       regions.forEach(
           region ->
               threads.execute(
@@ -117,15 +130,44 @@ final class SignOuts {
     } while (System.nanoTime() - startNanos < patience.toNanos());
   }
 
-  private synchronized boolean end(UUID session) {
-    if (ended.size() >= MOST_KEPT) {
+  /** False if it had ended, and then a later session of the same user goes on. */
+  private synchronized boolean end(UUID session, String user) {
+    if (!ended.add(session)) {
+      return false;
+    }
+    users.forEach(
+        (other, its) -> {
+          if (its.equals(user)) {
+            ended.add(other);
+          }
+        });
+    users.keySet().removeIf(ended::contains);
+    while (ended.size() > MOST_KEPT) {
       ended.removeFirst();
     }
-    return ended.add(session);
+    return true;
   }
 
-  private synchronized boolean hasEnded(UUID session) {
-    return ended.contains(session);
+  private synchronized boolean goesOn(UUID session, String user) {
+    if (ended.contains(session)) {
+      return false;
+    }
+    users.putLast(session, user);
+    if (users.size() > MOST_KEPT) {
+      users.pollFirstEntry();
+    }
+    return true;
+  }
+
+  /**
+   * All that two nodes can know to be the same of one person's tabs. It does not give the token
+   * away.
+   */
+  private static String userOf(Context request) {
+    String traits =
+        request.header("Authorization") + "\n" + request.ip() + "\n" + request.userAgent();
+    return HexFormat.of()
+        .formatHex(Sha256.newDigest().digest(traits.getBytes(StandardCharsets.UTF_8)));
   }
 
   static UUID parse(String session) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import jigsaw.files.text.Json;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Outcome;
+import jigsaw.operator.alert.TwinWaits;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentAcknowledgements;
 import jigsaw.operator.incident.IncidentTracker;
@@ -22,7 +23,11 @@ import jigsaw.operator.incident.TwinNote;
  * about incidents that still need that, so it outlasts any cut and otherwise costs nothing.
  */
 record TwinKeeper(
-    Gateway gateway, TwinFinder finder, IncidentTracker tracker, Administration administration) {
+    Gateway gateway,
+    TwinFinder finder,
+    IncidentTracker tracker,
+    TwinWaits waits,
+    Administration administration) {
   private static final Duration ROUND = Duration.ofSeconds(1);
 
   /** Runs until the thread is interrupted. */
@@ -75,7 +80,7 @@ record TwinKeeper(
                   tracker.clearedByOwner(one, clearedToMs);
                 }
                 TwinNote.of(one, tracker.acknowledgements(), answer.path(TwinFinder.TWINS).path(i))
-                    .ifPresent(this::commit);
+                    .ifPresentOrElse(this::commit, () -> waits.release(one));
               }
             });
   }

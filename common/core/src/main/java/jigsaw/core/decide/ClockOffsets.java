@@ -10,7 +10,6 @@ import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
-import jigsaw.core.report.Near;
 import jigsaw.core.report.Renumbering;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Roster;
@@ -72,7 +71,8 @@ final class ClockOffsets {
   }
 
   private static void widen(Fact fact, long byMs, Rulebook rulebook, FoldSink sink) {
-    List<Near> possible = rulebook.rules().get(fact.rule()).summary().movedByUpTo(fact, byMs);
+    List<? extends Fact> possible =
+        rulebook.rules().get(fact.rule()).summary().movedByUpTo(fact, byMs);
     long fromMs = Math.max(0, fact.fromMs() + Math.min(0, byMs));
     long throughMs = Math.min(Event.MAX_TIME_MS, fact.throughMs() + Math.max(0, byMs));
     int agent = authorOf(fact, rulebook.roster());

@@ -7,7 +7,6 @@ import jigsaw.core.report.Columns;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
-import jigsaw.core.report.Near;
 import jigsaw.core.spec.Mission;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,7 @@ public interface Summary {
    * earlier if it is negative. The fact may itself be near. Null says that this cannot be told,
    * which puts in doubt all windows that the pieces could change.
    */
-  default @Nullable List<Near> movedByUpTo(Fact fact, long byMs) {
+  default @Nullable List<? extends Fact> movedByUpTo(Fact fact, long byMs) {
     return null;
   }
 

@@ -30,6 +30,8 @@ import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Trace;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Logs that look harmless, or worse than they were. The place is a square 10 m wide, from 0 m east.
@@ -143,6 +145,28 @@ class ToleranceTest {
   void aTolerantStatePassesOnEveryMethod() {
     assertThat(Stream.of(TolerantState.class.getDeclaredMethods()).map(Method::getName))
         .containsAll(Stream.of(PlaceState.class.getMethods()).map(Method::getName).toList());
+  }
+
+  /** The two break the budget if they lie in the same ten whole seconds. */
+  @ParameterizedTest
+  @CsvSource({
+    "1900, 11100, C?C",
+    "1500, 11100, C?C",
+    "1900, 11500, C?C",
+    "1500, 11500, CCC",
+    "900, 11100, C?C",
+    "700, 11100, CCC",
+    "900, 11300, CCC",
+    "500, 10100, C?C",
+    "500, 600, VCC",
+    "800, 900, V?C"
+  })
+  void aLargeEmissionMovesByNoMoreThanTheClockError(long firstMs, long secondMs, String windows) {
+    agents = 2;
+    add(0, Event.emit(START_MS + firstMs, Field.lat(5), Field.lon(5), 60));
+    add(1, Event.emit(START_MS + secondMs, Field.lat(5), Field.lon(5), 60));
+
+    assertThat(judge("budget", 100, new Tolerance(250, 1, 3000))).isEqualTo(windows);
   }
 
   @Test

@@ -19,6 +19,7 @@ import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Reducer;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Track;
+import jigsaw.core.spec.Tolerance;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up one squad's emissions, and names the events behind its totals when asked. */
@@ -152,7 +153,8 @@ final class EmissionReducer implements Reducer {
             tally.second,
             tally.total,
             tally.large,
-            rule.changeNumberFor(tally.zone)));
+            rule.changeNumberFor(tally.zone),
+            tally.inset));
   }
 
   @Override
@@ -187,6 +189,10 @@ final class EmissionReducer implements Reducer {
     boolean large = TotalSummary.isLarge(rule, emit, tally.zone);
     if (large) {
       tally.large = Amounts.plus(tally.large, filter.amountOf(emit));
+      Tolerance tolerance = rule.mission().tolerance();
+      if (Inset.mattersUnder(tolerance)) {
+        tally.inset = tally.inset.plus(filter.amountOf(emit), emit.timeMs(), tolerance.clockMs());
+      }
     }
     if (near != null
         && (large || tally.total == filter.amountOf(emit))

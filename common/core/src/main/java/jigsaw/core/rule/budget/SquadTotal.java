@@ -14,8 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param changeNumber see {@link jigsaw.core.rule.Rule#changeNumberFor}
  */
 public record SquadTotal(
-    int rule, int place, int squad, long second, long total, long large, int changeNumber)
+    int rule,
+    int place,
+    int squad,
+    long second,
+    long total,
+    long large,
+    int changeNumber,
+    Inset inset)
     implements Fact {
+  /** In place of the large part, which is otherwise left out if it is this. */
+  static final int INSET_FOLLOWS = 0;
+
+  public SquadTotal(
+      int rule, int place, int squad, long second, long total, long large, int changeNumber) {
+    this(rule, place, squad, second, total, large, changeNumber, Inset.NONE);
+  }
+
   /** For a zone at which every agent counts. */
   public SquadTotal(int rule, int place, int squad, long second, long total, long large) {
     this(rule, place, squad, second, total, large, Hindsight.NOT_STATED);
@@ -24,7 +39,7 @@ public record SquadTotal(
   @Override
   public Fact under(int version) {
     return new SquadTotal(
-        rule, place, squad, second, total, large, Hindsight.restated(changeNumber, version));
+        rule, place, squad, second, total, large, Hindsight.restated(changeNumber, version), inset);
   }
 
   @Override
@@ -44,12 +59,23 @@ public record SquadTotal(
 
   @Override
   public long key() {
+    return keyOf(second, squad);
+  }
+
+  static long keyOf(long second, int squad) {
     return second << 24 | squad;
+  }
+
+  SquadTotal with(Inset other) {
+    return other.equals(inset)
+        ? this
+        : new SquadTotal(rule, place, squad, second, total, large, changeNumber, other);
   }
 
   @Override
   public Fact merge(Fact other) {
-    return ((SquadTotal) other).total > total ? other : this;
+    SquadTotal that = (SquadTotal) other;
+    return (that.total > total ? that : this).with(inset.merged(total, that.inset, that.total));
   }
 
   @Override
@@ -61,15 +87,20 @@ public record SquadTotal(
         second,
         total,
         large,
-        Hindsight.restated(changeNumber, Hindsight.ANY_VERSION));
+        Hindsight.restated(changeNumber, Hindsight.ANY_VERSION),
+        inset);
   }
 
   @Override
   public void write(Columns columns, ByteWriter out) {
     columns.source.write(squad, out);
     columns.second.write(second, out);
-    out.varint(total << 1 | (large > 0 ? 1 : 0));
-    if (large > 0) {
+    boolean more = large > 0 || !inset.isNone();
+    out.varint(total << 1 | (more ? 1 : 0));
+    if (!inset.isNone()) {
+      inset.write(out.varint(INSET_FOLLOWS));
+    }
+    if (more) {
       out.varint(large);
     }
     if (changeNumber != Hindsight.NOT_STATED) {

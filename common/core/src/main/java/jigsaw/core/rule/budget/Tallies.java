@@ -23,6 +23,9 @@ final class Tallies {
   private static final int ZONE_BITS = 24;
   private static final int RECENT = 8;
 
+  /** Added to a stored zone if an inset follows its total. */
+  private static final int HAS_INSET = 1 << ZONE_BITS;
+
   /** In the order of their keys. Nearly all come at the end, where a tree would miss the cache. */
   private final List<Tally> tallies = new ArrayList<>();
 
@@ -35,6 +38,7 @@ final class Tallies {
     final int zone;
     long total;
     long large;
+    Inset inset = Inset.NONE;
 
     /** False once only the total is kept. */
     boolean knowsEvents = true;
@@ -254,7 +258,12 @@ final class Tallies {
     long second = 0;
     long agent = 0;
     for (Tally tally : tallies) {
-      out.varint(tally.second - second).varint(tally.zone).varint(tally.total);
+      out.varint(tally.second - second)
+          .varint(tally.zone + (tally.inset.isNone() ? 0 : HAS_INSET))
+          .varint(tally.total);
+      if (!tally.inset.isNone()) {
+        tally.inset.write(out);
+      }
       out.varint(tally.used / 3);
       second = tally.second;
       long[] extents = tally.extents;
@@ -274,10 +283,12 @@ final class Tallies {
     long agent = 0;
     for (int left = in.count(); left > 0; left--) {
       second = readSecond(second, in);
-      int zone = in.index(1 << ZONE_BITS);
+      int zone = in.index(2 * HAS_INSET);
       long total = in.varint();
+      Inset inset = zone < HAS_INSET ? Inset.NONE : Inset.read(Math.max(0, total), in);
       int agents = in.count();
-      Tally tally = find(second, zone, 3 * agents);
+      Tally tally = find(second, zone % HAS_INSET, 3 * agents);
+      tally.inset = inset;
       tally.total = total;
       for (; agents > 0; agents--) {
         agent += in.signed();

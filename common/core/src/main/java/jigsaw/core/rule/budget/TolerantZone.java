@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Event;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Near;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Rule;
@@ -19,9 +22,13 @@ import jigsaw.core.verdict.Missing;
 
 /**
  * A zone is too close when what was emitted in it and just outside it reaches the budget in a
- * lookback that is longer, at each end, by the clock error in whole seconds.
+ * lookback that is longer, at each end, by the clock error. That is rounded up to whole seconds,
+ * but for what has an {@link Inset}.
  */
 final class TolerantZone extends TolerantState<ZoneState> {
+
+  /** Added to the stored count of emitters if insets follow them. */
+  private static final long HAS_INSETS = 1L << 32;
 
   private final int zone;
   private final long lookbackSeconds;
@@ -31,6 +38,8 @@ final class TolerantZone extends TolerantState<ZoneState> {
 
   /** By {@link Emitter#key}, and so in time order. */
   private final NavigableMap<Long, Emitter> emitters = new TreeMap<>();
+
+  private final ZoneInsets insets = new ZoneInsets(logged);
 
   TolerantZone(Rule rule, int zone) {
     super(rule, new ZoneState(rule, zone), new ZoneState(rule, zone));
@@ -59,12 +68,23 @@ final class TolerantZone extends TolerantState<ZoneState> {
       if (reaches(last + 1 - lookbackSeconds, last + 1, unplaced)) {
         long lapses = lastReaching(last, last + lookbackSeconds, unplaced);
         long throughMs = 1000 * Math.max(last, lapses - overshootSeconds);
+        // Only the first and the last window can depend on a fraction of a second.
+        long firstWindow = mission.windowOf(1000 * last);
+        long lastWindow = mission.windowOf(throughMs);
+        long from =
+            firstWindow >= fromWindow && !mayBreak(firstWindow, unplaced)
+                ? firstWindow + 1
+                : fromWindow;
+        long to =
+            from <= lastWindow && lastWindow < toWindow && !mayBreak(lastWindow, unplaced)
+                ? lastWindow
+                : toWindow;
         name(
             lapsing(piecesIn(last + 1 - lookbackSeconds, last + 1, unplaced), throughMs),
             1000 * last,
             throughMs,
-            fromWindow,
-            toWindow,
+            from,
+            to,
             found);
         next = Math.max(next, mission.endOf(mission.windowOf(throughMs)) / 1000 - 1);
       }
@@ -88,6 +108,40 @@ final class TolerantZone extends TolerantState<ZoneState> {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether one of its lookbacks reaches the budget, by the exact clock error. A window does not
+   * wait for later stamps, so the next one stands in for it where those are needed.
+   */
+  private boolean mayBreak(long window, List<UnplacedPiece> unplaced) {
+    if (!Inset.mattersUnder(mission.tolerance())) {
+      return true;
+    }
+    long start = mission.startOf(window) / 1000;
+    long end = mission.endOf(window) / 1000;
+    return LongStream.rangeClosed(start + 1, end).anyMatch(to -> mayReach(to, to < end, unplaced))
+        || (mayReach(start, true, unplaced) && !mayReach(start, false, unplaced));
+  }
+
+  /**
+   * For the lookback that ends at that whole second, with or without what is stamped from then on.
+   */
+  private boolean mayReach(long to, boolean withLater, List<UnplacedPiece> unplaced) {
+    long from = to - rule.withinMs() / 1000;
+    long clockMs = mission.tolerance().clockMs();
+    long most = sum(from - 1, withLater ? to + 1 : to, List.of());
+    if (most < Long.MAX_VALUE) {
+      most -=
+          insets.sum(from - 1, Inset::beforeEnd)
+              + (withLater ? insets.sum(to, Inset::afterStart) : 0);
+    }
+    for (UnplacedPiece one : unplaced) {
+      if (one.overlaps(1000 * from - clockMs, 1000 * to + (withLater ? clockMs + 1 : 0))) {
+        most = Amounts.plus(most, one.weight().amount());
+      }
+    }
+    return most >= rule.bound(zone).breaksAt();
   }
 
   /** The last second before {@code to} whose lookback holds enough of what was emitted by then. */
@@ -158,8 +212,24 @@ final class TolerantZone extends TolerantState<ZoneState> {
       long window = mission.windowOf(emitter.fromMs());
       changed.accept(mission.startOf(window), mission.endOf(window) - 1 + rule.lookbackMs());
     } else {
+      if (fact instanceof SquadTotal total) {
+        if (!insets.knows(total)) {
+          changed.accept(total.fromMs(), total.fromMs() + rule.lookbackMs() - 1);
+        }
+        insets.merge(total);
+      }
       super.merge(fact, changed);
     }
+  }
+
+  @Override
+  public boolean withdraw(Hindsight hindsight, int changeNumber) {
+    boolean withdrawn = super.withdraw(hindsight, changeNumber);
+    if (withdrawn) {
+      insets.forgetWithoutTotal(
+          hindsight.outdatedFromMs(changeNumber) / 1000, Event.MAX_TIME_MS / 1000 + 1);
+    }
+    return withdrawn;
   }
 
   @Override
@@ -168,7 +238,7 @@ final class TolerantZone extends TolerantState<ZoneState> {
       Emitter held = emitters.get(emitter.key());
       return held != null && held.merge(emitter).equals(held);
     }
-    return super.knows(fact);
+    return super.knows(fact) && !(fact instanceof SquadTotal total && !insets.knows(total));
   }
 
   @Override
@@ -179,6 +249,8 @@ final class TolerantZone extends TolerantState<ZoneState> {
   @Override
   public List<Fact> facts(int ruleIndex, int place, long fromMs, long toMs) {
     List<Fact> facts = new ArrayList<>(super.facts(ruleIndex, place, fromMs, toMs));
+    facts.replaceAll(
+        fact -> fact instanceof SquadTotal total ? total.with(insets.of(total)) : fact);
     during(fromMs / 1000, toMs / 1000).values().forEach(emitter -> facts.add(new Near(emitter)));
     return facts;
   }
@@ -187,24 +259,33 @@ final class TolerantZone extends TolerantState<ZoneState> {
   public void forget(long fromMs, long toMs) {
     super.forget(fromMs, toMs);
     during(fromMs / 1000, (toMs - mission.windowMs()) / 1000 - lookbackSeconds).clear();
+    insets.forgetWithoutTotal(fromMs / 1000, toMs / 1000);
   }
 
   @Override
   public void write(ByteWriter out) {
     super.write(out);
     Columns columns = new Columns();
-    out.list(emitters.values(), (emitter, to) -> emitter.write(columns, to));
+    out.varint(emitters.size() + (insets.isEmpty() ? 0 : HAS_INSETS));
+    emitters.values().forEach(emitter -> emitter.write(columns, out));
+    if (!insets.isEmpty()) {
+      insets.write(out);
+    }
   }
 
   @Override
   public void restore(ByteReader in) {
     super.restore(in);
     Columns columns = new Columns();
-    for (int left = in.count(); left > 0; left--) {
+    long flagged = in.varint();
+    for (long left = flagged % HAS_INSETS; left > 0; left--) {
       if (!(rule.summary().readNearFact(zone, columns, in) instanceof Emitter emitter)) {
         throw new MalformedException("a zone's emitters hold a total");
       }
       emitters.put(emitter.key(), emitter);
+    }
+    if (flagged >= HAS_INSETS) {
+      insets.restore(in);
     }
   }
 }

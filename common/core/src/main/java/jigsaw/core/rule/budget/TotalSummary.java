@@ -1,6 +1,7 @@
 package jigsaw.core.rule.budget;
 
 import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Locator;
 import jigsaw.core.geo.Places;
@@ -34,12 +35,13 @@ record TotalSummary(Rule rule) implements Summary {
    * It then counts twice in most lookbacks, which errs towards too close to call.
    */
   @Override
-  public @Nullable List<Near> movedByUpTo(Fact fact, long byMs) {
-    // Totals are moved by whole seconds anyway, which is further than the agents' clocks need.
+  public @Nullable List<? extends Fact> movedByUpTo(Fact fact, long byMs) {
+    // With no inset a total is moved by whole seconds, which is further than the agents' clocks
+    // need.
     Tolerance tolerance = rule.mission().tolerance();
     long beyondMs = Math.abs(byMs) - (1000 * tolerance.clockSeconds() - tolerance.clockMs());
     if (beyondMs <= 0) {
-      return List.of();
+      return withoutInset(fact);
     }
     long seconds = Long.signum(byMs) * Math.ceilDiv(beyondMs, 1000);
     if (Math.abs(byMs) > rule.withinMs()) {
@@ -59,7 +61,7 @@ record TotalSummary(Rule rule) implements Summary {
     SquadTotal total = (SquadTotal) Near.unwrapped(fact);
     int standIn =
         total.squad() + STAND_IN_SQUADS * ((byMs > 0 ? 1 : 2) + (fact instanceof Near ? 2 : 0));
-    return List.of(
+    Fact moved =
         new Near(
             new SquadTotal(
                 total.rule(),
@@ -68,7 +70,14 @@ record TotalSummary(Rule rule) implements Summary {
                 total.second() + seconds,
                 total.total(),
                 0,
-                total.changeNumber())));
+                total.changeNumber()));
+    return Stream.concat(withoutInset(fact).stream(), Stream.of(moved)).toList();
+  }
+
+  private static List<Fact> withoutInset(Fact fact) {
+    return fact instanceof SquadTotal total && !total.inset().isNone()
+        ? List.of(total.with(Inset.NONE))
+        : List.of();
   }
 
   @Override
@@ -140,14 +149,21 @@ record TotalSummary(Rule rule) implements Summary {
 
   private Fact readTotal(int place, int squad, long second, long flagged, ByteReader in) {
     long total = flagged >>> 1;
+    long large = (flagged & 1) == 0 ? 0 : in.varint();
+    Inset inset = Inset.NONE;
+    if ((flagged & 1) != 0 && large == SquadTotal.INSET_FOLLOWS) {
+      inset = Inset.read(total, in);
+      large = in.varint();
+    }
     return new SquadTotal(
         rule.index(),
         place,
         squad,
         second,
         total,
-        (flagged & 1) == 0 ? 0 : Math.clamp(in.varint(), 0, total),
-        rule.narrowing().narrows(place) ? Hindsight.readVersion(in) : Hindsight.NOT_STATED);
+        Math.clamp(large, 0, total),
+        rule.narrowing().narrows(place) ? Hindsight.readVersion(in) : Hindsight.NOT_STATED,
+        inset);
   }
 
   static boolean isLarge(Rule rule, EventView emit, int zone) {

@@ -121,7 +121,7 @@ final class ZoneState implements PlaceState, Outlook {
     return true;
   }
 
-  private long gainFrom(SquadTotal total) {
+  long gainFrom(SquadTotal total) {
     MinuteTotals minute = minutes.get(minuteOf(total.second()));
     return total.total()
         - (minute == null ? 0 : minute.totalOf(total.squad(), (int) (total.second() % MINUTE)));

@@ -18,7 +18,7 @@ same class, so merging, paging and saving needed no new code. Only the test of t
 | Between two fixes | intersect an ellipse with the cell; or bound the distance from each fix apart | Each fix apart: one distance for each event and cell. It is a little wider, as the two fixes may be nearest to different points |
 | Following the path | in log order; or from each event's neighbours | Neighbours. A quiet replica drops facts that the speaker vouches for by *which events* it has folded, and facts made in log order can lag behind that |
 | Names for a budget | an inquiry; a name in every total; a few names apart | A few names apart. An inquiry would hold up later Clears, and a name would about double the commonest fact |
-| Clock error for a budget | totals by quarter second; or whole seconds at each end | Whole seconds. It adds 3% to a lookback of 60 s, but doubles one of 2 s |
+| Clock error for a budget | totals by quarter second; or whole seconds at each end | Whole seconds. It adds 3% to a lookback of 60 s, but doubles one of 2 s. Large emissions have [since become exact](shift-shares.md) |
 
 Only the chosen options were built. The others were weighed on paper.
 

@@ -12,5 +12,5 @@ usual reason to open a second is that the first is dead.
 
 **Test.** `ConsoleAttentionTest`, which closes the linking tab first.
 
-**Cost.** A new browser session signs in again. Typing the token into a second node's console begins a session of its own, and signing out
+**Cost.** A new browser session signs in again. A token that is typed into a second node's console begins a session of its own, so nodes also end those with the same token, address and browser. Signing out
 revokes no token.

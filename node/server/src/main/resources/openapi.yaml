@@ -579,6 +579,8 @@ components:
         state: {enum: [unavailable, never_heard, late, lost, "off", stood_down, retired, on_time]}
         last_contact_ms: {type: [integer, "null"], description: Null if no node has heard it since that node started}
         clock_offset_ms: {type: [integer, "null"]}
+        stood_down_ms: {type: integer, description: When its latest stand-down begins}
+        resumes_ms: {type: integer, description: When that ends}
     Overview:
       type: object
       required: [now_ms, region, phase, from, to, answer, unavailable_shards, all_clear, rules, open, ended_unacknowledged, chase, lost]

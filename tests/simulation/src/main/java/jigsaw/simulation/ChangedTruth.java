@@ -163,7 +163,7 @@ final class ChangedTruth {
         IntStream.range(0, mission.agents().size())
             .mapToObj(agent -> mission.rosterHistory(agent).at(mission.countsFromMs(agent)))
             .toList();
-    Mission stated =
+    Mission unchanging =
         new Mission(
                 mission.name(),
                 1,
@@ -175,6 +175,8 @@ final class ChangedTruth {
                 mission.areas(),
                 StatedMission.rulesAt(mission, sinceMs))
             .withTolerance(mission.tolerance());
+    Mission stated =
+        StintSchedule.withStandDowns(unchanging, agent -> mission.service(agent).standDowns());
     return new Reference(
         stated,
         new Oracle(truth(stated, false, _ -> 0)),

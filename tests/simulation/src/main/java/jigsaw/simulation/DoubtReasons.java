@@ -97,7 +97,8 @@ final class DoubtReasons {
 
   /**
    * Whether all that the gap can hide ended with its agent's service, and has left the lookback. A
-   * window that settled before the order stays as it is.
+   * window that settled before the order stays as it is. So does the doubt of a stint that a later
+   * order has dated after the end of service.
    */
   boolean isSpent(Missing gap, Cell cell) {
     ServicePeriod service = mission.service(gap.agent());
@@ -110,6 +111,8 @@ final class DoubtReasons {
     long lookbackMs = rule.withinMs() + slackMs;
     return (gap.cause() == Missing.Cause.BLIND || gap.cause() == Missing.Cause.NO_FIX)
         && gap.sinceMs() < service.leavesMs()
+        && service.standDowns().all().stream()
+            .noneMatch(one -> one.isResumed() && service.isOverBy(one.untilMs()))
         && truth.departureHeardMs(gap.agent()) < mission.endOf(cell.window())
         && service.isOverBy(mission.startOf(cell.window()) - lookbackMs - 1)
         && truth

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.log.ServingTimes;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.NearMisses;
 import jigsaw.core.rule.Rule;
@@ -87,7 +88,7 @@ record Weighing(LostSpans hidden, LostSpans unplaced, LostSpans close, List<Unpl
     long leavesMs = service.leavesMs();
     RangeSet serving =
         Doubts.yieldsToOrders(rule, spell.cause())
-            ? service.standDowns().serving(spell.remaining())
+            ? ServingTimes.among(spell.remaining(), service.standDowns())
             : spell.remaining();
     // Of a joined spell, only the beginning of its first doubt is known.
     return Doubts.endsWithService(rule, spell.cause(), spell.sinceMs(), leavesMs)

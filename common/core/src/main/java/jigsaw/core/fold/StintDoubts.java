@@ -3,6 +3,7 @@ package jigsaw.core.fold;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.log.ServingTimes;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Fix;
@@ -32,7 +33,8 @@ final class StintDoubts {
               : null;
       return List.of(doubt.part(doubt.fromMs(), doubt.throughMs(), own, List.of(), true));
     }
-    RangeSet serving = standDowns.serving(RangeSet.of(doubt.fromMs(), doubt.throughMs()));
+    RangeSet serving =
+        ServingTimes.among(RangeSet.of(doubt.fromMs(), doubt.throughMs()), standDowns);
     List<Doubt> parts = new ArrayList<>();
     for (int i = 0; i < serving.rangeCount(); i++) {
       long fromMs = serving.first(i);

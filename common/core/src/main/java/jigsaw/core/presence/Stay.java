@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.log.ServingTimes;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Hindsight;
@@ -123,7 +124,7 @@ record Stay(
   }
 
   private RangeSet servingIn(StandDowns standDowns) {
-    return standDowns.serving(RangeSet.of(fromMs, toMs - 1));
+    return ServingTimes.among(RangeSet.of(fromMs, toMs - 1), standDowns);
   }
 
   private Stay within(long firstMs, long endMs) {

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.log.RangeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,18 +74,6 @@ public record StandDowns(List<StandDown> all) {
     return last == null || (lastFix != null && lastFix.timeMs() >= last.untilMs())
         ? lastFix
         : last.base();
-  }
-
-  /** Those of the milliseconds in which it serves. It may be the same set. */
-  public RangeSet serving(RangeSet times) {
-    if (all.isEmpty() || times.isEmpty()) {
-      return times;
-    }
-    RangeSet left = times.copy();
-    for (int i = all.size() - 1; i >= 0 && all.get(i).untilMs() > times.first(0); i--) {
-      left.remove(all.get(i).fromMs(), all.get(i).untilMs() - 1);
-    }
-    return left;
   }
 
   /** Whether one begins or ends at that time or later. */

@@ -9,6 +9,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.DeciderView;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.log.ServingTimes;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
@@ -246,7 +247,7 @@ final class PageBuilder {
                     agent.over(clearToMs, Math.min(markedToMs, toMs)),
                     List.of(coverage.missingAs(Missing.Cause.REVOKED_KEY)))));
     RangeSet unsealed = RangeSet.of(markedToMs, toMs - 1);
-    RangeSet owed = service.standDowns().serving(unsealed);
+    RangeSet owed = ServingTimes.among(unsealed, service.standDowns());
     for (int i = 0; i < owed.rangeCount(); i++) {
       Verdict.Subject stint = agent.over(owed.first(i), owed.last(i) + 1);
       records.add(

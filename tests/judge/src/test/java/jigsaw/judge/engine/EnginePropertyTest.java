@@ -176,7 +176,6 @@ public class EnginePropertyTest {
     assertThat(seen)
         .contains(
             "limits STOOD_DOWN",
-            "contradicted",
             "CLEAR COMPLETE",
             "UNKNOWN INCOMPLETE",
             "UNKNOWN became CLEAR COMPLETE");

@@ -1,0 +1,11 @@
+# A stood-down agent counted in a cell that a neighbour added
+
+**Found by** the simulation with orders in regions.
+
+**How it showed.** A false Violation of a cell, by the fix of an agent that was stood down.
+
+**Cause.** `AgentTracks` took a track's index for its rule's, and `CopiedPlaces` gives it only the cells' tracks. The owner cuts stays too, but its copy of the agent held a resume that was never carried out.
+
+**Fix.** The tracks come with their rules.
+
+**Test.** `AgentTracksTest`.

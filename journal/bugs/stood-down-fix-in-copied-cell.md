@@ -4,8 +4,8 @@
 
 **How it showed.** A false Violation of a cell, by the fix of an agent that was stood down.
 
-**Cause.** `AgentTracks` took a track's index for its rule's, and `CopiedPlaces` gives it only the cells' tracks. The owner cuts stays too, but its copy of the agent held a resume that was never carried out.
+**Cause.** `AgentTracks` took a track's index for its rule's, and `CopiedPlaces` gave it only the cells' tracks. The owner cuts stays too, but its copy of the agent held a resume that was never carried out.
 
-**Fix.** The tracks come with their rules.
+**Fix.** `CopiedPlaces` has a track for every rule.
 
-**Test.** `AgentTracksTest`.
+**Test.** `sweep --region-orders 1 --from 7000000000` found it once in 100 seeds.

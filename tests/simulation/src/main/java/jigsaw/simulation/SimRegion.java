@@ -68,8 +68,9 @@ final class SimRegion {
     return stage;
   }
 
+  /** With the places that a stray has had copied since the start. */
   SliceNumbers numbers() {
-    return numbers;
+    return numbers(numbers.whole());
   }
 
   /** The same for a mission that has changed. */

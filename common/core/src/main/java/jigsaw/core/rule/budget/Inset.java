@@ -2,7 +2,6 @@ package jigsaw.core.rule.budget;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.log.EventView;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.spec.Tolerance;
 

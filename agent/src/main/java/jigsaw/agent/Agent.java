@@ -1,5 +1,7 @@
 package jigsaw.agent;
 
+import jigsaw.core.rule.Rule;
+
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -126,7 +128,7 @@ public final class Agent {
     keyIsUnknown =
         !group.robotClock().isTrusted()
             && !mission.agents().get(log.agent()).key().equals(member.key().publicBase64());
-    batcher = new Batcher(group, uplink);
+    batcher = new Batcher(group, uplink, monitor::sent);
     recorder = new Recorder(group, log, monitor, batcher::add);
     Advice advice =
         new Advice(() -> known.rulebook(), words -> report(Trouble.Kind.LASTING_DOUBT, words));
@@ -554,6 +556,22 @@ public final class Agent {
         markEndedWindows();
       } else if (!time.isSure()) {
         markerAlarm.ringWithin(ASK_TIME_MS);
+      }
+    }
+
+    @Override
+    public void eased(long rules) {
+      monitor.setEasedRules(rules);
+      batcher.stopAwaitingHint();
+    }
+
+    @Override
+    public void sighted(ToAgent.Sighted seen) {
+      List<Rule> rules = known.rulebook().rules();
+      if (seen.changeNumber() == mission().changeNumber() && seen.rule() < rules.size()) {
+        for (int site : rules.get(seen.rule()).places().named(seen.site())) {
+          monitor.learn(seen.rule(), site, seen.kind(), seen.timeMs());
+        }
       }
     }
 

@@ -67,6 +67,7 @@ final class Batcher {
 
   private final GroupParts group;
   private final Uplink uplink;
+  private final Runnable onFlush;
   private final Alarm alarm;
   private RangeSet windows = new RangeSet();
   private @Nullable Flush waiting;
@@ -86,7 +87,11 @@ final class Batcher {
 
   private int syncsAwaited;
 
-  Batcher(GroupParts group, Uplink uplink) {
+  /** Whether the node that would hint the agent has had a frame, and so knows where it is. */
+  private boolean located;
+
+  Batcher(GroupParts group, Uplink uplink, Runnable onFlush) {
+    this.onFlush = onFlush;
     this.group = group;
     this.uplink = uplink;
     alarm = new Alarm(group.loop(), () -> flush(timedFor == Urgency.NOW && isLive()));
@@ -101,6 +106,14 @@ final class Batcher {
     eagerUntilMs = group.presentMs() + HINT_LINGER_MS;
   }
 
+  /** The hint that pieces were left to wait for may no longer come. */
+  void stopAwaitingHint() {
+    located = false;
+    if (timedFor == Urgency.ON_HINT || timedFor == Urgency.SOON) {
+      alarm.ringWithin(uplink.paceMs());
+    }
+  }
+
   void add(Event event, Urgency judged) {
 
     firstSeq = event.seq() - count++;
@@ -110,8 +123,10 @@ final class Batcher {
       // The hint that this event may earn takes a round trip, and the next pieces cannot wait.
       eagerUntilMs = Math.max(eagerUntilMs, event.timeMs() + uplink.roundTripMs() * 3 / 2);
     }
-    Urgency urgency =
-        judged == Urgency.SOON && event.timeMs() < eagerUntilMs ? Urgency.NOW : judged;
+    Urgency urgency = judged == Urgency.ON_HINT && !located ? Urgency.SOON : judged;
+    if (urgency != Urgency.LATER && event.timeMs() < eagerUntilMs) {
+      urgency = Urgency.NOW;
+    }
     if (urgency != Urgency.NOW && timedFor != null && timedFor.compareTo(urgency) >= 0) {
       return;
     }
@@ -168,6 +183,8 @@ final class Batcher {
     alarm.clear();
     RangeSet events = count == 0 ? new RangeSet() : RangeSet.of(firstSeq, firstSeq + count - 1);
     EntryRanges items = new EntryRanges(events, windows);
+    located |= count > 0;
+    onFlush.run();
     count = 0;
     windows = new RangeSet();
     timedFor = null;

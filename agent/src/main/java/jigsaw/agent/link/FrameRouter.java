@@ -82,6 +82,22 @@ final class FrameRouter {
     return active != null && active.detector.roundTripMs() >= LONG_LINK_MS;
   }
 
+  /**
+   * The rules whose pieces may wait for a hint. On a radio a hint takes too long. One slow pong
+   * shows a busy node and no radio, so the quickest link counts.
+   */
+  long easedRules() {
+    ReplicaLink active = links.active();
+    if (active != null && active.health().answers()) {
+      for (ReplicaLink link : links.open()) {
+        if (link.detector.roundTripMs() < LONG_LINK_MS) {
+          return active.easedRules();
+        }
+      }
+    }
+    return 0;
+  }
+
   private void sendUrgent(ReplicaLink active, EntryRanges items, long nowMs) {
     ReplicaLink prompt = promptLink();
     if (prompt == null || prompt.equals(active)) {

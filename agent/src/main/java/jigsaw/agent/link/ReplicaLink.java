@@ -50,6 +50,7 @@ final class ReplicaLink implements Link.Handler {
   private long helloMs;
   private long lastRoundTripMs;
   private long hotRules;
+  private long easedRules;
   private long timedUrgentSeq = NO_EVENT;
   private long latestUrgentSeq = NO_EVENT;
   private long latestUrgentMs;
@@ -90,6 +91,10 @@ final class ReplicaLink implements Link.Handler {
 
   long hotRules() {
     return hotRules;
+  }
+
+  long easedRules() {
+    return easedRules;
   }
 
   long lastRoundTripMs() {
@@ -205,6 +210,7 @@ final class ReplicaLink implements Link.Handler {
           answered(new EntryRanges(expired.events(), expired.windows()), nowMs);
       case ToAgent.Pace pace -> detector.onPace(pace);
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
+      case ToAgent.Ease ease -> easedRules = ease.rules();
       case ToAgent.Pong _ -> ponged(nowMs);
       case ToAgent.Moved _,
           ToAgent.Nodes _,
@@ -214,6 +220,7 @@ final class ReplicaLink implements Link.Handler {
           ToAgent.Page _,
           ToAgent.Holdings _,
           ToAgent.Nudge _,
+          ToAgent.Sighted _,
           ToAgent.Refused _ -> {}
     }
     owner.heard(this, message);

@@ -1,5 +1,7 @@
 package jigsaw.agent.link;
 
+import java.util.Objects;
+
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.link.FailureDetector.Health;
@@ -39,6 +41,11 @@ public final class Uplink {
     void refused(int node, ToAgent.Refused refusal);
 
     void hinted(long hotRules);
+
+    /** These are the rules of {@link ToAgent.Ease} now. They have changed, or their node has. */
+    void eased(long rules);
+
+    void sighted(ToAgent.Sighted sighting);
 
     /** The cluster's time at some moment of a round trip that has just ended. */
     void timed(long clusterMs, long roundTripMs);
@@ -87,6 +94,8 @@ public final class Uplink {
   private final LongSupplier presentMs;
   private final long recentMs;
   private long hotRules;
+  private long easedRules;
+  private @Nullable ReplicaLink easedBy;
   private boolean running;
   private boolean withholding;
   private long heldUntilMs = Long.MIN_VALUE;
@@ -304,6 +313,7 @@ public final class Uplink {
       backlog.sendBurst(active, presentMs.getAsLong() - recentMs, nowMs);
     }
     followHints();
+    followEase();
     long nextMs = Math.min(links.tend(nowMs), nowMs < heldUntilMs ? heldUntilMs : Long.MAX_VALUE);
     if (active != null && hasBacklog() && active.gate.holding()) {
       nextMs = Math.min(nextMs, nowMs + GATE_POLL_MS);
@@ -331,6 +341,15 @@ public final class Uplink {
       router.onHint(hinted, hotRules, Alarm.nowMs(loop));
       hotRules = hinted;
       listener.hinted(hinted);
+    }
+  }
+
+  private void followEase() {
+    long eased = router.easedRules();
+    if (eased != easedRules || !Objects.equals(easedBy, links.active())) {
+      easedRules = eased;
+      easedBy = links.active();
+      listener.eased(eased);
     }
   }
 
@@ -408,7 +427,11 @@ public final class Uplink {
           }
         }
         case ToAgent.Welcome _ -> listener.relinked();
-        case ToAgent.Hint _, ToAgent.Pace _ -> {}
+        case ToAgent.Sighted sighting -> {
+          listener.sighted(sighting);
+          return;
+        }
+        case ToAgent.Hint _, ToAgent.Ease _, ToAgent.Pace _ -> {}
       }
       review();
     }

@@ -105,6 +105,9 @@ public final class Timings {
   /** With no newer word of what is hot, a fact that is held back could complete a Violation. */
   public static final long HOT_LIFE_MS = 220;
 
+  /** A shard that has not said what is hot for this long is out of touch. */
+  public static final long SHARD_SILENCE_MS = 1000;
+
   /** Whatever could complete a Violation leaves each tier within this. */
   private static final long TIER_BOUND_MS = 250;
 

@@ -154,6 +154,7 @@ final class Stripe implements PeerChannels.Listener {
             replicas,
             folds,
             sessions::hintAgentsIn,
+            sessions::tellEase,
             this::onShardLostReports);
     folds.onCaughtUp(inbox::answerRecent);
     context.peers().listen(FromShard.topic(context.index()), context.loop(), inbox);

@@ -1,10 +1,56 @@
 package jigsaw.squad;
 
+import java.util.List;
+import jigsaw.wire.agent.ToAgent;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class HintTest {
+  @Test
+  void aRuleIsEasedOnlyWhileItsShardWouldHint() {
+    TestCluster cluster = new TestCluster(1);
+    TestLink link = cluster.connect(0, 0);
+    link.send(cluster.emission(0, 1, 1));
+    cluster.await(() -> link.easedRules == 1, 200);
+
+    cluster.shard.unhintedRules = 1;
+    cluster.await(() -> link.easedRules == 0, 150);
+  }
+
+  @Test
+  void noRuleIsEasedOnceItsShardIsDead() {
+    TestCluster cluster = new TestCluster(1);
+    TestLink link = cluster.connect(0, 0);
+    link.send(cluster.emission(0, 1, 1));
+    cluster.await(() -> link.easedRules == 1, 200);
+
+    TestCluster.SHARD_MEMBERS.forEach(member -> cluster.node(member).pause());
+    cluster.world.runFor(1100);
+    link.send(cluster.emission(0, 2, 1));
+    cluster.await(() -> link.easedRules == 0, 200);
+  }
+
+  @Test
+  void anAgentIsToldOnceOfWhatItsSquadHasSighted() {
+    TestCluster cluster = new TestCluster(1, List.of("x", "y"));
+    TestLink first = cluster.connect(0, 1);
+    TestLink second = cluster.connect(1, 0);
+    long seenMs = cluster.world.wallMs();
+    Event collect = Event.collect(0, TestCluster.LAT_E7, TestCluster.LON_E7, "y", "zone");
+    for (int seq = 1; seq <= 2; seq++) {
+      first.sendUrgent(new EventBatch(0, List.of(collect.stamped(seq, seenMs))));
+      cluster.world.runFor(50);
+      second.send(cluster.emission(1, seq, 1));
+      cluster.world.runFor(200);
+    }
+
+    assertThat(second.sightings).containsExactly(new ToAgent.Sighted(0, 1, "zone", 1, seenMs));
+  }
+
   @Test
   void anAgentThatTurnsUpInAHotPlaceIsToldBeforeItsFrameIsDurable() {
     TestCluster cluster = new TestCluster(1);

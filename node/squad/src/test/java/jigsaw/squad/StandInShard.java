@@ -37,6 +37,7 @@ final class StandInShard {
   Decider decider;
   final List<Verdict> feed = new ArrayList<>();
   HotPlaces full = HotPlaces.NONE;
+  long unhintedRules;
   final Set<Integer> nodesThatSentFacts = new TreeSet<>();
 
   /** For each stream that has been opened, its node. */
@@ -85,7 +86,8 @@ final class StandInShard {
             mission().version(),
             encode(decider.hints().hotPlaces()::write),
             encode(full::write),
-            decider.hints().nearSquads()));
+            decider.hints().nearSquads(),
+            unhintedRules));
   }
 
   /** Makes the member the leader, and tells nobody. */

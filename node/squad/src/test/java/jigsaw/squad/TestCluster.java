@@ -68,8 +68,14 @@ final class TestCluster {
   Placement placement = placement(List.of(0, 1, 2));
 
   TestCluster(long seed) {
+    this(seed, List.of());
+  }
+
+  /** With any kinds, the zone is also a site at which they must not all be collected. */
+  TestCluster(long seed, List<String> kinds) {
     world = new World(seed);
-    rulebook = new Rulebook(mission());
+    rulebook = new Rulebook(mission(kinds));
+    placement = placement.withPlaces(Collections.nCopies(rulebook.rules().size(), List.of(0)));
     known = rulebook;
     for (int node = 0; node <= SPARE; node++) {
       int index = node;
@@ -130,7 +136,7 @@ final class TestCluster {
     return "d-" + agent;
   }
 
-  private static Mission mission() {
+  private static Mission mission(List<String> kinds) {
     List<AgentSpec> agents = new ArrayList<>();
     for (int agent = 0; agent < AGENTS; agent++) {
       agents.add(
@@ -140,7 +146,7 @@ final class TestCluster {
               "region",
               new Fix(World.START_MS, LAT_E7, LON_E7),
               20,
-              List.of(),
+              kinds,
               0,
               AgentSpec.UNLIMITED,
               AgentSpec.NO_AREA,
@@ -151,6 +157,7 @@ final class TestCluster {
     PlaceSpec zone = new PlaceSpec("zone", new GeometryFactory().toGeometry(box), 100);
     RuleSpec budget =
         new RuleSpec("budget", "budget", RuleSpec.Scope.REACH, List.of(zone), 60_000, List.of());
+    RuleSpec sites = new RuleSpec("sites", "collection", RuleSpec.Scope.REACH, List.of(zone), 60_000, kinds);
     return new Mission(
         MISSION,
         1,
@@ -160,7 +167,7 @@ final class TestCluster {
         30,
         agents,
         List.of(),
-        List.of(budget));
+        kinds.isEmpty() ? List.of(budget) : List.of(budget, sites));
   }
 
   private static Placement placement(List<Integer> replicas) {

@@ -1,5 +1,7 @@
 package jigsaw.squad;
 
+import jigsaw.agent.spool.OpenDoubt.Cause;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -36,6 +38,8 @@ final class TestLink implements Link.Handler {
   int acks;
   int version;
   long hotRules;
+  long easedRules;
+  final List<ToAgent.Sighted> sightings = new ArrayList<>();
   boolean closed;
 
   private final Loop loop;
@@ -119,6 +123,8 @@ final class TestLink implements Link.Handler {
       case ToAgent.Reject reject -> rejects.add(reject);
       case ToAgent.Expired told -> expired.add(told);
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
+      case ToAgent.Ease ease -> easedRules = ease.rules();
+      case ToAgent.Sighted seen -> sightings.add(seen);
       case ToAgent.Holdings told -> holdings = told;
       case ToAgent.Pace told -> paces.add(told);
       case ToAgent.Nudge nudge -> nudges.add(nudge.node());

@@ -206,6 +206,8 @@ final class ScriptedAgent {
             credit = ack.credit();
           }
           case ToAgent.Hint _,
+              ToAgent.Ease _,
+              ToAgent.Sighted _,
               ToAgent.Expired _,
               ToAgent.Moved _,
               ToAgent.Nodes _,

@@ -166,6 +166,13 @@ public final class Hints {
     return new HotPlaces(hot);
   }
 
+  /** A bit for each rule with a place that {@link #hotPlaces} has left out for its many agents. */
+  public long crowdedRules() {
+    return crowded.stream()
+        .mapToLong(i -> 1L << HotPlaces.ruleOf(placeDeciders.get(i).hotKey()))
+        .reduce(0, (a, b) -> a | b);
+  }
+
   /** Some or all of the places that one more agent would break. */
   public HotPlaces fullPlaces() {
     long nowMs = decidedMs;

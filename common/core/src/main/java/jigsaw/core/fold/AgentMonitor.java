@@ -1,5 +1,7 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.rule.Leeway;
+
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
@@ -16,15 +18,18 @@ public final class AgentMonitor {
   private int agent;
   private final RangeSet breachedWindows = new RangeSet();
   private Watch[] watches;
+  private Leeway[] leeways;
   private LimitsCheck limits;
   private RosterHistory rosterHistory;
   private long hotRules;
+  private long easedRules;
 
   public AgentMonitor(Rulebook rulebook, int agent) {
     this.agent = agent;
     startsMs = rulebook.mission().countsFromMs(agent);
     rosterHistory = rulebook.mission().rosterHistory(agent);
     watches = newWatches(rulebook);
+    leeways = newLeeways(rulebook);
     limits = newLimits(rulebook);
   }
 
@@ -32,6 +37,7 @@ public final class AgentMonitor {
   public void follow(Rulebook rulebook, int indexThere) {
     agent = indexThere;
     watches = newWatches(rulebook);
+    leeways = newLeeways(rulebook);
     if (!rosterHistory.equals(rulebook.mission().rosterHistory(agent))) {
       rosterHistory = rulebook.mission().rosterHistory(agent);
       limits = newLimits(rulebook);
@@ -42,6 +48,12 @@ public final class AgentMonitor {
     return rulebook.rules().stream()
         .map(rule -> rule.summary().newWatch(agent))
         .toArray(Watch[]::new);
+  }
+
+  private Leeway[] newLeeways(Rulebook rulebook) {
+    return rulebook.rules().stream()
+        .map(rule -> rule.summary().newLeeway(agent))
+        .toArray(Leeway[]::new);
   }
 
   private LimitsCheck newLimits(Rulebook rulebook) {
@@ -68,6 +80,7 @@ public final class AgentMonitor {
         lateAction || breachedWindows.max() > lastBreached ? Urgency.NOW : Urgency.LATER;
     for (int rule = 0; rule < watches.length; rule++) {
       Urgency forRule = watches[rule].observe(event, (hotRules & 1L << rule) != 0);
+      forRule = leeways[rule].relax(event, forRule, (easedRules & ~hotRules & 1L << rule) != 0);
       if (forRule.compareTo(urgency) > 0) {
         urgency = forRule;
       }
@@ -84,6 +97,23 @@ public final class AgentMonitor {
     boolean hotter = (mask & ~hotRules) != 0;
     hotRules = mask;
     return hotter;
+  }
+
+  /** Takes the rules, as in a hint, for which a hint would reach the agent in time. */
+  public void setEasedRules(long mask) {
+    easedRules = mask;
+  }
+
+  /** See {@link Leeway#learn}. */
+  public void learn(int rule, int place, int kind, long timeMs) {
+    leeways[rule].learn(place, kind, timeMs);
+  }
+
+  /** All events so far are on their way. */
+  public void sent() {
+    for (Leeway leeway : leeways) {
+      leeway.sent();
+    }
   }
 
   public boolean withinLimits(long window) {

@@ -1,5 +1,7 @@
 package jigsaw.core.presence;
 
+import jigsaw.core.rule.Leeway;
+
 import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -93,6 +95,19 @@ public record StaySummary(Rule rule, Reach reach, @Nullable StayMeasure measure)
         }
         return cells.length == 0 ? Urgency.LATER : hot ? Urgency.NOW : Urgency.SOON;
       }
+    };
+  }
+
+  /**
+   * The shard takes an agent to be in its cell until it hears otherwise, and hints it as soon as
+   * that could make a crowd. So only entering is news.
+   */
+  @Override
+  public Leeway newLeeway(int agent) {
+    return (event, judged, eased) -> {
+      boolean stays = judged == Urgency.SOON;
+      boolean leaves = judged == Urgency.NOW && rule.places().holding(event).length == 0;
+      return eased && (stays || leaves) ? Urgency.ON_HINT : judged;
     };
   }
 

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A piece of one place's partial state. Facts merge in any order, any number of times. */
 public interface Fact {
+  int NO_KIND = -1;
+
   int rule();
 
   int place();
@@ -25,6 +27,11 @@ public interface Fact {
   /** Of a total, the part that came in pieces which are urgent by their size. */
   default long large() {
     return 0;
+  }
+
+  /** Its pieces' kind, if more of that kind add nothing to the place while these count. */
+  default int kind() {
+    return NO_KIND;
   }
 
   /** Tells apart the facts of one rule and place that cannot be merged into one. */

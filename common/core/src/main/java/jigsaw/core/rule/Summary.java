@@ -18,6 +18,11 @@ public interface Summary {
   /** On the agent, which events are urgent. */
   Watch newWatch(int agent);
 
+  /** On the agent, which of those can wait after all. */
+  default Leeway newLeeway(int agent) {
+    return Leeway.NONE;
+  }
+
   /** At the squad, what events amount to. */
   Reducer newReducer(int squad, FoldSink sink);
 

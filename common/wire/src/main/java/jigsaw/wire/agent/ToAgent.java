@@ -28,6 +28,8 @@ public sealed interface ToAgent {
   int STAMP = 0x1F;
   int MIRRORED = 0x28;
   int PARTNER = 0x29;
+  int EASE = 0x30;
+  int SIGHTED = 0x31;
 
   byte[] encode();
 
@@ -47,6 +49,8 @@ public sealed interface ToAgent {
                   RangeSet.read(in),
                   in.varint());
           case HINT -> new Hint(in.varint());
+          case EASE -> new Ease(in.varint());
+          case SIGHTED -> new Sighted(in.index(), in.index(), in.text(), in.index(), in.varint());
           case PONG -> new Pong(Pong.NO_TIME);
           case TIMED_PONG -> new Pong(in.varint());
           case PACE -> new Pace(in.varint(), in.bool());
@@ -181,6 +185,33 @@ public sealed interface ToAgent {
     @Override
     public byte[] encode() {
       return new ByteWriter().u8(HINT).varint(hotRules).toBytes();
+    }
+  }
+
+  /**
+   * Says for which rules a Hint would come in time, so that pieces within the agent's leeway can
+   * wait. A link starts with none.
+   *
+   * @param rules a bit for each, as in a Hint
+   */
+  record Ease(long rules) implements ToAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter(16).u8(EASE).varint(rules).toBytes();
+    }
+  }
+
+  /**
+   * Says that the squad has collected a kind at a site, so that doing so again is not urgent.
+   *
+   * @param changeNumber the version of the mission that the indexes of the rule and the kind are for
+   */
+  record Sighted(int changeNumber, int rule, String site, int kind, long timeMs)
+      implements ToAgent {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter(32).u8(SIGHTED).varint(changeNumber).varint(rule);
+      return out.text(site).varint(kind).varint(timeMs).toBytes();
     }
   }
 

@@ -6,7 +6,7 @@ import jigsaw.core.log.RangeSet;
 
 /** What a shard's member sends to a stripe of a node, on {@link #topic}. */
 public sealed interface FromShard {
-  int FORMAT = 2;
+  int FORMAT = 3;
 
   static String topic(int stripe) {
     return "shard-out/" + stripe;
@@ -57,8 +57,9 @@ public sealed interface FromShard {
    * @param places the bytes of core's HotPlaces
    * @param full the same for places that one more agent would break
    * @param nearSquads those of which it needs each agent's coverage, and not only an outline
+   * @param unhintedRules a bit for each rule for which agents cannot count on a prompt hint
    */
-  record Hot(int shard, int missionVersion, byte[] places, byte[] full, RangeSet nearSquads)
+  record Hot(int shard, int missionVersion, byte[] places, byte[] full, RangeSet nearSquads, long unhintedRules)
       implements FromShard {}
 
   /** The answer to a {@link ToShard.Echo}. */
@@ -73,8 +74,10 @@ public sealed interface FromShard {
       case Echo m -> out.u8(6).int64(m.sentMs);
       case Leader m -> out.u8(2).varint(m.term).signed(m.node);
       case Ask m -> out.u8(3).varint(m.missionVersion).blob(m.eventRequest);
-      case Hot m ->
+      case Hot m -> {
           m.nearSquads.write(out.u8(4).varint(m.missionVersion).blob(m.places).blob(m.full));
+          out.signed(m.unhintedRules);
+      }
     }
     return out.toBytes();
   }
@@ -90,7 +93,7 @@ public sealed interface FromShard {
       case 3 -> new Ask(shard, in.index(), in.blob());
       case 5 -> new Forgotten(shard, StreamPosition.read(in));
       case 6 -> new Echo(shard, in.int64());
-      default -> new Hot(shard, in.index(), in.blob(), in.blob(), RangeSet.read(in));
+      default -> new Hot(shard, in.index(), in.blob(), in.blob(), RangeSet.read(in), in.signed());
     };
   }
 }

@@ -22,6 +22,8 @@ final class LeaderNotices {
   /** Between nodes this far apart a hint is slow on every link, so a full cell counts as hot. */
   private static final long DISTANT_NANOS = 20_000_000;
 
+  private static final long ALL_RULES = -1;
+
   private final FromShard.Leader leader;
 
   private final ShardState state;
@@ -33,6 +35,7 @@ final class LeaderNotices {
 
   private @Nullable Crossing crossing;
   private boolean hasNews;
+  private long unhintedRules;
   private HotPlaces hot = HotPlaces.NONE;
   private byte[] full = bytesOf(HotPlaces.NONE);
   private RangeSet nearSquads = new RangeSet();
@@ -86,6 +89,8 @@ final class LeaderNotices {
     if (quickestCommitNanos > DISTANT_NANOS) {
       hot = hot.union(nowFull);
     }
+    // Another region does not say which of its places are too crowded to hint.
+    unhintedRules = crossing != null ? ALL_RULES : state.latestDecider().hints().crowdedRules();
     sendHot(everyStripe);
   }
 
@@ -108,7 +113,7 @@ final class LeaderNotices {
     }
     int missionVersion = state.config().rules().mission().version();
     stripes.send(
-        to, new FromShard.Hot(leader.shard(), missionVersion, bytesOf(hot), full, nearSquads));
+        to, new FromShard.Hot(leader.shard(), missionVersion, bytesOf(hot), full, nearSquads, unhintedRules));
   }
 
   private static byte[] bytesOf(HotPlaces places) {

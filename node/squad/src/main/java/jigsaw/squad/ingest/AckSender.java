@@ -22,7 +22,6 @@ final class AckSender {
   private static final int HELD_PER_STEP = 13;
 
   private final StripeContext stripe;
-  private final Reports reports;
   private final List<Session> soon = new ArrayList<>();
 
   /** In the order in which they fall due. One that was sent early stays until then. */
@@ -39,9 +38,8 @@ final class AckSender {
   private boolean sendingHeld;
   private long hintsReviewedMs = Long.MIN_VALUE / 2;
 
-  AckSender(StripeContext stripe, Reports reports) {
+  AckSender(StripeContext stripe) {
     this.stripe = stripe;
-    this.reports = reports;
     this.sendSoon = new Coalesced(stripe.loop(), this::sendSoon);
   }
 
@@ -67,7 +65,7 @@ final class AckSender {
   /** Tells the agent if the rules that are near their limit where it is have changed. */
   void hint(Session session) {
     boolean wasHinted = session.isHinted();
-    session.hint(reports);
+    session.hint();
     if (session.isHinted() && !wasHinted) {
       hinted.add(session);
     }
@@ -76,7 +74,7 @@ final class AckSender {
   void tick(long nowMs) {
     if (nowMs - hintsReviewedMs >= HINT_REVIEW_MS) {
       hintsReviewedMs = nowMs;
-      hinted.forEach(session -> session.hint(reports));
+      hinted.forEach(Session::hint);
       hinted.removeIf(session -> !session.isOpen() || !session.isHinted());
     }
     sendHeldLater(nowMs);

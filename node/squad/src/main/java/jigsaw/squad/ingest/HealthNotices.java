@@ -106,7 +106,8 @@ final class HealthNotices {
     }
   }
 
-  private void tell(SquadReplica squad, Consumer<Session> notice) {
+  /** Gives the squad's sessions the notice, in a later slice. */
+  void tell(SquadReplica squad, Consumer<Session> notice) {
     stripe
         .scheduler()
         .defer(

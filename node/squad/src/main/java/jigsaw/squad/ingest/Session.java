@@ -1,5 +1,8 @@
 package jigsaw.squad.ingest;
 
+import jigsaw.mission.control.Outcome;
+
+import java.util.function.Consumer;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.log.RangeSet;
@@ -29,7 +32,13 @@ public final class Session {
   private static final int MOST_NAMED_RANGES = 256;
 
   static final long NOT_HELD = Long.MIN_VALUE;
+  private static final long NEVER = Long.MIN_VALUE / 2;
   private static final long SLOW_LINK_MS = 12;
+
+  /** Beyond these it hears of one with each acknowledgement, as a squad may never repeat any. */
+  private static final int SIGHTINGS_BURST = 128;
+
+  private static final int SIGHTINGS_PER_ACK = 16;
 
   /** Far more than nodes' clocks differ. It also spaces out what is said of the mirror. */
   private static final long MIRROR_MARGIN_MS = 4000;
@@ -49,6 +58,7 @@ public final class Session {
   boolean inquiring;
   private final StripeContext stripe;
   private final HealthNotices notices;
+  private final Reports reports;
   private final Link link;
   private final int version;
   boolean keepsStamps;
@@ -64,9 +74,13 @@ public final class Session {
   private final long[] grantedBytes = new long[2];
   private EntryRanges unacknowledged = EntryRanges.none();
   private long hotRules;
+  private long easedRules;
+  private long sightingsTold;
+  private int sightingsLeft = SIGHTINGS_BURST;
+  private final Consumer<ToAgent> sendSighting = this::sendSighting;
   private long leastDelayMs = Long.MAX_VALUE;
   private long lastFrameMs;
-  private long lastRoutineMs = Long.MIN_VALUE / 2;
+  private long lastRoutineMs = NEVER;
   private long promptUntilMs;
   private ToAgent.Pace toldPace = ToAgent.Pace.KEEPING_UP;
   private boolean polled;
@@ -75,11 +89,13 @@ public final class Session {
   Session(
       StripeContext stripe,
       HealthNotices notices,
+      Reports reports,
       AgentReplica agent,
       Link link,
       String key,
       int version) {
     this.notices = notices;
+    this.reports = reports;
     this.version = version;
     this.key = key;
     this.stripe = stripe;
@@ -248,6 +264,24 @@ public final class Session {
     unacknowledged = EntryRanges.none();
     tellPace();
     tellMirrored();
+    tellEase();
+    if (version > 4) {
+      sightingsLeft = Math.min(sightingsLeft + 1, SIGHTINGS_BURST);
+      sightingsTold = agent.squad.sightings.tell(sightingsTold, Math.min(sightingsLeft, SIGHTINGS_PER_ACK), sendSighting);
+    }
+  }
+
+  private void sendSighting(ToAgent sighting) {
+    sightingsLeft--;
+    send(sighting);
+  }
+
+  /** Only on a link that has had routine frames, since hints go by where those left the agent. */
+  void tellEase() {
+    if (easedRules != reports.easedRules() && version > 4 && lastRoutineMs != NEVER) {
+      easedRules = reports.easedRules();
+      send(new ToAgent.Ease(easedRules));
+    }
   }
 
   /** It shares an acknowledgement's packet. */
@@ -311,7 +345,7 @@ public final class Session {
    * Tells the agent which rules are near their limit where it is. In a full cell every event then
    * travels alone, which pays only where a later hint would be long on its way.
    */
-  void hint(Reports reports) {
+  void hint() {
     if (!agent.squad.isDropped()) {
       HotPlaces hot = leastDelayMs > SLOW_LINK_MS ? reports.hotOrFullPlaces() : reports.hotPlaces();
       long rules = agent.squad.positions.hotRules(agent.index, hot);

@@ -42,6 +42,7 @@ public final class Sessions {
   private final StripeContext stripe;
   private final StoredLogs logs;
   private final Replicas replicas;
+  private final Reports reports;
   private final Signatures signatures;
   private final AckSender acknowledgements;
   private final HealthNotices notices;
@@ -78,8 +79,9 @@ public final class Sessions {
     this.missionUpdates = new MissionUpdateServer(stripe);
     this.logs = logs;
     this.replicas = replicas;
+    this.reports = reports;
     this.signatures = signatures;
-    this.acknowledgements = new AckSender(stripe, reports);
+    this.acknowledgements = new AckSender(stripe);
     this.live =
         new Intake(stripe, Lane.LIVE, logs, replicas, replication, signatures, acknowledgements);
     this.replay =
@@ -238,6 +240,11 @@ public final class Sessions {
     }
   }
 
+  /** Tells the agents at once that a rule is no longer eased. */
+  public void tellEase() {
+    replicas.squads().forEach(squad -> notices.tell(squad, Session::tellEase));
+  }
+
   private void hint(int agent) {
     Deque<Session> sessions = byAgent.get(replicas.agent(agent));
     if (sessions != null) {
@@ -348,7 +355,7 @@ public final class Sessions {
         refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
       } else if (!closed) {
         agent.clockOffset.read(hello.wallMs(), arrivedMs);
-        Session opened = new Session(stripe, notices, agent, link, key.get(), hello.version());
+        Session opened = new Session(stripe, notices, reports, agent, link, key.get(), hello.version());
         opened.keepsStamps = hello.known() != null;
         opened.mirroring = hello.version() > 4 ? mirroring : Mirroring.NONE;
         open(opened);

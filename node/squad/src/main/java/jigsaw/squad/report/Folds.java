@@ -183,7 +183,7 @@ public final class Folds {
   private int advance(SquadReplica squad) {
     Run run = running.get(squad);
     if (run == null) {
-      SquadReports sink = new SquadReports(reports);
+      SquadReports sink = new SquadReports(reports, seen -> squad.sightings.add(stripe.mission(), seen));
       run = new Run(sink, foldWith(squad, loader.load(squad, sink)));
       running.put(squad, run);
       reports.attach(sink);
@@ -261,6 +261,9 @@ public final class Folds {
       } else {
         reader.open(batch.bytes(), batch.offset(), batch.length()).next();
         reports.beginFolding(urgent, reader.timeMs());
+        if (urgent) {
+          noteLastEvent(squad, batch);
+        }
         fold.fold(batch.agent(), batch.bytes(), batch.offset(), batch.length());
       }
     } catch (MalformedException e) {
@@ -268,6 +271,13 @@ public final class Folds {
       throw new IllegalStateException("durable evidence cannot be folded", e);
     }
     reports.endFolding();
+  }
+
+  /** An urgent batch came by another replica, which may fail before it has hinted the agent. */
+  private void noteLastEvent(SquadReplica squad, EncodedBatch batch) {
+    while (reader.next()) {}
+    squad.positions.note(batch.agent(), batch.last(), reader.latE7(), reader.lonE7());
+    reports.noteUrgentEvent(reader.timeMs());
   }
 
   /** Carries a fold over to the stripe's new mission version, as a snapshot would. */

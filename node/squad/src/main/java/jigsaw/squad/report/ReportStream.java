@@ -1,5 +1,7 @@
 package jigsaw.squad.report;
 
+import jigsaw.wire.Timings;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -53,9 +55,6 @@ public final class ReportStream {
 
   /** Then the direct way gets another chance. */
   private static final long RELAY_FOR_MS = 30_000;
-
-  /** A leader says what is hot ten times a second. */
-  private static final long SILENCE_MS = 1000;
 
   private static final int DIRECT = -1;
 
@@ -284,12 +283,12 @@ public final class ReportStream {
   }
 
   void onHot() {
-    hotDueMs = stripe.nowMs() + SILENCE_MS;
+    hotDueMs = stripe.nowMs() + Timings.SHARD_SILENCE_MS;
   }
 
   /** Whether its reports wait and no member of the shard is heard, which no load explains. */
   boolean isCutOff() {
-    return hasWaited(SILENCE_MS) && stripe.nowMs() - heardMs > SILENCE_MS;
+    return hasWaited(Timings.SHARD_SILENCE_MS) && stripe.nowMs() - heardMs > Timings.SHARD_SILENCE_MS;
   }
 
   void onAck(int from, FromShard.Ack ack) {

@@ -35,6 +35,9 @@ public final class Reports implements FoldSink {
   /** Input that is older than this was held up, and its facts do not also wait for a batch. */
   private static final long HELD_UP_MS = 1200;
 
+  /** Taking a rule's leeway away costs a frame for each agent, so it does not come back at once. */
+  private static final long UNHINTED_FOR_MS = 30_000;
+
   private final StripeContext stripe;
 
   /** Those of the squads that have a fold here. */
@@ -55,7 +58,16 @@ public final class Reports implements FoldSink {
   /** The open reports that were last taken on. The squads of one takeover share them. */
   private @Nullable OpenReports inherited;
 
+  /** The rules that some shard has lately named in {@link #noteUnhinted}, and when last. */
+  private long unhintedRules;
+
+  private long unhintedMs;
+  private long easedRules;
+
   private boolean urgent;
+
+  /** When the last event of the urgent batch that is being folded was recorded. */
+  private long urgentEventMs = Long.MIN_VALUE;
 
   /** How long ago the input that is being folded was recorded. */
   private long ageMs = Long.MAX_VALUE;
@@ -167,7 +179,17 @@ public final class Reports implements FoldSink {
     ageMs = stripe.loop().wallMs() - recordedMs;
   }
 
+  void noteUrgentEvent(long recordedMs) {
+    urgentEventMs = recordedMs;
+  }
+
+  /** Whether the fact is of the live event for whose sake the present batch was sent at once. */
+  boolean madeBatchUrgent(Fact fact) {
+    return urgent && fact.throughMs() == urgentEventMs && ageMs <= LIVE_AGE_MS;
+  }
+
   void endFolding() {
+    urgentEventMs = Long.MIN_VALUE;
     urgent = false;
     ageMs = Long.MAX_VALUE;
   }
@@ -213,10 +235,41 @@ public final class Reports implements FoldSink {
         streams.get(shard).sendBatch();
       }
     }
+    reviewEase();
     streams.forEach(ReportStream::tick);
     if (isBackedUp()) {
       sinks.forEach(SquadReports::release);
       sendBatch();
+    }
+  }
+
+  /** The rules for which this stripe would hint its agents in time. */
+  public long easedRules() {
+    return easedRules;
+  }
+
+  /** Takes the rules for which a shard cannot hint in time; true if one was eased until now. */
+  boolean noteUnhinted(long rules) {
+    if (rules == 0) {
+      return false;
+    }
+    boolean news = (easedRules & rules) != 0;
+    unhintedRules |= rules;
+    unhintedMs = stripe.nowMs();
+    easedRules &= ~rules;
+    return news;
+  }
+
+  /** An election or a busy leader ends no leeway: more frames would not bring the hints back. */
+  private void reviewEase() {
+    long nowMs = stripe.nowMs();
+    if (nowMs - unhintedMs > UNHINTED_FOR_MS) {
+      unhintedRules = 0;
+    }
+    int rules = stripe.mission().rules().size();
+    easedRules = ~unhintedRules & (rules < Long.SIZE ? (1L << rules) - 1 : -1);
+    for (int shard = 0; shard < hinted.length; shard++) {
+      easedRules = nowMs - hintedMs[shard] > Timings.SHARD_SILENCE_MS ? 0 : easedRules;
     }
   }
 

@@ -44,6 +44,7 @@ public final class ShardInbox implements Peers.Receiver {
   private final Replicas replicas;
   private final Folds folds;
   private final Consumer<HotPlaces> becameHot;
+  private final Runnable easeEnded;
   private final IntConsumer shardLostReports;
   private final Set<Question> queued = new HashSet<>();
 
@@ -57,7 +58,9 @@ public final class ShardInbox implements Peers.Receiver {
       Replicas replicas,
       Folds folds,
       Consumer<HotPlaces> becameHot,
+      Runnable easeEnded,
       IntConsumer shardLostReports) {
+    this.easeEnded = easeEnded;
     this.shardLostReports = shardLostReports;
     this.stripe = stripe;
     this.old = old;
@@ -100,6 +103,9 @@ public final class ShardInbox implements Peers.Receiver {
         if (hot.missionVersion() <= version) {
           becameHot.accept(reports.setHotPlaces(hot.shard(), placesIn(hot.places())));
           becameHot.accept(reports.setFullPlaces(hot.shard(), placesIn(hot.full())));
+          if (reports.noteUnhinted(hot.unhintedRules())) {
+            easeEnded.run();
+          }
           reportAgentsOf(reports.setNearSquads(hot.shard(), hot.nearSquads()));
         }
       }

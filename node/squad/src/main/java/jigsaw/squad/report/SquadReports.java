@@ -1,5 +1,7 @@
 package jigsaw.squad.report;
 
+import java.util.function.Consumer;
+
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
@@ -19,7 +21,10 @@ final class SquadReports implements FoldSink {
 
   private final Reports reports;
 
-  SquadReports(Reports reports) {
+  private final Consumer<Fact> urgentSightings;
+
+  SquadReports(Reports reports, Consumer<Fact> urgentSightings) {
+    this.urgentSightings = urgentSightings;
     this.reports = reports;
   }
 
@@ -34,12 +39,20 @@ final class SquadReports implements FoldSink {
 
   @Override
   public void fact(Fact fact) {
+    noteSighting(fact);
     (fact instanceof Near ? held : reports).fact(fact);
+  }
+
+  private void noteSighting(Fact fact) {
+    if (reports.madeBatchUrgent(fact) && fact.kind() != Fact.NO_KIND) {
+      urgentSightings.accept(fact);
+    }
   }
 
   @Override
   public void continuation(Fact fact) {
     if (reports.canWait(fact)) {
+      noteSighting(fact);
       held.fact(fact);
     } else {
       fact(fact);

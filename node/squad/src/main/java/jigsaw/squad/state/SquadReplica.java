@@ -49,6 +49,7 @@ public final class SquadReplica {
   public final int index;
   public final Snapshots snapshots = new Snapshots();
   public final AgentPositions positions;
+  public final KnownSightings sightings = new KnownSightings();
 
   private final int self;
   private final List<AgentReplica> agents = new ArrayList<>();

@@ -1,5 +1,7 @@
 package jigsaw.core.rule.budget;
 
+import jigsaw.core.rule.Leeway;
+
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -128,6 +130,11 @@ record TotalSummary(Rule rule) implements Summary {
     return !rule.hasUncertainPieces(place)
         ? new ZoneState(rule, place)
         : new TolerantZone(rule, place);
+  }
+
+  @Override
+  public Leeway newLeeway(int agent) {
+    return rule.withinMs() < ZoneLeeway.LEAST_LOOKBACK_MS ? Leeway.NONE : new ZoneLeeway(rule);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package jigsaw.core.rule.budget;
 
+import java.util.stream.LongStream;
+import jigsaw.swarm.bench.Usage;
+import jigsaw.mission.control.RestoreWatch.Finding;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ZoneState implements PlaceState, Outlook {
   static final long NO_SECOND = -1;
   static final double WARNING_SHARE = 0.8;
-  private static final long UNSEEN_MS = 1000;
+  private static final long UNSEEN_MS = 1500;
 
   /**
    * Twice what can be unseen: half a second that is on its way, and the present second of a squad
@@ -314,10 +318,20 @@ final class ZoneState implements PlaceState, Outlook {
     // Allow for those seconds, and for one more emission that is too small to be urgent by itself.
     long next = nowMs / 1000 + 1;
     long rate = Math.max(smallIn(next - 2), smallIn(next - 1));
-    long soon =
-        Amounts.plus(sum(next - lookbackSeconds, next), Amounts.times(rate, MARGIN_SECONDS));
-    return Amounts.plus(soon, more)
-        >= budget - Math.ceilDiv(budget, TotalSummary.LARGE_SHARE_DIVISOR);
+    long used = Amounts.plus(sum(next - lookbackSeconds, next), more);
+    long room = budget - Math.ceilDiv(budget, TotalSummary.LARGE_SHARE_DIVISOR) - used;
+    return room <= Amounts.times(rate, MARGIN_SECONDS) || mayBeHeldBack(room - rate, next - 1);
+  }
+
+  /** Whether the agents' shares, for this second or the last, can come to the amount. */
+  private boolean mayBeHeldBack(long amount, long second) {
+    long from = second - 1 - ZoneLeeway.OLDEST_SECONDS_AGO;
+    long to = second + 1 - ZoneLeeway.NEWEST_SECONDS_AGO;
+    return rule.withinMs() >= ZoneLeeway.LEAST_LOOKBACK_MS
+        && sum(from, to) / ZoneLeeway.SHARE_DIVISOR >= amount
+        && LongStream.range(from, to).map(this::smallIn).reduce(0, Amounts::plus)
+                / ZoneLeeway.SHARE_DIVISOR
+            >= amount;
   }
 
   @Override

@@ -1,5 +1,9 @@
 package jigsaw.core.rule.collection;
 
+import jigsaw.core.rule.Leeway;
+import jigsaw.core.log.Event;
+import java.util.stream.IntStream;
+
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -72,12 +76,42 @@ record KindSummary(Rule rule, List<String> kinds) implements Summary {
       Urgency urgency = Urgency.LATER;
       for (int site : rule.filter().placesOf(agent, event)) {
         long before = lastSeenMs.put(key(site, kindOf(event)), event.timeMs());
-        if (before == NEVER_SEEN || lastAffectedMs(before) < event.timeMs() + LAPSE_MARGIN_MS) {
+        if (isNews(event, before)) {
           urgency = Urgency.NOW;
         }
       }
       return urgency;
     };
+  }
+
+  /** A sighting that the squad has is as good as the agent's own. */
+  @Override
+  public Leeway newLeeway(int agent) {
+    return new Leeway() {
+      private final Long2LongHashMap seenMs = new Long2LongHashMap(NEVER_SEEN);
+
+      @Override
+      public Urgency relax(Event event, Urgency judged, boolean eased) {
+        boolean known =
+            judged == Urgency.NOW
+                && IntStream.of(rule.filter().placesOf(agent, event))
+                    .noneMatch(site -> isNews(event, seenMs.get(key(site, kindOf(event)))));
+        return known ? Urgency.LATER : judged;
+      }
+
+      @Override
+      public void learn(int site, int kind, long timeMs) {
+        if (kind < kinds.size()) {
+          seenMs.put(key(site, kind), timeMs);
+        }
+      }
+    };
+  }
+
+  private boolean isNews(Event collect, long seenMs) {
+    return seenMs == NEVER_SEEN
+        || seenMs > collect.timeMs()
+        || lastAffectedMs(seenMs) < collect.timeMs() + LAPSE_MARGIN_MS;
   }
 
   @Override

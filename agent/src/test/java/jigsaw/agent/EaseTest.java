@@ -1,0 +1,73 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import jigsaw.core.log.Event;
+import jigsaw.wire.agent.ToAgent;
+import org.junit.jupiter.api.Test;
+
+/** A stay waits for a hint only while one would come in time. All times are simulated. */
+class EaseTest {
+  private final Rig rig = new Rig(1);
+
+  @Test
+  void anEasedStayTravelsWithTheRoutineEvents() {
+    Event stay = easedStay();
+    rig.idle(1500);
+
+    assertThat(waitMs(stay)).isBetween(800L, 1000L);
+  }
+
+  @Test
+  void aHintCallsForItAtOnce() {
+    Event stay = easedStay();
+    tell(new ToAgent.Hint(1));
+    rig.idle(1500);
+
+    assertThat(waitMs(stay)).isLessThan(10);
+  }
+
+  @Test
+  void soDoesTheEndOfTheEase() {
+    Event stay = easedStay();
+    tell(new ToAgent.Ease(0));
+    rig.idle(1500);
+
+    assertThat(waitMs(stay)).isLessThan(30);
+  }
+
+  @Test
+  void andTheLossOfTheNodeThatWouldHaveHinted() {
+    Event stay = easedStay();
+    rig.world.machine(0).kill();
+    rig.idle(1500);
+
+    assertThat(waitMs(stay)).isLessThan(30);
+  }
+
+  @Test
+  void onALongLinkNothingWaitsForAHint() {
+    rig.robot.radio().delay(40_000, 0);
+    Event stay = easedStay();
+    rig.idle(1500);
+
+    assertThat(waitMs(stay)).isLessThan(250 + 40);
+  }
+
+  private Event easedStay() {
+    rig.inCell = true;
+    rig.work(5000);
+    tell(new ToAgent.Ease(1));
+    rig.work(1000);
+    rig.idle(1000);
+    return rig.step();
+  }
+
+  private void tell(ToAgent message) {
+    rig.squad.links.forEach(link -> link.send(message.encode()));
+  }
+
+  private long waitMs(Event event) {
+    return rig.squad.arrivalOf(event.seq()).atMs() - event.timeMs();
+  }
+}

@@ -81,6 +81,12 @@ public final class Timings {
   /** An urgent batch that is not durable by then goes to the second partner too. */
   public static final long HEDGE_MS = 3;
 
+  /**
+   * The same if the first is the primary. No Violation can do without that, so the second only
+   * keeps the agent from giving up.
+   */
+  public static final long PRIMARY_HEDGE_MS = 30;
+
   /** A partner that owes a stream an answer is probed this often. */
   public static final long STREAM_PROBE_MS = 50;
 
@@ -116,7 +122,7 @@ public final class Timings {
     require(2 * STRIPE_TICK_MS + REPORT_BATCH_MS < TIER_BOUND_MS, "a routine fact leaves in time");
     require(2 * HOT_REFRESH_MS < HOT_LIFE_MS, "one word of what is hot may be lost");
     require(HOT_LIFE_MS + STRIPE_TICK_MS < TIER_BOUND_MS, "a fact held back leaves in time");
-    require(HEDGE_MS < URGENT_ACK_MS, "a node tries both partners before its agent gives up");
+    require(2 * PRIMARY_HEDGE_MS < URGENT_ACK_MS, "a node tries both partners before its agent gives up");
     require(2 * STRIPE_TICK_MS + STREAM_PROBE_MS < ROUTINE_ACK_MS, "a lost block is no failure");
     require(2 * STREAM_PROBE_MS + STRIPE_TICK_MS < STREAM_SILENCE_MS, "one probe may be lost");
     require(PARTNER_PATIENCE_MS < STALL_MS, "a node refuses a link before its agent sees a stall");

@@ -292,7 +292,7 @@ final class Stripe implements PeerChannels.Listener {
       reports.sendBatch();
     }
     if (ticks % TICKS_PER_SWEEP == 0) {
-      sessions.sweep();
+      sessions.sweepInSlices();
     }
     ticks++;
   }

@@ -1,6 +1,5 @@
 package jigsaw.squad;
 
-import jigsaw.agent.spool.OpenDoubt.Cause;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -202,6 +202,11 @@ public final class SquadFold {
   public void reportOverdue(long nowMs) {
     // Retries reads that failed while the store was being repaired.
     readBack(RETRY_EVENTS, AgentFold::catchUp);
+    reportOverdueWithoutReading(nowMs);
+  }
+
+  /** The same, for a caller that has it {@link #catchUp} whenever it {@link #mayBeBehind}. */
+  public void reportOverdueWithoutReading(long nowMs) {
     Mission mission = rulebook.mission();
     long dueMs =
         mission.startOf(

@@ -1,6 +1,5 @@
 package jigsaw.squad.ingest;
 
-import jigsaw.mission.control.Outcome;
 
 import java.util.function.Consumer;
 import jigsaw.core.log.EntryRanges;

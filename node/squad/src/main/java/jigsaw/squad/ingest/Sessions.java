@@ -1,5 +1,8 @@
 package jigsaw.squad.ingest;
 
+import java.util.List;
+import jigsaw.squad.context.Scheduler;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -36,6 +39,7 @@ public final class Sessions {
   private static final int LINKS_PER_AGENT = 2;
 
   private static final int MOST_UNCHECKED_HELLOS = 8192;
+  private static final int SWEPT_PER_STEP = 32;
   private static final String TAKEN_OVER = "this node's region has been taken over";
   private static final String MOVING = "the squad is moving, and this node has no vote meanwhile";
 
@@ -55,6 +59,7 @@ public final class Sessions {
   private final Intake replay;
   private final Map<AgentReplica, Deque<Session>> byAgent = new LinkedHashMap<>();
 
+  private final Deque<AgentReplica> unswept = new ArrayDeque<>();
   private int uncheckedHellos;
   private Placement placement;
   private int changeNumber;
@@ -211,7 +216,33 @@ public final class Sessions {
   /** Closes the links that are silent, whose key has ended, or whose squad has moved away. */
   public void sweep() {
     renewStamp();
-    for (Deque<Session> sessions : byAgent.values()) {
+    List.copyOf(byAgent.keySet()).forEach(this::sweep);
+  }
+
+  /** The same, a few agents at a time. */
+  public void sweepInSlices() {
+    renewStamp();
+    if (unswept.isEmpty()) {
+      unswept.addAll(byAgent.keySet());
+      stripe.scheduler().defer(Scheduler.Queue.ANSWERS, this::sweepSome);
+    }
+  }
+
+  private int sweepSome() {
+    for (int left = SWEPT_PER_STEP; left > 0 && !unswept.isEmpty(); left--) {
+      sweep(unswept.remove());
+    }
+    if (!unswept.isEmpty()) {
+      stripe.scheduler().defer(Scheduler.Queue.ANSWERS, this::sweepSome);
+    }
+    return SWEPT_PER_STEP;
+  }
+
+  private void sweep(AgentReplica agent) {
+    Deque<Session> sessions = byAgent.get(agent);
+    if (sessions == null) {
+      return;
+    }
       for (Session session : sessions) {
         session.tellPartner();
         if (mirroring.successors().isPresent()) {
@@ -229,8 +260,9 @@ public final class Sessions {
         }
       }
       sessions.removeIf(session -> !session.isOpen());
+    if (sessions.isEmpty()) {
+      byAgent.remove(agent);
     }
-    byAgent.values().removeIf(Deque::isEmpty);
   }
 
   /** Tells the agents in places that have become hot. */

@@ -50,11 +50,12 @@ public final class Summaries {
     round = (round + 1) % ROUNDS_PER_SWEEP;
     channels.heartbeat();
     int position = 0;
+    long nowMs = stripe.nowMs();
     for (SquadReplica squad : replicas.squads()) {
       if (position++ % ROUNDS_PER_SWEEP == round) {
         squad.agents().forEach(a -> channels.send(squad.peers(), Priority.LIVE, a.summary()));
         squad.forgetChanges();
-      } else if (isMoving(squad) || mayHaveMissedBlocks(squad)) {
+      } else if (isMoving(squad) || mayHaveMissedBlocks(squad, nowMs)) {
         squad.peers().forEach(peer -> sendChanges(squad, peer));
         squad.forgetChanges();
       }
@@ -65,9 +66,12 @@ public final class Summaries {
     return squad.membership().isMoving();
   }
 
-  private boolean mayHaveMissedBlocks(SquadReplica squad) {
-    return channels.mayHaveMissedBlocks()
-        || squad.peers().stream().anyMatch(p -> p.mayHaveMissedBlocks(stripe.nowMs()));
+  private boolean mayHaveMissedBlocks(SquadReplica squad, long nowMs) {
+    boolean missed = channels.mayHaveMissedBlocks();
+    for (Peer peer : squad.peers()) {
+      missed |= peer.mayHaveMissedBlocks(nowMs);
+    }
+    return missed;
   }
 
   private void sendChanges(SquadReplica squad, Peer peer) {
@@ -117,6 +121,9 @@ public final class Summaries {
   }
 
   public void tick() {
+    if (suspicions.isEmpty()) {
+      return;
+    }
     boolean hurried =
         channels.mayHaveMissedBlocks()
             || replicas.squads().stream()

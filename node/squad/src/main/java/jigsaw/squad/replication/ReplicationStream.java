@@ -70,6 +70,7 @@ public final class ReplicationStream {
 
   private boolean settling;
   private Loop.@Nullable Timer hedge;
+  private long hedgeMs;
 
   /** The peer that last made an urgent batch durable, and so is likely the quickest. */
   private @Nullable Peer quickest;
@@ -146,8 +147,23 @@ public final class ReplicationStream {
     send();
     long end = buffer.end();
     logs.store().sync(() -> onSynced(end));
-    if (unfinishedUrgent > 0 && hedge == null) {
-      hedge = stripe.loop().schedule(Timings.HEDGE_MS * 1000, this::hedge);
+    long afterMs = isAwaitedHere() ? Timings.HEDGE_MS : Timings.PRIMARY_HEDGE_MS;
+    if (unfinishedUrgent > 0 && (hedge == null || stripe.nowMs() + afterMs < hedgeMs)) {
+      cancelHedge();
+      hedgeMs = stripe.nowMs() + afterMs;
+      hedge = stripe.loop().schedule(afterMs * 1000, this::hedge);
+    }
+  }
+
+  /** Whether a fold of this stripe waits for an urgent batch. */
+  private boolean isAwaitedHere() {
+    return awaitedUntil > buffer.start() && buffer.at(awaitedUntil - 1).awaited > 0;
+  }
+
+  private void cancelHedge() {
+    if (hedge != null) {
+      hedge.cancel();
+      hedge = null;
     }
   }
 
@@ -191,7 +207,7 @@ public final class ReplicationStream {
       return;
     }
     senderTo(peer).onAck(ack);
-    if (awaitedUntil > buffer.start() && buffer.at(awaitedUntil - 1).awaited > 0) {
+    if (isAwaitedHere()) {
       // A Violation may be waiting for it, behind all earlier batches.
       settle(Integer.MAX_VALUE, Long.MAX_VALUE);
     } else if (!settling) {
@@ -320,9 +336,8 @@ public final class ReplicationStream {
     entry.awaited = 0;
     entry.contradicted = null;
     unfinishedBytes -= entry.length;
-    if (entry.urgent && --unfinishedUrgent == 0 && hedge != null) {
-      hedge.cancel();
-      hedge = null;
+    if (entry.urgent && --unfinishedUrgent == 0) {
+      cancelHedge();
     }
   }
 

@@ -243,7 +243,7 @@ final class StreamReceiver {
                 }
               });
     }
-    if (stripe.nowMs() - heardMs
+    if (!unsynced.isEmpty() && stripe.nowMs() - heardMs
         > (priority == Priority.LIVE ? Timings.STREAM_SILENCE_MS : REPLAY_SILENCE_MS)) {
       unsynced.stream().filter(b -> b.append.through() > senderSynced).forEach(this::orphan);
     }

@@ -311,8 +311,8 @@ public final class Folds {
       run.sealing = true;
       logs.old.resume(Scheduler.Queue.SEALING, () -> seal(squad, run));
     }
-    if (hasTurned(OVERDUE_CHECK_MS, 0, nowMs)) {
-      fold.reportOverdue(stripe.loop().wallMs());
+    if (hasTurned(OVERDUE_CHECK_MS, STAGGER_MS * squad.index, nowMs)) {
+      fold.reportOverdueWithoutReading(stripe.loop().wallMs());
     }
     if (hasTurned(READ_AHEAD_MS, STAGGER_MS * squad.index, nowMs)
         && squad.role() == Role.FOLDING

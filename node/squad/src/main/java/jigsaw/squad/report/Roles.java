@@ -102,7 +102,7 @@ public final class Roles {
   public void tick(boolean heartbeat, long presentLagMs) {
     long nowMs = stripe.nowMs();
     examineSelf(nowMs, presentLagMs);
-    long quickestMs = healths.values().stream().mapToLong(PeerHealth::roundTripMs).min().orElse(0);
+    long quickestMs = quickestRoundTripMs();
     healths.forEach(
         (peer, health) -> {
           String trouble =
@@ -125,6 +125,14 @@ public final class Roles {
     }
   }
 
+  private long quickestRoundTripMs() {
+    long quickestMs = Long.MAX_VALUE;
+    for (PeerHealth health : healths.values()) {
+      quickestMs = Math.min(quickestMs, health.roundTripMs());
+    }
+    return quickestMs;
+  }
+
   private void examineSelf(long nowMs, long presentLagMs) {
     long lateMs = Math.max(0, nowMs - tickedMs - Timings.STRIPE_TICK_MS);
     tickedMs = nowMs;
@@ -132,8 +140,10 @@ public final class Roles {
     ownDelayMs = ownDelays.add(nowMs, Math.max(lateMs, waitMs));
     allowanceMs = 2 * Math.max(0, ownDelayMs - USUAL_DELAY_MS);
     lagMs = lags.add(nowMs, presentLagMs);
-    long oldestMs =
-        reports.streams().stream().mapToLong(ReportStream::commitWaitMs).max().orElse(0);
+    long oldestMs = 0;
+    for (ReportStream stream : reports.streams()) {
+      oldestMs = Math.max(oldestMs, stream.commitWaitMs());
+    }
     peakCommitWaitMs = commitWaits.add(nowMs, oldestMs);
     // An acknowledgement may have come while the loop was away.
     commitWaitMs = Math.max(0, oldestMs - lateMs);

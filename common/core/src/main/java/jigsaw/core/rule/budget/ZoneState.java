@@ -1,8 +1,6 @@
 package jigsaw.core.rule.budget;
 
 import java.util.stream.LongStream;
-import jigsaw.swarm.bench.Usage;
-import jigsaw.mission.control.RestoreWatch.Finding;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -18,7 +18,7 @@ import jigsaw.wire.Timings;
  * as much as reading a frame, so those that nobody waits for are held, and cover several frames.
  */
 final class AckSender {
-  private static final long HINT_REVIEW_MS = 500;
+  private static final long HINT_REVIEW_MS = 100;
   private static final int HELD_PER_STEP = 13;
 
   private final StripeContext stripe;

@@ -10,7 +10,7 @@ public interface Host {
   /** A loop for tasks that block or run long: syncs, compaction, signature checks. */
   Loop newWorker(String name);
 
-  /** A worker that no Violation waits for. It gives way when the cores are short. */
+  /** A worker that no Violation waits for. It gives way at the cores and at the disk. */
   default Loop newBackgroundWorker(String name) {
     return newWorker(name);
   }

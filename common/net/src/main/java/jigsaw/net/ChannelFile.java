@@ -1,5 +1,7 @@
 package jigsaw.net;
 
+import java.util.concurrent.locks.LockSupport;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -26,9 +28,16 @@ final class ChannelFile implements DiskFile {
   // Linux caches a write as one piece, and a later sync of any byte of it walks through all of it.
   private static final int MAX_TRANSFER_BYTES = 64 << 10;
 
+  /** A disk takes a sync in turn, so a Violation may wait for this much of a background write. */
+  private static final int BACKGROUND_PIECE_BYTES = 128 << 10;
+
+  /** Where a piece takes longer, syncs are dear whatever their size, and the pieces grow. */
+  private static final long SLOW_PIECE_NANOS = 10_000_000;
+
   private final Path path;
   private final Consumer<Throwable> onFailedSync;
   private final AsynchronousFileChannel channel;
+  private long pieceBytes = BACKGROUND_PIECE_BYTES;
 
   private ChannelFile(Path path, Consumer<Throwable> onFailedSync, StandardOpenOption... options)
       throws IOException {
@@ -52,10 +61,27 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void write(long offset, ByteBuffer bytes) {
+    boolean givesWay = NettyHost.isInBackground();
+    long pieceStart = offset;
     while (bytes.hasRemaining()) {
+      if (givesWay && offset - pieceStart >= pieceBytes) {
+        syncPieceAndRest();
+        pieceStart = offset;
+      }
       int count = result(channel.write(nextPart(bytes), offset), "write");
       bytes.position(bytes.position() + count);
       offset += count;
+    }
+  }
+
+  private void syncPieceAndRest() {
+    long startNanos = System.nanoTime();
+    sync();
+    long tookNanos = System.nanoTime() - startNanos;
+    if (tookNanos > SLOW_PIECE_NANOS) {
+      pieceBytes *= 4;
+    } else {
+      LockSupport.parkNanos(tookNanos);
     }
   }
 

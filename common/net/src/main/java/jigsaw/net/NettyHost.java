@@ -84,6 +84,10 @@ public final class NettyHost implements Host, AutoCloseable {
     return worker;
   }
 
+  static boolean isInBackground() {
+    return Thread.currentThread().getPriority() == Thread.MIN_PRIORITY;
+  }
+
   @Override
   public Disk disk(String folder) {
     return new FileDisk(dataFolder.resolve(folder), onFailure);

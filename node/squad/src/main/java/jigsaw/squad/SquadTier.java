@@ -158,10 +158,10 @@ public final class SquadTier {
   }
 
   private void recover(Host host, StripeContext context, Slot slot) {
-    Loop worker = host.newWorker("checkpoints-" + context.index());
+    Loop worker = host.newBackgroundWorker("checkpoints-" + context.index());
     Disk disk = host.disk("folds-" + context.index());
     Signatures signatures = new Signatures(context, host, () -> keys);
-    worker.execute(
+    host.newWorker("recovery-" + context.index()).execute(
         () -> {
           EvidenceStore store =
               DiskStore.open(host, slot.loop, "stripe-" + context.index(), storeSettings);

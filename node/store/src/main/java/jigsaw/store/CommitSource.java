@@ -50,7 +50,7 @@ final class CommitSource implements GroupCommit.Source {
   /** Whether the next commit would be one short write and one sync. */
   boolean isSmall() {
     return filling.recordBytes() <= SMALL_BYTES
-        && journal.hasRoomFor(catalog.active().number(), SMALL_BYTES);
+        && journal.hasRoomFor(catalog.active().number(), filling.sealedBytes());
   }
 
   @Override

@@ -46,9 +46,13 @@ public final class JournalFrame {
     return out.size() - HEAD_BYTES - 1;
   }
 
+  int sealedBytes() {
+    return out.size() + Checksums.BYTES;
+  }
+
   /** Completes the frame. Nothing may be added until it is cleared. */
   ByteBuffer seal(long salt) {
-    ByteBuffer.wrap(out.array()).putLong(salt).putInt(out.size() + Checksums.BYTES);
+    ByteBuffer.wrap(out.array()).putLong(salt).putInt(sealedBytes());
     Checksums.seal(out, 0);
     return ByteBuffer.wrap(out.array(), 0, out.size());
   }

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * are reused, so a sync seldom has to change a file's size or extents.
  */
 final class JournalWriter {
-  private static final int MAX_GROWTH_BYTES = 1 << 20;
+  /** The commit that zeroes space waits for that too, and so do those after it. */
+  private static final int MAX_GROWTH_BYTES = 128 << 10;
+
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(MAX_GROWTH_BYTES);
 
   private final Disk disk;
@@ -38,7 +40,7 @@ final class JournalWriter {
     ByteBuffer bytes = frame.seal(journal.name.detail());
     long end = journal.end + bytes.remaining();
     // Frames this large would fill the zeroed space at once, and have all be written twice.
-    boolean small = bytes.remaining() < MAX_GROWTH_BYTES / 16;
+    boolean small = bytes.remaining() < MAX_GROWTH_BYTES / 2;
     journal.file.write(journal.end, bytes);
     if (end > journal.allocated && small) {
       journal.file.write(end, ZEROS.slice(0, growthBytes));

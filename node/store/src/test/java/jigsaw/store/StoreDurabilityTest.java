@@ -1,5 +1,7 @@
 package jigsaw.store;
 
+import jigsaw.host.Loop;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -89,10 +91,11 @@ class StoreDurabilityTest {
       StoreRig rig = new StoreRig(operation, 512);
       rig.machine.disk().crashAtOperation(operation);
       long[] synced = {0};
+      Loop loop = rig.loop();
       for (long last = 5; rig.machine.up(); last += 5) {
         long through = last;
         rig.store().append(Logs.batch(0, last - 4, last));
-        rig.store().sync(() -> synced[0] = through);
+        rig.store().sync(() -> loop.execute(() -> synced[0] = through));
         rig.world.runFor(operation % 3 + 1);
       }
       // Recovery is cut short as well.

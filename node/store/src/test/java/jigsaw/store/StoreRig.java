@@ -61,7 +61,8 @@ final class StoreRig {
 
   void sync() {
     boolean[] synced = {false};
-    store().sync(() -> synced[0] = true);
+    // A task that waits for the disk runs ahead of the clock, so only a later one is in its time.
+    store().sync(() -> loop().execute(() -> synced[0] = true));
     assertThat(world.runUntil(() -> synced[0], 10_000)).isTrue();
   }
 

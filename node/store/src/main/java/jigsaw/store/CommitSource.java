@@ -17,6 +17,7 @@ final class CommitSource implements GroupCommit.Source {
   private JournalFrame writing = new JournalFrame();
   private long writingBytes;
   private long closingGeneration;
+  private boolean loopIsBusy;
 
   CommitSource(
       Catalog catalog,
@@ -47,9 +48,13 @@ final class CommitSource implements GroupCommit.Source {
     return filling.recordBytes() + writingBytes;
   }
 
-  /** Whether the next commit would be one short write and one sync. */
+  void keepNextOffTheLoop() {
+    loopIsBusy = filling.recordBytes() > 0;
+  }
+
+  /** Whether the next commit is one short write and one sync, for which the loop has time. */
   boolean isSmall() {
-    return filling.recordBytes() <= SMALL_BYTES
+    return !loopIsBusy && filling.recordBytes() <= SMALL_BYTES
         && journal.hasRoomFor(catalog.active().number(), filling.sealedBytes());
   }
 
@@ -64,6 +69,7 @@ final class CommitSource implements GroupCommit.Source {
       // Compaction is behind. Holding commits back makes the caller refuse input.
       return null;
     }
+    loopIsBusy = false;
     JournalFrame frame = filling;
     filling = writing;
     writing = frame;

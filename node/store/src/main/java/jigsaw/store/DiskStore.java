@@ -176,6 +176,12 @@ public final class DiskStore implements EvidenceStore {
   }
 
   @Override
+  public void syncOnWorker(Runnable synced) {
+    source.keepNextOffTheLoop();
+    sync(synced);
+  }
+
+  @Override
   public void afterNextSync(Runnable synced) {
     commits.await(synced);
   }

@@ -50,6 +50,9 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
    */
   void sync(Runnable synced);
 
+  /** As {@link #sync}, for a loop with other work to do: it does not wait for the disk. */
+  void syncOnWorker(Runnable synced);
+
   /** As {@link #sync}, but waits for a commit that someone else starts. */
   void afterNextSync(Runnable synced);
 

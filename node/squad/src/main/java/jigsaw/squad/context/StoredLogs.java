@@ -32,6 +32,15 @@ public final class StoredLogs {
     return store;
   }
 
+  /** Starts a commit. A loop that is folding a backlog has no time to wait for it. */
+  public void sync(Priority priority, Runnable synced) {
+    if (priority == Priority.LIVE) {
+      store.sync(synced);
+    } else {
+      store.syncOnWorker(synced);
+    }
+  }
+
   /** How long the oldest wait for a sync has lasted, or a read has hung. */
   public long syncWaitMs() {
     return Math.max(store.syncWaitMicros() / 1000, old.hungMs());

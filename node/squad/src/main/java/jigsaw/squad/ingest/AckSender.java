@@ -45,13 +45,19 @@ final class AckSender {
 
   /** Sends it when the present task ends, or else holds it. */
   void queue(Session session, boolean atOnce) {
-    session.ackOwed = true;
-    long nowMs = stripe.nowMs();
-    if (atOnce || !session.takesHeldAcks(nowMs)) {
+    if (atOnce || !session.takesHeldAcks(stripe.nowMs())) {
+      session.ackOwed = true;
       soon.add(session);
       sendSoon.request();
-    } else if (session.ackHeldUntilMs == Session.NOT_HELD) {
-      session.ackHeldUntilMs = nowMs + Timings.ACK_HOLD_MS;
+    } else {
+      hold(session);
+    }
+  }
+
+  void hold(Session session) {
+    session.ackOwed = true;
+    if (session.ackHeldUntilMs == Session.NOT_HELD) {
+      session.ackHeldUntilMs = stripe.nowMs() + Timings.ACK_HOLD_MS;
       held.add(session);
     }
   }

@@ -52,7 +52,7 @@ final class Intake {
   private static final long LIVE_UNDER_WAY_BYTES = 2 << 20;
 
   /** The same for replay. More would lengthen the syncs that urgent batches share with it. */
-  private static final long REPLAY_UNDER_WAY_BYTES = 256 << 10;
+  private static final long REPLAY_UNDER_WAY_BYTES = 384 << 10;
 
   /**
    * Frames that wait for a signature or a read are bounded apart, so that they hold up no others.
@@ -383,7 +383,13 @@ final class Intake {
 
   private void release(Session session, int bytes, boolean urgent) {
     boolean shortOfCredit = session.release(lane, bytes);
-    acknowledgements.queue(session, urgent || shortOfCredit || lane == Lane.REPLAY);
+    if (lane == Lane.LIVE) {
+      acknowledgements.queue(session, urgent || shortOfCredit);
+    } else if (urgent || session.isReplayWorthAnAck()) {
+      acknowledgements.queue(session, true);
+    } else {
+      acknowledgements.hold(session);
+    }
   }
 
   /** Tells one session what becomes of its batches in this lane. */

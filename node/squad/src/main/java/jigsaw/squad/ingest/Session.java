@@ -228,6 +228,13 @@ public final class Session {
     return grantedBytes[index] - receivedBytes[index] < notices.meter.windowBytes(lane) / 2;
   }
 
+  /** Whether all of its replay is done, or so much that half its credit could be renewed. */
+  boolean isReplayWorthAnAck() {
+    int index = Lane.REPLAY.ordinal();
+    return pendingBytes(Lane.REPLAY) == 0
+        || grantedBytes[index] - releasedBytes[index] <= notices.meter.windowBytes(Lane.REPLAY) / 2;
+  }
+
   boolean hasReleased(Lane lane, long bytes) {
     return releasedBytes[lane.ordinal()] >= bytes;
   }

@@ -46,6 +46,9 @@ public final class ReplicationStream {
   /** A partner that is further behind is left to repair itself. */
   private static final long RETAINED_BYTES = 16 << 20;
 
+  /** A sync and its messages cost more than folding a frame, so several frames share them. */
+  private static final long REPLAY_GATHERS_MICROS = 2000;
+
   private final StripeContext stripe;
   private final Priority priority;
   private final StoredLogs logs;
@@ -87,7 +90,7 @@ public final class ReplicationStream {
     this.copy = copy;
     this.channels = channels;
     id = stripe.random().nextLong();
-    syncAndSend = new Coalesced(stripe.loop(), this::syncAndSend);
+    syncAndSend = new Coalesced(priority == Priority.LIVE ? stripe.loop() : task -> stripe.loop().schedule(REPLAY_GATHERS_MICROS, task), this::syncAndSend);
   }
 
   /** The bytes of the batches that have not finished. The caller bounds them. */
@@ -146,7 +149,7 @@ public final class ReplicationStream {
   private void syncAndSend() {
     send();
     long end = buffer.end();
-    logs.store().sync(() -> onSynced(end));
+    logs.sync(priority, () -> onSynced(end));
     long afterMs = isAwaitedHere() ? Timings.HEDGE_MS : Timings.PRIMARY_HEDGE_MS;
     if (unfinishedUrgent > 0 && (hedge == null || stripe.nowMs() + afterMs < hedgeMs)) {
       cancelHedge();

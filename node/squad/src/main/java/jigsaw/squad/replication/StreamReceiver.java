@@ -118,7 +118,7 @@ final class StreamReceiver {
     if (append.prompt() && latest != null && !latest.hurried) {
       latest.hurried = true;
       if (!latest.synced) {
-        logs.store().sync(() -> {});
+        logs.sync(priority, () -> {});
       }
     }
     advance();
@@ -167,7 +167,7 @@ final class StreamReceiver {
               advance();
             });
     if (block.hurried) {
-      logs.store().sync(() -> {});
+      logs.sync(priority, () -> {});
     }
     return Scheduler.costOf(events);
   }

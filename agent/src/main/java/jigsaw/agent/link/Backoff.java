@@ -14,7 +14,7 @@ final class Backoff {
   private int stalls;
 
   long silenceMs() {
-    return Timings.LINK_SILENCE_MS << silences;
+    return Timings.DEAD_MS << silences;
   }
 
   long stallMs() {

@@ -185,7 +185,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     if (message instanceof ToAgent.Moved moved) {
       follow(moved);
     }
-    if (message instanceof ToAgent.Pong && link.lastRoundTripMs() < Timings.LINK_SILENCE_MS) {
+    if (message instanceof ToAgent.Pong && link.lastRoundTripMs() < Timings.DEAD_MS) {
       backoff.onPromptPong();
     }
     if (message instanceof ToAgent.Ack ack && !ack.events().isEmpty() && !link.owesReplay()) {

@@ -17,9 +17,6 @@ public final class Timings {
   /** How long an agent waits for a pong. It outlasts TCP's resending of one lost packet. */
   public static final long PONG_MS = 400;
 
-  /** A link that is silent for this long after a ping has failed. */
-  public static final long LINK_SILENCE_MS = 1000;
-
   /** A link that owes acknowledgements, and gives none for this long, has stalled. */
   public static final long STALL_MS = 5000;
 
@@ -34,10 +31,7 @@ public final class Timings {
   /** A node whose live frames wait for longer is behind. */
   public static final long BEHIND_MS = 125;
 
-  /** Two missed heartbeats. A node then names the peer to its agents, and compares its logs. */
-  public static final long PEER_SILENCE_MS = 110;
-
-  /** It names the same peer again no sooner than this. */
+  /** A node names the same silent peer to its agents again no sooner than this. */
   public static final long ACCUSE_AGAIN_MS = 8000;
 
   /** The least lag that a node that is behind reports. */
@@ -99,8 +93,17 @@ public final class Timings {
   /** How often a stripe sends its peers a heartbeat, with its status. */
   public static final long PEER_HEARTBEAT_MS = 2 * STRIPE_TICK_MS;
 
-  /** A standby takes over from a peer that is out of touch for this long. */
-  public static final long TAKEOVER_SILENCE_MS = 5 * STRIPE_TICK_MS;
+  /**
+   * A peer that is not heard for this long is <i>silent</i>. Others then do its work as well: a
+   * standby takes over, agents are told, and logs are compared.
+   */
+  public static final long SILENT_MS = 5 * STRIPE_TICK_MS;
+
+  /**
+   * A peer, a shard or a pinged link that is not heard for this long is <i>dead</i>, and nothing
+   * waits for it any more.
+   */
+  public static final long DEAD_MS = 1000;
 
   /** How long routine facts gather before they are reported. */
   public static final long REPORT_BATCH_MS = 7 * STRIPE_TICK_MS;
@@ -111,14 +114,11 @@ public final class Timings {
   /** With no newer word of what is hot, a fact that is held back could complete a Violation. */
   public static final long HOT_LIFE_MS = 220;
 
-  /** A shard that has not said what is hot for this long is out of touch. */
-  public static final long SHARD_SILENCE_MS = 1000;
-
   /** Whatever could complete a Violation leaves each tier within this. */
   private static final long TIER_BOUND_MS = 250;
 
   static {
-    require(2 * PEER_HEARTBEAT_MS < TAKEOVER_SILENCE_MS, "one lost heartbeat is no takeover");
+    require(2 * PEER_HEARTBEAT_MS < SILENT_MS, "one lost heartbeat is no takeover");
     require(2 * STRIPE_TICK_MS + REPORT_BATCH_MS < TIER_BOUND_MS, "a routine fact leaves in time");
     require(2 * HOT_REFRESH_MS < HOT_LIFE_MS, "one word of what is hot may be lost");
     require(HOT_LIFE_MS + STRIPE_TICK_MS < TIER_BOUND_MS, "a fact held back leaves in time");
@@ -127,7 +127,7 @@ public final class Timings {
     require(2 * STREAM_PROBE_MS + STRIPE_TICK_MS < STREAM_SILENCE_MS, "one probe may be lost");
     require(PARTNER_PATIENCE_MS < STALL_MS, "a node refuses a link before its agent sees a stall");
     require(ACK_HOLD_MS + ROUTINE_ACK_MS + MOST_LAG_MS < STALL_MS, "late comes before stalled");
-    require(URGENT_ACK_MS < PONG_MS && PONG_MS < LINK_SILENCE_MS, "suspect comes before failed");
+    require(URGENT_ACK_MS < PONG_MS && PONG_MS < DEAD_MS, "suspect comes before failed");
     require(PROBE_INTERVAL_MS < AGENT_HEARTBEAT_MS, "a suspect link is asked more often");
     require(3 * AGENT_HEARTBEAT_MS < LINK_IDLE_MS, "a quiet link outlives two late heartbeats");
     require(ACCUSE_AGAIN_MS < HOLD_DOWN_MS, "a peer can be named again before agents return");

@@ -53,24 +53,23 @@ final class HealthNotices {
     lastTickMs = nowMs;
     meter.tick(nowMs, Math.max(sinceTickMs, unreadMs));
     stripe.count(Counters.Name.BEHIND_MS, meter.lagMs() > 0 ? sinceTickMs : 0);
-    long freshestMs = Long.MIN_VALUE / 2;
-    long stalestMs = nowMs;
+    boolean cutOff = true;
+    boolean anyPrompt = false;
+    boolean anySilent = false;
     for (SquadReplica squad : replicas.squads()) {
       for (Peer peer : squad.peers()) {
-        freshestMs = Math.max(freshestMs, peer.lastHeardMs());
-        stalestMs = Math.min(stalestMs, peer.lastHeardMs());
+        cutOff &= peer.staysSilent();
+        anyPrompt |= peer.isPrompt();
+        anySilent |= peer.isSilent();
       }
     }
-    // A loop that was held up has its peers' messages unread.
-    boolean listening = sinceTickMs < Timings.BEHIND_MS;
-    follow(listening ? nowMs - freshestMs > 2 * Timings.BEHIND_MS : pace.cutOff());
-    outOfTouchMs = pace.cutOff() ? nowMs : outOfTouchMs;
+    follow(cutOff);
+    outOfTouchMs = cutOff ? nowMs : outOfTouchMs;
     // Measured against another peer, so that a node that is cut off names nobody.
-    long silentBeforeMs = freshestMs - Timings.PEER_SILENCE_MS;
-    if (listening && stalestMs < silentBeforeMs && meter.lagMs() <= Timings.LEAST_LAG_MS) {
+    if (anySilent && anyPrompt && meter.lagMs() <= Timings.LEAST_LAG_MS) {
       for (SquadReplica squad : replicas.squads()) {
         for (Peer peer : squad.peers()) {
-          if (peer.lastHeardMs() < silentBeforeMs && peer.lastHeardMs() > outOfTouchMs) {
+          if (peer.isSilent() && peer.lastHeardMs() > outOfTouchMs) {
             accuse(peer, nowMs);
           }
         }

@@ -1,9 +1,14 @@
 package jigsaw.squad.peer;
 
-/** Another node that shares squads with this stripe. */
+import jigsaw.wire.Timings;
+
+/**
+ * Another node that shares squads with this stripe. All parts of the stripe ask here whether it is
+ * {@linkplain Timings#SILENT_MS silent} or {@linkplain Timings#DEAD_MS dead}.
+ */
 public final class Peer {
-  /** Twenty missed heartbeats. */
-  private static final long SILENCE_MS = 1000;
+  public static final long SILENT_TICKS = Timings.SILENT_MS / Timings.STRIPE_TICK_MS;
+  private static final long HEARTBEAT_TICKS = Timings.PEER_HEARTBEAT_MS / Timings.STRIPE_TICK_MS;
 
   public final int node;
 
@@ -11,6 +16,9 @@ public final class Peer {
   long incarnation;
 
   long lastHeardMs = Long.MIN_VALUE / 2;
+
+  /** This stripe's ticks since then, so that its own pauses and load make no peer seem silent. */
+  long unheardTicks = Long.MAX_VALUE / 2;
 
   /** Whether a live message could not be sent to it, and it has not been heard since. */
   boolean unreachable;
@@ -35,7 +43,22 @@ public final class Peer {
     return mayHaveMissedBlocks && isHeard(nowMs);
   }
 
+  /** Whether its last heartbeat has come. */
+  public boolean isPrompt() {
+    return unheardTicks <= HEARTBEAT_TICKS;
+  }
+
+  public boolean isSilent() {
+    return unheardTicks >= SILENT_TICKS;
+  }
+
+  /** Whether it has stayed silent for as long again. */
+  public boolean staysSilent() {
+    return unheardTicks > 2 * SILENT_TICKS;
+  }
+
+  /** Whether it is not dead. This goes by the clock, since it decides what counts as a copy. */
   public boolean isHeard(long nowMs) {
-    return nowMs - lastHeardMs < SILENCE_MS;
+    return nowMs - lastHeardMs < Timings.DEAD_MS;
   }
 }

@@ -116,11 +116,12 @@ public final class PeerChannels {
     return placementVersion;
   }
 
-  /** Notes the interruption while a peer is silent. */
+  /** Counts the peers' silence, and notes the interruption while a peer is silent. */
   public void tick() {
     long nowMs = stripe.nowMs();
     for (Channel channel : channels.values()) {
-      if (nowMs - channel.peer.lastHeardMs > Timings.PEER_SILENCE_MS) {
+      channel.peer.unheardTicks++;
+      if (channel.peer.isSilent()) {
         interruptedMs = nowMs;
       }
     }
@@ -166,6 +167,7 @@ public final class PeerChannels {
     }
     Peer peer = channel.peer;
     peer.lastHeardMs = stripe.nowMs();
+    peer.unheardTicks = 0;
     peer.unreachable = false;
     peer.mayHaveMissedBlocks = in.bool();
     if (peer.incarnation != incarnation) {

@@ -32,13 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicationStream {
   /**
-   * How long a replayed batch waits for a partner that is not heard. Without this bound its agent
-   * would never try another replica.
-   */
-  private static final long CUT_OFF_PATIENCE_MS = 1000;
-
-  /**
-   * The same for a partner that still answers probes. It has the batch queued, so giving up would
+   * How long a batch waits for a partner that still answers probes. It has the batch queued, so giving up would
    * only make the agent send it again.
    */
   private static final long BUSY_PATIENCE_MS = 20_000;
@@ -401,7 +395,8 @@ public final class ReplicationStream {
     StreamEntry oldest = buffer.at(sender.answered);
     long patienceMs = Timings.PARTNER_PATIENCE_MS;
     if (priority != Priority.LIVE && !sender.peer.isHeard(nowMs)) {
-      patienceMs = CUT_OFF_PATIENCE_MS;
+      // Otherwise its agent would never try another replica.
+      patienceMs = Timings.DEAD_MS;
     } else if (oldest.awaited > 0 && nowMs - sender.repliedMs < Timings.PARTNER_PATIENCE_MS) {
       patienceMs = BUSY_PATIENCE_MS;
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamReceiver {
   /** A replay's probes queue behind its blocks. */
-  private static final long REPLAY_SILENCE_MS = 1000;
+  private static final long REPLAY_SILENCE_MS = Timings.DEAD_MS;
 
   private static final class PendingBlock {
     final PeerMessage.Append append;

@@ -36,9 +36,6 @@ final class PeerHealth {
    */
   private static final long BEHIND_STALL_MS = 20_000;
 
-  /** Counted in this stripe's ticks, so that its own pauses and load make no peer seem silent. */
-  private static final long SILENT_TICKS = Timings.TAKEOVER_SILENCE_MS / Timings.STRIPE_TICK_MS;
-
   /** How long a peer may take to make itself heard after this stripe has learned of it. */
   private static final int INTRODUCTION_TICKS = 120;
 
@@ -64,7 +61,7 @@ final class PeerHealth {
   private PeerMessage.@Nullable Status status;
   private long roundTripMs = UNKNOWN_MS;
   private long seenHeardMs;
-  private long silentTicks = SILENT_TICKS - INTRODUCTION_TICKS;
+  private long silentTicks = Peer.SILENT_TICKS - INTRODUCTION_TICKS;
   private boolean healthy = true;
   private long unhealthyMs = Long.MIN_VALUE / 2;
 
@@ -105,9 +102,9 @@ final class PeerHealth {
     String trouble = null;
     if (peer.isUnreachable() && status != null && lagMs <= Timings.LEAST_LAG_MS) {
       // A process that dies closes its connections, so its silence need not be waited for.
-      silentTicks = Math.max(silentTicks, SILENT_TICKS);
+      silentTicks = Math.max(silentTicks, Peer.SILENT_TICKS);
       trouble = "it is unreachable";
-    } else if (silentTicks >= SILENT_TICKS + (healthy ? cappedMs / Timings.STRIPE_TICK_MS : 0)) {
+    } else if (silentTicks >= Peer.SILENT_TICKS + (healthy ? cappedMs / Timings.STRIPE_TICK_MS : 0)) {
       trouble = "it is out of touch";
     } else if (status != null && status.syncWaitMs() > SLOW_SYNC_MS + allowanceMs) {
       trouble = "its disk is slow or full";
@@ -146,7 +143,7 @@ final class PeerHealth {
 
   /** Of statuses, which queue with the live evidence. Huge for a peer that is out of touch. */
   long roundTripMs() {
-    return silentTicks < SILENT_TICKS ? roundTripMs : UNKNOWN_MS;
+    return silentTicks < Peer.SILENT_TICKS ? roundTripMs : UNKNOWN_MS;
   }
 
   boolean isHealthy() {

@@ -283,12 +283,12 @@ public final class ReportStream {
   }
 
   void onHot() {
-    hotDueMs = stripe.nowMs() + Timings.SHARD_SILENCE_MS;
+    hotDueMs = stripe.nowMs() + Timings.DEAD_MS;
   }
 
   /** Whether its reports wait and no member of the shard is heard, which no load explains. */
   boolean isCutOff() {
-    return hasWaited(Timings.SHARD_SILENCE_MS) && stripe.nowMs() - heardMs > Timings.SHARD_SILENCE_MS;
+    return hasWaited(Timings.DEAD_MS) && stripe.nowMs() - heardMs > Timings.DEAD_MS;
   }
 
   void onAck(int from, FromShard.Ack ack) {

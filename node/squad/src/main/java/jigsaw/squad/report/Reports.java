@@ -269,7 +269,7 @@ public final class Reports implements FoldSink {
     int rules = stripe.mission().rules().size();
     easedRules = ~unhintedRules & (rules < Long.SIZE ? (1L << rules) - 1 : -1);
     for (int shard = 0; shard < hinted.length; shard++) {
-      easedRules = nowMs - hintedMs[shard] > Timings.SHARD_SILENCE_MS ? 0 : easedRules;
+      easedRules = nowMs - hintedMs[shard] > Timings.DEAD_MS ? 0 : easedRules;
     }
   }
 

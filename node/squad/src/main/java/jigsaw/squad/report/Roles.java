@@ -219,7 +219,7 @@ public final class Roles {
 
   /** A node that has just started stalls for a while, and more work would prolong that. */
   private boolean isSettled() {
-    return syncWaitMs <= PeerHealth.SLOW_SYNC_MS && ownDelayMs < Timings.TAKEOVER_SILENCE_MS;
+    return syncWaitMs <= PeerHealth.SLOW_SYNC_MS && ownDelayMs < Timings.SILENT_MS;
   }
 
   private void activate(SquadReplica squad) {
@@ -247,12 +247,11 @@ public final class Roles {
       }
     }
     for (Peer peer : healths.keySet()) {
-      boolean heard = nowMs - peer.lastHeardMs() < Timings.TAKEOVER_SILENCE_MS;
       channels.send(
           peer,
           Priority.LIVE,
           new PeerMessage.Status(
-              heard,
+              !peer.isSilent(),
               nowMs,
               healthOf(peer).lastSentMs(),
               syncWaitMs,

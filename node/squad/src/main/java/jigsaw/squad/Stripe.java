@@ -289,7 +289,7 @@ final class Stripe implements PeerChannels.Listener {
       refoldAll();
     }
     if (ticks % TICKS_PER_REPORT == 0) {
-      reports.sendBatch();
+      reports.sendRoutineBatch();
     }
     if (ticks % TICKS_PER_SWEEP == 0) {
       sessions.sweepInSlices();

@@ -22,6 +22,23 @@ class HintTest {
   }
 
   @Test
+  void aShardThatIsBehindKeepsNoAgentHinted() {
+    TestCluster cluster = new TestCluster(1);
+    TestLink link = cluster.connect(0, 0);
+    link.send(cluster.emission(0, 1, 90));
+    cluster.await(() -> link.hotRules == 1, 500);
+
+    cluster.shard.withholdsAcks = true;
+    link.sendUrgent(cluster.emission(0, 2, 9));
+    cluster.world.runFor(900);
+    assertThat(link.hotRules).isEqualTo(1);
+    cluster.await(() -> link.hotRules == 0, 300);
+
+    cluster.shard.withholdsAcks = false;
+    cluster.await(() -> link.hotRules == 1, 1200);
+  }
+
+  @Test
   void noRuleIsEasedOnceItsShardIsDead() {
     TestCluster cluster = new TestCluster(1);
     TestLink link = cluster.connect(0, 0);

@@ -38,6 +38,7 @@ final class StandInShard {
   final List<Verdict> feed = new ArrayList<>();
   HotPlaces full = HotPlaces.NONE;
   long unhintedRules;
+  boolean withholdsAcks;
   final Set<Integer> nodesThatSentFacts = new TreeSet<>();
 
   /** For each stream that has been opened, its node. */
@@ -192,7 +193,7 @@ final class StandInShard {
       content.coverage().forEach(entry -> coveredBy.put(entry.agent(), node));
       decider.accept(held.stream, content);
     }
-    return new FromShard.Ack(0, held.stream, held.through);
+    return new FromShard.Ack(0, held.stream, withholdsAcks ? 0 : held.through);
   }
 
   private static void broadcast(Peers peers, FromShard message) {

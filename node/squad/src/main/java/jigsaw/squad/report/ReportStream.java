@@ -56,6 +56,11 @@ public final class ReportStream {
   /** Then the direct way gets another chance. */
   private static final long RELAY_FOR_MS = 30_000;
 
+  /** A shard is behind while a report has waited this long for its commit. */
+  private static final long BEHIND_MS = 1000;
+
+  private static final long BEHIND_BATCH_MS = 500;
+
   private static final int DIRECT = -1;
 
   /** Outboxes over their bound are given up once the shard has acknowledged nothing for so long. */
@@ -115,6 +120,7 @@ public final class ReportStream {
   private boolean batchDue;
   private boolean hurried;
   private long lastBatchNumber;
+  private long lastBatchMs = Long.MIN_VALUE / 2;
   private final int maxWaitingItems;
   private StreamPosition committed = StreamPosition.NONE;
   private long claimAtMs = Long.MIN_VALUE;
@@ -192,7 +198,19 @@ public final class ReportStream {
     hurried = true;
   }
 
+  boolean isShardBehind() {
+    return commitWaitMs() > BEHIND_MS;
+  }
+
+  /** A shard that is behind gets fewer, so that more facts have merged before it must take them. */
+  void sendRoutineBatch() {
+    if (!isShardBehind() || stripe.nowMs() - lastBatchMs >= BEHIND_BATCH_MS) {
+      sendBatch();
+    }
+  }
+
   void sendBatch() {
+    lastBatchMs = stripe.nowMs();
     hurried = false;
     batchDue = true;
     send();

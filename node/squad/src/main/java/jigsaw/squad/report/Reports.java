@@ -53,7 +53,7 @@ public final class Reports implements FoldSink {
   final StandingRequests standing = new StandingRequests();
   private Placement placement;
   private HotPlaces hot = HotPlaces.NONE;
-  private HotPlaces hotOrFull = HotPlaces.NONE;
+  private final HintedPlaces hintedPlaces = new HintedPlaces();
 
   /** The open reports that were last taken on. The squads of one takeover share them. */
   private @Nullable OpenReports inherited;
@@ -128,6 +128,11 @@ public final class Reports implements FoldSink {
 
   public void sendBatch() {
     streams.forEach(ReportStream::sendBatch);
+  }
+
+  /** The same on the timer. */
+  public void sendRoutineBatch() {
+    streams.forEach(ReportStream::sendRoutineBatch);
   }
 
   RangeSet stalledShards() {
@@ -227,14 +232,17 @@ public final class Reports implements FoldSink {
 
   /** Sends the continuations as soon as some shard's hints are out of date. */
   public void tick() {
+    boolean behind = false;
     for (int shard = 0; shard < hinted.length; shard++) {
       boolean wasHinted = hinted[shard];
       hinted[shard] = stripe.nowMs() - hintedMs[shard] < Timings.HOT_LIFE_MS;
+      behind |= hinted[shard] && streams.get(shard).isShardBehind();
       if (wasHinted && !hinted[shard]) {
         sinks.forEach(SquadReports::release);
         streams.get(shard).sendBatch();
       }
     }
+    hintedPlaces.tick(behind, stripe.nowMs());
     reviewEase();
     streams.forEach(ReportStream::tick);
     if (isBackedUp()) {
@@ -278,11 +286,11 @@ public final class Reports implements FoldSink {
   }
 
   public HotPlaces hotPlaces() {
-    return hot;
+    return hintedPlaces.hot();
   }
 
   public HotPlaces hotOrFullPlaces() {
-    return hotOrFull;
+    return hintedPlaces.hotOrFull();
   }
 
   /** Returns the places that have become full. */
@@ -291,7 +299,7 @@ public final class Reports implements FoldSink {
     if (before.equals(places)) {
       return HotPlaces.NONE;
     }
-    hotOrFull = fullByShard.stream().reduce(hot, HotPlaces::union);
+    hintedPlaces.setFull(fullByShard.stream().reduce(HotPlaces.NONE, HotPlaces::union), stripe.nowMs());
     return places.minus(before);
   }
 
@@ -303,7 +311,7 @@ public final class Reports implements FoldSink {
       return HotPlaces.NONE;
     }
     hot = hotByShard.stream().reduce(HotPlaces.NONE, HotPlaces::union);
-    hotOrFull = fullByShard.stream().reduce(hot, HotPlaces::union);
+    hintedPlaces.setHot(hot, stripe.nowMs());
     HotPlaces added = places.minus(before);
     streams.get(shard).lazy.moveFacts(added, this);
     sinks.forEach(sink -> sink.sendFactsOf(added));

@@ -1,12 +1,11 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.rule.Leeway;
-
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
+import jigsaw.core.rule.Leeway;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.rule.Watch;

@@ -1,7 +1,5 @@
 package jigsaw.core.presence;
 
-import jigsaw.core.rule.Leeway;
-
 import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -14,6 +12,7 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Near;
+import jigsaw.core.rule.Leeway;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Reducer;

@@ -81,14 +81,27 @@ class LeewayTest implements EventSource {
     List<String> kinds = List.of("x", "y", "z");
     List<AgentSpec> agents =
         IntStream.range(0, AGENTS)
-            .mapToObj(i -> new AgentSpec("a" + i, "s", "r", null, 20, kinds, 100, AgentSpec.UNLIMITED, -1, ""))
+            .mapToObj(
+                i ->
+                    new AgentSpec(
+                        "a" + i, "s", "r", null, 20, kinds, 100, AgentSpec.UNLIMITED, -1, ""))
             .toList();
     List<RuleSpec> rules =
         List.of(
-            rule("collection", new PlaceSpec("site", Field.square(0, -50, 100), 0), LOOKBACK_MS, kinds),
-            rule("budget", new PlaceSpec("zone", Field.square(0, -50, 100), BUDGET), LOOKBACK_MS, List.of()),
-            rule("occupancy", new PlaceSpec("cell", Field.square(-110, -50, 100), 1), 0, List.of()));
-    return new Mission("test", 1, Field.START_MS, Mission.NO_END, 10_000, 30, agents, List.of(), rules);
+            rule(
+                "collection",
+                new PlaceSpec("site", Field.square(0, -50, 100), 0),
+                LOOKBACK_MS,
+                kinds),
+            rule(
+                "budget",
+                new PlaceSpec("zone", Field.square(0, -50, 100), BUDGET),
+                LOOKBACK_MS,
+                List.of()),
+            rule(
+                "occupancy", new PlaceSpec("cell", Field.square(-110, -50, 100), 1), 0, List.of()));
+    return new Mission(
+        "test", 1, Field.START_MS, Mission.NO_END, 10_000, 30, agents, List.of(), rules);
   }
 
   private static RuleSpec rule(String type, PlaceSpec place, long withinMs, List<String> kinds) {
@@ -129,8 +142,9 @@ class LeewayTest implements EventSource {
 
   @Test
   void aShareIsHalfOfFourRecentSecondsInTheSameZone() {
-    for (int second = 0; second < 8; second++) {
-      assertThat(robot.emit(1000 * second, 10)).isEqualTo(second < 4 ? Urgency.SOON : Urgency.ON_HINT);
+    for (long second = 0; second < 8; second++) {
+      assertThat(robot.emit(1000 * second, 10))
+          .isEqualTo(second < 4 ? Urgency.SOON : Urgency.ON_HINT);
       robot.send();
     }
     assertThat(robot.emit(8000, 20)).isEqualTo(Urgency.ON_HINT);

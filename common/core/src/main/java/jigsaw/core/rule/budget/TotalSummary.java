@@ -1,7 +1,5 @@
 package jigsaw.core.rule.budget;
 
-import jigsaw.core.rule.Leeway;
-
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -14,6 +12,7 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Near;
+import jigsaw.core.rule.Leeway;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Reducer;
 import jigsaw.core.rule.Rule;

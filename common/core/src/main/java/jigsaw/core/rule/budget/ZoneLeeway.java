@@ -1,12 +1,11 @@
 package jigsaw.core.rule.budget;
 
-import jigsaw.core.rule.Amounts;
-
 import java.util.Arrays;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.geo.Locator;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
+import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Leeway;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Urgency;

@@ -1,18 +1,17 @@
 package jigsaw.core.rule.collection;
 
-import jigsaw.core.rule.Leeway;
-import jigsaw.core.log.Event;
-import java.util.stream.IntStream;
-
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Near;
+import jigsaw.core.rule.Leeway;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Reducer;
 import jigsaw.core.rule.Rule;

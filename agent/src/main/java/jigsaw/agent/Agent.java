@@ -1,12 +1,9 @@
 package jigsaw.agent;
 
-import java.util.SplittableRandom;
-
-import jigsaw.core.rule.Rule;
-
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import jigsaw.agent.RulebookCompiler.Own;
 import jigsaw.agent.link.Alarm;
@@ -21,6 +18,7 @@ import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.wire.HistoryStamp;
@@ -146,8 +144,10 @@ public final class Agent {
         new MarkerSigner(group, log, member.key(), name, windows -> batcher.add(windows, inCrowd));
     redelivery = new Redelivery(group, log, uplink, markerSigner);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
-    markerDelayMs = MARKER_LEAST_DELAY_MS
-            + new SplittableRandom(mission.agents().get(log.agent()).squad().hashCode()).nextLong(MARKER_SPREAD_MS)
+    markerDelayMs =
+        MARKER_LEAST_DELAY_MS
+            + new SplittableRandom(mission.agents().get(log.agent()).squad().hashCode())
+                .nextLong(MARKER_SPREAD_MS)
             + group.random().nextLong(SQUAD_SPREAD_MS);
     log.forEachHeld(event -> uplink.flag(event.seq(), monitor.observe(event)));
   }

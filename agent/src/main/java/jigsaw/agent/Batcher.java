@@ -32,7 +32,6 @@ final class Batcher {
 
   private static final long HINT_LINGER_MS = 300;
 
-
   /**
    * Events and markers that wait for a sync. Later ones of the same urgency and lane join them
    * until that sync begins.

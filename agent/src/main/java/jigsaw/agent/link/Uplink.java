@@ -1,7 +1,6 @@
 package jigsaw.agent.link;
 
 import java.util.Objects;
-
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.link.FailureDetector.Health;

@@ -122,7 +122,9 @@ public final class Timings {
     require(2 * STRIPE_TICK_MS + REPORT_BATCH_MS < TIER_BOUND_MS, "a routine fact leaves in time");
     require(2 * HOT_REFRESH_MS < HOT_LIFE_MS, "one word of what is hot may be lost");
     require(HOT_LIFE_MS + STRIPE_TICK_MS < TIER_BOUND_MS, "a fact held back leaves in time");
-    require(2 * PRIMARY_HEDGE_MS < URGENT_ACK_MS, "a node tries both partners before its agent gives up");
+    require(
+        2 * PRIMARY_HEDGE_MS < URGENT_ACK_MS,
+        "a node tries both partners before its agent gives up");
     require(2 * STRIPE_TICK_MS + STREAM_PROBE_MS < ROUTINE_ACK_MS, "a lost block is no failure");
     require(2 * STREAM_PROBE_MS + STRIPE_TICK_MS < STREAM_SILENCE_MS, "one probe may be lost");
     require(PARTNER_PATIENCE_MS < STALL_MS, "a node refuses a link before its agent sees a stall");

@@ -161,28 +161,30 @@ public final class SquadTier {
     Loop worker = host.newBackgroundWorker("checkpoints-" + context.index());
     Disk disk = host.disk("folds-" + context.index());
     Signatures signatures = new Signatures(context, host, () -> keys);
-    host.newWorker("recovery-" + context.index()).execute(
-        () -> {
-          EvidenceStore store =
-              DiskStore.open(host, slot.loop, "stripe-" + context.index(), storeSettings);
-          Checkpoint checkpoint = Checkpointer.load(disk, context);
-          slot.loop.execute(
-              () -> {
-                slot.start =
-                    () -> {
-                      Plan now = plan;
-                      context.followed().set(now.rulebook);
-                      Placement latest = now.placement;
-                      Stripe stripe = new Stripe(context, store, signatures, disk, worker, latest);
-                      stripe.sessions.stampBy(histories);
-                      stripe.sessions.mirrorBy(mirroring);
-                      stripe.start(latest, checkpoint);
-                      slot.stripe = stripe;
-                    };
-                startIfDue(slot);
-                slot.store.complete(store);
-              });
-        });
+    host.newWorker("recovery-" + context.index())
+        .execute(
+            () -> {
+              EvidenceStore store =
+                  DiskStore.open(host, slot.loop, "stripe-" + context.index(), storeSettings);
+              Checkpoint checkpoint = Checkpointer.load(disk, context);
+              slot.loop.execute(
+                  () -> {
+                    slot.start =
+                        () -> {
+                          Plan now = plan;
+                          context.followed().set(now.rulebook);
+                          Placement latest = now.placement;
+                          Stripe stripe =
+                              new Stripe(context, store, signatures, disk, worker, latest);
+                          stripe.sessions.stampBy(histories);
+                          stripe.sessions.mirrorBy(mirroring);
+                          stripe.start(latest, checkpoint);
+                          slot.stripe = stripe;
+                        };
+                    startIfDue(slot);
+                    slot.store.complete(store);
+                  });
+            });
   }
 
   /**

@@ -1,12 +1,11 @@
 package jigsaw.squad;
 
-import java.util.List;
-import jigsaw.wire.agent.ToAgent;
-import jigsaw.core.log.Event;
-import jigsaw.core.log.EventBatch;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
 
 class HintTest {

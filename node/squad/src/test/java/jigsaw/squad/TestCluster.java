@@ -157,7 +157,8 @@ final class TestCluster {
     PlaceSpec zone = new PlaceSpec("zone", new GeometryFactory().toGeometry(box), 100);
     RuleSpec budget =
         new RuleSpec("budget", "budget", RuleSpec.Scope.REACH, List.of(zone), 60_000, List.of());
-    RuleSpec sites = new RuleSpec("sites", "collection", RuleSpec.Scope.REACH, List.of(zone), 60_000, kinds);
+    RuleSpec sites =
+        new RuleSpec("sites", "collection", RuleSpec.Scope.REACH, List.of(zone), 60_000, kinds);
     return new Mission(
         MISSION,
         1,

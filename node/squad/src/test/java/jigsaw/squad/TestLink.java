@@ -1,6 +1,5 @@
 package jigsaw.squad;
 
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -54,7 +54,8 @@ final class CommitSource implements GroupCommit.Source {
 
   /** Whether the next commit is one short write and one sync, for which the loop has time. */
   boolean isSmall() {
-    return !loopIsBusy && filling.recordBytes() <= SMALL_BYTES
+    return !loopIsBusy
+        && filling.recordBytes() <= SMALL_BYTES
         && journal.hasRoomFor(catalog.active().number(), filling.sealedBytes());
   }
 

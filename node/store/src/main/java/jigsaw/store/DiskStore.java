@@ -81,7 +81,12 @@ public final class DiskStore implements EvidenceStore {
     catalog.findHeld(disk, firstRecent, entryRanges);
     maintenance =
         new Maintenance(
-            loop, host.clock(), host.newBackgroundWorker(folder + "-upkeep"), disk, compactor, excerpts);
+            loop,
+            host.clock(),
+            host.newBackgroundWorker(folder + "-upkeep"),
+            disk,
+            compactor,
+            excerpts);
     expiry = new Expiry(loop, this, disk, maintenance, compactor, entryRanges);
     Consumer<Scrubber.Finding> found = finding -> audit(finding.agent(), finding.block());
     // One task later, so that the listener has heard of the last finding.

@@ -1,12 +1,11 @@
 package jigsaw.store;
 
-import jigsaw.host.Loop;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.log.RangeSet;
+import jigsaw.host.Loop;
 import org.junit.jupiter.api.Test;
 
 class StoreDurabilityTest {

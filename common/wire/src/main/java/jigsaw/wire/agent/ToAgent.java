@@ -204,7 +204,8 @@ public sealed interface ToAgent {
   /**
    * Says that the squad has collected a kind at a site, so that doing so again is not urgent.
    *
-   * @param changeNumber the version of the mission that the indexes of the rule and the kind are for
+   * @param changeNumber the version of the mission that the indexes of the rule and the kind are
+   *     for
    */
   record Sighted(int changeNumber, int rule, String site, int kind, long timeMs)
       implements ToAgent {

@@ -59,7 +59,13 @@ public sealed interface FromShard {
    * @param nearSquads those of which it needs each agent's coverage, and not only an outline
    * @param unhintedRules a bit for each rule for which agents cannot count on a prompt hint
    */
-  record Hot(int shard, int missionVersion, byte[] places, byte[] full, RangeSet nearSquads, long unhintedRules)
+  record Hot(
+      int shard,
+      int missionVersion,
+      byte[] places,
+      byte[] full,
+      RangeSet nearSquads,
+      long unhintedRules)
       implements FromShard {}
 
   /** The answer to a {@link ToShard.Echo}. */
@@ -75,8 +81,8 @@ public sealed interface FromShard {
       case Leader m -> out.u8(2).varint(m.term).signed(m.node);
       case Ask m -> out.u8(3).varint(m.missionVersion).blob(m.eventRequest);
       case Hot m -> {
-          m.nearSquads.write(out.u8(4).varint(m.missionVersion).blob(m.places).blob(m.full));
-          out.signed(m.unhintedRules);
+        m.nearSquads.write(out.u8(4).varint(m.missionVersion).blob(m.places).blob(m.full));
+        out.signed(m.unhintedRules);
       }
     }
     return out.toBytes();

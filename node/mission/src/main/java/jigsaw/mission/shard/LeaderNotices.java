@@ -113,7 +113,9 @@ final class LeaderNotices {
     }
     int missionVersion = state.config().rules().mission().version();
     stripes.send(
-        to, new FromShard.Hot(leader.shard(), missionVersion, bytesOf(hot), full, nearSquads, unhintedRules));
+        to,
+        new FromShard.Hot(
+            leader.shard(), missionVersion, bytesOf(hot), full, nearSquads, unhintedRules));
   }
 
   private static byte[] bytesOf(HotPlaces places) {

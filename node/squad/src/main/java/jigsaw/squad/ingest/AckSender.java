@@ -10,7 +10,6 @@ import jigsaw.squad.context.Coalesced;
 import jigsaw.squad.context.Priority;
 import jigsaw.squad.context.Scheduler;
 import jigsaw.squad.context.StripeContext;
-import jigsaw.squad.report.Reports;
 import jigsaw.wire.Timings;
 
 /**

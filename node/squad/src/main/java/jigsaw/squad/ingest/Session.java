@@ -1,6 +1,5 @@
 package jigsaw.squad.ingest;
 
-
 import java.util.function.Consumer;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogKind;
@@ -273,7 +272,9 @@ public final class Session {
     tellEase();
     if (version > 4) {
       sightingsLeft = Math.min(sightingsLeft + 1, SIGHTINGS_BURST);
-      sightingsTold = agent.squad.sightings.tell(sightingsTold, Math.min(sightingsLeft, SIGHTINGS_PER_ACK), sendSighting);
+      sightingsTold =
+          agent.squad.sightings.tell(
+              sightingsTold, Math.min(sightingsLeft, SIGHTINGS_PER_ACK), sendSighting);
     }
   }
 

@@ -1,11 +1,9 @@
 package jigsaw.squad.ingest;
 
-import java.util.List;
-import jigsaw.squad.context.Scheduler;
-
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -14,6 +12,7 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.host.Link;
 import jigsaw.squad.context.Counters;
+import jigsaw.squad.context.Scheduler;
 import jigsaw.squad.context.StoredLogs;
 import jigsaw.squad.context.StripeContext;
 import jigsaw.squad.query.AgentProblem;
@@ -243,23 +242,23 @@ public final class Sessions {
     if (sessions == null) {
       return;
     }
-      for (Session session : sessions) {
-        session.tellPartner();
-        if (mirroring.successors().isPresent()) {
-          session.refuse(Refused.Cause.BUSY, TAKEN_OVER);
-        } else if (session.agent.squad.isDropped() && replicas.agent(session.agent.index) != null) {
-          session.refuse(Refused.Cause.BUSY, "this node is folding the squad's evidence anew");
-        } else if (session.agent.squad.isDropped()) {
-          session.refuse(Refused.Cause.WRONG_NODE, "the agent's squad has moved to other nodes");
-        } else if (!session.agent.squad.votes()) {
-          session.refuse(Refused.Cause.BUSY, MOVING);
-        } else if (!signatures.opensLinks(session.agent.index, session.key)) {
-          session.refuse(Refused.Cause.BAD_SIGNATURE, "this key has been rotated or revoked");
-        } else if (session.silentForMs() > Timings.LINK_IDLE_MS) {
-          session.close();
-        }
+    for (Session session : sessions) {
+      session.tellPartner();
+      if (mirroring.successors().isPresent()) {
+        session.refuse(Refused.Cause.BUSY, TAKEN_OVER);
+      } else if (session.agent.squad.isDropped() && replicas.agent(session.agent.index) != null) {
+        session.refuse(Refused.Cause.BUSY, "this node is folding the squad's evidence anew");
+      } else if (session.agent.squad.isDropped()) {
+        session.refuse(Refused.Cause.WRONG_NODE, "the agent's squad has moved to other nodes");
+      } else if (!session.agent.squad.votes()) {
+        session.refuse(Refused.Cause.BUSY, MOVING);
+      } else if (!signatures.opensLinks(session.agent.index, session.key)) {
+        session.refuse(Refused.Cause.BAD_SIGNATURE, "this key has been rotated or revoked");
+      } else if (session.silentForMs() > Timings.LINK_IDLE_MS) {
+        session.close();
       }
-      sessions.removeIf(session -> !session.isOpen());
+    }
+    sessions.removeIf(session -> !session.isOpen());
     if (sessions.isEmpty()) {
       byAgent.remove(agent);
     }
@@ -387,7 +386,8 @@ public final class Sessions {
         refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
       } else if (!closed) {
         agent.clockOffset.read(hello.wallMs(), arrivedMs);
-        Session opened = new Session(stripe, notices, reports, agent, link, key.get(), hello.version());
+        Session opened =
+            new Session(stripe, notices, reports, agent, link, key.get(), hello.version());
         opened.keepsStamps = hello.known() != null;
         opened.mirroring = hello.version() > 4 ? mirroring : Mirroring.NONE;
         open(opened);

@@ -12,7 +12,6 @@ import jigsaw.squad.context.Coalesced;
 import jigsaw.squad.context.Counters;
 import jigsaw.squad.context.Priority;
 import jigsaw.squad.context.StripeContext;
-import jigsaw.wire.Timings;
 
 /**
  * Carries {@link PeerMessage}s between this stripe and its counterparts on other nodes. What one

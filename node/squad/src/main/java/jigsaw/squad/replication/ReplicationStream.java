@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicationStream {
   /**
-   * How long a batch waits for a partner that still answers probes. It has the batch queued, so giving up would
-   * only make the agent send it again.
+   * How long a batch waits for a partner that still answers probes. It has the batch queued, so
+   * giving up would only make the agent send it again.
    */
   private static final long BUSY_PATIENCE_MS = 20_000;
 
@@ -84,7 +84,12 @@ public final class ReplicationStream {
     this.copy = copy;
     this.channels = channels;
     id = stripe.random().nextLong();
-    syncAndSend = new Coalesced(priority == Priority.LIVE ? stripe.loop() : task -> stripe.loop().schedule(REPLAY_GATHERS_MICROS, task), this::syncAndSend);
+    syncAndSend =
+        new Coalesced(
+            priority == Priority.LIVE
+                ? stripe.loop()
+                : task -> stripe.loop().schedule(REPLAY_GATHERS_MICROS, task),
+            this::syncAndSend);
   }
 
   /** The bytes of the batches that have not finished. The caller bounds them. */

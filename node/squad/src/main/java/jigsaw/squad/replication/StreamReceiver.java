@@ -243,8 +243,9 @@ final class StreamReceiver {
                 }
               });
     }
-    if (!unsynced.isEmpty() && stripe.nowMs() - heardMs
-        > (priority == Priority.LIVE ? Timings.STREAM_SILENCE_MS : REPLAY_SILENCE_MS)) {
+    if (!unsynced.isEmpty()
+        && stripe.nowMs() - heardMs
+            > (priority == Priority.LIVE ? Timings.STREAM_SILENCE_MS : REPLAY_SILENCE_MS)) {
       unsynced.stream().filter(b -> b.append.through() > senderSynced).forEach(this::orphan);
     }
   }

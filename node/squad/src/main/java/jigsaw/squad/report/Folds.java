@@ -183,7 +183,8 @@ public final class Folds {
   private int advance(SquadReplica squad) {
     Run run = running.get(squad);
     if (run == null) {
-      SquadReports sink = new SquadReports(reports, seen -> squad.sightings.add(stripe.mission(), seen));
+      SquadReports sink =
+          new SquadReports(reports, seen -> squad.sightings.add(stripe.mission(), seen));
       run = new Run(sink, foldWith(squad, loader.load(squad, sink)));
       running.put(squad, run);
       reports.attach(sink);

@@ -104,7 +104,8 @@ final class PeerHealth {
       // A process that dies closes its connections, so its silence need not be waited for.
       silentTicks = Math.max(silentTicks, Peer.SILENT_TICKS);
       trouble = "it is unreachable";
-    } else if (silentTicks >= Peer.SILENT_TICKS + (healthy ? cappedMs / Timings.STRIPE_TICK_MS : 0)) {
+    } else if (silentTicks
+        >= Peer.SILENT_TICKS + (healthy ? cappedMs / Timings.STRIPE_TICK_MS : 0)) {
       trouble = "it is out of touch";
     } else if (status != null && status.syncWaitMs() > SLOW_SYNC_MS + allowanceMs) {
       trouble = "its disk is slow or full";

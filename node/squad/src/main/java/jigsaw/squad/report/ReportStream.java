@@ -1,7 +1,5 @@
 package jigsaw.squad.report;
 
-import jigsaw.wire.Timings;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,6 +11,7 @@ import jigsaw.core.report.ReportOutbox;
 import jigsaw.squad.context.Counters;
 import jigsaw.squad.context.StripeContext;
 import jigsaw.squad.state.OpenReports;
+import jigsaw.wire.Timings;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;

@@ -299,7 +299,8 @@ public final class Reports implements FoldSink {
     if (before.equals(places)) {
       return HotPlaces.NONE;
     }
-    hintedPlaces.setFull(fullByShard.stream().reduce(HotPlaces.NONE, HotPlaces::union), stripe.nowMs());
+    hintedPlaces.setFull(
+        fullByShard.stream().reduce(HotPlaces.NONE, HotPlaces::union), stripe.nowMs());
     return places.minus(before);
   }
 

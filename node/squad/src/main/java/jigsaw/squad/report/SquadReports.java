@@ -1,7 +1,6 @@
 package jigsaw.squad.report;
 
 import java.util.function.Consumer;
-
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;

@@ -115,7 +115,7 @@ record Frames(Mission mission, List<Frames.Frame> frames) {
           switch (monitor.observe(event)) {
             case NOW -> 0;
             case SOON -> 235;
-            case LATER -> 905;
+            case LATER, ON_HINT -> 905;
           };
       dueMs = Math.min(dueMs, atMs + delayMs);
     }

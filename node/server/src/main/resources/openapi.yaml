@@ -211,6 +211,22 @@ paths:
                 required: [agent]
                 properties: {agent: {type: integer}, events: {type: string}, marker: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/report:
+    get:
+      summary: The page of a signed report. Its end line has this node's certificate and signature
+      parameters:
+        - {name: rule, in: query, schema: {type: string}}
+        - {name: place, in: query, description: Several have line breaks between them, schema: {type: string}}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/TimeInput"}}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/TimeInput"}}
+        - {name: region, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The page, line by line
+          content:
+            application/x-ndjson:
+              schema: {type: object, required: [html], properties: {html: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/clears:
     get:
       summary: The node's signed word, for a proof, on which windows of a place are Clear and not marked

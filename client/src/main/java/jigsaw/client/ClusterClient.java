@@ -515,6 +515,17 @@ public final class ClusterClient {
     return requests.get(node, requests.scoped(path, parameters));
   }
 
+  /** Gives the records of one node's streamed answer, and returns the content of its end line. */
+  public JsonNode streamOf(int node, Consumer<String> records, String path, String... parameters)
+      throws IOException {
+    return requests.stream(node, requests.scoped(path, parameters), records);
+  }
+
+  /** The nodes that may be asked, the nearest first. */
+  public List<Integer> nodesInOrder() {
+    return requests.inOrder().stream().filter(node -> !nodes().get(node).isRevoked()).toList();
+  }
+
   /** The body of one node's answer, unparsed. The caller closes it. */
   public BufferedReader open(int node, String path, String... parameters) throws IOException {
     return requests.open(node, requests.scoped(path, parameters));

@@ -56,6 +56,7 @@ final class NodeRequests {
           "overview",
           "plans",
           "regions",
+          "report",
           "situation",
           "status",
           "verdicts");

@@ -69,8 +69,8 @@ public record Witnesses(PublicKey authority, List<String> revoked) {
     requireSigned(Json.MAPPER.readTree(baseLine), statement(base), "base");
   }
 
-  /** A proof outlives certificates, so their dates are not checked. */
-  void requireSigned(JsonNode line, byte[] statement, String what) {
+  /** Returns the node's name. A proof outlives certificates, so their dates are not checked. */
+  String requireSigned(JsonNode line, byte[] statement, String what) {
     try {
       X509Certificate node =
           (X509Certificate)
@@ -88,6 +88,7 @@ public record Witnesses(PublicKey authority, List<String> revoked) {
       if (!signature.verify(line.required("signature").binaryValue())) {
         throw new MalformedException("this " + what + " is not as the cluster signed it");
       }
+      return signer.getName().substring("CN=".length());
     } catch (GeneralSecurityException e) {
       throw new MalformedException("no node of the cluster signed this " + what);
     }

@@ -193,6 +193,9 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/feed", () -> feedReaders.around(feed::feed));
     VerdictEndpoint verdicts = new VerdictEndpoint(gateway);
     get.accept("/v1/verdicts", () -> queryReaders.around(verdicts::verdicts));
+    ReportEndpoint report =
+        new ReportEndpoint(gateway, verdicts, services.clusterTimeMs(), node::identity);
+    get.accept("/v1/report", () -> queryReaders.around(report::report));
     HomeEvidence evidence =
         new HomeEvidence(
             gateway,

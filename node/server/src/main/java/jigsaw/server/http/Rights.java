@@ -57,6 +57,7 @@ final class Rights {
           "plans",
           "ready",
           "regions",
+          "report",
           "situation",
           "slice",
           "status",

@@ -24,6 +24,9 @@ final class VerdictEndpoint {
   /** A region's scan, with its first page. */
   private record Begun(String region, boolean away, RegionScan scan, RegionScan.Named first) {}
 
+  /** What a scan may lack: places that were added lately, and those of regions that are away. */
+  record Gaps(boolean unconfirmed, List<String> regionsAway) {}
+
   private final Gateway gateway;
   private final RollupEndpoint rollups;
 
@@ -62,7 +65,12 @@ final class VerdictEndpoint {
       if (!parameters.text("name").isEmpty()) {
         throw ApiException.badRequest("a name goes only with a roll-up by squad, region or agent");
       }
-      scan(scope, parameters, seen, new Writer(reply, brief));
+      Writer out = new Writer(reply, brief);
+      Gaps gaps = scan(scope, parameters, seen, reply, out);
+      ObjectNode summary =
+          summary(
+              out.records, Math.max(gaps.unconfirmed ? 1 : 0, out.unavailable), gaps.regionsAway);
+      reply.end(gaps.unconfirmed ? summary.put("more_places_possible", true) : summary);
     } else if (brief || !parameters.text("cursor").isEmpty()) {
       throw ApiException.badRequest(
           brief ? "a roll-up has no brief format" : "a roll-up takes no cursor");
@@ -88,13 +96,17 @@ final class VerdictEndpoint {
     return summary;
   }
 
-  private void scan(
-      ReaderScope scope, Parameters parameters, List<RegionCursors.Proof> seen, Writer out)
+  Gaps scan(
+      ReaderScope scope,
+      Parameters parameters,
+      List<RegionCursors.Proof> seen,
+      Reply reply,
+      ProofOverlay.Sink out)
       throws IOException {
     List<RegionScan> opened = new CopyOnWriteArrayList<>();
     try {
       List<Begun> regions =
-          out.reply.await(OperatorEndpoints.inBackground(() -> begin(scope, parameters, opened)));
+          reply.await(OperatorEndpoints.inBackground(() -> begin(scope, parameters, opened)));
       ProofOverlay overlay = new ProofOverlay(seen, out);
       boolean unconfirmed = false;
       // One of several provers may own a place at which the next has a proof.
@@ -103,7 +115,7 @@ final class VerdictEndpoint {
         boolean early =
             scope.provers().contains(region.region)
                 && !region.region.equals(scope.provers().getLast());
-        for (RegionScan.Named named = region.first; ; named = out.reply.await(region.scan.next())) {
+        for (RegionScan.Named named = region.first; ; named = reply.await(region.scan.next())) {
           overlay.addProofs(named.slice().json(), named.page());
           if (early) {
             held.add(named);
@@ -120,12 +132,8 @@ final class VerdictEndpoint {
         overlay.addOwn(named.slice().json(), named.page());
       }
       overlay.finish();
-      ObjectNode summary =
-          summary(
-              out.records,
-              Math.max(unconfirmed ? 1 : 0, out.unavailable),
-              regions.stream().filter(Begun::away).map(Begun::region).toList());
-      out.reply.end(unconfirmed ? summary.put("more_places_possible", true) : summary);
+      return new Gaps(
+          unconfirmed, regions.stream().filter(Begun::away).map(Begun::region).toList());
     } finally {
       opened.forEach(RegionScan::close);
     }

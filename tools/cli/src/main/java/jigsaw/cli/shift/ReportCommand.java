@@ -1,7 +1,10 @@
 package jigsaw.cli.shift;
 
+import java.nio.file.Path;
+import java.security.PublicKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.ReadOptions;
@@ -13,6 +16,9 @@ import jigsaw.files.mission.Names;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Times;
 import jigsaw.operator.explain.ReportRows;
+import jigsaw.operator.proof.ReportSignatures;
+import jigsaw.operator.status.LatestWindow;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,8 +33,11 @@ public final class ReportCommand implements Callable<Integer> {
   @Option(names = "--rule", paramLabel = "R", description = "Only this rule, which may be limits.")
   private String rule = "";
 
-  @Option(names = "--place", paramLabel = "P", description = "Only this place; in limits, agent.")
-  private String place = "";
+  @Option(
+      names = "--place",
+      paramLabel = "P",
+      description = "Only this place; in limits, agent. May be repeated.")
+  private List<String> places = new ArrayList<>();
 
   @Option(names = "--from", paramLabel = "T", description = "The start (default: the mission's).")
   private String from = "";
@@ -42,18 +51,38 @@ public final class ReportCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print JSON lines in place of CSV.")
   private boolean json;
 
+  @Option(
+      names = "--signed",
+      description = "Write a web page that the nodes sign, for 'verify'. It names no agent.")
+  private boolean signed;
+
+  @Option(names = "--out", paramLabel = "FILE", description = "That page (default: report.html).")
+  private @Nullable Path page;
+
   @Override
   public Integer call() {
-    ClusterClient client = cluster.connect().about(place);
+    if (signed ? json : page != null) {
+      throw new InputException("--signed", 0, "it goes with --out, and not with --json");
+    }
+    ClusterClient client = cluster.connect().about(places.size() == 1 ? places.getFirst() : "");
     Mission mission = client.mission();
     long fromMs = TimeOption.parse("--from", from, client, mission.startsMs());
-    long toMs = TimeOption.parse("--to", to, client, Math.min(client.nowMs(), mission.endsMs()));
+    // The latest windows change too quickly for two nodes to read them alike.
+    long latestMs = signed ? LatestWindow.of(mission, client.nowMs()).toMs() : client.nowMs();
+    long toMs = TimeOption.parse("--to", to, client, Math.min(latestMs, mission.endsMs()));
+    toMs = signed ? Math.min(toMs, latestMs) : toMs;
     if (toMs <= fromMs) {
       throw new InputException(
           "--to", 0, "the period must end after it starts, at " + Times.format(fromMs));
     }
+    if (signed) {
+      return writeSigned(client, fromMs, toMs);
+    }
     List<ObjectNode> rows = new ArrayList<>();
-    boolean whole = ReportRows.of(client, rule, place, fromMs, toMs, rows::add);
+    boolean whole = true;
+    for (String place : places.isEmpty() ? List.of("") : places) {
+      whole &= ReportRows.of(client, rule, place, fromMs, toMs, rows::add);
+    }
     try (Output out = new Output()) {
       if (!json) {
         out.data(ReportRows.csvHeader());
@@ -64,6 +93,25 @@ public final class ReportCommand implements Callable<Integer> {
     if (!whole) {
       throw new UnreachableException("a shard cannot be reached, so some verdicts are unavailable");
     }
+    return 0;
+  }
+
+  private int writeSigned(ClusterClient client, long fromMs, long toMs) {
+    Path file = Objects.requireNonNullElse(page, Path.of("report.html"));
+    PublicKey authority = cluster.folder().trust().certificate().getPublicKey();
+    new SignedReport(client, authority, file)
+        .write(
+            "rule",
+            rule,
+            "place",
+            String.join("\n", places),
+            "from",
+            Long.toString(fromMs),
+            "to",
+            Long.toString(toMs));
+    System.err.printf(
+        "Wrote %s, up to %s. Its reader checks it with:%n  jigsaw verify FILE --key %s%n",
+        file, Times.format(toMs), ReportSignatures.keyOf(authority));
     return 0;
   }
 }

@@ -8,10 +8,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import jigsaw.cli.io.Output;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
@@ -19,6 +21,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Times;
 import jigsaw.files.verdict.VerdictText;
+import jigsaw.operator.proof.ReportSignatures;
 import jigsaw.operator.proof.Verifier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,9 +30,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "verify",
-    description = "Checks a bundle from prove, with no cluster. Exits 1 if it proves nothing.")
+    description =
+        "Checks a bundle from prove, or a signed report, with no cluster. Exits 1 if it proves nothing.")
 public final class VerifyCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", description = "The bundle.")
+  @Parameters(paramLabel = "FILE", description = "The bundle or report.")
   private Path bundle = Path.of("");
 
   @Option(
@@ -44,14 +48,23 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Take the bundle's own word for the mission and the keys. A forger's passes.")
   private boolean anyMission;
 
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = "For a signed report: the cluster's key, as 'report --signed' prints it.")
+  private @Nullable String key;
+
   @Override
   public Integer call() {
+    if (key != null) {
+      return verifyReport(key);
+    }
     if ((fingerprint != null) == anyMission) {
       throw new InputException(
           "--fingerprint",
           0,
           "give either it or --any-mission. Anybody can make a bundle with keys of their own, so"
-              + " get the fingerprint from the cluster, with 'jigsaw mission fingerprint'");
+              + " get the fingerprint from the cluster, with 'jigsaw mission fingerprint'. A signed report takes --key");
     }
     if (fingerprint != null && fingerprint.isBlank()) {
       throw new InputException(
@@ -72,6 +85,30 @@ public final class VerifyCommand implements Callable<Integer> {
       throw InputException.of(bundle.toString(), e);
     }
     return 1;
+  }
+
+  private int verifyReport(String clusterKey) {
+    if (fingerprint != null || anyMission) {
+      throw new InputException(
+          "--key", 0, "it is for a signed report, which needs no other option");
+    }
+    try (BufferedReader in =
+            new BufferedReader(
+                new InputStreamReader(Files.newInputStream(bundle), StandardCharsets.UTF_8));
+        Output out = new Output()) {
+      Set<String> signers = ReportSignatures.signersOf(in.lines().iterator(), clusterKey.strip());
+      out.text(
+          "The page is as the nodes " + String.join(", ", signers) + " of that cluster signed it.");
+      out.text("It rests on the cluster's word. Only a proof rests on the agents' own signatures.");
+      return 0;
+    } catch (MalformedException e) {
+      System.err.println("Not a signed report: " + e.getMessage());
+      return 1;
+    } catch (IOException e) {
+      throw InputException.of(bundle.toString(), e);
+    } catch (UncheckedIOException e) {
+      throw InputException.of(bundle.toString(), new IOException(e.getMessage(), e));
+    }
   }
 
   static Verifier.Proved verify(Path bundle) throws IOException {

@@ -255,6 +255,7 @@ paths:
         - {name: place, in: query, required: true, schema: {type: string}}
         - {name: at, in: query, required: true, schema: {$ref: "#/components/schemas/TimeInput"}}
         - {name: all_events, in: query, description: Also events that are no piece, schema: {type: boolean}, example: true}
+        - {name: share, in: query, description: A region that sums the zone up. The pages then list its pieces, schema: {type: string}}
         - {name: offset, in: query, description: The last page's next_offset, schema: {type: integer}, example: 0}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 1000}, example: 10}
         - {name: region, in: query, schema: {type: string}}

@@ -1,5 +1,6 @@
 package jigsaw.judge;
 
+import jigsaw.judge.oracle.Delegates;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -87,7 +88,7 @@ public final class Judge {
 
   /** Whether its events prove it only with what a late record holds, in one window at least. */
   private boolean needsLateRecord(Verdict clear) {
-    Held named = Held.named(clear.events());
+    Held named = Delegates.named(oracle.trace(), clear.events());
     long from = mission.windowOf(clear.fromMs());
     long through = mission.windowOf(clear.toMs() - 1);
     return oracle.anyLateRecord(named)
@@ -129,7 +130,7 @@ public final class Judge {
         isOfMission(verdict.subject())
             && verdict.contradicts().stream()
                 .allMatch(clear -> clear.rule() >= 0 && isOfMission(clear))
-            && verdict.events().stream().allMatch(this::wasRecorded)
+            && verdict.events().stream().allMatch(range -> Delegates.isOne(mission, range.agent()) || wasRecorded(range))
             && (verdict.rule() != Verdict.LIMITS || verdict.answer() == Answer.VIOLATION)
             && (verdict.answer() != Answer.CLEAR
                 || verdict.evidence() == Evidence.COMPLETE

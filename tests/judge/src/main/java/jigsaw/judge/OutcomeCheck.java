@@ -1,5 +1,7 @@
 package jigsaw.judge;
 
+import jigsaw.judge.oracle.Delegates;
+import java.util.stream.Stream;
 import java.util.BitSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -120,7 +122,7 @@ final class OutcomeCheck {
         (evidence == Evidence.INCOMPLETE || mustAwait.isEmpty())
             && (evidence != Evidence.COMPLETE || must.isEmpty());
     if (verdict.toMs() == subject.oracle().mission().endOf(window)) {
-      Set<Integer> named = setOf(verdict.missing().stream().mapToInt(Missing::agent));
+      Set<Integer> named = Delegates.resolved(subject.oracle().mission(), setOf(verdict.missing().stream().mapToInt(Missing::agent)), setOf(Stream.of(must, mayAwait, mayDoubt).flatMap(Set::stream).mapToInt(agent -> agent)));
       right &= named.containsAll(must) && named.isEmpty() == (evidence == Evidence.COMPLETE);
       right &=
           named.stream().allMatch(agent -> mayAwait.contains(agent) || mayDoubt.contains(agent));

@@ -1,5 +1,8 @@
 package jigsaw.judge;
 
+import jigsaw.judge.oracle.Delegates;
+import jigsaw.core.verdict.Missing;
+import java.util.stream.Collectors;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -94,7 +97,7 @@ final class RecordCheck {
 
   private void checkViolation(Verdict verdict, long from, int[] offsets, long atMs) {
     long through = from + offsets.length - 1;
-    BitSet proved = proves(from, through, Held.named(verdict.events()));
+    BitSet proved = proves(from, through, Delegates.named(oracle.trace(), verdict.events()));
     BitSet provable = proves(from, through, subject.earliest().heldAt(atMs));
     for (int i = 0; i < offsets.length; i++) {
       provable.set(i, provable.get(i) || restedOnAnUnheardReturn(offsets[i]));
@@ -141,7 +144,7 @@ final class RecordCheck {
     }
     boolean last = clear.toMs() == oracle.mission().endOf(window);
     if (may.isEmpty()
-        || (last && !clear.missing().stream().allMatch(gap -> may.contains(gap.agent())))) {
+        || (last && !may.containsAll(Delegates.resolved(oracle.mission(), clear.missing().stream().map(Missing::agent).collect(Collectors.toSet()), may)))) {
       subject.report(Fault.WRONG_BLOCKERS, window, "only " + may + " may mark " + clear);
     }
   }

@@ -36,7 +36,12 @@ final class RegionRun {
   /** Most take-overs then come while the robots still work. */
   private static final long LOSS_LENGTH_MS = 18_000;
 
-  private final Stage stage;
+  /** Regions sum up every zone that they can in the seeds whose hundreds of millions are this. */
+ private static final int SUMMING = 5;
+
+ private static final long SEEDS_OF_A_KIND = 100_000_000;
+
+ private final Stage stage;
   private final World world;
   private final RandomGenerator random;
   private final List<SimRegion> regions;
@@ -133,7 +138,7 @@ final class RegionRun {
               .toList());
       first += size;
     }
-    return Founding.of(mixed, nodes, Setup.oneOf(random, 1, 1, 2));
+    return Founding.of(mixed, nodes, Setup.oneOf(random, 1, 1, 2), world.seed() / SEEDS_OF_A_KIND % 10 == SUMMING ? 0 : Integer.MAX_VALUE);
   }
 
   private Simulation.Result run() {

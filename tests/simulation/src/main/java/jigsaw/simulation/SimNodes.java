@@ -96,7 +96,11 @@ final class SimNodes {
     IntStream.range(0, size).forEach(index -> machine(index).crash());
   }
 
-  void tapStandInsBy(SimProcess.Taps taps) {
+  boolean isTakenOver() {
+ return standIns != null;
+ }
+
+ void tapStandInsBy(SimProcess.Taps taps) {
     standInTaps = taps;
   }
 

@@ -1,5 +1,6 @@
 package jigsaw.simulation;
 
+import jigsaw.judge.oracle.Delegates;
 import java.util.List;
 import java.util.stream.LongStream;
 import jigsaw.core.spec.AgentSpec;
@@ -13,6 +14,9 @@ import jigsaw.core.verdict.Verdict;
 /** Gives a slice's agents and places their numbers in the whole mission, by name and time. */
 record SliceNumbers(Mission slice, Mission whole) {
   int agent(int agent) {
+ if (slice.isDelegate(agent)) {
+ return Delegates.numberOf(whole, slice.agents().get(agent).name());
+ }
     return whole.agents().stream()
         .map(AgentSpec::name)
         .toList()

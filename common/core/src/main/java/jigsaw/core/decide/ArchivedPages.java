@@ -1,5 +1,11 @@
 package jigsaw.core.decide;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.function.Function;
+import java.nio.ByteBuffer;
+import java.util.stream.Stream;
+import java.util.function.LongFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -108,6 +114,23 @@ final class ArchivedPages {
   /** At least the windows that have results in the archive. */
   RangeSet windowsWithResults() {
     return results.windows();
+  }
+
+  /** Reads at least those seconds' facts. See {@link PlaceDecider#factsOf}. */
+  Function<LongFunction<byte[]>, Stream<Fact>> factsOf(RangeSet seconds) {
+    List<PageIndex.Entry> index = facts.entries();
+    Rulebook rules = rulebook;
+    RangeSet windows = new RangeSet();
+    for (int i = 0; i < seconds.rangeCount(); i++) {
+      windows.add(mission.windowOf(1000 * seconds.first(i)), mission.windowOf(1000 * seconds.last(i)));
+    }
+    return read -> {
+      Set<ByteBuffer> pages = new LinkedHashSet<>();
+      for (int i = 0; i < windows.rangeCount(); i++) {
+        PageIndex.load(index, windows.first(i), windows.last(i) + 1, read, page -> pages.add(ByteBuffer.wrap(page)));
+      }
+      return pages.stream().flatMap(page -> Report.read(rules, new ByteReader(page.array(), 1, page.limit() - 1)).facts().stream());
+    };
   }
 
   /** The recall under way. Nothing is saved meanwhile, so its answer lacks nothing. */

@@ -395,6 +395,27 @@ final class BreachFinder {
     return request.squads().stream().anyMatch(coverage::isGuest);
   }
 
+  /** A delegate's events are its seconds, so its totals answer for it. */
+  List<EventResponse> delegatesAnswersTo(EventRequest request) {
+    PendingRequest open = pendingRequests.get(request.window());
+    List<EventResponse> answers = new ArrayList<>(0);
+    for (int squad : request.squads()) {
+      int agent = coverage.firstMemberOf(squad);
+      if (mission.isDelegate(agent)) {
+        // The totals may have left memory since the request was made.
+        long amount =
+            Stream.ofNullable(open)
+                .flatMap(pending -> pending.eventResponses().stream())
+                .filter(held -> held.squad() == squad && held.toMs() == request.toMs())
+                .mapToLong(EventResponse::amount)
+                .reduce(state.amountOf(squad, request), Math::max);
+        EventRange seconds = new EventRange(agent, request.fromMs() / 1000, request.toMs() / 1000 - 1);
+        answers.add(new EventResponse(rule.index(), place, request.window(), squad, amount, List.of(seconds), false, request.toMs()));
+      }
+    }
+    return answers;
+  }
+
   /** The totals of these windows are at hand, and about to leave memory. */
   private void noteSpares(RangeSet windows) {
     pendingRequests.forEach(
@@ -431,7 +452,9 @@ final class BreachFinder {
     // it.
     EventRequest ofRun =
         asksGuests(ofFirst) ? ofFirst : state.widened(ofFirst, Math.min(end, alikeTo));
-    pendingRequests.put(ofRun.window(), new PendingRequest(ofRun, first, ofRun.window() > first));
+    PendingRequest pending = new PendingRequest(ofRun, first, ofRun.window() > first);
+ delegatesAnswersTo(ofRun).forEach(pending::accept);
+ pendingRequests.put(ofRun.window(), pending);
     return ofRun.window() + 1;
   }
 

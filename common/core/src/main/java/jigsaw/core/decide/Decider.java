@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.log.Event;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -114,6 +115,9 @@ public final class Decider {
     }
     long revision = coverage.revision();
     merge(stream, report);
+ if (exports.isKept()) {
+ exports.shares.noteMerged(report.facts());
+ }
     placeDeciders.admitLifts(report.doubts(), revision);
   }
 
@@ -124,7 +128,9 @@ public final class Decider {
       if (doubt.terms().isOnlyForOtherRegions()) {
         continue;
       }
-      if (doubt.isOfKnownPiece()) {
+      if (mission.isDelegate(doubt.agent()) && !doubt.isOfLatePiece()) {
+ acceptShare(doubt);
+ } else if (doubt.isOfKnownPiece()) {
         question(doubt);
       } else if (doubt.isOfLatePiece()) {
         placeDeciders.noteLatePiece(doubt, now.nowMs());
@@ -138,6 +144,14 @@ public final class Decider {
     for (Outline outline : report.outlines()) {
       coverage.accept(stream, outline);
     }
+  }
+
+  private void acceptShare(Doubt word) {
+    coverage.shares().accept(word);
+    int number = placeDeciders.numberOf(word.rule(), word.place());
+    placeDeciders.touch(number).acceptShare(word);
+    workQueue.add(number, WorkQueue.SETTLE);
+    coverage.noteNews();
   }
 
   private void accept(long stream, Coverage entry) {
@@ -235,7 +249,7 @@ public final class Decider {
 
   /** From the first call on, it keeps {@link #exports}. See {@link ExportPosition#history}. */
   public void beginHistory(long history) {
-    exports.log().beginHistory(history);
+    exports.beginHistory(history);
   }
 
   /**
@@ -247,7 +261,7 @@ public final class Decider {
     if (exports.isKept()) {
       exports.endInput(now.nowMs());
       if (archives) {
-        exports.log().archiveOldest();
+        exports.archiveOldest();
       }
     }
   }
@@ -298,6 +312,9 @@ public final class Decider {
   /** Takes a part of the answer to a recall. One that is repeated or out of order is ignored. */
   public void accept(Recall.Part part) {
     placeDeciders.accept(part, hindsight);
+ if (exports.isKept()) {
+ exports.shares.sum(part.rule(), part.place(), 0, Event.MAX_TIME_MS);
+ }
     runner.recalled(placeDeciders.numberOf(part.rule(), part.place()));
   }
 
@@ -408,8 +425,11 @@ public final class Decider {
     }
     List<Verdict> shown = new ArrayList<>(records.size());
     for (Verdict record : records) {
-      if (!isOfForeignPlace(record)) {
-        shown.add(record);
+      if (record.settled() && isOfForeignPlace(record) && exports.isKept() && exports.shares.isSummed(record.rule(), record.place())) {
+ exports.shares.noteSettled(record, now.nowMs());
+ }
+ if (!isOfForeignPlace(record)) {
+ shown.add(record);
       } else if (record.answer() == Answer.VIOLATION
           || (record.contradicted() && !record.events().isEmpty())) {
         shown.add(

@@ -79,7 +79,8 @@ final class Doubts {
   }
 
   void accept(Doubt doubt) {
-    if (doubt.place() != Doubt.ANY_PLACE && doubt.place() != place) {
+ // A foreign place is judged by this region's own agents alone.
+ if ((doubt.place() != Doubt.ANY_PLACE && doubt.place() != place) || (mission.isForeign(rule.index(), place) && mission.isGuest(doubt.agent()))) {
       return;
     }
     if (doubt.cause() == Missing.Cause.REVOKED_KEY) {
@@ -88,6 +89,21 @@ final class Doubts {
       noteExpired(doubt);
     } else {
       addSpells(doubt);
+    }
+  }
+
+  /** A delegate has no reach and no service: its region has judged by those of its agents. */
+  void acceptShare(Doubt word) {
+    long from = mission.windowOf(word.fromMs());
+    RangeSet times = RangeSet.of(word.fromMs(), word.throughMs());
+    Spell spell = new Spell(word.agent(), word.cause(), word.terms(), word.seq(), word.seq(), word.fromMs(), from, times, Spell.NOTHING_LIFTED);
+    long to = spell.windowsOf(times, rule).max() + 1;
+    pager.noteInputAt(word.fromMs());
+    doubted.add(spell, stillOpen(word, from, to));
+    if (word.late() && spell.isWeighed()) {
+      closeCalls.watch(closed(from, to));
+    } else if (word.late()) {
+      questions.raise(closed(from, to), List.of(missing(word, word.seq())));
     }
   }
 

@@ -1,5 +1,13 @@
 package jigsaw.core.decide;
 
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.Map;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.log.RangeSet;
+import java.util.ArrayList;
+import jigsaw.core.report.Fact;
+import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -16,9 +24,32 @@ import jigsaw.core.rule.Rulebook;
  * @param through the number of the stretch's last input
  * @param report has no coverage
  * @param opened the foreign places that this region began to fold, each a {@link HotPlaces#key}
+ * @param omitted by such a key, the seconds of the facts that are left out, since the place's own
+ *     state and archive have them
  */
-public record ExportItems(
-    long through, Report report, List<ProvedViolation> proofs, List<Long> opened) {
+public record ExportItems(long through, Report report, List<ProvedViolation> proofs, List<Long> opened, Map<Long, RangeSet> omitted) {
+  ExportItems(long through, Report report, List<ProvedViolation> proofs, List<Long> opened) {
+    this(through, report, proofs, opened, Map.of());
+  }
+
+  ExportItems omitting(Predicate<Fact> isKeptElsewhere) {
+    Map<Long, RangeSet> seconds = new TreeMap<>();
+    List<Fact> left = new ArrayList<>();
+    for (Fact fact : report.facts()) {
+      if (isKeptElsewhere.test(fact)) {
+        seconds.computeIfAbsent(HotPlaces.key(fact.rule(), fact.place()), _ -> new RangeSet()).add(fact.firstThroughMs() / 1000, fact.throughMs() / 1000);
+      } else {
+        left.add(fact);
+      }
+    }
+    return new ExportItems(through, new Report(left, report.doubts(), report.breaches(), List.of()), proofs, opened, seconds);
+  }
+
+  ExportItems completedBy(List<Fact> facts) {
+    List<Fact> all = Stream.concat(report.facts().stream(), facts.stream()).toList();
+    return new ExportItems(through, new Report(all, report.doubts(), report.breaches(), List.of()), proofs, opened);
+  }
+
   /**
    * One that says as much as all these, in which updates to the same thing take the room of one.
    */
@@ -43,13 +74,14 @@ public record ExportItems(
   void write(ByteWriter out) {
     report.write(out.varint(through));
     out.list(proofs, ProvedViolation::write).list(opened, (place, to) -> to.varint(place));
-  }
+ Import.writeWindows(omitted, out);
+ }
 
   static ExportItems read(Rulebook rules, ByteReader in) {
     return new ExportItems(
         in.varint(),
         Report.read(rules, in),
         in.list(ProvedViolation::read),
-        in.list(ByteReader::varint));
+        in.list(ByteReader::varint), Import.readWindows(in));
   }
 }

@@ -1,5 +1,7 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.report.Fact;
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,7 +15,7 @@ import jigsaw.core.rule.Rulebook;
 
 /**
  * All that a shard has ever had for other regions, in order. The latest items are in memory and the
- * rest in the archive. Nothing is trimmed, so it keeps no account of its readers: one that was cut
+ * rest in the archive. There it is trimmed of the facts that their places archive anyway. All can be found again, so it keeps no account of its readers: one that was cut
  * off for days, or restored from any backup, says what it has and is sent the rest.
  */
 public final class ExportLog {
@@ -99,7 +101,7 @@ public final class ExportLog {
   }
 
   /** It leaves about a page in memory, so a reader that keeps up never waits for the disk. */
-  void archiveOldest() {
+  void archiveOldest(Predicate<Fact> isKeptElsewhere) {
     while (recentItems >= 2 * PAGE_ITEMS && recent.size() > 1) {
       List<ExportItems> oldest = new ArrayList<>();
       for (int left = recentItems - PAGE_ITEMS; recentItems > left && recent.size() > 1; ) {
@@ -108,7 +110,7 @@ public final class ExportLog {
       }
       long through = oldest.getLast().through();
       ByteWriter page = new ByteWriter();
-      ExportItems.joined(through, oldest).write(page);
+      ExportItems.joined(through, oldest).omitting(isKeptElsewhere).write(page);
       pages.add(archivedThrough, through, page.toBytes(), archive);
       archivedThrough = through;
     }

@@ -1,5 +1,11 @@
 package jigsaw.core.decide;
 
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import jigsaw.core.rule.Reach;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.log.Event;
+import jigsaw.core.region.SummedZones;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,7 +63,10 @@ public final class Exports {
   /** The foreign places that this shard judges, each a {@link HotPlaces#key}. */
   private List<Long> proxies;
 
-  /** The same, by their owner. */
+  /** Those that it sums up. */
+ private List<Long> summed;
+
+ /** All, by their owner. */
   private Map<String, List<Long>> proxiesByOwner;
 
   /** By rule and agent, whether its bound touches a proxy. It only saves work. */
@@ -75,6 +84,8 @@ public final class Exports {
   private final List<ProvedViolation> proofs = new ArrayList<>();
   private final List<Long> opened = new ArrayList<>();
 
+ final RegionShares shares;
+
   Exports(
       Rulebook rulebook,
       PlaceDeciders places,
@@ -88,6 +99,7 @@ public final class Exports {
     mission = rulebook.mission();
     listProxies();
     log = new ExportLog(archive);
+ shares = new RegionShares(mission, places, taken);
   }
 
   private void listProxies() {
@@ -96,7 +108,8 @@ public final class Exports {
             .map(PlaceDecider::hotKey)
             .filter(place -> !ownerOf(place).equals(mission.homes().own()))
             .toList();
-    proxiesByOwner = proxies.stream().collect(Collectors.groupingBy(this::ownerOf));
+    summed = proxies.stream().filter(this::isSummed).toList();
+ proxiesByOwner = proxies.stream().collect(Collectors.groupingBy(this::ownerOf));
   }
 
   void follow(Rulebook next) {
@@ -106,6 +119,16 @@ public final class Exports {
     listProxies();
     proxies.stream().filter(place -> !before.contains(place)).forEach(opened::add);
     atBorder.clear();
+    shares.follow(mission);
+  }
+
+  /** A member that has only adopted records may hold totals that its leader had yet to recall. */
+  void beginHistory(long history) {
+ if (history == log.end().history()) {
+ return;
+ }
+ log.beginHistory(history);
+    proxies.forEach(place -> shares.sum(HotPlaces.ruleOf(place), HotPlaces.placeOf(place), 0, Event.MAX_TIME_MS));
   }
 
   public ExportLog log() {
@@ -137,6 +160,19 @@ public final class Exports {
   /** Whether nothing may leave, since an order may yet change what it says. */
   public boolean isWithheld() {
     return mission.windowOf(reachesMs) >= places.fenceWindow();
+  }
+
+  /** A place keeps no sums, and may cut a stay short, so that it is no longer found by its end. */
+  void archiveOldest() {
+    log.archiveOldest(fact -> !shares.isSummed(fact.rule(), fact.place()) && fact.equals(fact.promisedOnlyUntil(0)));
+  }
+
+  /** A task that gives a page of the log its facts back. See {@link ExportLog#pageAfter}. */
+  public Function<LongFunction<byte[]>, ExportItems> completing(ExportItems page) {
+    List<Function<LongFunction<byte[]>, Stream<Fact>>> searches = new ArrayList<>();
+    page.omitted().forEach((place, seconds) -> searches.add(places.of(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)).factsOf(seconds)));
+    long untilMs = promisedToMs;
+    return read -> page.completedBy(searches.stream().flatMap(search -> search.apply(read)).map(fact -> fact instanceof Near ? fact : fact.promisedOnlyUntil(untilMs)).toList());
   }
 
   /** What still holds of logged items, after the orders since. */
@@ -212,13 +248,16 @@ public final class Exports {
       Breach.Pieces pieces = breach.pieces();
       if (pieces != null
           && mission.isForeign(pieces.rule(), pieces.place())
-          && !excused.test(breach)) {
+          && !shares.isSummed(pieces.rule(), pieces.place()) && !excused.test(breach)) {
         taken.breach(breach);
       }
     }
     report.doubts().stream().filter(this::mayConcernOthers).forEach(taken::doubt);
+ if (!mission.homes().summed().isEmpty()) {
+ report.doubts().forEach(this::noteWhereSummed);
+ }
     for (Fact fact : report.facts()) {
-      if (mission.isForeign(fact.rule(), fact.place()) && places.owns(fact.rule(), fact.place())) {
+      if (mission.isForeign(fact.rule(), fact.place()) && places.owns(fact.rule(), fact.place()) && !shares.isSummed(fact.rule(), fact.place())) {
         taken.fact(fact);
       }
     }
@@ -230,10 +269,29 @@ public final class Exports {
     }
   }
 
+  private void noteWhereSummed(Doubt doubt) {
+    for (long zone : summed) {
+      int place = HotPlaces.placeOf(zone);
+      if (HotPlaces.ruleOf(zone) == doubt.rule() && (doubt.place() == place || (doubt.place() == Doubt.ANY_PLACE && mayReach(doubt, zone)))) {
+        shares.note(doubt, place);
+      }
+    }
+  }
+
+  private boolean mayReach(Doubt doubt, long zone) {
+    AgentSpec row = mission.rosterHistory(doubt.agent()).loosestSince(doubt.fromMs(), doubt.anchor());
+    return ruleOf(zone).spec().scope() == RuleSpec.Scope.FLEET
+        || rulebook.reach().earliestMs(row, doubt.anchor(), ruleOf(zone), HotPlaces.placeOf(zone), doubt.throughMs()) != Reach.NEVER;
+  }
+
+  private boolean isSummed(long place) {
+    return SummedZones.isSummedHere(mission, HotPlaces.ruleOf(place), HotPlaces.placeOf(place));
+  }
+
   private boolean mayConcernOthers(Doubt doubt) {
     if (doubt.place() != Doubt.ANY_PLACE) {
       return doubt.place() < mission.rules().get(doubt.rule()).places().size()
-          && mission.isForeign(doubt.rule(), doubt.place());
+          && mission.isForeign(doubt.rule(), doubt.place()) && !shares.isSummed(doubt.rule(), doubt.place());
     }
     return isAbroad(doubt)
         || coverage.of(doubt.agent()).strayedSeq() > 0
@@ -250,14 +308,15 @@ public final class Exports {
   private boolean isAtBorder(int rule, int agent) {
     AgentSpec loosest = mission.rosterHistory(agent).loosestSince(0);
     return proxies.stream()
-        .filter(place -> HotPlaces.ruleOf(place) == rule)
+        .filter(place -> HotPlaces.ruleOf(place) == rule && !isSummed(place))
         .anyMatch(
             place -> Bounds.touches(rulebook, loosest, ruleOf(place), HotPlaces.placeOf(place)));
   }
 
   /** Takes a Violation that this shard shows at a foreign place. */
   void noteShown(Verdict violation) {
-    if (!isKept()) {
+    // Its totals prove as much to the owner of a summed zone.
+ if (!isKept() || shares.isSummed(violation.rule(), violation.place())) {
       return;
     }
     proofs.add(
@@ -318,9 +377,7 @@ public final class Exports {
   private Stream<Fact> provedAt(long place, long sinceMs) {
     int rule = HotPlaces.ruleOf(place);
     PlaceState state = places.of(rule, HotPlaces.placeOf(place)).findings().state();
-    return state
-        .facts(rule, HotPlaces.placeOf(place), Math.max(0, sinceMs), Mission.NO_END)
-        .stream()
+    return (isSummed(place) ? state.summed(Math.max(0, sinceMs), Event.MAX_TIME_MS) : state.facts(rule, HotPlaces.placeOf(place), Math.max(0, sinceMs), Mission.NO_END)).stream()
         .filter(fact -> !(fact instanceof Near));
   }
 
@@ -339,12 +396,14 @@ public final class Exports {
   /** Call it between inputs. */
   void write(ByteWriter out) {
     log.write(out);
+ shares.write(out);
     out.varint(promisedToMs).varint(reachesMs).varint(lastForAllRegions);
     out.list(promising, (place, to) -> to.varint(place));
   }
 
   void restore(ByteReader in) {
     log.restore(rulebook, in);
+ shares.restore(in);
     promisedToMs = in.varint();
     reachesMs = in.varint();
     lastForAllRegions = in.varint();

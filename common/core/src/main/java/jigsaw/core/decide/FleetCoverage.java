@@ -41,6 +41,7 @@ final class FleetCoverage {
   private final BitSet changed = new BitSet();
 
   private final FoldedPlaces folded;
+ private final AwaitedShares shares;
   private Mission mission;
   private long[] revisions;
   private long revision;
@@ -66,6 +67,7 @@ final class FleetCoverage {
 
   FleetCoverage(Rulebook rulebook) {
     folded = new FoldedPlaces(rulebook);
+ shares = new AwaitedShares(rulebook);
     follow(rulebook);
   }
 
@@ -76,6 +78,7 @@ final class FleetCoverage {
     roster = rulebook.roster();
     mission = rulebook.mission();
     folded.follow(rulebook);
+ shares.follow(rulebook);
     squadBounds = null;
 
     squads = new SquadCoverage[roster.squadCount()];
@@ -151,7 +154,11 @@ final class FleetCoverage {
     }
   }
 
-  FoldedPlaces folded() {
+  AwaitedShares shares() {
+ return shares;
+ }
+
+ FoldedPlaces folded() {
     return folded;
   }
 
@@ -159,7 +166,11 @@ final class FleetCoverage {
     return squads[squad].isGuest();
   }
 
-  Collection<List<Integer>> guestSquadsByHome() {
+  int firstMemberOf(int squad) {
+ return roster.members(squad).getFirst();
+ }
+
+ Collection<List<Integer>> guestSquadsByHome() {
     return IntStream.range(0, squads.length)
         .filter(this::isGuest)
         .boxed()
@@ -232,7 +243,8 @@ final class FleetCoverage {
         blocking = owed.squad();
       }
     }
-    for (Intrusion intrusion : folded.intrusions()) {
+    cap = Math.min(cap, shares.firstAwaited(rule, place, from));
+ for (Intrusion intrusion : folded.intrusions()) {
       if (!mission.isForeign(rule.index(), place)
           && intrusion.box().intersects(rule.places().shape(place).box())) {
         cap = Math.min(cap, intrusion.window());

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.report.EventResponse;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -140,6 +141,11 @@ public final class Hints {
         .requestWithout(request.window(), squads);
   }
 
+  /** The answers of those of its squads that are delegates, which nobody need be asked for. */
+  public List<EventResponse> delegatesAnswersTo(EventRequest request) {
+    return placeDeciders.of(request.rule(), request.place()).findings().delegatesAnswersTo(request);
+  }
+
   public HotPlaces hotPlaces() {
     long nowMs = decidedMs;
     if (nowMs / 1000 != countedInSecond) {
@@ -234,6 +240,6 @@ public final class Hints {
   }
 
   private boolean isCrowded(IntStream squads) {
-    return squads.map(squad -> roster.members(squad).size()).sum() > MOST_HINTED_AGENTS;
+    return squads.mapToObj(roster::members).mapToInt(members -> mission.isDelegate(members.getFirst()) ? MOST_HINTED_AGENTS + 1 : members.size()).sum() > MOST_HINTED_AGENTS;
   }
 }

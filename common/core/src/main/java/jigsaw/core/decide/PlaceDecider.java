@@ -1,5 +1,9 @@
 package jigsaw.core.decide;
 
+import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.function.LongFunction;
+import jigsaw.core.report.DoubtTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -122,6 +126,13 @@ final class PlaceDecider {
     recaller.accept(part, hindsight);
   }
 
+  /** A task that any thread may run, with a way to read the archive. */
+  Function<LongFunction<byte[]>, Stream<Fact>> factsOf(RangeSet seconds) {
+    List<Fact> inMemory = findings.state().facts(rule.index(), place, 0, Mission.NO_END).stream().map(fact -> fact.under(mission.changeNumber())).toList();
+ Function<LongFunction<byte[]>, Stream<Fact>> archived = past.factsOf(seconds);
+    return read -> Stream.concat(archived.apply(read), inMemory.stream()).filter(fact -> seconds.intersects(fact.fromMs() / 1000, fact.throughMs() / 1000));
+  }
+
   BreachFinder findings() {
     return findings;
   }
@@ -171,6 +182,15 @@ final class PlaceDecider {
 
   Doubts doubts() {
     return doubts;
+  }
+
+  /** Takes the doubt of a delegate. Its region has already waited for all that a lift needs. */
+  void acceptShare(Doubt word) {
+    if (word.terms() instanceof DoubtTerms.Lifting terms) {
+      doubted.apply(List.of(new Lift(word.agent(), word.seq(), word.fromMs(), word.throughMs(), terms)), settlement.settledTo(), pager.savedTo());
+    } else {
+      doubts.acceptShare(word);
+    }
   }
 
   AwaitedLifts awaitedLifts() {

@@ -84,7 +84,7 @@ public record HomeStatement(
                 guests.squads,
                 with(slice.homes().copies(), slice.changeNumber() + 1),
                 farSites,
-                slice.homes().inherited()));
+                slice.homes().inherited(), slice.homes().summed()));
     return new Amendment(next, List.copyOf(changes));
   }
 

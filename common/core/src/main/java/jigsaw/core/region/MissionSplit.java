@@ -43,6 +43,11 @@ public final class MissionSplit {
    * @throws IllegalArgumentException if one of them, or a place's region, is not on the roster
    */
   public MissionSplit(Mission mission, List<String> regions) {
+    this(mission, regions, Integer.MAX_VALUE);
+  }
+
+  /** The same, where a zone is summed up if it would make more guests than that. */
+  public MissionSplit(Mission mission, List<String> regions, int mostGuests) {
     Map<String, String> ofRegion = homesOfRegions(mission, regions);
     Map<String, String> ofSquad = new HashMap<>();
     Map<String, List<Ground.Post>> posts = new HashMap<>();
@@ -61,9 +66,8 @@ public final class MissionSplit {
       posts.put(regions.getFirst(), List.of(new Ground.Post(0, 0)));
     }
     ground = new Ground(posts);
-    whole =
-        withRegionsOfPlaces(mission, regions.getFirst())
-            .withHomes(new Homes("", ofRegion, ofSquad));
+    Mission homed = withRegionsOfPlaces(mission, regions.getFirst()).withHomes(new Homes("", ofRegion, ofSquad));
+    whole = homed.withHomes(homed.homes().withSummed(SummedZones.choose(homed, mostGuests)));
     Sharing sharing = new Sharing(whole, ground);
     for (int agent = 0; agent < whole.agents().size(); agent++) {
       give(agents, agent, whole.homeOfAgent(agent), sharing.ofAgent(agent));
@@ -106,9 +110,9 @@ public final class MissionSplit {
     IntStream.range(0, part.agents().size())
         .filter(agent -> !part.homeOfAgent(agent).equals(region))
         .forEach(agent -> guestSquads.put(part.homeSquad(agent), part.homeOfAgent(agent)));
-    return part.withHomes(
-        new Homes(region, whole.homes().ofRegion(), guestSquads)
-            .withFarSites(sites.stream().filter(site -> !site.home().equals(region)).toList()));
+    return SummedZones.withDelegates(part.withHomes(
+        new Homes(region, whole.homes().ofRegion(), guestSquads).withSummed(whole.homes().summed())
+            .withFarSites(sites.stream().filter(site -> !site.home().equals(region)).toList())));
   }
 
   private static void give(Map<String, BitSet> slices, int index, String home, Set<String> others) {

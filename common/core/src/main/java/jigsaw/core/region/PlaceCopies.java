@@ -198,6 +198,9 @@ final class PlaceCopies {
   }
 
   private long reachedFromMs(Terms terms) {
+    if (SummedZones.regionsOf(slice.homes(), terms.rule, terms.place.name()).contains(slice.homes().own())) {
+      return 0;
+    }
     if (bounds.isEmpty()) {
       findBounds();
     }

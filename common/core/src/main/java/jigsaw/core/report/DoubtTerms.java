@@ -67,6 +67,17 @@ public sealed interface DoubtTerms {
     long stampMs();
   }
 
+  /** A region that sums a zone up has settled the windows of just this span, and lacks evidence. */
+  record ShareLost() implements DoubtTerms {}
+
+  /** The same, and it lacks none. */
+  record ShareWhole() implements Lifting {
+    @Override
+    public long stampMs() {
+      return 0;
+    }
+  }
+
   /** The log now holds every such action of the span. */
   record Recovered(Concerns concerns, long stampMs) implements Lifting {}
 
@@ -94,6 +105,8 @@ public sealed interface DoubtTerms {
   default void write(ByteWriter out) {
     switch (this) {
       case Lasting() -> out.u8(0);
+ case ShareLost() -> out.u8(18);
+ case ShareWhole() -> out.u8(19);
       case AtLarge(int radiusM) -> out.u8(17).varint(radiusM);
       case Abroad(int radiusM, String site, long lastSeq, Breach origin) ->
           out.u8(16)
@@ -119,7 +132,9 @@ public sealed interface DoubtTerms {
       case 3 -> new Recovered(new Concerns(in.text()), in.varint());
       case 4 -> new LaterFix(in.varint(), in.varint(), Fix.readFields(in));
       case 17 -> new AtLarge(in.index());
-      case 16 ->
+      case 18 -> new ShareLost();
+ case 19 -> new ShareWhole();
+ case 16 ->
           new Abroad(
               in.index(),
               in.text(),

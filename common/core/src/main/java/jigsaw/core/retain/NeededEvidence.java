@@ -127,6 +127,12 @@ public final class NeededEvidence {
     return theirs;
   }
 
+  /** Needs of every agent what the other needs of a delegate, whose events are seconds. */
+  public void addThoseOfDelegate(NeededEvidence other, int delegate) {
+    seconds.addAll(other.named.getOrDefault(delegate, new RangeSet()));
+    holdFrom(other.fromMs(delegate, false));
+  }
+
   public NeededEvidence addAll(NeededEvidence other) {
     holdFrom(other.fromMs);
     limitTo(other.changeNumber);

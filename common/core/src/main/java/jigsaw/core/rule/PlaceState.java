@@ -77,6 +77,16 @@ public interface PlaceState {
     return request;
   }
 
+  /** Facts of squad 0 and agent 0 that say as much about {@code [fromMs, toMs)} as all of its own. */
+  default List<Fact> summed(long fromMs, long toMs) {
+    throw new UnsupportedOperationException("this rule cannot be summed up");
+  }
+
+  /** What one squad's facts come to in a request's lookback. */
+  default long amountOf(int squad, EventRequest request) {
+    return 0;
+  }
+
   /**
    * For a {@link Counted} window: a request whose answer proves it without these squads, if there
    * is one.

@@ -40,6 +40,11 @@ public interface RuleType {
   /** What a Violation at a place with that limit means, for a person. */
   String describeViolation(RuleSpec rule, long limit);
 
+  /** Whether {@link PlaceState#summed} says all that the owner of a place needs from a region. */
+  default boolean canBeSummed(RuleSpec rule) {
+    return false;
+  }
+
   /**
    * Those of a Violation's events that go on breaking the rule for a long lookback. A later
    * Violation that has none of them is then a new breach, and news to an operator.

@@ -27,7 +27,7 @@ public record Homes(
     Map<String, String> ofSquad,
     List<Integer> copies,
     List<FarSite> farSites,
-    boolean inherited) {
+    boolean inherited, List<SummedZone> summed) {
   /** Those of a cluster that homes everything on the same nodes. */
   public static final Homes NONE = new Homes("", Map.of(), Map.of());
 
@@ -38,7 +38,7 @@ public record Homes(
   }
 
   public Homes(String own, Map<String, String> ofRegion, Map<String, String> ofSquad) {
-    this(own, ofRegion, ofSquad, List.of(), List.of(), false);
+    this(own, ofRegion, ofSquad, List.of(), List.of(), false, List.of());
   }
 
   /** Whether an order of this region made the change of that number. */
@@ -80,12 +80,16 @@ public record Homes(
     }
     Map<String, String> all = new TreeMap<>(ofRegion);
     roster.forEach(row -> all.putIfAbsent(row.region(), own));
-    return new Homes(own, all, ofSquad, copies, farSites, inherited);
+    return new Homes(own, all, ofSquad, copies, farSites, inherited, summed);
   }
 
   public Homes withFarSites(List<FarSite> sites) {
-    return new Homes(own, ofRegion, ofSquad, copies, sites, inherited);
-  }
+    return new Homes(own, ofRegion, ofSquad, copies, sites, inherited, summed);
+ }
+
+ public Homes withSummed(List<SummedZone> zones) {
+ return new Homes(own, ofRegion, ofSquad, copies, farSites, inherited, zones);
+ }
 
   void write(ByteWriter out) {
     out.text(own);
@@ -94,7 +98,7 @@ public record Homes(
     }
     out.list(copies, (number, to) -> to.varint(number))
         .list(farSites, FarSite::write)
-        .bool(inherited);
+        .bool(inherited).list(summed, SummedZone::write);
   }
 
   static Homes read(ByteReader in) {
@@ -104,7 +108,7 @@ public record Homes(
         readNames(in),
         in.list(ByteReader::index),
         in.list(FarSite::read),
-        in.bool());
+        in.bool(), in.list(SummedZone::read));
   }
 
   private static Map<String, String> readNames(ByteReader in) {

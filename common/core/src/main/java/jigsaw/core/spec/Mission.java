@@ -141,6 +141,11 @@ public record Mission(
     return homes.isSlice() && homes.isGuestSquad(homeSquad(agent));
   }
 
+  /** See {@link SummedZone}. */
+  public boolean isDelegate(int agent) {
+    return !homes.summed().isEmpty() && SummedZone.isDelegate(agents.get(agent).name()) && service(agent).leavesMs() == 0;
+  }
+
   /** The region that owns the place, and alone may say Clear there. */
   public String homeOfPlace(int rule, int place) {
     return homes.homeOf(rules.get(rule).places().get(place));

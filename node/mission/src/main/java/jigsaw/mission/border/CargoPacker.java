@@ -1,5 +1,7 @@
 package jigsaw.mission.border;
 
+import jigsaw.core.spec.SummedZone;
+import jigsaw.core.region.SummedZones;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +38,10 @@ final class CargoPacker implements Renumbering {
   /** In place of a version: the key has survived every revocation that the cargo names. */
   static final int VOUCHED = 1;
 
-  private record Address(int rule, int place) {}
+  /** In place of an agent or a squad: the region's delegate. */
+ private static final int DELEGATE = -1;
+
+ private record Address(int rule, int place) {}
 
   private static final class Parcel {
     final ReportOutbox report = new ReportOutbox();
@@ -50,7 +55,10 @@ final class CargoPacker implements Renumbering {
   private final Map<Integer, Integer> agents = new LinkedHashMap<>();
   private final Map<Integer, Integer> squads = new LinkedHashMap<>();
 
-  CargoPacker(Rulebook rules) {
+  /** Whether the parcel that is being renumbered is of a summed zone. */
+ private boolean summing;
+
+ CargoPacker(Rulebook rules) {
     this.rules = rules;
     mission = rules.mission();
   }
@@ -126,10 +134,12 @@ final class CargoPacker implements Renumbering {
             parcel.rest.setPlace(rules.borderNames().ofPlace(to.rule, to.place));
           }
 
-          cargo.addParcels(parcel.rest.setReport(bytesOf(of(parcel.report.peek())::write)));
+          summing = SummedZones.isSummedHere(mission, to.rule, to.place);
+ cargo.addParcels(parcel.rest.setReport(bytesOf(of(parcel.report.peek())::write)));
         });
-    agents.keySet().forEach(agent -> cargo.addLogs(logOf(mission, agent)));
-    squads.keySet().forEach(squad -> cargo.addSquads(rules.roster().squadName(squad)));
+    String delegate = SummedZone.delegateOf(mission.homes().own());
+    agents.keySet().forEach(agent -> cargo.addLogs(agent == DELEGATE ? BorderLog.newBuilder().setAgent(delegate).build() : logOf(mission, agent)));
+    squads.keySet().forEach(squad -> cargo.addSquads(squad == DELEGATE ? delegate : rules.roster().squadName(squad)));
     return cargo.build();
   }
 
@@ -170,12 +180,12 @@ final class CargoPacker implements Renumbering {
 
   @Override
   public int agent(int agent) {
-    return agents.computeIfAbsent(agent, _ -> agents.size());
+    return agents.computeIfAbsent(summing ? DELEGATE : agent, _ -> agents.size());
   }
 
   @Override
   public int squad(int squad) {
-    return squads.computeIfAbsent(squad, _ -> squads.size());
+    return squads.computeIfAbsent(summing ? DELEGATE : squad, _ -> squads.size());
   }
 
   @Override

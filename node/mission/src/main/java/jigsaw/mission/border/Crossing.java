@@ -1,5 +1,8 @@
 package jigsaw.mission.border;
 
+import java.util.LinkedHashSet;
+import java.util.function.Predicate;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -115,7 +118,8 @@ public final class Crossing {
   /** By home, the names of the guest squads in that version of the mission. */
   private Map<String, List<String>> guestSquads = Map.of();
 
-  private int listedChangeNumber = -1;
+  private final Set<EventRequest> forDelegates = new LinkedHashSet<>();
+ private int listedChangeNumber = -1;
   private HotPlaces hot = HotPlaces.NONE;
 
   public Crossing(Spell self, Shard shard, BorderMail mail) {
@@ -157,8 +161,11 @@ public final class Crossing {
   public void ask(EventRequest request) {
     Rulebook rules = shard.rules();
     Homes homes = rules.mission().homes();
-    request.squads().stream()
-        .filter(squad -> homes.isGuestSquad(rules.roster().squadName(squad)))
+    Predicate<Integer> isDelegate = squad -> rules.mission().isDelegate(rules.roster().members(squad).getFirst());
+    if (request.squads().stream().anyMatch(isDelegate)) {
+      forDelegates.add(request);
+    }
+    request.squads().stream().filter(isDelegate.negate()).filter(squad -> homes.isGuestSquad(rules.roster().squadName(squad)))
         .collect(Collectors.groupingBy(squad -> homes.homeOfSquad(rules.roster().squadName(squad))))
         .forEach((home, squads) -> laneFrom(home).ask(request.to(squads)));
   }
@@ -203,8 +210,11 @@ public final class Crossing {
         && committed.exports().log().end().history() == self.number) {
       exporter.update(committed.exports());
     }
-    listGuests();
-    lanes.forEach(
+    List<EventRequest> asked = List.copyOf(forDelegates);
+ forDelegates.clear();
+ asked.forEach(request -> committed.hints().delegatesAnswersTo(request).forEach(shard::take));
+ listGuests();
+ lanes.forEach(
         (region, lane) -> lane.update(committed, guestSquads.getOrDefault(region, List.of()), hot));
   }
 

@@ -54,8 +54,9 @@ public final class OwnersNeeds {
         answer.addLogs(CargoPacker.logOf(slice, agent));
       }
     }
-    return answer
-        .setNeeds(CargoPacker.bytesOf(needs.renumbered(positions)::write))
+    NeededEvidence theirs = needs.renumbered(positions);
+ positions.keySet().stream().filter(slice::isDelegate).forEach(delegate -> theirs.addThoseOfDelegate(needs, delegate));
+ return answer.setNeeds(CargoPacker.bytesOf(theirs::write))
         .build()
         .toByteArray();
   }

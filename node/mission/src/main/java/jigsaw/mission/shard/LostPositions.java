@@ -79,10 +79,9 @@ final class LostPositions {
     boolean sinceStart = awayMs > (loop.monotonicNanos() - startedNanos) / 1_000_000;
     if (decidedMs != absentSinceMs && (awayMs > LEAP_MS || (sinceStart && !othersRanOn))) {
       absentSinceMs = decidedMs;
-      endAfterAbsence =
-          Math.max(
-              loop.wallMs() * Cursor.POSITIONS_PER_MS,
-              ledger.records() + awayMs * Cursor.POSITIONS_PER_MS);
+      // A take-over relies on positions that are not ahead of the time, unless a clock was wrong.
+      long byTime = loop.wallMs() * Cursor.POSITIONS_PER_MS;
+      endAfterAbsence = ledger.records() < byTime ? byTime : ledger.records() + awayMs * Cursor.POSITIONS_PER_MS;
     }
   }
 

@@ -1,5 +1,7 @@
 package jigsaw.operator.explain;
 
+import jigsaw.core.region.SummedZones;
+import jigsaw.core.spec.SummedZone;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -92,8 +94,16 @@ public final class Explainer {
   public ObjectNode explain(Verdict verdict, Situation situation, Page page, long nowMs) {
     ObjectNode document = Json.MAPPER.createObjectNode().set("verdict", json.toJson(verdict, null));
     Reasons reasons = new Reasons(rulebook, verdict);
-    ArrayNode blockers = document.putArray("blockers");
+    if (verdict.rule() != Verdict.LIMITS && !mission.isForeign(verdict.rule(), verdict.place())) {
+ SummedZones.regionsOf(mission, verdict.rule(), verdict.place()).forEach(region -> document.withArrayProperty("summed_in").add(region));
+ }
+ ArrayNode blockers = document.putArray("blockers");
     for (Missing missing : verdict.missing()) {
+      if (mission.isDelegate(missing.agent())) {
+        String home = mission.homeOfAgent(missing.agent());
+        blockers.addObject().<ObjectNode>setAll(json.toJson(missing)).put("squad", SummedZone.delegateOf(home)).put("on_time", false).put("why", "it stands for all agents of " + home + ", whose status names them");
+        continue;
+      }
       Coverage coverage = situation.agents().get(missing.agent());
       ObjectNode blocker = FleetPicture.agent(mission, coverage).setAll(json.toJson(missing));
       boolean onTime =
@@ -122,7 +132,7 @@ public final class Explainer {
 
   private long addMargin(Verdict unknown, ObjectNode document) {
     if (unknown.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.TOO_CLOSE)
-        && away.isEmpty()) {
+        && away.isEmpty() && !document.has("summed_in")) {
       explanationOf(unknown)
           .flatMap(explanation -> explanation.ofCloseCall(unknown, lookup))
           .ifPresent(margin -> addMeasure(margin, document));
@@ -132,7 +142,7 @@ public final class Explainer {
 
   private long addProof(Verdict violation, Page page, ObjectNode document) {
     long total = addEvents(violation, page, document);
-    if (page.offset() == 0 && violation.events().stream().noneMatch(this::isAway)) {
+    if (page.offset() == 0 && !document.has("summed_in") && violation.events().stream().noneMatch(this::isAway)) {
       explanationOf(violation)
           .flatMap(explanation -> explanation.ofViolation(violation, lookup))
           .ifPresent(measure -> addMeasure(measure, document));
@@ -210,6 +220,9 @@ public final class Explainer {
     long before = 0;
     for (EventRange range :
         rule == null ? offenderFirst(verdict) : rule.telling(verdict.events())) {
+ if (mission.isDelegate(range.agent())) {
+ continue;
+ }
       long first = range.first() + Math.max(0, page.offset() - before);
       long last = Math.min(range.last(), range.first() + page.offset() + page.limit() - before - 1);
       before += range.last() - range.first() + 1;
@@ -261,7 +274,7 @@ public final class Explainer {
   private long addAgents(Verdict verdict, Situation situation, Page page, ObjectNode document) {
     List<Coverage> enrolled =
         situation.agents().stream()
-            .filter(agent -> mission.joinsMs(agent.agent()) < verdict.toMs())
+            .filter(agent -> mission.joinsMs(agent.agent()) < verdict.toMs()).filter(agent -> !mission.isDelegate(agent.agent()))
             .toList();
     Predicate<Coverage> sealed =
         agent ->

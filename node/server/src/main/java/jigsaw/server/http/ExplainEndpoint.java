@@ -1,5 +1,9 @@
 package jigsaw.server.http;
 
+import jigsaw.operator.explain.SharePages;
+import java.util.stream.LongStream;
+import java.util.LongSummaryStatistics;
+import jigsaw.core.spec.SummedZone;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,6 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class ExplainEndpoint {
   private static final String ROUTE = "explain";
+ private static final String SHARE = "share";
 
   private final Gateway gateway;
   private final Supplier<ClusterClient> cluster;
@@ -45,12 +50,13 @@ final class ExplainEndpoint {
     this.cluster = cluster;
     this.clockMs = clockMs;
     gateway.define(ROUTE, this::part);
+ gateway.define(SHARE, this::sharePart);
   }
 
   void explain(Context request, Reply reply) throws IOException {
     Parameters parameters =
         new Parameters(
-            request, "rule", "place", "at", "all_events", "offset", "limit", Gateway.REGION);
+            request, "rule", "place", "at", "all_events", "offset", "limit", SHARE, Gateway.REGION);
     if (Stream.of("rule", "place", "at").anyMatch(name -> parameters.text(name).isEmpty())) {
       throw ApiException.badRequest("the parameters 'rule', 'place' and 'at' are needed");
     }
@@ -66,8 +72,11 @@ final class ExplainEndpoint {
                 () ->
                     ApiException.unavailable(
                         "the shard that decides " + place + " cannot be reached"));
-    ObjectNode document =
-        scope.isRegional()
+    if (!parameters.text(SHARE).isEmpty()) {
+ reply.document(share(best.document().path("verdict"), parameters, reply));
+ return;
+ }
+ ObjectNode document = scope.isRegional()
             ? RegionPart.join(List.of(best)).put("explained_by", best.region())
             : best.document();
     for (JsonNode region : best.document().path(RegionPart.UNAVAILABLE_REGIONS)) {
@@ -175,5 +184,41 @@ final class ExplainEndpoint {
                     .filter(one -> view.mission().isGuest(one.agent()))
                     .toList(),
                 List.of()));
+  }
+
+  /** A page of what one region's delegate stands for in the verdict's events. */
+  private ObjectNode share(JsonNode verdict, Parameters parameters, Reply reply) throws IOException {
+    String region = parameters.text(SHARE);
+    LongSummaryStatistics seconds =
+        verdict.path("events").valueStream()
+            .filter(range -> range.path("agent").asString().equals(SummedZone.delegateOf(region)))
+            .flatMapToLong(range -> LongStream.of(range.path("first").asLong(), range.path("last").asLong()))
+            .summaryStatistics();
+    if (seconds.getCount() == 0) {
+      throw ApiException.badRequest("share: the verdict rests on no totals of " + region);
+    }
+    ReaderScope home = new ReaderScope(List.of(), List.of(region), List.of(region));
+    Parameters period = parameters.with("from", 1000 * seconds.getMin()).with("to", 1000 * (seconds.getMax() + 1));
+    ObjectNode page = reply.awaitDocument(gateway.ask(home, SHARE, gateway.withFixedTimes(home, period))).getFirst().document();
+    if (!page.has("events")) {
+      throw ApiException.unavailable("region " + region + " is away");
+    }
+    page.putArray("blockers");
+    return page.set("verdict", verdict);
+  }
+
+  private ObjectNode sharePart(Viewpoint view, Parameters parameters) {
+    if (view.away()) {
+      return Json.MAPPER.createObjectNode();
+    }
+    Selections known = gateway.selections(view.slice());
+    Verdict.Subject zone = view.slice().names().subjectNamed(parameters.text("rule"), parameters.text("place"), known.time(parameters, "at", 0), known.time(parameters, "at", 0) + 1);
+    Paging paging = Paging.of(parameters);
+    return SharePages.of(
+        view.slice().get(Rulebook.class, Rulebook::new),
+        cluster.get(),
+        new Verdict.Subject(zone.rule(), zone.place(), known.time(parameters, "from", 0), known.time(parameters, "to", 0)),
+        paging.offset(),
+        paging.limit());
   }
 }

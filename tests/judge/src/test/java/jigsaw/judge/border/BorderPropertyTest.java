@@ -1,5 +1,6 @@
 package jigsaw.judge.border;
 
+import jigsaw.core.region.SummedZones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -72,7 +73,23 @@ class BorderPropertyTest {
   }
 
   @Test
-  void whatAGuestHandsInLiftsItsDoubtAbroad() {
+  void andSoTheyDoWhereRegionsSumUpTheZones() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                SEEDS,
+                random -> {
+                  UnaryOperator<Trace> logged =
+                      switch (random.nextInt(4)) {
+                        case 0 -> trace -> LateLogs.of(trace, random);
+                        case 1 -> trace -> HandIns.of(trace, random, false);
+                        default -> trace -> trace;
+                      };
+                  return play(split(random, 0), random, true, false, logged);
+                }))
+        .contains("summed CLEAR", "summed VIOLATION", "summed UNKNOWN");
+  }
+
+  @Test void whatAGuestHandsInLiftsItsDoubtAbroad() {
     assertThat(
             EnginePropertyTest.forEachSeed(
                 SEEDS / 2,
@@ -86,7 +103,10 @@ class BorderPropertyTest {
 
   private static Stream<String> play(
       Random random, boolean honest, boolean restores, UnaryOperator<Trace> logged) {
-    MissionSplit split = split(random);
+ return play(split(random, Integer.MAX_VALUE), random, honest, restores, logged);
+ }
+
+ private static Stream<String> play(MissionSplit split, Random random, boolean honest, boolean restores, UnaryOperator<Trace> logged) {
     Mission whole = split.whole();
     Oracle oracle = new Oracle(logged.apply(RandomLog.trace(whole, random, honest)));
     StagedRegions world =
@@ -113,7 +133,7 @@ class BorderPropertyTest {
     return judge(oracle, world, deliveries, restores);
   }
 
-  private static MissionSplit split(Random random) {
+  private static MissionSplit split(Random random, int mostGuests) {
     Mission mission = RandomMission.of(random);
     mission =
         random.nextBoolean() ? mission : mission.withTolerance(RandomMission.tolerance(random));
@@ -130,8 +150,7 @@ class BorderPropertyTest {
                 ? place
                 : place.inRegion(regions.get(random.nextInt(regions.size())));
     return new MissionSplit(
-        mission.withRules(mission.rules().stream().map(rule -> rule.withEachPlace(homed)).toList()),
-        regions);
+        mission.withRules(mission.rules().stream().map(rule -> rule.withEachPlace(homed)).toList()), regions, mostGuests);
   }
 
   private static void disturb(StagedRegions world, @Nullable Map<String, List<Runnable>> backups) {
@@ -220,7 +239,8 @@ class BorderPropertyTest {
             verdicts.stream()
                 .filter(one -> isJoint(one, world.whole))
                 .map(one -> "joint " + one.rule()),
-            world.proxyFeed.stream().map(one -> "proxy " + one.rule()),
+            verdicts.stream().filter(one -> one.rule() != Verdict.LIMITS && !SummedZones.regionsOf(world.whole, one.rule(), one.place()).isEmpty()).map(one -> "summed " + one.answer()),
+ world.proxyFeed.stream().map(one -> "proxy " + one.rule()),
             Stream.of(
                 world.pagesRead > 0 ? "backlog" : "no backlog", abroad ? "abroad" : "at home"))
         .flatMap(outcomes -> outcomes);
@@ -243,7 +263,7 @@ class BorderPropertyTest {
 
   private static boolean isJoint(Verdict record, Mission whole) {
     return record.events().stream()
-            .map(range -> whole.homeOfAgent(range.agent()))
+            .filter(range -> range.agent() < whole.agents().size()).map(range -> whole.homeOfAgent(range.agent()))
             .distinct()
             .count()
         > 1;

@@ -1,5 +1,6 @@
 package jigsaw.judge.border;
 
+import jigsaw.core.spec.SummedZone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +44,10 @@ final class BorderScene {
 
   /** {@code atFirst} takes out of each slice what a later order is to add. */
   BorderScene(Mission mission, UnaryOperator<Mission> atFirst) {
-    MissionSplit split = new MissionSplit(mission, Borderland.REGIONS);
+ this(new MissionSplit(mission, Borderland.REGIONS), atFirst);
+ }
+
+ BorderScene(MissionSplit split, UnaryOperator<Mission> atFirst) {
     world =
         new StagedRegions(
             split.whole(),
@@ -52,7 +56,7 @@ final class BorderScene {
             new Random(1));
     west = world.region("west");
     east = world.region("east");
-    mission.agents().forEach(row -> robots.put(row.name(), new Flyer(row)));
+    split.whole().agents().forEach(row -> robots.put(row.name(), new Flyer(row)));
   }
 
   static Mission mission() {
@@ -119,7 +123,8 @@ final class BorderScene {
   }
 
   private String nameOf(int agent) {
-    return world.whole.agents().get(agent).name();
+    List<AgentSpec> rows = world.whole.agents();
+ return agent < rows.size() ? rows.get(agent).name() : SummedZone.delegateOf(Borderland.REGIONS.get(agent - rows.size()));
   }
 
   /** A robot, which stamps by its region's time. */

@@ -1,5 +1,7 @@
 package jigsaw.judge.border;
 
+import jigsaw.judge.oracle.Delegates;
+import jigsaw.core.spec.SummedZone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -197,7 +199,7 @@ final class StagedRegions {
   }
 
   int agentNamed(String name) {
-    return wholeRules.roster().agentNamed(name);
+    return SummedZone.isDelegate(name) ? Delegates.numberOf(whole, name) : wholeRules.roster().agentNamed(name);
   }
 
   int placeNamed(int rule, String name) {

@@ -1,5 +1,6 @@
 package jigsaw.cli.shift;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import jigsaw.cli.io.Output;
@@ -25,13 +26,18 @@ public final class ExplainCommand implements Callable<Integer> {
       description = "List every event in a Violation's ranges, and every sealed agent of a Clear.")
   private boolean all;
 
-  @Override
-  public Integer call() {
+  @Option(names = "--share", paramLabel = "REGION", description = "For a zone that regions sum up: print the pieces behind this one's totals, as JSON.")
+ private String share = "";
+
+ @Override public Integer call() {
     ClusterClient client = cluster.connect();
     String at = Long.toString(address.timeMs(client));
     try (Output out = new Output()) {
-      if (json) {
-        List<String> query = ExplanationText.query(address.rule, address.place, at, all);
+      if (json || !share.isEmpty()) {
+ List<String> query = new ArrayList<>(ExplanationText.query(address.rule, address.place, at, all));
+ if (!share.isEmpty()) {
+ query.addAll(List.of("share", share));
+ }
         ClusterClient.requireWhole(
             PagedList.forEach(client, "explain", query, page -> out.data(page.toString())),
             "some agents are not listed");

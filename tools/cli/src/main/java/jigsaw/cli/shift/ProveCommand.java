@@ -101,7 +101,10 @@ public final class ProveCommand implements Callable<Integer> {
             "1",
             "limit",
             "1");
-    return new RegionTerms(client, authority).of(shown.path("explained_by").asString());
+    if (shown.has("summed_in")) {
+ throw new RefusedException("regions sum this zone up, so no one bundle holds its agents; explain --share lists their pieces");
+ }
+ return new RegionTerms(client, authority).of(shown.path("explained_by").asString());
   }
 
   private List<Verdict> verdicts(ClusterClient client, Mission mission, long fromMs) {

@@ -1,5 +1,7 @@
 package jigsaw.swarm.bench;
 
+import jigsaw.judge.oracle.Delegates;
+import jigsaw.core.spec.SummedZone;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -210,7 +212,10 @@ public final class Operator implements AutoCloseable {
 
   private Verdict renumbered(Verdict verdict, VerdictJson theirs) {
     return verdict.renumbered(
-        (rule, place) -> names.placeNamed(rule, theirs.placeName(rule, place)));
+        (rule, place) -> {
+ String name = theirs.placeName(rule, place);
+ return rule == Verdict.LIMITS && SummedZone.isDelegate(name) ? Delegates.numberOf(mission, name) : names.placeNamed(rule, name);
+ });
   }
 
   private void note(Verdict verdict, List<Run.Seen> feed) {

@@ -81,6 +81,12 @@ public final class BudgetType implements RuleType {
         : new TotalSummary(rule);
   }
 
+  /** These settings only choose the pieces. Any other may change how totals are judged. */
+  @Override
+  public boolean canBeSummed(RuleSpec rule) {
+    return Set.of(Settings.WITHIN, Settings.AGENTS, Settings.HEIGHTS, Settings.DURING).containsAll(rule.settings().values().keySet());
+  }
+
   @Override
   public Bound bound(RuleSpec rule, long limit) {
     return Bound.under(limit);

@@ -1,5 +1,6 @@
 package jigsaw.core.rule.budget;
 
+import jigsaw.core.report.EventRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -253,6 +254,21 @@ final class TolerantZone extends TolerantState<ZoneState> {
         fact -> fact instanceof SquadTotal total ? total.with(insets.of(total)) : fact);
     during(fromMs / 1000, toMs / 1000).values().forEach(emitter -> facts.add(new Near(emitter)));
     return facts;
+  }
+
+  @Override
+  public List<Fact> summed(long fromMs, long toMs) {
+    List<Fact> sums = new ArrayList<>(logged.summed(fromMs, toMs));
+    near.summed(fromMs, toMs).forEach(total -> sums.add(new Near(total)));
+    for (long second : sums.stream().mapToLong(total -> total.fromMs() / 1000).distinct().toArray()) {
+      sums.add(new Near(new Emitter(rule.index(), zone, 0, second, second, second)));
+    }
+    return sums;
+  }
+
+  @Override
+  public long amountOf(int squad, EventRequest request) {
+    return logged.amountOf(squad, request);
   }
 
   @Override

@@ -1,0 +1,37 @@
+package jigsaw.core.spec;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+/**
+ * A zone that some regions sum up for its owner. That then needs no row of their agents. One
+ * <em>delegate</em> stands for all those of a region: a guest that never serves, whose totals and
+ * doubts are the region's, and whose event numbers are seconds since the epoch.
+ *
+ * @param regions those that sum it, under whatever terms it comes to have
+ */
+public record SummedZone(String rule, String place, List<String> regions) {
+  private static final String PREFIX = "region:";
+
+  /** The name of the region's delegate, and of its squad. */
+  public static String delegateOf(String region) {
+    return PREFIX + region;
+  }
+
+  public static boolean isDelegate(String agent) {
+    return agent.startsWith(PREFIX);
+  }
+
+  /** For a delegate's name. */
+  public static String regionOf(String delegate) {
+    return delegate.substring(PREFIX.length());
+  }
+
+  void write(ByteWriter out) {
+    out.text(rule).text(place).list(regions, (region, to) -> to.text(region));
+  }
+
+  static SummedZone read(ByteReader in) {
+    return new SummedZone(in.text(), in.text(), in.list(ByteReader::text));
+  }
+}

@@ -1,0 +1,42 @@
+package jigsaw.operator.explain;
+
+import java.util.stream.IntStream;
+import jigsaw.client.ClusterClient;
+import tools.jackson.databind.node.ObjectNode;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.trace.ExpiredLine;
+import jigsaw.core.rule.Rulebook;
+import tools.jackson.databind.node.ArrayNode;
+import jigsaw.files.text.Json;
+import jigsaw.core.rule.Explanation;
+import jigsaw.core.spec.Mission;
+/** Lists the pieces behind a region's totals at a zone that it sums up, some agents at a time. */
+public final class SharePages {
+  private SharePages() {}
+
+  /** A page counts the slice's agents. It has the pieces that are stamped in the period. */
+  public static ObjectNode of(Rulebook rulebook, ClusterClient cluster, Verdict.Subject period, int offset, int limit) {
+    Mission mission = rulebook.mission();
+    Explanation rule = new Explanation(rulebook.rules().get(period.rule()));
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    ArrayNode events = document.putArray("events");
+    int end = (int) Math.min(mission.agents().size(), (long) offset + limit);
+    for (int agent : IntStream.range(offset, end).filter(one -> !mission.isGuest(one)).toArray()) {
+      String squad = mission.rosterHistory(agent).at(period.fromMs()).squad();
+      cluster.evidence(
+          agent,
+          1,
+          Long.MAX_VALUE,
+          new ClusterClient.Period(period.fromMs(), period.toMs()),
+          line -> {
+            ObjectNode event = EvidenceLines.unwrapped((ObjectNode) Json.MAPPER.readTree(line));
+            if (ExpiredLine.matches(event)) {
+              document.withArray("expired").add(event);
+            } else if (rule.tells(agent, EvidenceLines.eventOf(event), period.place())) {
+              events.addObject().put("squad", squad).set("event", event);
+            }
+          });
+    }
+    return document.put("total", mission.agents().size()).put("next_offset", end < mission.agents().size() ? Integer.valueOf(end) : null);
+  }
+}

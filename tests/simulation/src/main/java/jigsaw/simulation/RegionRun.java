@@ -72,7 +72,8 @@ final class RegionRun {
     stage = Stage.of(world, drawn.with(founding.whole(), drawn.actions(), drawn.placement()));
     stage.invariantChecker().note("seed", seed + ": " + drawn.severity() + ", " + founding.whole());
     upgrade = upgrades ? new RollingUpgrade(stage) : null;
-    Supervisor supervisor = new Supervisor(stage);
+    founding.whole().homes().summed().forEach(zone -> stage.invariantChecker().note("a summed zone", zone));
+ Supervisor supervisor = new Supervisor(stage);
     regions =
         founding.regions().stream().map(first -> new SimRegion(stage, first, supervisor)).toList();
     regions.forEach(SimRegion::addRobots);

@@ -61,7 +61,24 @@ class SimulationTest {
   }
 
   @Test
-  void regionsTakeOrdersOnEverySideOfACut() throws InterruptedException {
+  void aLostRegionIsTakenOverAndNothingGoesBack() throws InterruptedException {
+    Sweep sweep = new Sweep(RegionRun::runLosing, 4_100_000_048L, 7, 3);
+    sweep.run(2);
+
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached()).contains("lost region BURNS", "lost region RUNS_ON", "change");
+  }
+
+  @Test
+  void regionsSumUpZonesForTheirOwners() throws InterruptedException {
+    Sweep sweep = new Sweep(RegionRun::run, 4_500_000_032L, 5, 3);
+    sweep.run(2);
+
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached()).contains("a summed zone");
+  }
+
+  @Test void regionsTakeOrdersOnEverySideOfACut() throws InterruptedException {
     Sweep sweep = new Sweep(RegionRun::runChanging, Setup.RANGED_FROM_SEED + 20, 6, 3);
     sweep.run(2);
 

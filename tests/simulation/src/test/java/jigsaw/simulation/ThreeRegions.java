@@ -1,5 +1,11 @@
 package jigsaw.simulation;
 
+import jigsaw.core.spec.Roster;
+import jigsaw.host.sim.SimHost;
+import jigsaw.mission.control.RestoreMark;
+import java.util.HashSet;
+import java.util.Comparator;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -59,6 +65,7 @@ import jigsaw.wire.keys.SigningKey;
  */
 final class ThreeRegions {
   static final int MACHINES = 12;
+ static final long WINDOW_MS = Borderland.mission().windowMs();
 
   /** A robot of this name is jammed from the start. */
   static final String JAMMED = "jammed";
@@ -70,21 +77,30 @@ final class ThreeRegions {
   final List<Trouble> troubles = new ArrayList<>();
   private final Map<Integer, SimProcess> processes = new TreeMap<>();
   private final Map<String, Robot> robots = new TreeMap<>();
-  private int orders;
+  private final Set<Integer> restored = new HashSet<>();
+ private int orders;
 
   ThreeRegions(long seed, AgentSpec... more) {
-    world = new World(seed);
-    IntStream.range(0, MACHINES).forEach(_ -> world.addMachine());
-    List<AgentSpec> agents =
-        Stream.concat(
+    this(seed, Stream.concat(
                 Stream.of(
                     Borderland.agent("w-1", "west", 0, 300),
                     Borderland.agent("w-3", "west", 40, 300),
                     Borderland.agent("e-1", "east", Borderland.EAST_M, 300),
                     Borderland.agent("f-1", "far", Borderland.FAR_M, 300)),
-                Stream.of(more))
-            .map(agent -> agent.withKey(keyOf(agent.name()).publicBase64()))
-            .toList();
+                Stream.of(more)).toList());
+  }
+
+  /** With the borderland's own roster, of which w-2 and e-2 reach the border. */
+  static ThreeRegions withBorder() {
+    ThreeRegions regions = new ThreeRegions(1, Borderland.mission().agents());
+    regions.intoNextWindow(WINDOW_MS + 500);
+    return regions;
+  }
+
+  private ThreeRegions(long seed, List<AgentSpec> roster) {
+    world = new World(seed);
+    IntStream.range(0, MACHINES).forEach(_ -> world.addMachine());
+    List<AgentSpec> agents = roster.stream().map(ThreeRegions::keyed).toList();
     SequencedMap<String, List<Placement.Node>> nodes = new LinkedHashMap<>();
     for (String region : Borderland.REGIONS) {
       nodes.put(
@@ -97,7 +113,7 @@ final class ThreeRegions {
     nodes.forEach(
         (region, own) ->
             own.forEach(node -> boot(node.name(), region, founding.region(region).placement())));
-    agents.forEach(agent -> robots.put(agent.name(), new Robot(agent)));
+    agents.forEach(agent -> robots.put(agent.name(), new Robot(agent, founding.region(founding.whole().homes().homeOfSquad(agent.squad())))));
     Optional.ofNullable(robots.get(JAMMED)).ifPresent(robot -> robot.machine.radio().jam());
     Borderland.REGIONS.forEach(this::awaitMirrored);
   }
@@ -112,12 +128,44 @@ final class ThreeRegions {
             host ->
                 processes.put(
                     host.machine().node(),
-                    new SimProcess(
-                        host,
+                    new SimProcess(markedIfRestored(host),
                         founding.region(region),
                         known,
                         ControlSettings.DEFAULT,
                         new StoreSettings(8 << 10, 10_000_000))));
+  }
+
+  private SimHost markedIfRestored(SimHost host) {
+    if (restored.remove(host.machine().node())) {
+      RestoreMark.put(host.disk(RestoreMark.FOLDER), 1L + host.machine().node());
+    }
+    return host;
+  }
+
+  /** Starts the region's nodes with the mark that {@code cluster restore} leaves. */
+  void restartAsRestored(String region) {
+    restored.addAll(machinesOf(region));
+    machinesOf(region).forEach(machine -> world.machine(machine).restart());
+  }
+
+  /** For an agent that an order has added. */
+  void startRobot(String region, String name) {
+    Mission slice = slice(region);
+    robots.put(name, new Robot(slice.agents().get(new Roster(slice).agentNamed(name)), configuration(region)));
+  }
+
+  /** Those of its first nodes. */
+  static List<Integer> machinesOf(String region) {
+    int first = 3 * Borderland.REGIONS.indexOf(region);
+    return List.of(first, first + 1, first + 2);
+  }
+
+  Configuration configuration(String region) {
+    return nodesOf(region).stream().map(node -> node.control().current()).max(Comparator.comparingLong(Configuration::revision)).orElseThrow();
+  }
+
+  Mission slice(String region) {
+    return configuration(region).mission();
   }
 
   Machine machine(String name) {
@@ -175,9 +223,9 @@ final class ThreeRegions {
     }
   }
 
-  /** Between those nodes and all others, both ways. Agents still reach them. */
+  /** Between those nodes or regions and all others, both ways. Agents still reach them. */
   void cutOff(String... names) {
-    List<Integer> inside = Stream.of(names).map(SimProcess::machineOf).toList();
+    List<Integer> inside = Stream.of(names).flatMap(name -> Borderland.REGIONS.contains(name) ? machinesOf(name).stream() : Stream.of(SimProcess.machineOf(name))).toList();
     for (int other = 0; other < MACHINES; other++) {
       for (int node : inside.contains(other) ? List.<Integer>of() : inside) {
         world.network().cut(node, other);
@@ -200,9 +248,43 @@ final class ThreeRegions {
   }
 
   AuditEntry order(Node node, Administration.Change change) {
-    return await(
-        node.administration()
-            .commit(new Order("order " + orders++, "a test", "change", "to see"), change));
+    return await(give(node, change));
+  }
+
+  AuditEntry order(String region, Administration.Change change) {
+    return order(any(region), change);
+  }
+
+  CompletableFuture<AuditEntry> give(String region, Administration.Change change) {
+    return give(nodesOf(region).getFirst(), change);
+  }
+
+  private CompletableFuture<AuditEntry> give(Node node, Administration.Change change) {
+    return node.administration().commit(new Order("order " + orders++, "a test", "change", "to see"), change);
+  }
+
+  /** What the region shows for the window of that time, at a zone of the rule "radio". */
+  Optional<Verdict> verdict(String region, String zone, long timeMs) {
+    return verdicts(region, zone, timeMs).stream()
+        .filter(verdict -> slice(region).rules().get(verdict.rule()).name().equals("radio"))
+        .findFirst();
+  }
+
+  /** The same for every rule, at the places or the agent of that name. */
+  List<Verdict> verdicts(String region, String place, long timeMs) {
+    return scan(any(region), new Selection(Selection.EVERY_RULE, place, timeMs, timeMs + 1));
+  }
+
+  private List<Verdict> scan(Node node, Selection selection) {
+    VerdictScan scan = node.missionTier().queries().verdicts(selection);
+    List<Verdict> all = new ArrayList<>();
+    for (boolean last = false; !last; ) {
+      VerdictScan.Page page = await(scan.next());
+      assertThat(page.unavailable()).isEmpty();
+      all.addAll(page.verdicts());
+      last = page.last();
+    }
+    return all;
   }
 
   /** The site of that name, by the start of each window. */
@@ -212,17 +294,8 @@ final class ThreeRegions {
 
   NavigableMap<Long, Verdict> place(Node node, int rule, String name) {
     NavigableMap<Long, Verdict> windows = new TreeMap<>();
-    VerdictScan scan =
-        node.missionTier().queries().verdicts(new Selection(rule, name, 0, Mission.NO_END));
-    for (boolean last = false; !last; ) {
-      VerdictScan.Page page = await(scan.next());
-      assertThat(page.unavailable()).isEmpty();
-      page.verdicts()
-          .forEach(
-              run ->
-                  LongStream.iterate(run.fromMs(), ms -> ms < run.toMs(), ms -> ms + 10_000)
-                      .forEach(ms -> windows.put(ms, run)));
-      last = page.last();
+    for (Verdict run : scan(node, new Selection(rule, name, 0, Mission.NO_END))) {
+      LongStream.iterate(run.fromMs(), ms -> ms < run.toMs(), ms -> ms + WINDOW_MS).forEach(ms -> windows.put(ms, run));
     }
     return windows;
   }
@@ -240,12 +313,21 @@ final class ThreeRegions {
     }
   }
 
+  /** Stops at the very step after which it holds. */
+  void await(BooleanSupplier condition) {
+    assertThat(world.runUntil(condition, 40_000)).as("met in time").isTrue();
+  }
+
   <T> T await(CompletableFuture<T> future) {
-    await("an answer", 40_000, future::isDone);
+    await(future::isDone);
     return future.join();
   }
 
-  private static SigningKey keyOf(String agent) {
+  static AgentSpec keyed(AgentSpec row) {
+ return row.withKey(keyOf(row.name()).publicBase64());
+ }
+
+ static SigningKey keyOf(String agent) {
     return new SigningKey(
         Arrays.copyOf(agent.getBytes(StandardCharsets.UTF_8), SigningKey.SEED_BYTES));
   }
@@ -260,8 +342,7 @@ final class ThreeRegions {
     private final Loop loop = machine.host().newLoop("agent");
     private final Agent agent;
 
-    Robot(AgentSpec spec) {
-      Configuration home = founding.region(founding.whole().homes().homeOfSquad(spec.squad()));
+    Robot(AgentSpec spec, Configuration home) {
       Rulebook rules = new Rulebook(home.mission());
       index = rules.roster().agentNamed(spec.name());
       fix = Objects.requireNonNull(spec.start());

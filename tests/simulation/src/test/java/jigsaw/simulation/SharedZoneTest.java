@@ -1,4 +1,4 @@
-package jigsaw.system;
+package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,9 +28,9 @@ import org.junit.jupiter.api.Test;
 
 /** A zone of west's, with a budget of 100 in 5 s, in which w-2 and east's e-2 stand. */
 class SharedZoneTest {
-  private static final long WINDOW_MS = SimulatedRegions.WINDOW_MS;
+  private static final long WINDOW_MS = ThreeRegions.WINDOW_MS;
 
-  private final SimulatedRegions regions = new SimulatedRegions(1);
+  private final ThreeRegions regions = ThreeRegions.withBorder();
   private final World world = regions.world;
 
   /** The start of the window in which each test begins. */
@@ -57,13 +57,13 @@ class SharedZoneTest {
 
   @Test
   void aGuestThatIsCutOffHoldsUpNoBreachThatTheOwnersAgentsProve() {
-    regions.emit("e-2", 10);
+    regions.robot("e-2").emit(10);
     world.runFor(1000);
     regions.cutOff("east");
     world.runFor(2000);
-    regions.emit("w-2", 95);
+    regions.robot("w-2").emit(95);
     world.runFor(1000);
-    regions.emit("w-2", 10);
+    regions.robot("w-2").emit(10);
     world.runFor(2000);
     assertThat(verdict().answer()).isEqualTo(Answer.VIOLATION);
   }
@@ -71,8 +71,8 @@ class SharedZoneTest {
   @Test
   void aBreachAcrossTheBorderOutlastsTheLossOfBothLeaders() {
     for (String region : List.of("west", "east")) {
-      int leader = regions.node(region).missionTier().groups().getFirst().leader();
-      world.machine(SimulatedRegions.machinesOf(region).get(leader)).kill();
+      int leader = regions.any(region).missionTier().groups().getFirst().leader();
+      world.machine(ThreeRegions.machinesOf(region).get(leader)).kill();
     }
     emitOnBothSides();
     world.runFor(3000);
@@ -98,7 +98,7 @@ class SharedZoneTest {
             .first();
     int guest = new Roster(regions.slice("east")).agentNamed("e-2");
     RangeSet expired =
-        regions.await(regions.node("east").squads().base(guest)).orElseThrow().expiredEvents();
+        regions.await(regions.any("east").squads().base(guest)).orElseThrow().expiredEvents();
     assertThat(expired.max()).as("the last event that has expired").isGreaterThan(named);
     assertThat(expired.contains(named)).isFalse();
   }
@@ -132,14 +132,14 @@ class SharedZoneTest {
   private long expiredThroughMs(String region, String name) {
     int agent = new Roster(regions.slice(region)).agentNamed(name);
     return regions
-        .await(regions.node(region).squads().base(agent))
+        .await(regions.any(region).squads().base(agent))
         .map(LogBase::throughMs)
         .orElse(0L);
   }
 
   private void emitOnBothSides() {
-    regions.emit("w-2", 60);
-    regions.emit("e-2", 60);
+    regions.robot("w-2").emit(60);
+    regions.robot("e-2").emit(60);
   }
 
   private Verdict verdict() {

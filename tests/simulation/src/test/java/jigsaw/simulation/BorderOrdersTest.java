@@ -1,4 +1,4 @@
-package jigsaw.system;
+package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,9 +43,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders that concern other regions, and the schedules that would break a naive protocol. */
 class BorderOrdersTest {
-  private static final long WINDOW_MS = SimulatedRegions.WINDOW_MS;
+  private static final long WINDOW_MS = ThreeRegions.WINDOW_MS;
 
-  private final SimulatedRegions regions = new SimulatedRegions(1);
+  private final ThreeRegions regions = ThreeRegions.withBorder();
   private final World world = regions.world;
 
   @Test
@@ -54,7 +54,7 @@ class BorderOrdersTest {
     regions.order("west", row(Borderland.agent("w-3", "west", 100, 200)));
     regions.order("west", zone("yard", -200, 50));
     regions.order("west", row(Borderland.agent("w-2", "west", 1000, 600)));
-    regions.order("west", KeyChanges.revoke("w-2", Posts.key(9).publicBase64(), World.START_MS));
+    regions.order("west", KeyChanges.revoke("w-2", ThreeRegions.keyOf("another").publicBase64(), World.START_MS));
     regions.order("west", MissionChanges.end("w-2", MissionChanges.SOON, true));
     int version = regions.slice("west").version();
 
@@ -118,7 +118,7 @@ class BorderOrdersTest {
             MissionChanges.end("w-2", MissionChanges.SOON, false),
             row(Borderland.agent("w-9", "west", 3000, 10)),
             zone("border", 1450, 1),
-            KeyChanges.revoke("w-2", Posts.key(9).publicBase64(), World.START_MS))) {
+            KeyChanges.revoke("w-2", ThreeRegions.keyOf("another").publicBase64(), World.START_MS))) {
       assertThatThrownBy(() -> regions.order("east", foreign))
           .hasMessageContaining("homed in west");
     }
@@ -230,7 +230,7 @@ class BorderOrdersTest {
 
   @Test
   void aRestoredRegionResumesOnlyWhenEveryOtherHasRestatedItsGuests() {
-    List<Machine> far = SimulatedRegions.machinesOf("far").stream().map(world::machine).toList();
+    List<Machine> far = ThreeRegions.machinesOf("far").stream().map(world::machine).toList();
     List<Drive.Image> backups = far.stream().map(machine -> machine.disk().image()).toList();
     regions.order("west", row(Borderland.agent("w-3", "west", Borderland.FAR_M, 100)));
     regions.cutOff("west");
@@ -254,8 +254,8 @@ class BorderOrdersTest {
     regions.order("far", place("jigsaw", "added", Borderland.FAR_M + 100, 0));
     world.runFor(2 * WINDOW_MS);
     long atMs = world.wallMs();
-    regions.collect("w-1", "a", site);
-    regions.collect("w-1", "b", site);
+    regions.robot("w-1").collect("a", site);
+    regions.robot("w-1").collect("b", site);
     world.runFor(2 * WINDOW_MS);
 
     assertThat(regions.verdicts("west", "west", atMs))
@@ -269,8 +269,8 @@ class BorderOrdersTest {
   @Test
   void aStraysPiecesProveTheirViolationAndItsRegionIsFencedFromThenOn() {
     long atMs = world.wallMs();
-    regions.collect("w-1", "a", "far");
-    regions.collect("f-1", "b", "far");
+    regions.robot("w-1").collect("a", "far");
+    regions.robot("f-1").collect("b", "far");
     world.runFor(2000);
 
     assertThat(regions.verdicts("far", "far", atMs))
@@ -300,7 +300,7 @@ class BorderOrdersTest {
 
   private long emitOverTheFirstBudget() {
     long atMs = world.wallMs();
-    regions.emit("e-3", 200);
+    regions.robot("e-3").emit(200);
     world.runFor(WINDOW_MS);
     return atMs + 1000;
   }
@@ -333,7 +333,7 @@ class BorderOrdersTest {
     return own.withAgents(
         Stream.concat(
                 own.agents().stream().filter(other -> !other.name().equals(row.name())),
-                Stream.of(SimulatedRegions.keyed(row)))
+                Stream.of(ThreeRegions.keyed(row)))
             .toList());
   }
 

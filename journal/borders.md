@@ -26,4 +26,4 @@ They were weighed on paper. Only the chosen ones were built, so there are no fig
 
 ## Not built
 
-- A zone that spans regions still costs its owner a total for each squad and second, and an entry for each agent and window. Its proof has no pages.
+- A slice never drops a row or a place, since every stored record refers to them by number.

@@ -36,7 +36,7 @@ With the lost nodes stopped by `SIGSTOP`, four agents followed within 17 s of th
 ## Tests
 
 `ImageTest` cuts power and links under a writer; 26 of its 31 cases fail without the check for torn cuts. `TakeOverTest` stages the schedules, and caught each of 11 defences being taken out.
-`LostRegionSeedsTest` draws faults; 200 seeds passed.
+`sweep --region-losses 1` draws faults.
 
 ## Wrong guesses
 

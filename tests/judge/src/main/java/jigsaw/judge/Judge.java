@@ -79,9 +79,9 @@ public final class Judge {
     return new Judgement(findings, new TreeMap<>(answers), Timing.sum(timings));
   }
 
-  /** A Clear that a late record contradicts names the events itself. */
+  /** A Clear that a late record or a region's totals contradict names the events itself. */
   private Stream<Verdict.Subject> explainedBy(Verdict verdict) {
-    return verdict.contradicted() && needsLateRecord(verdict)
+    return verdict.contradicted() && (needsLateRecord(verdict) || verdict.events().stream().anyMatch(range -> Delegates.isOne(mission, range.agent())))
         ? Stream.of(verdict.subject())
         : verdict.contradicts().stream();
   }

@@ -205,6 +205,22 @@ class BorderSchedulesTest {
     assertThat(scene.owners(ZONE, "west", 275)).startsWith(expected).contains("f-1");
   }
 
+  @Test
+  void aClearThatRestedOnABoundIsContradictedByWhoeverBrokeIt() {
+    scene.cut();
+    scene.runTo(12);
+    scene.robot("e-1").moveTo(0).emit(100).moveTo(Borderland.EAST_M);
+    scene.runTo(25);
+    assertThat(scene.owners(ZONE, "west", 12)).isEqualTo(CLEAR);
+    scene.heal();
+    scene.runTo(32);
+    assertThat(scene.owners(ZONE, "west", 12)).isEqualTo("clear contradicted");
+    assertThat(scene.world.verdicts())
+        .filteredOn(record -> !record.contradicts().isEmpty())
+        .extracting(Verdict::place)
+        .containsExactly(scene.world.agentNamed("e-1"));
+  }
+
   /** 9. */
   @Test
   void aGuestsDoubtCrossesAheadOfItsSeal() {

@@ -167,17 +167,24 @@ public final class Exports {
     log.archiveOldest(fact -> !shares.isSummed(fact.rule(), fact.place()) && fact.equals(fact.promisedOnlyUntil(0)));
   }
 
-  /** A task that gives a page of the log its facts back. See {@link ExportLog#pageAfter}. */
-  public Function<LongFunction<byte[]>, ExportItems> completing(ExportItems page) {
+  /** A task that gives a page of the log that owner's facts back. See {@link ExportLog#pageAfter}. */
+  public Function<LongFunction<byte[]>, ExportItems> completing(ExportItems page, String owner) {
     List<Function<LongFunction<byte[]>, Stream<Fact>>> searches = new ArrayList<>();
-    page.omitted().forEach((place, seconds) -> searches.add(places.of(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)).factsOf(seconds)));
+    page.omitted().forEach((place, seconds) -> {
+ if (ownerOf(place).equals(owner)) {
+ searches.add(places.of(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)).factsOf(seconds));
+ }
+ });
     long untilMs = promisedToMs;
     return read -> page.completedBy(searches.stream().flatMap(search -> search.apply(read)).map(fact -> fact instanceof Near ? fact : fact.promisedOnlyUntil(untilMs)).toList());
   }
 
   /** What still holds of logged items, after the orders since. */
   public ExportItems standing(ExportItems items) {
-    Report logged = items.report();
+    if (!items.omitted().isEmpty()) {
+ throw new IllegalArgumentException("a page would leave without its facts");
+ }
+ Report logged = items.report();
     Report left =
         new Report(
             logged.facts().stream()

@@ -1,5 +1,7 @@
 package jigsaw.mission.border;
 
+import java.util.function.LongFunction;
+import java.util.function.Function;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -205,11 +207,19 @@ final class ExportLane {
     }
     reading = true;
     long after = scanned;
+    read(after, exports.log().pageAfter(after, shard.rules()));
+  }
+
+  private void read(long after, Function<LongFunction<byte[]>, ExportItems> task) {
     shard.read(
-        exports.log().pageAfter(after, shard.rules()),
+        task,
         page -> {
-          reading = false;
           Decider committed = shard.committed();
+          if (page != null && committed != null && !page.omitted().isEmpty()) {
+            read(after, committed.exports().completing(page, owner.region));
+            return;
+          }
+          reading = false;
           if (page != null && committed != null) {
             sendPage(committed.exports(), after, page);
             update(committed.exports());

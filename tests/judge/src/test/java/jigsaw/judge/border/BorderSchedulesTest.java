@@ -1,5 +1,6 @@
 package jigsaw.judge.border;
 
+import jigsaw.core.verdict.Verdict;
 import static jigsaw.core.sample.Borderland.BORDER_M;
 import static jigsaw.judge.border.BorderScene.CELL;
 import static jigsaw.judge.border.BorderScene.SITE;

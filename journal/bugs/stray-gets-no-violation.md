@@ -10,4 +10,4 @@ If the stray was no guest there, the owner went on clearing until its row came.
 - A place that is added later may have such a piece in its lookback, so the owner then goes back to the notices of those hours.
 
 **Tests.** `BorderPropertyTest`, which no longer excuses excursions; `BorderSchedulesTest.aStrayBlocksThePlacesWhereItWasUntilItsRegionHasFoldedThem`;
-`BorderOrdersTest.aStraysPiecesProveTheirViolationAndItsRegionIsFencedFromThenOn`.
+`BorderOrdersTest.aStraysPiecesProveTheirViolationAndItsRegionIsFencedForAWhile`.

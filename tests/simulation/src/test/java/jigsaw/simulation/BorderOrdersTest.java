@@ -267,7 +267,7 @@ class BorderOrdersTest {
   }
 
   @Test
-  void aStraysPiecesProveTheirViolationAndItsRegionIsFencedFromThenOn() {
+  void aStraysPiecesProveTheirViolationAndItsRegionIsFencedForAWhile() {
     long atMs = world.wallMs();
     regions.robot("w-1").collect("a", "far");
     regions.robot("f-1").collect("b", "far");
@@ -277,8 +277,11 @@ class BorderOrdersTest {
         .extracting(Verdict::answer)
         .contains(Answer.VIOLATION);
     regions.cutOff("west");
-    assertThatThrownBy(() -> regions.order("far", place("jigsaw", "far", Borderland.FAR_M + 50, 0)))
-        .hasMessageContaining("west is away");
+    assertThatThrownBy(() -> regions.order("far", place("jigsaw", "far", Borderland.FAR_M + 50, 0))).hasMessageContaining("west is away");
+
+ world.runFor(64 * WINDOW_MS);
+ regions.order("far", place("jigsaw", "far", Borderland.FAR_M + 50, 0));
+ assertThat(regions.slice("west").rules().getFirst().places()).filteredOn(site -> site.name().equals("far")).singleElement().matches(copy -> copy.span().toMs() < world.wallMs());
   }
 
   @Test

@@ -42,17 +42,17 @@ public record HomeStatement(
    * @throws IllegalArgumentException if two regions have given out one name
    */
   public Amendment copyInto(Mission slice, OptionalInt heardChange, long fromMs) {
-    return copyInto(slice, heardChange, fromMs, Map.of());
+    return copyInto(slice, heardChange, fromMs, StrayCopies.NONE);
   }
 
-  /** The same, with the times from which the slice's strays may have been at some of the places. */
+  /** The same, with what its strays need. */
   public Amendment copyInto(
-      Mission slice, OptionalInt heardChange, long fromMs, Map<MissionItem, Long> visitedMs) {
+      Mission slice, OptionalInt heardChange, long fromMs, StrayCopies strays) {
     List<String> changes = new ArrayList<>();
     GuestCopies guests = new GuestCopies(slice, this, changes);
     guests.update(heardChange);
     List<RuleSpec> rules =
-        new PlaceCopies(slice, this, visitedMs, changes).updated(heardChange.isPresent(), fromMs);
+        new PlaceCopies(slice, this, strays, changes).updated(heardChange.isPresent(), fromMs);
     Map<String, String> ofRegion = new HashMap<>(settled.homes().ofRegion());
     ofRegion.putAll(slice.homes().ofRegion());
     List<FarSite> farSites = slice.homes().farSites();

@@ -37,7 +37,7 @@ final class PlaceCopies {
 
   private final Mission slice;
   private final HomeStatement statement;
-  private final Map<MissionItem, Long> visitedMs;
+  private final StrayCopies strays;
   private final List<String> changes;
   private final List<RuleSpec> rules;
   private final List<List<PlaceSpec>> places = new ArrayList<>();
@@ -50,9 +50,9 @@ final class PlaceCopies {
   PlaceCopies(
       Mission slice,
       HomeStatement statement,
-      Map<MissionItem, Long> visitedMs,
+      StrayCopies strays,
       List<String> changes) {
-    this.visitedMs = visitedMs;
+    this.strays = strays;
     this.slice = slice;
     this.statement = statement;
     this.changes = changes;
@@ -106,8 +106,8 @@ final class PlaceCopies {
       Set<MissionItem> known = MissionParts.namesOf(slice, statement.home());
       wanted.keySet().removeIf(terms -> known.contains(terms.name()));
     }
-    wanted.forEach(
-        (terms, told) ->
+    wanted.keySet().removeIf(terms -> strays.leased().contains(terms.name()) && !strays.visitedMs().containsKey(terms.name()));
+ wanted.forEach((terms, told) ->
             told.forEach(
                 place ->
                     addGaps(
@@ -140,14 +140,13 @@ final class PlaceCopies {
     }
   }
 
-  /** The first time at which an intent would end the place. */
+  /** The first time at which an intent would end the place, or its lease ends. */
   private long intendedEndMs(Terms terms, PlaceSpec place) {
     long fromMs = place.span().fromMs();
     return intended.getOrDefault(terms, List.of()).stream()
         .map(PlaceSpec::span)
         .filter(span -> span.fromMs() <= fromMs && fromMs <= span.toMs())
-        .mapToLong(Span::toMs)
-        .reduce(Mission.NO_END, Math::min);
+        .mapToLong(Span::toMs).reduce(strays.leased().contains(terms.name()) ? strays.untilMs() : Mission.NO_END, Math::min);
   }
 
   /** The copy, up to the first time at which none of these, which are in order, is in force. */
@@ -211,7 +210,7 @@ final class PlaceCopies {
                 terms.rule.scope() == RuleSpec.Scope.FLEET
                     || bound.getKey().touches(terms.rule, shape))
         .mapToLong(Map.Entry::getValue)
-        .reduce(visitedMs.getOrDefault(terms.name(), Mission.NO_END), Math::min);
+        .reduce(strays.visitedMs().getOrDefault(terms.name(), Mission.NO_END), Math::min);
   }
 
   private void findBounds() {

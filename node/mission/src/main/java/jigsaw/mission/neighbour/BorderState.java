@@ -1,5 +1,7 @@
 package jigsaw.mission.neighbour;
 
+import jigsaw.core.region.StrayCopies;
+import jigsaw.schema.orders.StoredLease;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.Base64;
@@ -46,7 +48,10 @@ record BorderState(Configuration configuration) {
   private static final String PENDING = RegionSplit.PENDING_ORDER;
   private static final String HEARD = "heard/";
   private static final String SHARED = "shared/";
-  private static final String PLANS = "plans";
+  /** A stray's region gets a place for this long beyond its lookback. */
+ private static final long LEASE_MS = 600_000;
+
+ private static final String PLANS = "plans";
 
   /** A statement from before one that has been taken in. Whoever asked for it asks again. */
   static final class OldStatementException extends RuntimeException {
@@ -89,12 +94,15 @@ record BorderState(Configuration configuration) {
     return concerned;
   }
 
-  SortedMap<String, Set<MissionItem>> holdersOf(String home) {
-    List<Intent> intents =
+  private SortedMap<String, Set<MissionItem>> holdersByBounds(String home) {
+ List<Intent> intents =
         Stream.concat(ownIntents(), namesUnder(HEARD).flatMap(region -> listedBy(region).stream()))
             .toList();
-    SortedMap<String, Set<MissionItem>> holders =
-        Holders.of(home, configuration.mission(), intents, configuration.atlas().ground());
+    return Holders.of(home, configuration.mission(), intents, configuration.atlas().ground());
+ }
+
+ SortedMap<String, Set<MissionItem>> holdersOf(String home) {
+ SortedMap<String, Set<MissionItem>> holders = holdersByBounds(home);
     if (home.equals(configuration.region())) {
       namesUnder(SHARED)
           .forEach(
@@ -108,27 +116,55 @@ record BorderState(Configuration configuration) {
 
   /**
    * Notes that a region is about to hold places which no bound gives it. It can then prove
-   * Violations there, so no order may change them without its fence.
+   * Violations there, so until the lease ends no order may change them without its fence.
    */
-  Outcome share(String region, List<MissionItem> asked) {
-    Set<MissionItem> places = new LinkedHashSet<>(asked);
-    places.removeIf(name -> name.kind() != MissionItem.Kind.PLACE);
-    places.retainAll(MissionParts.namesOf(configuration.mission(), configuration.region()));
-    places.removeAll(holdersOf(configuration.region()).getOrDefault(region, Set.of()));
-    if (places.isEmpty()) {
+  Outcome share(String region, List<MissionItem> visited, long nowMs) {
+    Set<MissionItem> places = beyondBoundsOf(region, visited);
+    Mission mission = configuration.mission();
+    long neededMs = nowMs + mission.rules().stream().mapToLong(RuleSpec::withinMs).max().orElse(0);
+    long heldMs = leaseOf(region).getUntilMs();
+    if (places.isEmpty() || (sharedWith(region).containsAll(places) && heldMs > neededMs + LEASE_MS / 2)) {
       return new Outcome(configuration, List.of());
     }
     String change = "~ %s also holds %s".formatted(region, MissionItem.listed(places));
     places.addAll(sharedWith(region));
-    return new Outcome(
-        with(
-            SHARED + region,
-            StatementRequest.newBuilder().addAllNames(StoredItems.write(places)).build()),
-        List.of(change));
+    return new Outcome(with(SHARED + region, lease(places, Math.max(heldMs, mission.edgeFrom(neededMs + LEASE_MS)))), List.of(change));
+  }
+
+  /** For a statement: those of the names that the region may hold only by its lease, if at all. */
+  StoredLease leaseAmong(String region, List<MissionItem> asked) {
+    return lease(beyondBoundsOf(region, asked), leaseOf(region).getUntilMs());
+  }
+
+  Outcome withoutEndedLeases(long nowMs) {
+    List<String> over = namesUnder(SHARED).filter(region -> leaseOf(region).getUntilMs() < nowMs).toList();
+    Configuration next = configuration;
+    for (String region : over) {
+      next = next.withoutSetting(SHARED + region);
+    }
+    return new Outcome(next, over.stream().map(region -> "~ " + region + " no longer holds the places that its strays visited").toList());
+  }
+
+  private Set<MissionItem> beyondBoundsOf(String region, List<MissionItem> names) {
+    Set<MissionItem> places = new LinkedHashSet<>(names);
+    places.removeIf(name -> name.kind() != MissionItem.Kind.PLACE);
+    if (!places.isEmpty()) {
+      places.retainAll(MissionParts.namesOf(configuration.mission(), configuration.region()));
+      places.removeAll(holdersByBounds(configuration.region()).getOrDefault(region, Set.of()));
+    }
+    return places;
+  }
+
+  private static StoredLease lease(Set<MissionItem> places, long untilMs) {
+    return StoredLease.newBuilder().addAllPlaces(StoredItems.write(places)).setUntilMs(untilMs).build();
+  }
+
+  private StoredLease leaseOf(String region) {
+    return read(SHARED + region, StoredLease.parser());
   }
 
   private List<MissionItem> sharedWith(String region) {
-    return StoredItems.read(read(SHARED + region, StatementRequest.parser()).getNamesList());
+    return StoredItems.read(leaseOf(region).getPlacesList());
   }
 
   /** The agents and places of another region that this one holds, or has been told to expect. */
@@ -210,7 +246,7 @@ record BorderState(Configuration configuration) {
   Outcome follow(
       HomeStatement statement,
       Set<MissionItem> asked,
-      Map<MissionItem, Long> visitedMs,
+      StrayCopies strays,
       long nowMs) {
     if (!asked.containsAll(heldOf(statement.home()))) {
       throw new OldStatementException();
@@ -225,7 +261,7 @@ record BorderState(Configuration configuration) {
             .reduce(soonMs(nowMs), Math::min);
     Amendment copied =
         statement.copyInto(
-            configuration.mission(), OptionalInt.of(heard.getChangeNumber()), fromMs, visitedMs);
+            configuration.mission(), OptionalInt.of(heard.getChangeNumber()), fromMs, strays);
     List<StoredIntent> listed = listing(statement.intents());
     if (copied.changes().isEmpty() && listed.equals(heard.getIntentsList())) {
       return new Outcome(configuration, List.of());

@@ -1,5 +1,6 @@
 package jigsaw.mission.neighbour;
 
+import jigsaw.core.region.StrayCopies;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -102,14 +103,14 @@ final class BorderTalks {
   private CompletableFuture<String> follow(String region, Map<MissionItem, Long> also, int tries) {
     Set<MissionItem> asked = state().heldOf(region);
     asked.addAll(also.keySet());
-    return call(region, STATE, requestFor(asked).toByteArray())
+    return call(region, STATE, requestFor(asked).toBuilder().addAllVisited(StoredItems.write(also.keySet())).build().toByteArray())
         // Whether there is nothing to do can only be told from the latest configuration.
         .thenCombine(
             onLoop(local.confirm(CONFIRM_PATIENCE_MS)),
             (answer, _) -> RegionMessages.parse(StoredStatement.parser(), answer))
         .thenCompose(
             answer ->
-                takeIn(StatementCodec.read(answer), asked, also).thenApply(_ -> answer.getStamp()))
+                takeIn(StatementCodec.read(answer), asked, new StrayCopies(also, Set.copyOf(StoredItems.read(answer.getLease().getPlacesList())), answer.getLease().getUntilMs())).thenApply(_ -> answer.getStamp()))
         .exceptionallyCompose(
             failure ->
                 causeOf(failure) instanceof BorderState.OldStatementException && tries > 1
@@ -118,13 +119,17 @@ final class BorderTalks {
   }
 
   private CompletableFuture<?> takeIn(
-      HomeStatement statement, Set<MissionItem> asked, Map<MissionItem, Long> visitedMs) {
+      HomeStatement statement, Set<MissionItem> asked, StrayCopies strays) {
     Administration.Change change =
-        (current, nowMs) -> new BorderState(current).follow(statement, asked, visitedMs, nowMs);
+        (current, nowMs) -> new BorderState(current).follow(statement, asked, strays, nowMs);
     return commitIfNews("border-follow", "region " + statement.home() + " states so", change);
   }
 
-  private CompletableFuture<?> commitIfNews(
+  void endLeases() {
+ var _ = commitIfNews("border-share", "the time is up", (current, nowMs) -> new BorderState(current).withoutEndedLeases(nowMs));
+ }
+
+ private CompletableFuture<?> commitIfNews(
       String action, String reason, Administration.Change change) {
     return MissionChanges.refusing(change)
             .applyTo(local.current(), loop.wallMs())
@@ -182,14 +187,14 @@ final class BorderTalks {
                 commitIfNews(
                     "border-share",
                     "region " + asker + " asks for it",
-                    (current, _) -> new BorderState(current).share(asker, asked)))
+                    (current, nowMs) -> new BorderState(current).share(asker, StoredItems.read(request.getVisitedList()), nowMs)))
         .thenApply(
             _ -> {
               BorderState state = state();
               Set<MissionItem> names = new HashSet<>(asked);
               names.addAll(state.holdersOf(calls.links().own()).getOrDefault(asker, Set.of()));
               return StatementCodec.write(state.statementOf(names))
-                  .setStamp(state.stamp())
+                  .setLease(state.leaseAmong(asker, asked)).setStamp(state.stamp())
                   .build()
                   .toByteArray();
             });

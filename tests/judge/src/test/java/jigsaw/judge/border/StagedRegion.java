@@ -1,5 +1,6 @@
 package jigsaw.judge.border;
 
+import jigsaw.core.region.StrayCopies;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +39,10 @@ import jigsaw.wire.Placement;
 
 /** One region's folds, evidence and shards. */
 final class StagedRegion implements BorderMail, EventSource {
-  final StagedRegions world;
+  /** So short that a stray needs several. */
+ private static final long LEASE_MS = 3000;
+
+ final StagedRegions world;
   final String name;
   final int shardCount;
   final List<StagedShard> shards;
@@ -189,7 +193,7 @@ final class StagedRegion implements BorderMail, EventSource {
       Mission stated = MissionParts.named(world.region(home).mission(), names.keySet());
       Amendment copied =
           new HomeStatement(0, false, stated, List.of(), List.of())
-              .copyInto(mission(), OptionalInt.empty(), Mission.NO_END, names);
+              .copyInto(mission(), OptionalInt.empty(), Mission.NO_END, new StrayCopies(names, names.keySet(), mission().edgeFrom(timeMs() + LEASE_MS)));
       if (!copied.changes().isEmpty()) {
         rules = new Rulebook(copied.mission());
         shards.forEach(shard -> shard.amend(rules));

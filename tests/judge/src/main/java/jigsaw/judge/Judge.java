@@ -1,6 +1,5 @@
 package jigsaw.judge;
 
-import jigsaw.judge.oracle.Delegates;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,6 +16,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.Delegates;
 import jigsaw.judge.oracle.Hearing;
 import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Oracle;
@@ -81,7 +81,10 @@ public final class Judge {
 
   /** A Clear that a late record or a region's totals contradict names the events itself. */
   private Stream<Verdict.Subject> explainedBy(Verdict verdict) {
-    return verdict.contradicted() && (needsLateRecord(verdict) || verdict.events().stream().anyMatch(range -> Delegates.isOne(mission, range.agent())))
+    return verdict.contradicted()
+            && (needsLateRecord(verdict)
+                || verdict.events().stream()
+                    .anyMatch(range -> Delegates.isOne(mission, range.agent())))
         ? Stream.of(verdict.subject())
         : verdict.contradicts().stream();
   }
@@ -130,7 +133,8 @@ public final class Judge {
         isOfMission(verdict.subject())
             && verdict.contradicts().stream()
                 .allMatch(clear -> clear.rule() >= 0 && isOfMission(clear))
-            && verdict.events().stream().allMatch(range -> Delegates.isOne(mission, range.agent()) || wasRecorded(range))
+            && verdict.events().stream()
+                .allMatch(range -> Delegates.isOne(mission, range.agent()) || wasRecorded(range))
             && (verdict.rule() != Verdict.LIMITS || verdict.answer() == Answer.VIOLATION)
             && (verdict.answer() != Answer.CLEAR
                 || verdict.evidence() == Evidence.COMPLETE

@@ -1,18 +1,18 @@
 package jigsaw.judge;
 
-import jigsaw.judge.oracle.Delegates;
-import java.util.stream.Stream;
 import java.util.BitSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Closeness;
+import jigsaw.judge.oracle.Delegates;
 import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Loss;
 import jigsaw.judge.oracle.Oracle;
@@ -122,7 +122,14 @@ final class OutcomeCheck {
         (evidence == Evidence.INCOMPLETE || mustAwait.isEmpty())
             && (evidence != Evidence.COMPLETE || must.isEmpty());
     if (verdict.toMs() == subject.oracle().mission().endOf(window)) {
-      Set<Integer> named = Delegates.resolved(subject.oracle().mission(), setOf(verdict.missing().stream().mapToInt(Missing::agent)), setOf(Stream.of(must, mayAwait, mayDoubt).flatMap(Set::stream).mapToInt(agent -> agent)));
+      Set<Integer> named =
+          Delegates.resolved(
+              subject.oracle().mission(),
+              setOf(verdict.missing().stream().mapToInt(Missing::agent)),
+              setOf(
+                  Stream.of(must, mayAwait, mayDoubt)
+                      .flatMap(Set::stream)
+                      .mapToInt(agent -> agent)));
       right &= named.containsAll(must) && named.isEmpty() == (evidence == Evidence.COMPLETE);
       right &=
           named.stream().allMatch(agent -> mayAwait.contains(agent) || mayDoubt.contains(agent));

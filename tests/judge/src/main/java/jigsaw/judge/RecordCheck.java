@@ -1,8 +1,5 @@
 package jigsaw.judge;
 
-import jigsaw.judge.oracle.Delegates;
-import jigsaw.core.verdict.Missing;
-import java.util.stream.Collectors;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -10,12 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Closeness;
+import jigsaw.judge.oracle.Delegates;
 import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.OracleBlockers;
@@ -144,7 +144,12 @@ final class RecordCheck {
     }
     boolean last = clear.toMs() == oracle.mission().endOf(window);
     if (may.isEmpty()
-        || (last && !may.containsAll(Delegates.resolved(oracle.mission(), clear.missing().stream().map(Missing::agent).collect(Collectors.toSet()), may)))) {
+        || (last
+            && !may.containsAll(
+                Delegates.resolved(
+                    oracle.mission(),
+                    clear.missing().stream().map(Missing::agent).collect(Collectors.toSet()),
+                    may)))) {
       subject.report(Fault.WRONG_BLOCKERS, window, "only " + may + " may mark " + clear);
     }
   }

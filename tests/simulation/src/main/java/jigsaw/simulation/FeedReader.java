@@ -1,13 +1,13 @@
 package jigsaw.simulation;
 
-import java.util.stream.IntStream;
-import jigsaw.core.verdict.Verdict;
-import java.util.stream.Stream;
-import jigsaw.core.log.RangeSet;
-import jigsaw.core.verdict.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.Run;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.query.Feed;
@@ -104,13 +104,13 @@ final class FeedReader {
   }
 
   /**
-   * After a take-over, a window is unavailable until it is decided again, and a Violation's evidence
-   * must become complete again. Neither takes an answer back.
+   * After a take-over, a window is unavailable until it is decided again, and a Violation's
+   * evidence must become complete again. Neither takes an answer back.
    */
   private Stream<Verdict> news(Verdict record) {
     if (record.isUnavailable()) {
       return Stream.empty();
-    } else if ( !cluster.isTakenOver() || record.settled() || record.answer() != Answer.VIOLATION) {
+    } else if (!cluster.isTakenOver() || record.settled() || record.answer() != Answer.VIOLATION) {
       return Stream.of(record);
     }
     RangeSet times = RangeSet.of(record.fromMs(), record.toMs() - 1);
@@ -119,7 +119,8 @@ final class FeedReader {
         .filter(old -> old.rule() == record.rule() && old.place() == record.place())
         .filter(old -> old.settled() && old.answer() == Answer.VIOLATION)
         .forEach(old -> times.remove(old.fromMs(), old.toMs() - 1));
-    return IntStream.range(0, times.rangeCount()).mapToObj(i -> record.over(times.first(i), times.last(i) + 1, record.events()));
+    return IntStream.range(0, times.rangeCount())
+        .mapToObj(i -> record.over(times.first(i), times.last(i) + 1, record.events()));
   }
 
   private boolean hasLostItsHistory() {
@@ -131,10 +132,12 @@ final class FeedReader {
     if (page.cursor().history() > cursor.history() && hasLostItsHistory()) {
       stage.invariantChecker().note("feed begins again", cursor);
       cursor = start().in(page.cursor().history());
- } else if (page.cursor().history() > cursor.history() && cluster.isTakenOver() && page.parts().isEmpty()) {
- // An old epoch that ran on may have taken it past where the new one began.
- cursor = page.cursor();
- }
+    } else if (page.cursor().history() > cursor.history()
+        && cluster.isTakenOver()
+        && page.parts().isEmpty()) {
+      // An old epoch that ran on may have taken it past where the new one began.
+      cursor = page.cursor();
+    }
     for (Feed.Part part : page.parts()) {
       if (part.block().count() == 0) {
         shown.skipped(
@@ -146,8 +149,9 @@ final class FeedReader {
         cursor = item.cursor();
         if (!item.verdict().isUnavailable()) {
           heard.add(new PagingCheck.Heard(part.shard(), item, stage.world().wallMs()));
-          }
- news(item.verdict()).forEach(one -> seen.add(new Run.Seen((double) stage.world().wallMs(), one)));
+        }
+        news(item.verdict())
+            .forEach(one -> seen.add(new Run.Seen((double) stage.world().wallMs(), one)));
       }
     }
     if (!page.unavailableShards().isEmpty() || (restless && stage.random().nextInt(4) == 0)) {

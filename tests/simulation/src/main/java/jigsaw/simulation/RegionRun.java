@@ -37,11 +37,11 @@ final class RegionRun {
   private static final long LOSS_LENGTH_MS = 18_000;
 
   /** Regions sum up every zone that they can in the seeds whose hundreds of millions are this. */
- private static final int SUMMING = 5;
+  private static final int SUMMING = 5;
 
- private static final long SEEDS_OF_A_KIND = 100_000_000;
+  private static final long SEEDS_OF_A_KIND = 100_000_000;
 
- private final Stage stage;
+  private final Stage stage;
   private final World world;
   private final RandomGenerator random;
   private final List<SimRegion> regions;
@@ -72,8 +72,12 @@ final class RegionRun {
     stage = Stage.of(world, drawn.with(founding.whole(), drawn.actions(), drawn.placement()));
     stage.invariantChecker().note("seed", seed + ": " + drawn.severity() + ", " + founding.whole());
     upgrade = upgrades ? new RollingUpgrade(stage) : null;
-    founding.whole().homes().summed().forEach(zone -> stage.invariantChecker().note("a summed zone", zone));
- Supervisor supervisor = new Supervisor(stage);
+    founding
+        .whole()
+        .homes()
+        .summed()
+        .forEach(zone -> stage.invariantChecker().note("a summed zone", zone));
+    Supervisor supervisor = new Supervisor(stage);
     regions =
         founding.regions().stream().map(first -> new SimRegion(stage, first, supervisor)).toList();
     regions.forEach(SimRegion::addRobots);
@@ -139,7 +143,11 @@ final class RegionRun {
               .toList());
       first += size;
     }
-    return Founding.of(mixed, nodes, Setup.oneOf(random, 1, 1, 2), world.seed() / SEEDS_OF_A_KIND % 10 == SUMMING ? 0 : Integer.MAX_VALUE);
+    return Founding.of(
+        mixed,
+        nodes,
+        Setup.oneOf(random, 1, 1, 2),
+        world.seed() / SEEDS_OF_A_KIND % 10 == SUMMING ? 0 : Integer.MAX_VALUE);
   }
 
   private Simulation.Result run() {

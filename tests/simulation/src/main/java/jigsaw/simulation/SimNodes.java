@@ -97,10 +97,10 @@ final class SimNodes {
   }
 
   boolean isTakenOver() {
- return standIns != null;
- }
+    return standIns != null;
+  }
 
- void tapStandInsBy(SimProcess.Taps taps) {
+  void tapStandInsBy(SimProcess.Taps taps) {
     standInTaps = taps;
   }
 

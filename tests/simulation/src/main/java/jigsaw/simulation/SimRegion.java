@@ -40,7 +40,10 @@ final class SimRegion {
     numbers = new SliceNumbers(slice, whole.mission());
     Trace actions = new Trace(slice);
     for (int agent = 0; agent < slice.agents().size(); agent++) {
-      for (Event action : slice.isDelegate(agent) ? List.<Event>of() : whole.setup().actions().log(numbers.agent(agent)).events()) {
+      for (Event action :
+          slice.isDelegate(agent)
+              ? List.<Event>of()
+              : whole.setup().actions().log(numbers.agent(agent)).events()) {
         actions.add(agent, action);
       }
     }

@@ -1,6 +1,5 @@
 package jigsaw.simulation;
 
-import jigsaw.judge.oracle.Delegates;
 import java.util.List;
 import java.util.stream.LongStream;
 import jigsaw.core.spec.AgentSpec;
@@ -10,13 +9,14 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.Delegates;
 
 /** Gives a slice's agents and places their numbers in the whole mission, by name and time. */
 record SliceNumbers(Mission slice, Mission whole) {
   int agent(int agent) {
- if (slice.isDelegate(agent)) {
- return Delegates.numberOf(whole, slice.agents().get(agent).name());
- }
+    if (slice.isDelegate(agent)) {
+      return Delegates.numberOf(whole, slice.agents().get(agent).name());
+    }
     return whole.agents().stream()
         .map(AgentSpec::name)
         .toList()

@@ -54,7 +54,9 @@ class BorderOrdersTest {
     regions.order("west", row(Borderland.agent("w-3", "west", 100, 200)));
     regions.order("west", zone("yard", -200, 50));
     regions.order("west", row(Borderland.agent("w-2", "west", 1000, 600)));
-    regions.order("west", KeyChanges.revoke("w-2", ThreeRegions.keyOf("another").publicBase64(), World.START_MS));
+    regions.order(
+        "west",
+        KeyChanges.revoke("w-2", ThreeRegions.keyOf("another").publicBase64(), World.START_MS));
     regions.order("west", MissionChanges.end("w-2", MissionChanges.SOON, true));
     int version = regions.slice("west").version();
 
@@ -118,7 +120,8 @@ class BorderOrdersTest {
             MissionChanges.end("w-2", MissionChanges.SOON, false),
             row(Borderland.agent("w-9", "west", 3000, 10)),
             zone("border", 1450, 1),
-            KeyChanges.revoke("w-2", ThreeRegions.keyOf("another").publicBase64(), World.START_MS))) {
+            KeyChanges.revoke(
+                "w-2", ThreeRegions.keyOf("another").publicBase64(), World.START_MS))) {
       assertThatThrownBy(() -> regions.order("east", foreign))
           .hasMessageContaining("homed in west");
     }
@@ -277,11 +280,15 @@ class BorderOrdersTest {
         .extracting(Verdict::answer)
         .contains(Answer.VIOLATION);
     regions.cutOff("west");
-    assertThatThrownBy(() -> regions.order("far", place("jigsaw", "far", Borderland.FAR_M + 50, 0))).hasMessageContaining("west is away");
+    assertThatThrownBy(() -> regions.order("far", place("jigsaw", "far", Borderland.FAR_M + 50, 0)))
+        .hasMessageContaining("west is away");
 
- world.runFor(64 * WINDOW_MS);
- regions.order("far", place("jigsaw", "far", Borderland.FAR_M + 50, 0));
- assertThat(regions.slice("west").rules().getFirst().places()).filteredOn(site -> site.name().equals("far")).singleElement().matches(copy -> copy.span().toMs() < world.wallMs());
+    world.runFor(64 * WINDOW_MS);
+    regions.order("far", place("jigsaw", "far", Borderland.FAR_M + 50, 0));
+    assertThat(regions.slice("west").rules().getFirst().places())
+        .filteredOn(site -> site.name().equals("far"))
+        .singleElement()
+        .matches(copy -> copy.span().toMs() < world.wallMs());
   }
 
   @Test

@@ -78,7 +78,8 @@ class SimulationTest {
     assertThat(sweep.reached()).contains("a summed zone");
   }
 
-  @Test void regionsTakeOrdersOnEverySideOfACut() throws InterruptedException {
+  @Test
+  void regionsTakeOrdersOnEverySideOfACut() throws InterruptedException {
     Sweep sweep = new Sweep(RegionRun::runChanging, Setup.RANGED_FROM_SEED + 20, 6, 3);
     sweep.run(2);
 

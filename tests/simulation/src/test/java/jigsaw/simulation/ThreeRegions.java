@@ -1,16 +1,12 @@
 package jigsaw.simulation;
 
-import jigsaw.core.spec.Roster;
-import jigsaw.host.sim.SimHost;
-import jigsaw.mission.control.RestoreMark;
-import java.util.HashSet;
-import java.util.Comparator;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -37,9 +34,11 @@ import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.control.Administration;
@@ -49,6 +48,7 @@ import jigsaw.mission.control.ControlSettings;
 import jigsaw.mission.control.Founding;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.RestoreMark;
 import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.VerdictScan;
 import jigsaw.server.Node;
@@ -65,7 +65,7 @@ import jigsaw.wire.keys.SigningKey;
  */
 final class ThreeRegions {
   static final int MACHINES = 12;
- static final long WINDOW_MS = Borderland.mission().windowMs();
+  static final long WINDOW_MS = Borderland.mission().windowMs();
 
   /** A robot of this name is jammed from the start. */
   static final String JAMMED = "jammed";
@@ -78,16 +78,19 @@ final class ThreeRegions {
   private final Map<Integer, SimProcess> processes = new TreeMap<>();
   private final Map<String, Robot> robots = new TreeMap<>();
   private final Set<Integer> restored = new HashSet<>();
- private int orders;
+  private int orders;
 
   ThreeRegions(long seed, AgentSpec... more) {
-    this(seed, Stream.concat(
+    this(
+        seed,
+        Stream.concat(
                 Stream.of(
                     Borderland.agent("w-1", "west", 0, 300),
                     Borderland.agent("w-3", "west", 40, 300),
                     Borderland.agent("e-1", "east", Borderland.EAST_M, 300),
                     Borderland.agent("f-1", "far", Borderland.FAR_M, 300)),
-                Stream.of(more)).toList());
+                Stream.of(more))
+            .toList());
   }
 
   /** With the borderland's own roster, of which w-2 and e-2 reach the border. */
@@ -113,7 +116,12 @@ final class ThreeRegions {
     nodes.forEach(
         (region, own) ->
             own.forEach(node -> boot(node.name(), region, founding.region(region).placement())));
-    agents.forEach(agent -> robots.put(agent.name(), new Robot(agent, founding.region(founding.whole().homes().homeOfSquad(agent.squad())))));
+    agents.forEach(
+        agent ->
+            robots.put(
+                agent.name(),
+                new Robot(
+                    agent, founding.region(founding.whole().homes().homeOfSquad(agent.squad())))));
     Optional.ofNullable(robots.get(JAMMED)).ifPresent(robot -> robot.machine.radio().jam());
     Borderland.REGIONS.forEach(this::awaitMirrored);
   }
@@ -128,7 +136,8 @@ final class ThreeRegions {
             host ->
                 processes.put(
                     host.machine().node(),
-                    new SimProcess(markedIfRestored(host),
+                    new SimProcess(
+                        markedIfRestored(host),
                         founding.region(region),
                         known,
                         ControlSettings.DEFAULT,
@@ -151,7 +160,9 @@ final class ThreeRegions {
   /** For an agent that an order has added. */
   void startRobot(String region, String name) {
     Mission slice = slice(region);
-    robots.put(name, new Robot(slice.agents().get(new Roster(slice).agentNamed(name)), configuration(region)));
+    robots.put(
+        name,
+        new Robot(slice.agents().get(new Roster(slice).agentNamed(name)), configuration(region)));
   }
 
   /** Those of its first nodes. */
@@ -161,7 +172,10 @@ final class ThreeRegions {
   }
 
   Configuration configuration(String region) {
-    return nodesOf(region).stream().map(node -> node.control().current()).max(Comparator.comparingLong(Configuration::revision)).orElseThrow();
+    return nodesOf(region).stream()
+        .map(node -> node.control().current())
+        .max(Comparator.comparingLong(Configuration::revision))
+        .orElseThrow();
   }
 
   Mission slice(String region) {
@@ -225,7 +239,14 @@ final class ThreeRegions {
 
   /** Between those nodes or regions and all others, both ways. Agents still reach them. */
   void cutOff(String... names) {
-    List<Integer> inside = Stream.of(names).flatMap(name -> Borderland.REGIONS.contains(name) ? machinesOf(name).stream() : Stream.of(SimProcess.machineOf(name))).toList();
+    List<Integer> inside =
+        Stream.of(names)
+            .flatMap(
+                name ->
+                    Borderland.REGIONS.contains(name)
+                        ? machinesOf(name).stream()
+                        : Stream.of(SimProcess.machineOf(name)))
+            .toList();
     for (int other = 0; other < MACHINES; other++) {
       for (int node : inside.contains(other) ? List.<Integer>of() : inside) {
         world.network().cut(node, other);
@@ -260,7 +281,8 @@ final class ThreeRegions {
   }
 
   private CompletableFuture<AuditEntry> give(Node node, Administration.Change change) {
-    return node.administration().commit(new Order("order " + orders++, "a test", "change", "to see"), change);
+    return node.administration()
+        .commit(new Order("order " + orders++, "a test", "change", "to see"), change);
   }
 
   /** What the region shows for the window of that time, at a zone of the rule "radio". */
@@ -295,7 +317,8 @@ final class ThreeRegions {
   NavigableMap<Long, Verdict> place(Node node, int rule, String name) {
     NavigableMap<Long, Verdict> windows = new TreeMap<>();
     for (Verdict run : scan(node, new Selection(rule, name, 0, Mission.NO_END))) {
-      LongStream.iterate(run.fromMs(), ms -> ms < run.toMs(), ms -> ms + WINDOW_MS).forEach(ms -> windows.put(ms, run));
+      LongStream.iterate(run.fromMs(), ms -> ms < run.toMs(), ms -> ms + WINDOW_MS)
+          .forEach(ms -> windows.put(ms, run));
     }
     return windows;
   }
@@ -324,10 +347,10 @@ final class ThreeRegions {
   }
 
   static AgentSpec keyed(AgentSpec row) {
- return row.withKey(keyOf(row.name()).publicBase64());
- }
+    return row.withKey(keyOf(row.name()).publicBase64());
+  }
 
- static SigningKey keyOf(String agent) {
+  static SigningKey keyOf(String agent) {
     return new SigningKey(
         Arrays.copyOf(agent.getBytes(StandardCharsets.UTF_8), SigningKey.SEED_BYTES));
   }

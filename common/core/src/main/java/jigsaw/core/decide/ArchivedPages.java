@@ -1,14 +1,14 @@
 package jigsaw.core.decide;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.function.Function;
 import java.nio.ByteBuffer;
-import java.util.stream.Stream;
-import java.util.function.LongFunction;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
@@ -122,14 +122,23 @@ final class ArchivedPages {
     Rulebook rules = rulebook;
     RangeSet windows = new RangeSet();
     for (int i = 0; i < seconds.rangeCount(); i++) {
-      windows.add(mission.windowOf(1000 * seconds.first(i)), mission.windowOf(1000 * seconds.last(i)));
+      windows.add(
+          mission.windowOf(1000 * seconds.first(i)), mission.windowOf(1000 * seconds.last(i)));
     }
     return read -> {
-      Set<ByteBuffer> pages = new LinkedHashSet<>();
+      Map<ByteBuffer, byte[]> pages = new LinkedHashMap<>();
       for (int i = 0; i < windows.rangeCount(); i++) {
-        PageIndex.load(index, windows.first(i), windows.last(i) + 1, read, page -> pages.add(ByteBuffer.wrap(page)));
+        PageIndex.load(
+            index,
+            windows.first(i),
+            windows.last(i) + 1,
+            read,
+            page -> pages.put(ByteBuffer.wrap(page), page));
       }
-      return pages.stream().flatMap(page -> Report.read(rules, new ByteReader(page.array(), 1, page.limit() - 1)).facts().stream());
+      return pages.values().stream()
+          .flatMap(
+              page ->
+                  Report.read(rules, new ByteReader(page, 1, page.length - 1)).facts().stream());
     };
   }
 

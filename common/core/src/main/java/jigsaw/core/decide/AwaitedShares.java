@@ -1,22 +1,23 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.report.Doubt;
-import java.util.TreeMap;
-import jigsaw.core.spec.Mission;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.verdict.Missing;
 import jigsaw.core.log.RangeSet;
-import java.util.List;
 import jigsaw.core.region.SummedZones;
-import jigsaw.core.spec.SummedZone;
-import jigsaw.core.rule.Rule;
+import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
-import java.util.Collections;
-import jigsaw.core.rule.Rulebook;
 import jigsaw.core.report.HotPlaces;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.SummedZone;
+import jigsaw.core.verdict.Missing;
+
 /** For each of a shard's summed zones, the windows that each region has settled. */
 final class AwaitedShares {
   /** By {@link HotPlaces#key} and delegate. */
@@ -33,11 +34,14 @@ final class AwaitedShares {
   }
 
   void accept(Doubt word) {
-    if (word.terms() instanceof DoubtTerms.ShareWhole || word.terms() instanceof DoubtTerms.ShareLost) {
+    if (word.terms() instanceof DoubtTerms.ShareWhole
+        || word.terms() instanceof DoubtTerms.ShareLost) {
       settled
           .computeIfAbsent(HotPlaces.key(word.rule(), word.place()), _ -> new TreeMap<>())
           .computeIfAbsent(word.agent(), _ -> new RangeSet())
-          .add(rulebook.mission().windowOf(word.fromMs()), rulebook.mission().windowOf(word.throughMs()));
+          .add(
+              rulebook.mission().windowOf(word.fromMs()),
+              rulebook.mission().windowOf(word.throughMs()));
     }
   }
 
@@ -55,10 +59,14 @@ final class AwaitedShares {
     Mission mission = rulebook.mission();
     List<Missing> missing = new ArrayList<>(0);
     for (String region : regionsOf(rule, place)) {
-      long first = settledBy(region, rule, place).nextAbsent(Math.max(mission.firstWindow(), rule.windowsOf(place).first(0)));
+      long first =
+          settledBy(region, rule, place)
+              .nextAbsent(Math.max(mission.firstWindow(), rule.windowsOf(place).first(0)));
       if (first <= window) {
         long sinceMs = mission.startOf(first);
-        missing.add(new Missing(delegateOf(region), sinceMs / 1000, Missing.OPEN, sinceMs, Missing.Cause.SILENT));
+        missing.add(
+            new Missing(
+                delegateOf(region), sinceMs / 1000, Missing.OPEN, sinceMs, Missing.Cause.SILENT));
       }
     }
     return missing;
@@ -66,11 +74,17 @@ final class AwaitedShares {
 
   private List<String> regionsOf(Rule rule, int place) {
     List<String> regions = SummedZones.regionsOf(rulebook.mission(), rule.index(), place);
-    return regions.isEmpty() || rulebook.mission().isForeign(rule.index(), place) || !rulebook.mission().homes().isSlice() ? List.of() : regions;
+    return regions.isEmpty()
+            || rulebook.mission().isForeign(rule.index(), place)
+            || !rulebook.mission().homes().isSlice()
+        ? List.of()
+        : regions;
   }
 
   private RangeSet settledBy(String region, Rule rule, int place) {
-    return settled.getOrDefault(HotPlaces.key(rule.index(), place), Collections.emptyNavigableMap()).getOrDefault(delegateOf(region), new RangeSet());
+    return settled
+        .getOrDefault(HotPlaces.key(rule.index(), place), Collections.emptyNavigableMap())
+        .getOrDefault(delegateOf(region), new RangeSet());
   }
 
   private int delegateOf(String region) {
@@ -83,7 +97,12 @@ final class AwaitedShares {
 
   void write(ByteWriter out) {
     out.varint(settled.size());
-    settled.forEach((place, byDelegate) -> out.varint(place).list(byDelegate.entrySet(), (one, to) -> one.getValue().write(to.varint(one.getKey()))));
+    settled.forEach(
+        (place, byDelegate) ->
+            out.varint(place)
+                .list(
+                    byDelegate.entrySet(),
+                    (one, to) -> one.getValue().write(to.varint(one.getKey()))));
   }
 
   void restore(ByteReader in) {

@@ -409,8 +409,18 @@ final class BreachFinder {
                 .filter(held -> held.squad() == squad && held.toMs() == request.toMs())
                 .mapToLong(EventResponse::amount)
                 .reduce(state.amountOf(squad, request), Math::max);
-        EventRange seconds = new EventRange(agent, request.fromMs() / 1000, request.toMs() / 1000 - 1);
-        answers.add(new EventResponse(rule.index(), place, request.window(), squad, amount, List.of(seconds), false, request.toMs()));
+        EventRange seconds =
+            new EventRange(agent, request.fromMs() / 1000, request.toMs() / 1000 - 1);
+        answers.add(
+            new EventResponse(
+                rule.index(),
+                place,
+                request.window(),
+                squad,
+                amount,
+                List.of(seconds),
+                false,
+                request.toMs()));
       }
     }
     return answers;
@@ -453,8 +463,8 @@ final class BreachFinder {
     EventRequest ofRun =
         asksGuests(ofFirst) ? ofFirst : state.widened(ofFirst, Math.min(end, alikeTo));
     PendingRequest pending = new PendingRequest(ofRun, first, ofRun.window() > first);
- delegatesAnswersTo(ofRun).forEach(pending::accept);
- pendingRequests.put(ofRun.window(), pending);
+    delegatesAnswersTo(ofRun).forEach(pending::accept);
+    pendingRequests.put(ofRun.window(), pending);
     return ofRun.window() + 1;
   }
 

@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.log.Event;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,6 +11,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Event;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
@@ -115,9 +115,9 @@ public final class Decider {
     }
     long revision = coverage.revision();
     merge(stream, report);
- if (exports.isKept()) {
- exports.shares.noteMerged(report.facts());
- }
+    if (exports.isKept()) {
+      exports.shares.noteMerged(report.facts());
+    }
     placeDeciders.admitLifts(report.doubts(), revision);
   }
 
@@ -129,8 +129,8 @@ public final class Decider {
         continue;
       }
       if (mission.isDelegate(doubt.agent()) && !doubt.isOfLatePiece()) {
- acceptShare(doubt);
- } else if (doubt.isOfKnownPiece()) {
+        acceptShare(doubt);
+      } else if (doubt.isOfKnownPiece()) {
         question(doubt);
       } else if (doubt.isOfLatePiece()) {
         placeDeciders.noteLatePiece(doubt, now.nowMs());
@@ -312,9 +312,9 @@ public final class Decider {
   /** Takes a part of the answer to a recall. One that is repeated or out of order is ignored. */
   public void accept(Recall.Part part) {
     placeDeciders.accept(part, hindsight);
- if (exports.isKept()) {
- exports.shares.sum(part.rule(), part.place(), 0, Event.MAX_TIME_MS);
- }
+    if (exports.isKept()) {
+      exports.shares.sum(part.rule(), part.place(), 0, Event.MAX_TIME_MS);
+    }
     runner.recalled(placeDeciders.numberOf(part.rule(), part.place()));
   }
 
@@ -425,11 +425,14 @@ public final class Decider {
     }
     List<Verdict> shown = new ArrayList<>(records.size());
     for (Verdict record : records) {
-      if (record.settled() && isOfForeignPlace(record) && exports.isKept() && exports.shares.isSummed(record.rule(), record.place())) {
- exports.shares.noteSettled(record, now.nowMs());
- }
- if (!isOfForeignPlace(record)) {
- shown.add(record);
+      if (record.settled()
+          && isOfForeignPlace(record)
+          && exports.isKept()
+          && exports.shares.isSummed(record.rule(), record.place())) {
+        exports.shares.noteSettled(record, now.nowMs());
+      }
+      if (!isOfForeignPlace(record)) {
+        shown.add(record);
       } else if (record.answer() == Answer.VIOLATION
           || (record.contradicted() && !record.events().isEmpty())) {
         shown.add(

@@ -98,13 +98,13 @@ final class DoubtedWindows {
 
   /** Applies the lifts that count by now, and says whether settled windows have changed. */
   boolean admitLifts(IntPredicate isNews, long settledTo, long savedTo) {
- return apply(awaited.takeSealed(rule, isNews), settledTo, savedTo);
- }
+    return apply(awaited.takeSealed(rule, isNews), settledTo, savedTo);
+  }
 
- /** The same for lifts that wait for nothing. */
- boolean apply(List<Lift> lifts, long settledTo, long savedTo) {
- RangeSet changed = new RangeSet();
- for (Lift lift : lifts) {
+  /** The same for lifts that wait for nothing. */
+  boolean apply(List<Lift> lifts, long settledTo, long savedTo) {
+    RangeSet changed = new RangeSet();
+    for (Lift lift : lifts) {
       changed.addAll(inMemory.apply(lift, rule));
       if (concernsArchive(lift, savedTo)) {
         RareBranch.LIFT_REACHES_THE_ARCHIVE.reached();

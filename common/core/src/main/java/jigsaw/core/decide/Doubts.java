@@ -79,8 +79,9 @@ final class Doubts {
   }
 
   void accept(Doubt doubt) {
- // A foreign place is judged by this region's own agents alone.
- if ((doubt.place() != Doubt.ANY_PLACE && doubt.place() != place) || (mission.isForeign(rule.index(), place) && mission.isGuest(doubt.agent()))) {
+    // A foreign place is judged by this region's own agents alone.
+    if ((doubt.place() != Doubt.ANY_PLACE && doubt.place() != place)
+        || (mission.isForeign(rule.index(), place) && mission.isGuest(doubt.agent()))) {
       return;
     }
     if (doubt.cause() == Missing.Cause.REVOKED_KEY) {
@@ -96,7 +97,17 @@ final class Doubts {
   void acceptShare(Doubt word) {
     long from = mission.windowOf(word.fromMs());
     RangeSet times = RangeSet.of(word.fromMs(), word.throughMs());
-    Spell spell = new Spell(word.agent(), word.cause(), word.terms(), word.seq(), word.seq(), word.fromMs(), from, times, Spell.NOTHING_LIFTED);
+    Spell spell =
+        new Spell(
+            word.agent(),
+            word.cause(),
+            word.terms(),
+            word.seq(),
+            word.seq(),
+            word.fromMs(),
+            from,
+            times,
+            Spell.NOTHING_LIFTED);
     long to = spell.windowsOf(times, rule).max() + 1;
     pager.noteInputAt(word.fromMs());
     doubted.add(spell, stillOpen(word, from, to));

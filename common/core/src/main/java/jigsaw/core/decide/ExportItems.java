@@ -1,17 +1,17 @@
 package jigsaw.core.decide;
 
-import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.Map;
-import jigsaw.core.report.HotPlaces;
-import jigsaw.core.log.RangeSet;
 import java.util.ArrayList;
-import jigsaw.core.report.Fact;
-import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.ProvedViolation;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.ReportOutbox;
@@ -27,7 +27,12 @@ import jigsaw.core.rule.Rulebook;
  * @param omitted by such a key, the seconds of the facts that are left out, since the place's own
  *     state and archive have them
  */
-public record ExportItems(long through, Report report, List<ProvedViolation> proofs, List<Long> opened, Map<Long, RangeSet> omitted) {
+public record ExportItems(
+    long through,
+    Report report,
+    List<ProvedViolation> proofs,
+    List<Long> opened,
+    Map<Long, RangeSet> omitted) {
   ExportItems(long through, Report report, List<ProvedViolation> proofs, List<Long> opened) {
     this(through, report, proofs, opened, Map.of());
   }
@@ -37,17 +42,25 @@ public record ExportItems(long through, Report report, List<ProvedViolation> pro
     List<Fact> left = new ArrayList<>();
     for (Fact fact : report.facts()) {
       if (isKeptElsewhere.test(fact)) {
-        seconds.computeIfAbsent(HotPlaces.key(fact.rule(), fact.place()), _ -> new RangeSet()).add(fact.firstThroughMs() / 1000, fact.throughMs() / 1000);
+        seconds
+            .computeIfAbsent(HotPlaces.key(fact.rule(), fact.place()), _ -> new RangeSet())
+            .add(fact.firstThroughMs() / 1000, fact.throughMs() / 1000);
       } else {
         left.add(fact);
       }
     }
-    return new ExportItems(through, new Report(left, report.doubts(), report.breaches(), List.of()), proofs, opened, seconds);
+    return new ExportItems(
+        through,
+        new Report(left, report.doubts(), report.breaches(), List.of()),
+        proofs,
+        opened,
+        seconds);
   }
 
   ExportItems completedBy(List<Fact> facts) {
     List<Fact> all = Stream.concat(report.facts().stream(), facts.stream()).toList();
-    return new ExportItems(through, new Report(all, report.doubts(), report.breaches(), List.of()), proofs, opened);
+    return new ExportItems(
+        through, new Report(all, report.doubts(), report.breaches(), List.of()), proofs, opened);
   }
 
   /**
@@ -74,14 +87,15 @@ public record ExportItems(long through, Report report, List<ProvedViolation> pro
   void write(ByteWriter out) {
     report.write(out.varint(through));
     out.list(proofs, ProvedViolation::write).list(opened, (place, to) -> to.varint(place));
- Import.writeWindows(omitted, out);
- }
+    Import.writeWindows(omitted, out);
+  }
 
   static ExportItems read(Rulebook rules, ByteReader in) {
     return new ExportItems(
         in.varint(),
         Report.read(rules, in),
         in.list(ProvedViolation::read),
-        in.list(ByteReader::varint), Import.readWindows(in));
+        in.list(ByteReader::varint),
+        Import.readWindows(in));
   }
 }

@@ -1,22 +1,23 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.report.Fact;
-import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Fact;
 import jigsaw.core.rule.Rulebook;
 
 /**
  * All that a shard has ever had for other regions, in order. The latest items are in memory and the
- * rest in the archive. There it is trimmed of the facts that their places archive anyway. All can be found again, so it keeps no account of its readers: one that was cut
- * off for days, or restored from any backup, says what it has and is sent the rest.
+ * rest in the archive. There it is trimmed of the facts that their places archive anyway. All can
+ * be found again, so it keeps no account of its readers: one that was cut off for days, or restored
+ * from any backup, says what it has and is sent the rest.
  */
 public final class ExportLog {
   static final int PAGE_ITEMS = 1024;

@@ -1,11 +1,5 @@
 package jigsaw.core.decide;
 
-import java.util.function.Function;
-import java.util.function.LongFunction;
-import jigsaw.core.rule.Reach;
-import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.log.Event;
-import jigsaw.core.region.SummedZones;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +9,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -22,7 +18,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.region.SummedZones;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
@@ -34,10 +32,12 @@ import jigsaw.core.report.ProvedViolation;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.Verdict;
 
@@ -64,9 +64,9 @@ public final class Exports {
   private List<Long> proxies;
 
   /** Those that it sums up. */
- private List<Long> summed;
+  private List<Long> summed;
 
- /** All, by their owner. */
+  /** All, by their owner. */
   private Map<String, List<Long>> proxiesByOwner;
 
   /** By rule and agent, whether its bound touches a proxy. It only saves work. */
@@ -84,7 +84,7 @@ public final class Exports {
   private final List<ProvedViolation> proofs = new ArrayList<>();
   private final List<Long> opened = new ArrayList<>();
 
- final RegionShares shares;
+  final RegionShares shares;
 
   Exports(
       Rulebook rulebook,
@@ -99,7 +99,7 @@ public final class Exports {
     mission = rulebook.mission();
     listProxies();
     log = new ExportLog(archive);
- shares = new RegionShares(mission, places, taken);
+    shares = new RegionShares(mission, places, taken);
   }
 
   private void listProxies() {
@@ -109,7 +109,7 @@ public final class Exports {
             .filter(place -> !ownerOf(place).equals(mission.homes().own()))
             .toList();
     summed = proxies.stream().filter(this::isSummed).toList();
- proxiesByOwner = proxies.stream().collect(Collectors.groupingBy(this::ownerOf));
+    proxiesByOwner = proxies.stream().collect(Collectors.groupingBy(this::ownerOf));
   }
 
   void follow(Rulebook next) {
@@ -124,11 +124,13 @@ public final class Exports {
 
   /** A member that has only adopted records may hold totals that its leader had yet to recall. */
   void beginHistory(long history) {
- if (history == log.end().history()) {
- return;
- }
- log.beginHistory(history);
-    proxies.forEach(place -> shares.sum(HotPlaces.ruleOf(place), HotPlaces.placeOf(place), 0, Event.MAX_TIME_MS));
+    if (history == log.end().history()) {
+      return;
+    }
+    log.beginHistory(history);
+    proxies.forEach(
+        place ->
+            shares.sum(HotPlaces.ruleOf(place), HotPlaces.placeOf(place), 0, Event.MAX_TIME_MS));
   }
 
   public ExportLog log() {
@@ -164,27 +166,39 @@ public final class Exports {
 
   /** A place keeps no sums, and may cut a stay short, so that it is no longer found by its end. */
   void archiveOldest() {
-    log.archiveOldest(fact -> !shares.isSummed(fact.rule(), fact.place()) && fact.equals(fact.promisedOnlyUntil(0)));
+    log.archiveOldest(
+        fact ->
+            !shares.isSummed(fact.rule(), fact.place()) && fact.equals(fact.promisedOnlyUntil(0)));
   }
 
-  /** A task that gives a page of the log that owner's facts back. See {@link ExportLog#pageAfter}. */
+  /**
+   * A task that gives a page of the log that owner's facts back. See {@link ExportLog#pageAfter}.
+   */
   public Function<LongFunction<byte[]>, ExportItems> completing(ExportItems page, String owner) {
     List<Function<LongFunction<byte[]>, Stream<Fact>>> searches = new ArrayList<>();
-    page.omitted().forEach((place, seconds) -> {
- if (ownerOf(place).equals(owner)) {
- searches.add(places.of(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)).factsOf(seconds));
- }
- });
+    page.omitted()
+        .forEach(
+            (place, seconds) -> {
+              if (ownerOf(place).equals(owner)) {
+                searches.add(
+                    places.of(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)).factsOf(seconds));
+              }
+            });
     long untilMs = promisedToMs;
-    return read -> page.completedBy(searches.stream().flatMap(search -> search.apply(read)).map(fact -> fact instanceof Near ? fact : fact.promisedOnlyUntil(untilMs)).toList());
+    return read ->
+        page.completedBy(
+            searches.stream()
+                .flatMap(search -> search.apply(read))
+                .map(fact -> fact instanceof Near ? fact : fact.promisedOnlyUntil(untilMs))
+                .toList());
   }
 
   /** What still holds of logged items, after the orders since. */
   public ExportItems standing(ExportItems items) {
     if (!items.omitted().isEmpty()) {
- throw new IllegalArgumentException("a page would leave without its facts");
- }
- Report logged = items.report();
+      throw new IllegalArgumentException("a page would leave without its facts");
+    }
+    Report logged = items.report();
     Report left =
         new Report(
             logged.facts().stream()
@@ -255,16 +269,19 @@ public final class Exports {
       Breach.Pieces pieces = breach.pieces();
       if (pieces != null
           && mission.isForeign(pieces.rule(), pieces.place())
-          && !shares.isSummed(pieces.rule(), pieces.place()) && !excused.test(breach)) {
+          && !shares.isSummed(pieces.rule(), pieces.place())
+          && !excused.test(breach)) {
         taken.breach(breach);
       }
     }
     report.doubts().stream().filter(this::mayConcernOthers).forEach(taken::doubt);
- if (!mission.homes().summed().isEmpty()) {
- report.doubts().forEach(this::noteWhereSummed);
- }
+    if (!mission.homes().summed().isEmpty()) {
+      report.doubts().forEach(this::noteWhereSummed);
+    }
     for (Fact fact : report.facts()) {
-      if (mission.isForeign(fact.rule(), fact.place()) && places.owns(fact.rule(), fact.place()) && !shares.isSummed(fact.rule(), fact.place())) {
+      if (mission.isForeign(fact.rule(), fact.place())
+          && places.owns(fact.rule(), fact.place())
+          && !shares.isSummed(fact.rule(), fact.place())) {
         taken.fact(fact);
       }
     }
@@ -279,16 +296,23 @@ public final class Exports {
   private void noteWhereSummed(Doubt doubt) {
     for (long zone : summed) {
       int place = HotPlaces.placeOf(zone);
-      if (HotPlaces.ruleOf(zone) == doubt.rule() && (doubt.place() == place || (doubt.place() == Doubt.ANY_PLACE && mayReach(doubt, zone)))) {
+      if (HotPlaces.ruleOf(zone) == doubt.rule()
+          && (doubt.place() == place
+              || (doubt.place() == Doubt.ANY_PLACE && mayReach(doubt, zone)))) {
         shares.note(doubt, place);
       }
     }
   }
 
   private boolean mayReach(Doubt doubt, long zone) {
-    AgentSpec row = mission.rosterHistory(doubt.agent()).loosestSince(doubt.fromMs(), doubt.anchor());
+    AgentSpec row =
+        mission.rosterHistory(doubt.agent()).loosestSince(doubt.fromMs(), doubt.anchor());
     return ruleOf(zone).spec().scope() == RuleSpec.Scope.FLEET
-        || rulebook.reach().earliestMs(row, doubt.anchor(), ruleOf(zone), HotPlaces.placeOf(zone), doubt.throughMs()) != Reach.NEVER;
+        || rulebook
+                .reach()
+                .earliestMs(
+                    row, doubt.anchor(), ruleOf(zone), HotPlaces.placeOf(zone), doubt.throughMs())
+            != Reach.NEVER;
   }
 
   private boolean isSummed(long place) {
@@ -298,7 +322,8 @@ public final class Exports {
   private boolean mayConcernOthers(Doubt doubt) {
     if (doubt.place() != Doubt.ANY_PLACE) {
       return doubt.place() < mission.rules().get(doubt.rule()).places().size()
-          && mission.isForeign(doubt.rule(), doubt.place()) && !shares.isSummed(doubt.rule(), doubt.place());
+          && mission.isForeign(doubt.rule(), doubt.place())
+          && !shares.isSummed(doubt.rule(), doubt.place());
     }
     return isAbroad(doubt)
         || coverage.of(doubt.agent()).strayedSeq() > 0
@@ -323,7 +348,7 @@ public final class Exports {
   /** Takes a Violation that this shard shows at a foreign place. */
   void noteShown(Verdict violation) {
     // Its totals prove as much to the owner of a summed zone.
- if (!isKept() || shares.isSummed(violation.rule(), violation.place())) {
+    if (!isKept() || shares.isSummed(violation.rule(), violation.place())) {
       return;
     }
     proofs.add(
@@ -384,8 +409,10 @@ public final class Exports {
   private Stream<Fact> provedAt(long place, long sinceMs) {
     int rule = HotPlaces.ruleOf(place);
     PlaceState state = places.of(rule, HotPlaces.placeOf(place)).findings().state();
-    return (isSummed(place) ? state.summed(Math.max(0, sinceMs), Event.MAX_TIME_MS) : state.facts(rule, HotPlaces.placeOf(place), Math.max(0, sinceMs), Mission.NO_END)).stream()
-        .filter(fact -> !(fact instanceof Near));
+    return (isSummed(place)
+            ? state.summed(Math.max(0, sinceMs), Event.MAX_TIME_MS)
+            : state.facts(rule, HotPlaces.placeOf(place), Math.max(0, sinceMs), Mission.NO_END))
+        .stream().filter(fact -> !(fact instanceof Near));
   }
 
   private Stream<Long> proxiesOf(String owner) {
@@ -403,14 +430,14 @@ public final class Exports {
   /** Call it between inputs. */
   void write(ByteWriter out) {
     log.write(out);
- shares.write(out);
+    shares.write(out);
     out.varint(promisedToMs).varint(reachesMs).varint(lastForAllRegions);
     out.list(promising, (place, to) -> to.varint(place));
   }
 
   void restore(ByteReader in) {
     log.restore(rulebook, in);
- shares.restore(in);
+    shares.restore(in);
     promisedToMs = in.varint();
     reachesMs = in.varint();
     lastForAllRegions = in.varint();

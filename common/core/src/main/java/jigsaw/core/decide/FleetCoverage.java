@@ -41,7 +41,7 @@ final class FleetCoverage {
   private final BitSet changed = new BitSet();
 
   private final FoldedPlaces folded;
- private final AwaitedShares shares;
+  private final AwaitedShares shares;
   private Mission mission;
   private long[] revisions;
   private long revision;
@@ -67,7 +67,7 @@ final class FleetCoverage {
 
   FleetCoverage(Rulebook rulebook) {
     folded = new FoldedPlaces(rulebook);
- shares = new AwaitedShares(rulebook);
+    shares = new AwaitedShares(rulebook);
     follow(rulebook);
   }
 
@@ -78,7 +78,7 @@ final class FleetCoverage {
     roster = rulebook.roster();
     mission = rulebook.mission();
     folded.follow(rulebook);
- shares.follow(rulebook);
+    shares.follow(rulebook);
     squadBounds = null;
 
     squads = new SquadCoverage[roster.squadCount()];
@@ -155,10 +155,10 @@ final class FleetCoverage {
   }
 
   AwaitedShares shares() {
- return shares;
- }
+    return shares;
+  }
 
- FoldedPlaces folded() {
+  FoldedPlaces folded() {
     return folded;
   }
 
@@ -167,10 +167,10 @@ final class FleetCoverage {
   }
 
   int firstMemberOf(int squad) {
- return roster.members(squad).getFirst();
- }
+    return roster.members(squad).getFirst();
+  }
 
- Collection<List<Integer>> guestSquadsByHome() {
+  Collection<List<Integer>> guestSquadsByHome() {
     return IntStream.range(0, squads.length)
         .filter(this::isGuest)
         .boxed()
@@ -244,7 +244,7 @@ final class FleetCoverage {
       }
     }
     cap = Math.min(cap, shares.firstAwaited(rule, place, from));
- for (Intrusion intrusion : folded.intrusions()) {
+    for (Intrusion intrusion : folded.intrusions()) {
       if (!mission.isForeign(rule.index(), place)
           && intrusion.box().intersects(rule.places().shape(place).box())) {
         cap = Math.min(cap, intrusion.window());

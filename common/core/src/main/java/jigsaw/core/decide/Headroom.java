@@ -118,8 +118,9 @@ final class Headroom {
     }
     Map<Integer, PlaceState.Suspect> suspects = new TreeMap<>();
     for (Missing range : missing) {
-      if (hasNoBound(range) || (range.agent() < mission.agents().size() && mission.isDelegate(range.agent()))) {
- return true;
+      if (hasNoBound(range)
+          || (range.agent() < mission.agents().size() && mission.isDelegate(range.agent()))) {
+        return true;
       }
       suspects.merge(
           range.agent(),

@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.report.EventResponse;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.geo.Box;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.rule.Outlook;
@@ -240,6 +240,14 @@ public final class Hints {
   }
 
   private boolean isCrowded(IntStream squads) {
-    return squads.mapToObj(roster::members).mapToInt(members -> mission.isDelegate(members.getFirst()) ? MOST_HINTED_AGENTS + 1 : members.size()).sum() > MOST_HINTED_AGENTS;
+    return squads
+            .mapToObj(roster::members)
+            .mapToInt(
+                members ->
+                    mission.isDelegate(members.getFirst())
+                        ? MOST_HINTED_AGENTS + 1
+                        : members.size())
+            .sum()
+        > MOST_HINTED_AGENTS;
   }
 }

@@ -208,7 +208,7 @@ final class Imports {
     out.list(streams.entrySet(), (entry, to) -> entry.getValue().write(to.text(entry.getKey())));
     out.list(kept.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
     coverage.folded().write(out);
- coverage.shares().write(out);
+    coverage.shares().write(out);
   }
 
   void restore(ByteReader in) {
@@ -222,6 +222,6 @@ final class Imports {
       kept.computeIfAbsent(key, _ -> summary.newPlaceState(HotPlaces.placeOf(key))).restore(in);
     }
     coverage.folded().restore(in);
- coverage.shares().restore(in);
+    coverage.shares().restore(in);
   }
 }

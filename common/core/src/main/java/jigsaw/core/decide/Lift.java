@@ -23,7 +23,8 @@ record Lift(int agent, long seq, long fromMs, long throughMs, DoubtTerms.Lifting
 
   private boolean speaksOf(Spell spell) {
     return switch (terms) {
- case DoubtTerms.ShareWhole() -> spell.lastSeq() < seq && spell.terms() instanceof DoubtTerms.ShareLost;
+      case DoubtTerms.ShareWhole() ->
+          spell.lastSeq() < seq && spell.terms() instanceof DoubtTerms.ShareLost;
       case DoubtTerms.Recovered(Concerns recovered, _) ->
           spell.lastSeq() < seq
               && spell.terms() instanceof DoubtTerms.Hidden(Concerns hidden)

@@ -271,7 +271,7 @@ final class OpenWindows {
             : new Blockers(rule, place, window, coverage);
     List<Missing> missing = blockers.missing();
     missing.addAll(coverage.folding(rule, place, window));
- missing.addAll(coverage.shares().missing(rule, place, window));
+    missing.addAll(coverage.shares().missing(rule, place, window));
     return missing;
   }
 

@@ -1,20 +1,20 @@
 package jigsaw.core.decide;
 
-import java.util.function.Function;
-import java.util.stream.Stream;
-import java.util.function.LongFunction;
-import jigsaw.core.report.DoubtTerms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.BreachFinder.Proof;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
 import jigsaw.core.report.Doubt;
+import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Hindsight;
@@ -128,9 +128,14 @@ final class PlaceDecider {
 
   /** A task that any thread may run, with a way to read the archive. */
   Function<LongFunction<byte[]>, Stream<Fact>> factsOf(RangeSet seconds) {
-    List<Fact> inMemory = findings.state().facts(rule.index(), place, 0, Mission.NO_END).stream().map(fact -> fact.under(mission.changeNumber())).toList();
- Function<LongFunction<byte[]>, Stream<Fact>> archived = past.factsOf(seconds);
-    return read -> Stream.concat(archived.apply(read), inMemory.stream()).filter(fact -> seconds.intersects(fact.fromMs() / 1000, fact.throughMs() / 1000));
+    List<Fact> inMemory =
+        findings.state().facts(rule.index(), place, 0, Mission.NO_END).stream()
+            .map(fact -> fact.under(mission.changeNumber()))
+            .toList();
+    Function<LongFunction<byte[]>, Stream<Fact>> archived = past.factsOf(seconds);
+    return read ->
+        Stream.concat(archived.apply(read), inMemory.stream())
+            .filter(fact -> seconds.intersects(fact.fromMs() / 1000, fact.throughMs() / 1000));
   }
 
   BreachFinder findings() {
@@ -187,7 +192,10 @@ final class PlaceDecider {
   /** Takes the doubt of a delegate. Its region has already waited for all that a lift needs. */
   void acceptShare(Doubt word) {
     if (word.terms() instanceof DoubtTerms.Lifting terms) {
-      doubted.apply(List.of(new Lift(word.agent(), word.seq(), word.fromMs(), word.throughMs(), terms)), settlement.settledTo(), pager.savedTo());
+      doubted.apply(
+          List.of(new Lift(word.agent(), word.seq(), word.fromMs(), word.throughMs(), terms)),
+          settlement.settledTo(),
+          pager.savedTo());
     } else {
       doubts.acceptShare(word);
     }

@@ -106,7 +106,9 @@ record Spell(
     for (int i = 0; i < instants.rangeCount(); i++) {
       windows.add(
           Math.max(firstWindow, rule.mission().windowOf(instants.first(i))),
-          terms instanceof DoubtTerms.ShareLost ? rule.mission().windowOf(instants.last(i)) : lastWindowOf(instants.last(i), rule));
+          terms instanceof DoubtTerms.ShareLost
+              ? rule.mission().windowOf(instants.last(i))
+              : lastWindowOf(instants.last(i), rule));
     }
     return windows;
   }

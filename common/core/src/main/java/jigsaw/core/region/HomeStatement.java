@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import jigsaw.core.change.Amendment;
-import jigsaw.core.change.MissionItem;
 import jigsaw.core.spec.FarSite;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
@@ -84,7 +83,8 @@ public record HomeStatement(
                 guests.squads,
                 with(slice.homes().copies(), slice.changeNumber() + 1),
                 farSites,
-                slice.homes().inherited(), slice.homes().summed()));
+                slice.homes().inherited(),
+                slice.homes().summed()));
     return new Amendment(next, List.copyOf(changes));
   }
 

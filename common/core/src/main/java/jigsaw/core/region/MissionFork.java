@@ -113,7 +113,9 @@ public final class MissionFork {
             ? IntStream.rangeClosed(1, mission.changeNumber()).boxed().toList()
             : before.copies();
     List<FarSite> farSites = new ArrayList<>(before.farSites());
-    Homes homes = new Homes(own, before.ofRegion(), before.ofSquad(), copies, List.of(), true, before.summed());
+    Homes homes =
+        new Homes(
+            own, before.ofRegion(), before.ofSquad(), copies, List.of(), true, before.summed());
     for (String side : sides.keySet()) {
       homes = partOf(side).rehomed(mission, homes, side);
       if (!side.equals(own)) {

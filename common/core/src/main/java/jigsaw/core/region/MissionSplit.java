@@ -66,7 +66,9 @@ public final class MissionSplit {
       posts.put(regions.getFirst(), List.of(new Ground.Post(0, 0)));
     }
     ground = new Ground(posts);
-    Mission homed = withRegionsOfPlaces(mission, regions.getFirst()).withHomes(new Homes("", ofRegion, ofSquad));
+    Mission homed =
+        withRegionsOfPlaces(mission, regions.getFirst())
+            .withHomes(new Homes("", ofRegion, ofSquad));
     whole = homed.withHomes(homed.homes().withSummed(SummedZones.choose(homed, mostGuests)));
     Sharing sharing = new Sharing(whole, ground);
     for (int agent = 0; agent < whole.agents().size(); agent++) {
@@ -110,9 +112,12 @@ public final class MissionSplit {
     IntStream.range(0, part.agents().size())
         .filter(agent -> !part.homeOfAgent(agent).equals(region))
         .forEach(agent -> guestSquads.put(part.homeSquad(agent), part.homeOfAgent(agent)));
-    return SummedZones.withDelegates(part.withHomes(
-        new Homes(region, whole.homes().ofRegion(), guestSquads).withSummed(whole.homes().summed())
-            .withFarSites(sites.stream().filter(site -> !site.home().equals(region)).toList())));
+    return SummedZones.withDelegates(
+        part.withHomes(
+            new Homes(region, whole.homes().ofRegion(), guestSquads)
+                .withSummed(whole.homes().summed())
+                .withFarSites(
+                    sites.stream().filter(site -> !site.home().equals(region)).toList())));
   }
 
   private static void give(Map<String, BitSet> slices, int index, String home, Set<String> others) {

@@ -47,11 +47,7 @@ final class PlaceCopies {
   /** The bounds of this region's agents, each with the time since which one has had it. */
   private final Map<AgentBound, Long> bounds = new HashMap<>();
 
-  PlaceCopies(
-      Mission slice,
-      HomeStatement statement,
-      StrayCopies strays,
-      List<String> changes) {
+  PlaceCopies(Mission slice, HomeStatement statement, StrayCopies strays, List<String> changes) {
     this.strays = strays;
     this.slice = slice;
     this.statement = statement;
@@ -106,8 +102,14 @@ final class PlaceCopies {
       Set<MissionItem> known = MissionParts.namesOf(slice, statement.home());
       wanted.keySet().removeIf(terms -> known.contains(terms.name()));
     }
-    wanted.keySet().removeIf(terms -> strays.leased().contains(terms.name()) && !strays.visitedMs().containsKey(terms.name()));
- wanted.forEach((terms, told) ->
+    wanted
+        .keySet()
+        .removeIf(
+            terms ->
+                strays.leased().contains(terms.name())
+                    && !strays.visitedMs().containsKey(terms.name()));
+    wanted.forEach(
+        (terms, told) ->
             told.forEach(
                 place ->
                     addGaps(
@@ -146,7 +148,9 @@ final class PlaceCopies {
     return intended.getOrDefault(terms, List.of()).stream()
         .map(PlaceSpec::span)
         .filter(span -> span.fromMs() <= fromMs && fromMs <= span.toMs())
-        .mapToLong(Span::toMs).reduce(strays.leased().contains(terms.name()) ? strays.untilMs() : Mission.NO_END, Math::min);
+        .mapToLong(Span::toMs)
+        .reduce(
+            strays.leased().contains(terms.name()) ? strays.untilMs() : Mission.NO_END, Math::min);
   }
 
   /** The copy, up to the first time at which none of these, which are in order, is in force. */
@@ -197,7 +201,8 @@ final class PlaceCopies {
   }
 
   private long reachedFromMs(Terms terms) {
-    if (SummedZones.regionsOf(slice.homes(), terms.rule, terms.place.name()).contains(slice.homes().own())) {
+    if (SummedZones.regionsOf(slice.homes(), terms.rule, terms.place.name())
+        .contains(slice.homes().own())) {
       return 0;
     }
     if (bounds.isEmpty()) {

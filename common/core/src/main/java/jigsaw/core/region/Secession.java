@@ -52,7 +52,13 @@ public record Secession(
                         : site)
             .toList();
     return new Homes(
-        before.own(), ofRegion, ofSquad, before.copies(), farSites, before.inherited(), before.summed());
+        before.own(),
+        ofRegion,
+        ofSquad,
+        before.copies(),
+        farSites,
+        before.inherited(),
+        before.summed());
   }
 
   /** No order of the mission has made it, so the whole mission's version stays as it is. */
@@ -79,7 +85,8 @@ public record Secession(
             homes.ofSquad(),
             Stream.concat(homes.copies().stream(), Stream.of(slice.changeNumber() + 1)).toList(),
             homes.farSites(),
-            homes.inherited(), homes.summed()));
+            homes.inherited(),
+            homes.summed()));
   }
 
   /** No third region's ground changes. */

@@ -41,7 +41,7 @@ public final class Sharing {
             new TreeSet<>(
                 isForTheFleet(rule) ? regions : ground.under(places.get(rule).shape(place)));
         holders.addAll(SummedZones.regionsOf(mission, rule, place));
- holders.remove(mission.homeOfPlace(rule, place));
+        holders.remove(mission.homeOfPlace(rule, place));
         ofPlace.get(rule).add(holders);
       }
     }
@@ -49,12 +49,15 @@ public final class Sharing {
     Map<HomeBound, Set<String>> known = new HashMap<>();
     for (int agent = 0; agent < mission.agents().size(); agent++) {
       String home = mission.homeOfAgent(agent);
-      ofAgent.add(mission.isDelegate(agent) ? Set.of() : mission.rosterHistory(agent).rows().stream()
-              .map(ServicePeriod.Row::spec)
-              .map(row -> new HomeBound(home, AgentBound.of(row, mission, areas)))
-              .map(bound -> known.computeIfAbsent(bound, this::share))
-              .reduce(Sharing::union)
-              .orElseThrow());
+      ofAgent.add(
+          mission.isDelegate(agent)
+              ? Set.of()
+              : mission.rosterHistory(agent).rows().stream()
+                  .map(ServicePeriod.Row::spec)
+                  .map(row -> new HomeBound(home, AgentBound.of(row, mission, areas)))
+                  .map(bound -> known.computeIfAbsent(bound, this::share))
+                  .reduce(Sharing::union)
+                  .orElseThrow());
     }
   }
 
@@ -76,7 +79,9 @@ public final class Sharing {
       Box box = isForTheFleet(rule) ? Box.EVERYWHERE : agent.bound.box();
       for (int place : places.get(rule).touching(box, Long.MIN_VALUE)) {
         String owner = mission.homeOfPlace(rule, place);
-        if (!owner.equals(agent.home) && !SummedZones.regionsOf(mission, rule, place).contains(agent.home) && (isForTheFleet(rule) || agent.bound.touches(spec, places.get(rule).shape(place)))) {
+        if (!owner.equals(agent.home)
+            && !SummedZones.regionsOf(mission, rule, place).contains(agent.home)
+            && (isForTheFleet(rule) || agent.bound.touches(spec, places.get(rule).shape(place)))) {
           holders.add(owner);
           ofPlace.get(rule).get(place).add(agent.home);
         }

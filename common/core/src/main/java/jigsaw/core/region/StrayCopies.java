@@ -1,8 +1,9 @@
 package jigsaw.core.region;
 
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import jigsaw.core.change.MissionItem;
+
 /**
  * The copies of another region's places that a slice has only for its strays' sake.
  *

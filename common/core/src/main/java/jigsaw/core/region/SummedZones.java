@@ -1,28 +1,29 @@
 package jigsaw.core.region;
 
-import jigsaw.core.spec.Roster;
-import jigsaw.core.spec.MissionHistory;
-import java.util.TreeMap;
-import jigsaw.core.spec.Mission;
 import java.util.ArrayList;
-import jigsaw.core.geo.Box;
-import java.util.List;
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.spec.ServicePeriod;
-import jigsaw.core.spec.Homes;
-import jigsaw.core.spec.SummedZone;
-import java.util.Set;
-import jigsaw.core.geo.Places;
-import java.util.Map;
-import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.rule.RuleTypes;
-import java.util.TreeSet;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import jigsaw.core.geo.Box;
+import jigsaw.core.geo.Places;
+import jigsaw.core.rule.RuleTypes;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Homes;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionHistory;
+import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.SummedZone;
+
 /** Which zones regions sum up for their owners. See {@link SummedZone}. */
 public final class SummedZones {
   /**
-   * A record names each guest that it awaits or rests on, which is worth their rows up to about this
-   * many.
+   * A record names each guest that it awaits or rests on, which is worth their rows up to about
+   * this many.
    */
   public static final int MOST_GUESTS = 10_000;
 
@@ -31,7 +32,9 @@ public final class SummedZones {
   /** The regions that sum the place up; mostly none. */
   public static List<String> regionsOf(Homes homes, RuleSpec rule, String place) {
     for (SummedZone zone : homes.summed()) {
-      if (zone.place().equals(place) && zone.rule().equals(rule.name()) && RuleTypes.of(rule).canBeSummed(rule)) {
+      if (zone.place().equals(place)
+          && zone.rule().equals(rule.name())
+          && RuleTypes.of(rule).canBeSummed(rule)) {
         return zone.regions();
       }
     }
@@ -51,7 +54,10 @@ public final class SummedZones {
   /** The zones of a whole mission that would make more guests than that. */
   static List<SummedZone> choose(Mission whole, int mostGuests) {
     List<SummedZone> zones = new ArrayList<>();
-    if (whole.agents().size() <= mostGuests || whole.agents().stream().anyMatch(row -> SummedZone.isDelegate(row.name()) || SummedZone.isDelegate(row.squad()))) {
+    if (whole.agents().size() <= mostGuests
+        || whole.agents().stream()
+            .anyMatch(
+                row -> SummedZone.isDelegate(row.name()) || SummedZone.isDelegate(row.squad()))) {
       return zones;
     }
     Roster roster = new Roster(whole);
@@ -81,7 +87,9 @@ public final class SummedZones {
       homes.forEach(
           (place, regions) -> {
             if (guests[place] > mostGuests) {
-              zones.add(new SummedZone(rule.name(), rule.places().get(place).name(), List.copyOf(regions)));
+              zones.add(
+                  new SummedZone(
+                      rule.name(), rule.places().get(place).name(), List.copyOf(regions)));
             }
           });
     }
@@ -103,7 +111,18 @@ public final class SummedZones {
     for (String region : regions) {
       String name = SummedZone.delegateOf(region);
       services.put(agents.size(), ServicePeriod.WHOLE.leaving(0, false));
-      agents.add(new AgentSpec(name, name, region, null, 0, List.of(), 0, AgentSpec.UNLIMITED, AgentSpec.NO_AREA, ""));
+      agents.add(
+          new AgentSpec(
+              name,
+              name,
+              region,
+              null,
+              0,
+              List.of(),
+              0,
+              AgentSpec.UNLIMITED,
+              AgentSpec.NO_AREA,
+              ""));
       squads.put(name, region);
     }
     return slice
@@ -111,7 +130,18 @@ public final class SummedZones {
             List.copyOf(agents),
             slice.areas(),
             slice.rules(),
-            new MissionHistory(slice.history().changesFromMs(), Map.copyOf(services), slice.history().revocations()))
-        .withHomes(new Homes(homes.own(), homes.ofRegion(), squads, homes.copies(), homes.farSites(), homes.inherited(), homes.summed()));
+            new MissionHistory(
+                slice.history().changesFromMs(),
+                Map.copyOf(services),
+                slice.history().revocations()))
+        .withHomes(
+            new Homes(
+                homes.own(),
+                homes.ofRegion(),
+                squads,
+                homes.copies(),
+                homes.farSites(),
+                homes.inherited(),
+                homes.summed()));
   }
 }

@@ -70,7 +70,8 @@ public final class WithheldMission {
                     ofSquad,
                     homes.copies(),
                     List.of(),
-                    homes.inherited(), List.of()));
+                    homes.inherited(),
+                    List.of()));
     return marked(withOnlyItsSquads(withOnlyItsPermitHolders(bare)), WITHOUT_GUESTS);
   }
 
@@ -153,7 +154,13 @@ public final class WithheldMission {
         .forEach(squad -> ofSquad.put(squad, homes.homeOfSquad(squad)));
     return mission.withHomes(
         new Homes(
-            homes.own(), homes.ofRegion(), ofSquad, homes.copies(), List.of(), homes.inherited(), List.of()));
+            homes.own(),
+            homes.ofRegion(),
+            ofSquad,
+            homes.copies(),
+            List.of(),
+            homes.inherited(),
+            List.of()));
   }
 
   private static AgentSpec bareRow(String name, String squad) {

@@ -105,8 +105,8 @@ public sealed interface DoubtTerms {
   default void write(ByteWriter out) {
     switch (this) {
       case Lasting() -> out.u8(0);
- case ShareLost() -> out.u8(18);
- case ShareWhole() -> out.u8(19);
+      case ShareLost() -> out.u8(18);
+      case ShareWhole() -> out.u8(19);
       case AtLarge(int radiusM) -> out.u8(17).varint(radiusM);
       case Abroad(int radiusM, String site, long lastSeq, Breach origin) ->
           out.u8(16)
@@ -133,8 +133,8 @@ public sealed interface DoubtTerms {
       case 4 -> new LaterFix(in.varint(), in.varint(), Fix.readFields(in));
       case 17 -> new AtLarge(in.index());
       case 18 -> new ShareLost();
- case 19 -> new ShareWhole();
- case 16 ->
+      case 19 -> new ShareWhole();
+      case 16 ->
           new Abroad(
               in.index(),
               in.text(),

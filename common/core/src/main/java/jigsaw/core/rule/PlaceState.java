@@ -77,7 +77,9 @@ public interface PlaceState {
     return request;
   }
 
-  /** Facts of squad 0 and agent 0 that say as much about {@code [fromMs, toMs)} as all of its own. */
+  /**
+   * Facts of squad 0 and agent 0 that say as much about {@code [fromMs, toMs)} as all of its own.
+   */
   default List<Fact> summed(long fromMs, long toMs) {
     throw new UnsupportedOperationException("this rule cannot be summed up");
   }

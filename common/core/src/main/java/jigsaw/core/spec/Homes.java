@@ -27,7 +27,8 @@ public record Homes(
     Map<String, String> ofSquad,
     List<Integer> copies,
     List<FarSite> farSites,
-    boolean inherited, List<SummedZone> summed) {
+    boolean inherited,
+    List<SummedZone> summed) {
   /** Those of a cluster that homes everything on the same nodes. */
   public static final Homes NONE = new Homes("", Map.of(), Map.of());
 
@@ -85,11 +86,11 @@ public record Homes(
 
   public Homes withFarSites(List<FarSite> sites) {
     return new Homes(own, ofRegion, ofSquad, copies, sites, inherited, summed);
- }
+  }
 
- public Homes withSummed(List<SummedZone> zones) {
- return new Homes(own, ofRegion, ofSquad, copies, farSites, inherited, zones);
- }
+  public Homes withSummed(List<SummedZone> zones) {
+    return new Homes(own, ofRegion, ofSquad, copies, farSites, inherited, zones);
+  }
 
   void write(ByteWriter out) {
     out.text(own);
@@ -98,7 +99,8 @@ public record Homes(
     }
     out.list(copies, (number, to) -> to.varint(number))
         .list(farSites, FarSite::write)
-        .bool(inherited).list(summed, SummedZone::write);
+        .bool(inherited)
+        .list(summed, SummedZone::write);
   }
 
   static Homes read(ByteReader in) {
@@ -108,7 +110,8 @@ public record Homes(
         readNames(in),
         in.list(ByteReader::index),
         in.list(FarSite::read),
-        in.bool(), in.list(SummedZone::read));
+        in.bool(),
+        in.list(SummedZone::read));
   }
 
   private static Map<String, String> readNames(ByteReader in) {

@@ -143,7 +143,9 @@ public record Mission(
 
   /** See {@link SummedZone}. */
   public boolean isDelegate(int agent) {
-    return !homes.summed().isEmpty() && SummedZone.isDelegate(agents.get(agent).name()) && service(agent).leavesMs() == 0;
+    return !homes.summed().isEmpty()
+        && SummedZone.isDelegate(agents.get(agent).name())
+        && service(agent).leavesMs() == 0;
   }
 
   /** The region that owns the place, and alone may say Clear there. */

@@ -3,6 +3,7 @@ package jigsaw.core.spec;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+
 /**
  * A zone that some regions sum up for its owner. That then needs no row of their agents. One
  * <em>delegate</em> stands for all those of a region: a guest that never serves, whose totals and

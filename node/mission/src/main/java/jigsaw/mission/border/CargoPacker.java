@@ -1,7 +1,5 @@
 package jigsaw.mission.border;
 
-import jigsaw.core.spec.SummedZone;
-import jigsaw.core.region.SummedZones;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +10,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.ExportItems;
+import jigsaw.core.region.SummedZones;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
@@ -28,6 +27,7 @@ import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Revocation;
+import jigsaw.core.spec.SummedZone;
 import jigsaw.schema.border.BorderCargo;
 import jigsaw.schema.border.BorderLog;
 import jigsaw.schema.border.BorderParcel;
@@ -39,9 +39,9 @@ final class CargoPacker implements Renumbering {
   static final int VOUCHED = 1;
 
   /** In place of an agent or a squad: the region's delegate. */
- private static final int DELEGATE = -1;
+  private static final int DELEGATE = -1;
 
- private record Address(int rule, int place) {}
+  private record Address(int rule, int place) {}
 
   private static final class Parcel {
     final ReportOutbox report = new ReportOutbox();
@@ -56,9 +56,9 @@ final class CargoPacker implements Renumbering {
   private final Map<Integer, Integer> squads = new LinkedHashMap<>();
 
   /** Whether the parcel that is being renumbered is of a summed zone. */
- private boolean summing;
+  private boolean summing;
 
- CargoPacker(Rulebook rules) {
+  CargoPacker(Rulebook rules) {
     this.rules = rules;
     mission = rules.mission();
   }
@@ -135,11 +135,22 @@ final class CargoPacker implements Renumbering {
           }
 
           summing = SummedZones.isSummedHere(mission, to.rule, to.place);
- cargo.addParcels(parcel.rest.setReport(bytesOf(of(parcel.report.peek())::write)));
+          cargo.addParcels(parcel.rest.setReport(bytesOf(of(parcel.report.peek())::write)));
         });
     String delegate = SummedZone.delegateOf(mission.homes().own());
-    agents.keySet().forEach(agent -> cargo.addLogs(agent == DELEGATE ? BorderLog.newBuilder().setAgent(delegate).build() : logOf(mission, agent)));
-    squads.keySet().forEach(squad -> cargo.addSquads(squad == DELEGATE ? delegate : rules.roster().squadName(squad)));
+    agents
+        .keySet()
+        .forEach(
+            agent ->
+                cargo.addLogs(
+                    agent == DELEGATE
+                        ? BorderLog.newBuilder().setAgent(delegate).build()
+                        : logOf(mission, agent)));
+    squads
+        .keySet()
+        .forEach(
+            squad ->
+                cargo.addSquads(squad == DELEGATE ? delegate : rules.roster().squadName(squad)));
     return cargo.build();
   }
 

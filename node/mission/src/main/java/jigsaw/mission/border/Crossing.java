@@ -1,15 +1,15 @@
 package jigsaw.mission.border;
 
 import java.util.LinkedHashSet;
-import java.util.function.Predicate;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.MalformedException;
@@ -119,7 +119,7 @@ public final class Crossing {
   private Map<String, List<String>> guestSquads = Map.of();
 
   private final Set<EventRequest> forDelegates = new LinkedHashSet<>();
- private int listedChangeNumber = -1;
+  private int listedChangeNumber = -1;
   private HotPlaces hot = HotPlaces.NONE;
 
   public Crossing(Spell self, Shard shard, BorderMail mail) {
@@ -161,11 +161,14 @@ public final class Crossing {
   public void ask(EventRequest request) {
     Rulebook rules = shard.rules();
     Homes homes = rules.mission().homes();
-    Predicate<Integer> isDelegate = squad -> rules.mission().isDelegate(rules.roster().members(squad).getFirst());
+    Predicate<Integer> isDelegate =
+        squad -> rules.mission().isDelegate(rules.roster().members(squad).getFirst());
     if (request.squads().stream().anyMatch(isDelegate)) {
       forDelegates.add(request);
     }
-    request.squads().stream().filter(isDelegate.negate()).filter(squad -> homes.isGuestSquad(rules.roster().squadName(squad)))
+    request.squads().stream()
+        .filter(isDelegate.negate())
+        .filter(squad -> homes.isGuestSquad(rules.roster().squadName(squad)))
         .collect(Collectors.groupingBy(squad -> homes.homeOfSquad(rules.roster().squadName(squad))))
         .forEach((home, squads) -> laneFrom(home).ask(request.to(squads)));
   }
@@ -211,10 +214,10 @@ public final class Crossing {
       exporter.update(committed.exports());
     }
     List<EventRequest> asked = List.copyOf(forDelegates);
- forDelegates.clear();
- asked.forEach(request -> committed.hints().delegatesAnswersTo(request).forEach(shard::take));
- listGuests();
- lanes.forEach(
+    forDelegates.clear();
+    asked.forEach(request -> committed.hints().delegatesAnswersTo(request).forEach(shard::take));
+    listGuests();
+    lanes.forEach(
         (region, lane) -> lane.update(committed, guestSquads.getOrDefault(region, List.of()), hot));
   }
 

@@ -1,11 +1,11 @@
 package jigsaw.mission.border;
 
-import java.util.function.LongFunction;
-import java.util.function.Function;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.ExportItems;

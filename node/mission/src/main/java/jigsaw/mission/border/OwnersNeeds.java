@@ -55,10 +55,10 @@ public final class OwnersNeeds {
       }
     }
     NeededEvidence theirs = needs.renumbered(positions);
- positions.keySet().stream().filter(slice::isDelegate).forEach(delegate -> theirs.addThoseOfDelegate(needs, delegate));
- return answer.setNeeds(CargoPacker.bytesOf(theirs::write))
-        .build()
-        .toByteArray();
+    positions.keySet().stream()
+        .filter(slice::isDelegate)
+        .forEach(delegate -> theirs.addThoseOfDelegate(needs, delegate));
+    return answer.setNeeds(CargoPacker.bytesOf(theirs::write)).build().toByteArray();
   }
 
   private static NeededEvidence read(byte[] bytes, Mission slice) {

@@ -1,10 +1,10 @@
 package jigsaw.mission.control;
 
-import jigsaw.core.region.SummedZones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
 import jigsaw.core.region.MissionSplit;
+import jigsaw.core.region.SummedZones;
 import jigsaw.core.spec.Mission;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.wire.Placement;
@@ -24,12 +24,15 @@ public record Founding(Mission whole, List<Configuration> regions) {
    */
   public static Founding of(
       Mission mission, SequencedMap<String, List<Placement.Node>> nodes, int stripes) {
- return of(mission, nodes, stripes, SummedZones.MOST_GUESTS);
- }
+    return of(mission, nodes, stripes, SummedZones.MOST_GUESTS);
+  }
 
- /** The same, where a zone is summed up if it would make more guests than that. */
- public static Founding of(
-      Mission mission, SequencedMap<String, List<Placement.Node>> nodes, int stripes, int mostGuests) {
+  /** The same, where a zone is summed up if it would make more guests than that. */
+  public static Founding of(
+      Mission mission,
+      SequencedMap<String, List<Placement.Node>> nodes,
+      int stripes,
+      int mostGuests) {
     List<String> names = List.copyOf(nodes.keySet());
     MissionSplit split = new MissionSplit(mission, names, mostGuests);
     List<Atlas.Region> entries = new ArrayList<>();

@@ -131,8 +131,8 @@ public record Growth(String region, String rest, List<Integer> nodes, long halt,
           "the roster has no other region; to change the nodes, use 'cluster add' and 'cluster drain'";
     } else if (added.size() < PlacementPlanner.COPIES) {
       cause = "a region needs at least three nodes";
- } else if (!current.mission().homes().summed().isEmpty()) {
- cause = "regions sum up a zone, whose totals cannot be divided afterwards";
+    } else if (!current.mission().homes().summed().isEmpty()) {
+      cause = "regions sum up a zone, whose totals cannot be divided afterwards";
     } else if (added.stream().map(Placement.Node::name).anyMatch(named::contains)) {
       cause = "another region has a node of one of those names";
     } else if (current.placement().shardCount() > 1 && homed.size() > 1) {

@@ -1,7 +1,5 @@
 package jigsaw.mission.neighbour;
 
-import jigsaw.core.region.StrayCopies;
-import jigsaw.schema.orders.StoredLease;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.Base64;
@@ -21,6 +19,7 @@ import jigsaw.core.region.Holders;
 import jigsaw.core.region.HomeStatement;
 import jigsaw.core.region.Intent;
 import jigsaw.core.region.MissionParts;
+import jigsaw.core.region.StrayCopies;
 import jigsaw.core.spec.FarSite;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
@@ -35,9 +34,9 @@ import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.RegionSplit;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.StoredItems;
-import jigsaw.schema.orders.StatementRequest;
 import jigsaw.schema.orders.StoredHearsay;
 import jigsaw.schema.orders.StoredIntent;
+import jigsaw.schema.orders.StoredLease;
 
 /**
  * What a region's configuration holds about orders between regions: its own that are being
@@ -48,10 +47,11 @@ record BorderState(Configuration configuration) {
   private static final String PENDING = RegionSplit.PENDING_ORDER;
   private static final String HEARD = "heard/";
   private static final String SHARED = "shared/";
-  /** A stray's region gets a place for this long beyond its lookback. */
- private static final long LEASE_MS = 600_000;
 
- private static final String PLANS = "plans";
+  /** A stray's region gets a place for this long beyond its lookback. */
+  private static final long LEASE_MS = 600_000;
+
+  private static final String PLANS = "plans";
 
   /** A statement from before one that has been taken in. Whoever asked for it asks again. */
   static final class OldStatementException extends RuntimeException {
@@ -95,14 +95,14 @@ record BorderState(Configuration configuration) {
   }
 
   private SortedMap<String, Set<MissionItem>> holdersByBounds(String home) {
- List<Intent> intents =
+    List<Intent> intents =
         Stream.concat(ownIntents(), namesUnder(HEARD).flatMap(region -> listedBy(region).stream()))
             .toList();
     return Holders.of(home, configuration.mission(), intents, configuration.atlas().ground());
- }
+  }
 
- SortedMap<String, Set<MissionItem>> holdersOf(String home) {
- SortedMap<String, Set<MissionItem>> holders = holdersByBounds(home);
+  SortedMap<String, Set<MissionItem>> holdersOf(String home) {
+    SortedMap<String, Set<MissionItem>> holders = holdersByBounds(home);
     if (home.equals(configuration.region())) {
       namesUnder(SHARED)
           .forEach(
@@ -123,12 +123,17 @@ record BorderState(Configuration configuration) {
     Mission mission = configuration.mission();
     long neededMs = nowMs + mission.rules().stream().mapToLong(RuleSpec::withinMs).max().orElse(0);
     long heldMs = leaseOf(region).getUntilMs();
-    if (places.isEmpty() || (sharedWith(region).containsAll(places) && heldMs > neededMs + LEASE_MS / 2)) {
+    if (places.isEmpty()
+        || (sharedWith(region).containsAll(places) && heldMs > neededMs + LEASE_MS / 2)) {
       return new Outcome(configuration, List.of());
     }
     String change = "~ %s also holds %s".formatted(region, MissionItem.listed(places));
     places.addAll(sharedWith(region));
-    return new Outcome(with(SHARED + region, lease(places, Math.max(heldMs, mission.edgeFrom(neededMs + LEASE_MS)))), List.of(change));
+    return new Outcome(
+        with(
+            SHARED + region,
+            lease(places, Math.max(heldMs, mission.edgeFrom(neededMs + LEASE_MS)))),
+        List.of(change));
   }
 
   /** For a statement: those of the names that the region may hold only by its lease, if at all. */
@@ -137,12 +142,17 @@ record BorderState(Configuration configuration) {
   }
 
   Outcome withoutEndedLeases(long nowMs) {
-    List<String> over = namesUnder(SHARED).filter(region -> leaseOf(region).getUntilMs() < nowMs).toList();
+    List<String> over =
+        namesUnder(SHARED).filter(region -> leaseOf(region).getUntilMs() < nowMs).toList();
     Configuration next = configuration;
     for (String region : over) {
       next = next.withoutSetting(SHARED + region);
     }
-    return new Outcome(next, over.stream().map(region -> "~ " + region + " no longer holds the places that its strays visited").toList());
+    return new Outcome(
+        next,
+        over.stream()
+            .map(region -> "~ " + region + " no longer holds the places that its strays visited")
+            .toList());
   }
 
   private Set<MissionItem> beyondBoundsOf(String region, List<MissionItem> names) {
@@ -156,7 +166,10 @@ record BorderState(Configuration configuration) {
   }
 
   private static StoredLease lease(Set<MissionItem> places, long untilMs) {
-    return StoredLease.newBuilder().addAllPlaces(StoredItems.write(places)).setUntilMs(untilMs).build();
+    return StoredLease.newBuilder()
+        .addAllPlaces(StoredItems.write(places))
+        .setUntilMs(untilMs)
+        .build();
   }
 
   private StoredLease leaseOf(String region) {
@@ -243,11 +256,7 @@ record BorderState(Configuration configuration) {
   }
 
   /** Takes in what a region has answered when it was asked for those names. */
-  Outcome follow(
-      HomeStatement statement,
-      Set<MissionItem> asked,
-      StrayCopies strays,
-      long nowMs) {
+  Outcome follow(HomeStatement statement, Set<MissionItem> asked, StrayCopies strays, long nowMs) {
     if (!asked.containsAll(heldOf(statement.home()))) {
       throw new OldStatementException();
     }

@@ -1,6 +1,5 @@
 package jigsaw.mission.neighbour;
 
-import jigsaw.core.region.StrayCopies;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -14,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.region.HomeStatement;
+import jigsaw.core.region.StrayCopies;
 import jigsaw.host.Loop;
 import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.mission.atlas.RegionCalls;
@@ -103,14 +103,27 @@ final class BorderTalks {
   private CompletableFuture<String> follow(String region, Map<MissionItem, Long> also, int tries) {
     Set<MissionItem> asked = state().heldOf(region);
     asked.addAll(also.keySet());
-    return call(region, STATE, requestFor(asked).toBuilder().addAllVisited(StoredItems.write(also.keySet())).build().toByteArray())
+    return call(
+            region,
+            STATE,
+            requestFor(asked).toBuilder()
+                .addAllVisited(StoredItems.write(also.keySet()))
+                .build()
+                .toByteArray())
         // Whether there is nothing to do can only be told from the latest configuration.
         .thenCombine(
             onLoop(local.confirm(CONFIRM_PATIENCE_MS)),
             (answer, _) -> RegionMessages.parse(StoredStatement.parser(), answer))
         .thenCompose(
             answer ->
-                takeIn(StatementCodec.read(answer), asked, new StrayCopies(also, Set.copyOf(StoredItems.read(answer.getLease().getPlacesList())), answer.getLease().getUntilMs())).thenApply(_ -> answer.getStamp()))
+                takeIn(
+                        StatementCodec.read(answer),
+                        asked,
+                        new StrayCopies(
+                            also,
+                            Set.copyOf(StoredItems.read(answer.getLease().getPlacesList())),
+                            answer.getLease().getUntilMs()))
+                    .thenApply(_ -> answer.getStamp()))
         .exceptionallyCompose(
             failure ->
                 causeOf(failure) instanceof BorderState.OldStatementException && tries > 1
@@ -126,10 +139,14 @@ final class BorderTalks {
   }
 
   void endLeases() {
- var _ = commitIfNews("border-share", "the time is up", (current, nowMs) -> new BorderState(current).withoutEndedLeases(nowMs));
- }
+    var _ =
+        commitIfNews(
+            "border-share",
+            "the time is up",
+            (current, nowMs) -> new BorderState(current).withoutEndedLeases(nowMs));
+  }
 
- private CompletableFuture<?> commitIfNews(
+  private CompletableFuture<?> commitIfNews(
       String action, String reason, Administration.Change change) {
     return MissionChanges.refusing(change)
             .applyTo(local.current(), loop.wallMs())
@@ -187,14 +204,17 @@ final class BorderTalks {
                 commitIfNews(
                     "border-share",
                     "region " + asker + " asks for it",
-                    (current, nowMs) -> new BorderState(current).share(asker, StoredItems.read(request.getVisitedList()), nowMs)))
+                    (current, nowMs) ->
+                        new BorderState(current)
+                            .share(asker, StoredItems.read(request.getVisitedList()), nowMs)))
         .thenApply(
             _ -> {
               BorderState state = state();
               Set<MissionItem> names = new HashSet<>(asked);
               names.addAll(state.holdersOf(calls.links().own()).getOrDefault(asker, Set.of()));
               return StatementCodec.write(state.statementOf(names))
-                  .setLease(state.leaseAmong(asker, asked)).setStamp(state.stamp())
+                  .setLease(state.leaseAmong(asker, asked))
+                  .setStamp(state.stamp())
                   .build()
                   .toByteArray();
             });

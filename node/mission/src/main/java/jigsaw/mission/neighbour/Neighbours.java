@@ -139,7 +139,7 @@ public final class Neighbours implements Administration {
       regions.forEach(this::ask);
       sites.ifPresent(own -> calls.links().others().forEach(region -> tell(region, own)));
       talks.endLeases();
- watchesPending.keySet().retainAll(state.pendingIds());
+      watchesPending.keySet().retainAll(state.pendingIds());
       for (String id : state.pendingIds()) {
         if (watchesPending.merge(id, 1, Integer::sum) % WATCHES_TO_ABANDON == 0) {
           SharedOrder.abandon(talks, id);

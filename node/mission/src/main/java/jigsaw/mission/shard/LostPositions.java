@@ -81,7 +81,8 @@ final class LostPositions {
       absentSinceMs = decidedMs;
       // A take-over relies on positions that are not ahead of the time, unless a clock was wrong.
       long byTime = loop.wallMs() * Cursor.POSITIONS_PER_MS;
-      endAfterAbsence = ledger.records() < byTime ? byTime : ledger.records() + awayMs * Cursor.POSITIONS_PER_MS;
+      endAfterAbsence =
+          ledger.records() < byTime ? byTime : ledger.records() + awayMs * Cursor.POSITIONS_PER_MS;
     }
   }
 

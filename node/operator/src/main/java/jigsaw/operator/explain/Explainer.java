@@ -1,7 +1,5 @@
 package jigsaw.operator.explain;
 
-import jigsaw.core.region.SummedZones;
-import jigsaw.core.spec.SummedZone;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,12 +9,14 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
+import jigsaw.core.region.SummedZones;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.EventLookup;
 import jigsaw.core.rule.Explanation;
 import jigsaw.core.rule.Measure;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.SummedZone;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Limit;
@@ -95,13 +95,19 @@ public final class Explainer {
     ObjectNode document = Json.MAPPER.createObjectNode().set("verdict", json.toJson(verdict, null));
     Reasons reasons = new Reasons(rulebook, verdict);
     if (verdict.rule() != Verdict.LIMITS && !mission.isForeign(verdict.rule(), verdict.place())) {
- SummedZones.regionsOf(mission, verdict.rule(), verdict.place()).forEach(region -> document.withArrayProperty("summed_in").add(region));
- }
- ArrayNode blockers = document.putArray("blockers");
+      SummedZones.regionsOf(mission, verdict.rule(), verdict.place())
+          .forEach(region -> document.withArrayProperty("summed_in").add(region));
+    }
+    ArrayNode blockers = document.putArray("blockers");
     for (Missing missing : verdict.missing()) {
       if (mission.isDelegate(missing.agent())) {
         String home = mission.homeOfAgent(missing.agent());
-        blockers.addObject().<ObjectNode>setAll(json.toJson(missing)).put("squad", SummedZone.delegateOf(home)).put("on_time", false).put("why", "it stands for all agents of " + home + ", whose status names them");
+        blockers
+            .addObject()
+            .setAll(json.toJson(missing))
+            .put("squad", SummedZone.delegateOf(home))
+            .put("on_time", false)
+            .put("why", "it stands for all agents of " + home + ", whose status names them");
         continue;
       }
       Coverage coverage = situation.agents().get(missing.agent());
@@ -132,7 +138,8 @@ public final class Explainer {
 
   private long addMargin(Verdict unknown, ObjectNode document) {
     if (unknown.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.TOO_CLOSE)
-        && away.isEmpty() && !document.has("summed_in")) {
+        && away.isEmpty()
+        && !document.has("summed_in")) {
       explanationOf(unknown)
           .flatMap(explanation -> explanation.ofCloseCall(unknown, lookup))
           .ifPresent(margin -> addMeasure(margin, document));
@@ -142,7 +149,9 @@ public final class Explainer {
 
   private long addProof(Verdict violation, Page page, ObjectNode document) {
     long total = addEvents(violation, page, document);
-    if (page.offset() == 0 && !document.has("summed_in") && violation.events().stream().noneMatch(this::isAway)) {
+    if (page.offset() == 0
+        && !document.has("summed_in")
+        && violation.events().stream().noneMatch(this::isAway)) {
       explanationOf(violation)
           .flatMap(explanation -> explanation.ofViolation(violation, lookup))
           .ifPresent(measure -> addMeasure(measure, document));
@@ -220,9 +229,9 @@ public final class Explainer {
     long before = 0;
     for (EventRange range :
         rule == null ? offenderFirst(verdict) : rule.telling(verdict.events())) {
- if (mission.isDelegate(range.agent())) {
- continue;
- }
+      if (mission.isDelegate(range.agent())) {
+        continue;
+      }
       long first = range.first() + Math.max(0, page.offset() - before);
       long last = Math.min(range.last(), range.first() + page.offset() + page.limit() - before - 1);
       before += range.last() - range.first() + 1;
@@ -274,7 +283,8 @@ public final class Explainer {
   private long addAgents(Verdict verdict, Situation situation, Page page, ObjectNode document) {
     List<Coverage> enrolled =
         situation.agents().stream()
-            .filter(agent -> mission.joinsMs(agent.agent()) < verdict.toMs()).filter(agent -> !mission.isDelegate(agent.agent()))
+            .filter(agent -> mission.joinsMs(agent.agent()) < verdict.toMs())
+            .filter(agent -> !mission.isDelegate(agent.agent()))
             .toList();
     Predicate<Coverage> sealed =
         agent ->

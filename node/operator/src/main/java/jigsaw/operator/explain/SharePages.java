@@ -2,20 +2,22 @@ package jigsaw.operator.explain;
 
 import java.util.stream.IntStream;
 import jigsaw.client.ClusterClient;
-import tools.jackson.databind.node.ObjectNode;
-import jigsaw.core.verdict.Verdict;
-import jigsaw.files.trace.ExpiredLine;
-import jigsaw.core.rule.Rulebook;
-import tools.jackson.databind.node.ArrayNode;
-import jigsaw.files.text.Json;
 import jigsaw.core.rule.Explanation;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.Json;
+import jigsaw.files.trace.ExpiredLine;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Lists the pieces behind a region's totals at a zone that it sums up, some agents at a time. */
 public final class SharePages {
   private SharePages() {}
 
   /** A page counts the slice's agents. It has the pieces that are stamped in the period. */
-  public static ObjectNode of(Rulebook rulebook, ClusterClient cluster, Verdict.Subject period, int offset, int limit) {
+  public static ObjectNode of(
+      Rulebook rulebook, ClusterClient cluster, Verdict.Subject period, int offset, int limit) {
     Mission mission = rulebook.mission();
     Explanation rule = new Explanation(rulebook.rules().get(period.rule()));
     ObjectNode document = Json.MAPPER.createObjectNode();
@@ -37,6 +39,8 @@ public final class SharePages {
             }
           });
     }
-    return document.put("total", mission.agents().size()).put("next_offset", end < mission.agents().size() ? Integer.valueOf(end) : null);
+    return document
+        .put("total", mission.agents().size())
+        .put("next_offset", end < mission.agents().size() ? Integer.valueOf(end) : null);
   }
 }

@@ -59,7 +59,13 @@ public final class KnownSlice {
           return new KnownSlice(
               mission.withHomes(
                   new Homes(
-                      region, mission.homes().ofRegion(), ofSquad, List.of(), List.of(), true, List.of())),
+                      region,
+                      mission.homes().ofRegion(),
+                      ofSquad,
+                      List.of(),
+                      List.of(),
+                      true,
+                      List.of())),
               placement,
               keys);
         });

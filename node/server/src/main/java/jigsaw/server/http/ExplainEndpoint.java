@@ -1,22 +1,21 @@
 package jigsaw.server.http;
 
-import jigsaw.operator.explain.SharePages;
-import java.util.stream.LongStream;
-import java.util.LongSummaryStatistics;
-import jigsaw.core.spec.SummedZone;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.SummedZone;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -27,6 +26,7 @@ import jigsaw.mission.query.Situation;
 import jigsaw.mission.query.VerdictScan;
 import jigsaw.operator.access.Person;
 import jigsaw.operator.explain.Explainer;
+import jigsaw.operator.explain.SharePages;
 import jigsaw.operator.merge.RegionPart;
 import jigsaw.server.far.KnownSlice;
 import tools.jackson.databind.JsonNode;
@@ -39,7 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class ExplainEndpoint {
   private static final String ROUTE = "explain";
- private static final String SHARE = "share";
+  private static final String SHARE = "share";
 
   private final Gateway gateway;
   private final Supplier<ClusterClient> cluster;
@@ -50,7 +50,7 @@ final class ExplainEndpoint {
     this.cluster = cluster;
     this.clockMs = clockMs;
     gateway.define(ROUTE, this::part);
- gateway.define(SHARE, this::sharePart);
+    gateway.define(SHARE, this::sharePart);
   }
 
   void explain(Context request, Reply reply) throws IOException {
@@ -73,10 +73,11 @@ final class ExplainEndpoint {
                     ApiException.unavailable(
                         "the shard that decides " + place + " cannot be reached"));
     if (!parameters.text(SHARE).isEmpty()) {
- reply.document(share(best.document().path("verdict"), parameters, reply));
- return;
- }
- ObjectNode document = scope.isRegional()
+      reply.document(share(best.document().path("verdict"), parameters, reply));
+      return;
+    }
+    ObjectNode document =
+        scope.isRegional()
             ? RegionPart.join(List.of(best)).put("explained_by", best.region())
             : best.document();
     for (JsonNode region : best.document().path(RegionPart.UNAVAILABLE_REGIONS)) {
@@ -187,19 +188,28 @@ final class ExplainEndpoint {
   }
 
   /** A page of what one region's delegate stands for in the verdict's events. */
-  private ObjectNode share(JsonNode verdict, Parameters parameters, Reply reply) throws IOException {
+  private ObjectNode share(JsonNode verdict, Parameters parameters, Reply reply)
+      throws IOException {
     String region = parameters.text(SHARE);
     LongSummaryStatistics seconds =
-        verdict.path("events").valueStream()
+        verdict
+            .path("events")
+            .valueStream()
             .filter(range -> range.path("agent").asString().equals(SummedZone.delegateOf(region)))
-            .flatMapToLong(range -> LongStream.of(range.path("first").asLong(), range.path("last").asLong()))
+            .flatMapToLong(
+                range -> LongStream.of(range.path("first").asLong(), range.path("last").asLong()))
             .summaryStatistics();
     if (seconds.getCount() == 0) {
       throw ApiException.badRequest("share: the verdict rests on no totals of " + region);
     }
     ReaderScope home = new ReaderScope(List.of(), List.of(region), List.of(region));
-    Parameters period = parameters.with("from", 1000 * seconds.getMin()).with("to", 1000 * (seconds.getMax() + 1));
-    ObjectNode page = reply.awaitDocument(gateway.ask(home, SHARE, gateway.withFixedTimes(home, period))).getFirst().document();
+    Parameters period =
+        parameters.with("from", 1000 * seconds.getMin()).with("to", 1000 * (seconds.getMax() + 1));
+    ObjectNode page =
+        reply
+            .awaitDocument(gateway.ask(home, SHARE, gateway.withFixedTimes(home, period)))
+            .getFirst()
+            .document();
     if (!page.has("events")) {
       throw ApiException.unavailable("region " + region + " is away");
     }
@@ -212,12 +222,23 @@ final class ExplainEndpoint {
       return Json.MAPPER.createObjectNode();
     }
     Selections known = gateway.selections(view.slice());
-    Verdict.Subject zone = view.slice().names().subjectNamed(parameters.text("rule"), parameters.text("place"), known.time(parameters, "at", 0), known.time(parameters, "at", 0) + 1);
+    Verdict.Subject zone =
+        view.slice()
+            .names()
+            .subjectNamed(
+                parameters.text("rule"),
+                parameters.text("place"),
+                known.time(parameters, "at", 0),
+                known.time(parameters, "at", 0) + 1);
     Paging paging = Paging.of(parameters);
     return SharePages.of(
         view.slice().get(Rulebook.class, Rulebook::new),
         cluster.get(),
-        new Verdict.Subject(zone.rule(), zone.place(), known.time(parameters, "from", 0), known.time(parameters, "to", 0)),
+        new Verdict.Subject(
+            zone.rule(),
+            zone.place(),
+            known.time(parameters, "from", 0),
+            known.time(parameters, "to", 0)),
         paging.offset(),
         paging.limit());
   }

@@ -1,14 +1,15 @@
 package jigsaw.judge.oracle;
 
-import jigsaw.core.region.SummedZones;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.Set;
+import java.util.TreeSet;
 import jigsaw.core.log.LateRecord;
+import jigsaw.core.region.MissionSplit;
+import jigsaw.core.region.SummedZones;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.SummedZone;
 import jigsaw.core.verdict.EventRange;
-import jigsaw.core.region.MissionSplit;
+
 /**
  * Reads the records that name a region in place of its agents; see {@link SummedZone}. In a whole
  * mission, delegates are numbered after the agents, in the order of the roster's regions.
@@ -17,18 +18,23 @@ public final class Delegates {
   private Delegates() {}
 
   public static int numberOf(Mission whole, String delegate) {
-    return whole.agents().size() + MissionSplit.regionsOf(whole).indexOf(SummedZone.regionOf(delegate));
+    return whole.agents().size()
+        + MissionSplit.regionsOf(whole).indexOf(SummedZone.regionOf(delegate));
   }
 
   public static boolean isOne(Mission whole, int number) {
- int count = whole.agents().size();
- return number >= count && (count > SummedZones.MOST_GUESTS || !whole.homes().summed().isEmpty()) && number < count + MissionSplit.regionsOf(whole).size();
- }
+    int count = whole.agents().size();
+    return number >= count
+        && (count > SummedZones.MOST_GUESTS || !whole.homes().summed().isEmpty())
+        && number < count + MissionSplit.regionsOf(whole).size();
+  }
 
- /** Whether a record that names the first names the second. */
+  /** Whether a record that names the first names the second. */
   public static boolean standsFor(Mission whole, List<String> regions, int named, int agent) {
     int count = whole.agents().size();
-    return named < count ? named == agent : regions.get(named - count).equals(whole.agents().get(agent).region());
+    return named < count
+        ? named == agent
+        : regions.get(named - count).equals(whole.agents().get(agent).region());
   }
 
   /** Those of the agents that the named ones stand for, and the named ones that stand for none. */
@@ -39,7 +45,8 @@ public final class Delegates {
     List<String> regions = MissionSplit.regionsOf(whole);
     Set<Integer> resolved = new TreeSet<>();
     for (int one : named) {
-      List<Integer> its = agents.stream().filter(agent -> standsFor(whole, regions, one, agent)).toList();
+      List<Integer> its =
+          agents.stream().filter(agent -> standsFor(whole, regions, one, agent)).toList();
       resolved.addAll(its.isEmpty() ? List.of(one) : its);
     }
     return resolved;
@@ -49,7 +56,8 @@ public final class Delegates {
   public static Held named(Trace trace, List<EventRange> ranges) {
     Mission whole = trace.mission();
     Held plain = Held.named(ranges);
-    List<EventRange> shares = ranges.stream().filter(range -> range.agent() >= whole.agents().size()).toList();
+    List<EventRange> shares =
+        ranges.stream().filter(range -> range.agent() >= whole.agents().size()).toList();
     if (shares.isEmpty()) {
       return plain;
     }

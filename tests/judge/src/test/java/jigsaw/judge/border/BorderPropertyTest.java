@@ -1,6 +1,5 @@
 package jigsaw.judge.border;
 
-import jigsaw.core.region.SummedZones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.region.MissionSplit;
+import jigsaw.core.region.SummedZones;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.verdict.Answer;
@@ -89,7 +89,8 @@ class BorderPropertyTest {
         .contains("summed CLEAR", "summed VIOLATION", "summed UNKNOWN");
   }
 
-  @Test void whatAGuestHandsInLiftsItsDoubtAbroad() {
+  @Test
+  void whatAGuestHandsInLiftsItsDoubtAbroad() {
     assertThat(
             EnginePropertyTest.forEachSeed(
                 SEEDS / 2,
@@ -103,10 +104,15 @@ class BorderPropertyTest {
 
   private static Stream<String> play(
       Random random, boolean honest, boolean restores, UnaryOperator<Trace> logged) {
- return play(split(random, Integer.MAX_VALUE), random, honest, restores, logged);
- }
+    return play(split(random, Integer.MAX_VALUE), random, honest, restores, logged);
+  }
 
- private static Stream<String> play(MissionSplit split, Random random, boolean honest, boolean restores, UnaryOperator<Trace> logged) {
+  private static Stream<String> play(
+      MissionSplit split,
+      Random random,
+      boolean honest,
+      boolean restores,
+      UnaryOperator<Trace> logged) {
     Mission whole = split.whole();
     Oracle oracle = new Oracle(logged.apply(RandomLog.trace(whole, random, honest)));
     StagedRegions world =
@@ -150,7 +156,9 @@ class BorderPropertyTest {
                 ? place
                 : place.inRegion(regions.get(random.nextInt(regions.size())));
     return new MissionSplit(
-        mission.withRules(mission.rules().stream().map(rule -> rule.withEachPlace(homed)).toList()), regions, mostGuests);
+        mission.withRules(mission.rules().stream().map(rule -> rule.withEachPlace(homed)).toList()),
+        regions,
+        mostGuests);
   }
 
   private static void disturb(StagedRegions world, @Nullable Map<String, List<Runnable>> backups) {
@@ -239,8 +247,14 @@ class BorderPropertyTest {
             verdicts.stream()
                 .filter(one -> isJoint(one, world.whole))
                 .map(one -> "joint " + one.rule()),
-            verdicts.stream().filter(one -> one.rule() != Verdict.LIMITS && !SummedZones.regionsOf(world.whole, one.rule(), one.place()).isEmpty()).map(one -> "summed " + one.answer()),
- world.proxyFeed.stream().map(one -> "proxy " + one.rule()),
+            verdicts.stream()
+                .filter(
+                    one ->
+                        one.rule() != Verdict.LIMITS
+                            && !SummedZones.regionsOf(world.whole, one.rule(), one.place())
+                                .isEmpty())
+                .map(one -> "summed " + one.answer()),
+            world.proxyFeed.stream().map(one -> "proxy " + one.rule()),
             Stream.of(
                 world.pagesRead > 0 ? "backlog" : "no backlog", abroad ? "abroad" : "at home"))
         .flatMap(outcomes -> outcomes);
@@ -263,7 +277,8 @@ class BorderPropertyTest {
 
   private static boolean isJoint(Verdict record, Mission whole) {
     return record.events().stream()
-            .filter(range -> range.agent() < whole.agents().size()).map(range -> whole.homeOfAgent(range.agent()))
+            .filter(range -> range.agent() < whole.agents().size())
+            .map(range -> whole.homeOfAgent(range.agent()))
             .distinct()
             .count()
         > 1;

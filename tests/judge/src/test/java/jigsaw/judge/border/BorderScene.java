@@ -1,6 +1,5 @@
 package jigsaw.judge.border;
 
-import jigsaw.core.spec.SummedZone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +19,7 @@ import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.SummedZone;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
@@ -44,10 +44,10 @@ final class BorderScene {
 
   /** {@code atFirst} takes out of each slice what a later order is to add. */
   BorderScene(Mission mission, UnaryOperator<Mission> atFirst) {
- this(new MissionSplit(mission, Borderland.REGIONS), atFirst);
- }
+    this(new MissionSplit(mission, Borderland.REGIONS), atFirst);
+  }
 
- BorderScene(MissionSplit split, UnaryOperator<Mission> atFirst) {
+  BorderScene(MissionSplit split, UnaryOperator<Mission> atFirst) {
     world =
         new StagedRegions(
             split.whole(),
@@ -124,7 +124,9 @@ final class BorderScene {
 
   private String nameOf(int agent) {
     List<AgentSpec> rows = world.whole.agents();
- return agent < rows.size() ? rows.get(agent).name() : SummedZone.delegateOf(Borderland.REGIONS.get(agent - rows.size()));
+    return agent < rows.size()
+        ? rows.get(agent).name()
+        : SummedZone.delegateOf(Borderland.REGIONS.get(agent - rows.size()));
   }
 
   /** A robot, which stamps by its region's time. */

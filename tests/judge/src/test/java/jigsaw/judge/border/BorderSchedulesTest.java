@@ -1,6 +1,5 @@
 package jigsaw.judge.border;
 
-import jigsaw.core.verdict.Verdict;
 import static jigsaw.core.sample.Borderland.BORDER_M;
 import static jigsaw.judge.border.BorderScene.CELL;
 import static jigsaw.judge.border.BorderScene.SITE;
@@ -25,6 +24,7 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Span;
+import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,6 +1,5 @@
 package jigsaw.judge.border;
 
-import jigsaw.core.region.StrayCopies;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +22,7 @@ import jigsaw.core.log.EventSource;
 import jigsaw.core.log.Marker;
 import jigsaw.core.region.HomeStatement;
 import jigsaw.core.region.MissionParts;
+import jigsaw.core.region.StrayCopies;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
@@ -40,9 +40,9 @@ import jigsaw.wire.Placement;
 /** One region's folds, evidence and shards. */
 final class StagedRegion implements BorderMail, EventSource {
   /** So short that a stray needs several. */
- private static final long LEASE_MS = 3000;
+  private static final long LEASE_MS = 3000;
 
- final StagedRegions world;
+  final StagedRegions world;
   final String name;
   final int shardCount;
   final List<StagedShard> shards;
@@ -193,7 +193,11 @@ final class StagedRegion implements BorderMail, EventSource {
       Mission stated = MissionParts.named(world.region(home).mission(), names.keySet());
       Amendment copied =
           new HomeStatement(0, false, stated, List.of(), List.of())
-              .copyInto(mission(), OptionalInt.empty(), Mission.NO_END, new StrayCopies(names, names.keySet(), mission().edgeFrom(timeMs() + LEASE_MS)));
+              .copyInto(
+                  mission(),
+                  OptionalInt.empty(),
+                  Mission.NO_END,
+                  new StrayCopies(names, names.keySet(), mission().edgeFrom(timeMs() + LEASE_MS)));
       if (!copied.changes().isEmpty()) {
         rules = new Rulebook(copied.mission());
         shards.forEach(shard -> shard.amend(rules));

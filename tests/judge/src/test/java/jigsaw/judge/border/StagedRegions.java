@@ -1,7 +1,5 @@
 package jigsaw.judge.border;
 
-import jigsaw.judge.oracle.Delegates;
-import jigsaw.core.spec.SummedZone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,11 +16,13 @@ import java.util.function.IntSupplier;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.SummedZone;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.Run;
+import jigsaw.judge.oracle.Delegates;
 import jigsaw.schema.border.BorderLetter;
 
 /** Several regions with the real folds, deciders and exports, and links that a test controls. */
@@ -199,7 +199,9 @@ final class StagedRegions {
   }
 
   int agentNamed(String name) {
-    return SummedZone.isDelegate(name) ? Delegates.numberOf(whole, name) : wholeRules.roster().agentNamed(name);
+    return SummedZone.isDelegate(name)
+        ? Delegates.numberOf(whole, name)
+        : wholeRules.roster().agentNamed(name);
   }
 
   int placeNamed(int rule, String name) {

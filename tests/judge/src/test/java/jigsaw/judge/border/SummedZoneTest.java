@@ -2,21 +2,22 @@ package jigsaw.judge.border;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import jigsaw.core.spec.RuleSpec;
-import java.util.stream.IntStream;
-import jigsaw.core.sample.Field;
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.spec.Roster;
-import jigsaw.core.sample.Borderland;
-import java.util.function.UnaryOperator;
-import jigsaw.core.spec.Mission;
-import jigsaw.core.region.MissionSplit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.change.KeyTheft;
+import jigsaw.core.region.MissionSplit;
+import jigsaw.core.sample.Borderland;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
 import org.junit.jupiter.api.Test;
+
 /** West owns a zone that holds all three regions, with a budget of 100 in 5 s. */
 class SummedZoneTest {
   private static final int ZONE = BorderScene.ZONE;
@@ -26,7 +27,10 @@ class SummedZoneTest {
 
   @Test
   void theOwnersSliceDoesNotGrowWithTheFleet() {
-    List<AgentSpec> more = IntStream.range(0, 500).mapToObj(i -> Borderland.agent("f-x" + i, "far", Borderland.FAR_M, 300)).toList();
+    List<AgentSpec> more =
+        IntStream.range(0, 500)
+            .mapToObj(i -> Borderland.agent("f-x" + i, "far", Borderland.FAR_M, 300))
+            .toList();
     assertThat(split(more).slice("west").agents())
         .extracting(AgentSpec::name)
         .containsExactly("w-1", "w-2", "e-2", "region:east", "region:far");
@@ -70,14 +74,18 @@ class SummedZoneTest {
     scene.robot("f-1").blindUntil(18);
     scene.runTo(45);
     assertThat(Stream.of(5, 15, 25, 35).map(this::owners))
-        .containsExactly(CLEAR, "unknown lost region:far blind", "unknown lost region:far blind", CLEAR);
+        .containsExactly(
+            CLEAR, "unknown lost region:far blind", "unknown lost region:far blind", CLEAR);
   }
 
   @Test
   void aStolenKeyMarksTheOwnersClears() {
     scene.runTo(25);
     StagedRegion far = scene.world.region("far");
-    far.amend(new KeyTheft(new Roster(far.mission()).agentNamed("f-1"), BorderScene.at(10)).amend(far.mission()).mission());
+    far.amend(
+        new KeyTheft(new Roster(far.mission()).agentNamed("f-1"), BorderScene.at(10))
+            .amend(far.mission())
+            .mission());
     scene.runTo(27);
     assertThat(owners(5)).isEqualTo(CLEAR);
     assertThat(owners(15)).isEqualTo("clear lost region:far blind");
@@ -90,9 +98,14 @@ class SummedZoneTest {
   private static MissionSplit split(List<AgentSpec> more) {
     Mission mission = BorderScene.mission();
     List<RuleSpec> rules = new ArrayList<>(mission.rules());
-    PlaceSpec wide = new PlaceSpec("wide", Field.square(-2000, -2000, 40_000), 100).inRegion("west");
+    PlaceSpec wide =
+        new PlaceSpec("wide", Field.square(-2000, -2000, 40_000), 100).inRegion("west");
     rules.set(ZONE, rules.get(ZONE).withPlaces(List.of(wide)));
-    Stream<AgentSpec> rows = mission.agents().stream().map(row -> row.withGroups(row.name(), row.region()));
-    return new MissionSplit(mission.withRules(rules).withAgents(Stream.concat(rows, more.stream()).toList()), Borderland.REGIONS, 2);
+    Stream<AgentSpec> rows =
+        mission.agents().stream().map(row -> row.withGroups(row.name(), row.region()));
+    return new MissionSplit(
+        mission.withRules(rules).withAgents(Stream.concat(rows, more.stream()).toList()),
+        Borderland.REGIONS,
+        2);
   }
 }

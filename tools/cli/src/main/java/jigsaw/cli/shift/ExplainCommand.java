@@ -26,18 +26,24 @@ public final class ExplainCommand implements Callable<Integer> {
       description = "List every event in a Violation's ranges, and every sealed agent of a Clear.")
   private boolean all;
 
-  @Option(names = "--share", paramLabel = "REGION", description = "For a zone that regions sum up: print the pieces behind this one's totals, as JSON.")
- private String share = "";
+  @Option(
+      names = "--share",
+      paramLabel = "REGION",
+      description =
+          "For a zone that regions sum up: print the pieces behind this one's totals, as JSON.")
+  private String share = "";
 
- @Override public Integer call() {
+  @Override
+  public Integer call() {
     ClusterClient client = cluster.connect();
     String at = Long.toString(address.timeMs(client));
     try (Output out = new Output()) {
       if (json || !share.isEmpty()) {
- List<String> query = new ArrayList<>(ExplanationText.query(address.rule, address.place, at, all));
- if (!share.isEmpty()) {
- query.addAll(List.of("share", share));
- }
+        List<String> query =
+            new ArrayList<>(ExplanationText.query(address.rule, address.place, at, all));
+        if (!share.isEmpty()) {
+          query.addAll(List.of("share", share));
+        }
         ClusterClient.requireWhole(
             PagedList.forEach(client, "explain", query, page -> out.data(page.toString())),
             "some agents are not listed");

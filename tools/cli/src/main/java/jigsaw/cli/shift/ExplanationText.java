@@ -62,8 +62,13 @@ record ExplanationText(ClusterClient client, boolean all, Output out) {
                             run.path("first").asLong(),
                             run.path("last").asLong(),
                             run.path("region").asString())));
-    page.path("summed_in").forEach(region -> out.text("region %1$s sums its agents up: see --share %1$s".formatted(region.asString())));
- page.path("expired").forEach(run -> out.text(EvidenceCommand.describe(run.toString())));
+    page.path("summed_in")
+        .forEach(
+            region ->
+                out.text(
+                    "region %1$s sums its agents up: see --share %1$s"
+                        .formatted(region.asString())));
+    page.path("expired").forEach(run -> out.text(EvidenceCommand.describe(run.toString())));
     for (JsonNode piece : page.path("events")) {
       ObjectNode event = (ObjectNode) piece.path("event");
       String head =

@@ -102,9 +102,10 @@ public final class ProveCommand implements Callable<Integer> {
             "limit",
             "1");
     if (shown.has("summed_in")) {
- throw new RefusedException("regions sum this zone up, so no one bundle holds its agents; explain --share lists their pieces");
- }
- return new RegionTerms(client, authority).of(shown.path("explained_by").asString());
+      throw new RefusedException(
+          "regions sum this zone up, so no one bundle holds its agents; explain --share lists their pieces");
+    }
+    return new RegionTerms(client, authority).of(shown.path("explained_by").asString());
   }
 
   private List<Verdict> verdicts(ClusterClient client, Mission mission, long fromMs) {

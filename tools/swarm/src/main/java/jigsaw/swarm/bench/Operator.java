@@ -1,7 +1,5 @@
 package jigsaw.swarm.bench;
 
-import jigsaw.judge.oracle.Delegates;
-import jigsaw.core.spec.SummedZone;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,12 +20,14 @@ import jigsaw.client.FeedSubscription;
 import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.SummedZone;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.judge.Run;
+import jigsaw.judge.oracle.Delegates;
 import jigsaw.wire.Cursor;
 import tools.jackson.databind.JsonNode;
 
@@ -213,9 +213,11 @@ public final class Operator implements AutoCloseable {
   private Verdict renumbered(Verdict verdict, VerdictJson theirs) {
     return verdict.renumbered(
         (rule, place) -> {
- String name = theirs.placeName(rule, place);
- return rule == Verdict.LIMITS && SummedZone.isDelegate(name) ? Delegates.numberOf(mission, name) : names.placeNamed(rule, name);
- });
+          String name = theirs.placeName(rule, place);
+          return rule == Verdict.LIMITS && SummedZone.isDelegate(name)
+              ? Delegates.numberOf(mission, name)
+              : names.placeNamed(rule, name);
+        });
   }
 
   private void note(Verdict verdict, List<Run.Seen> feed) {

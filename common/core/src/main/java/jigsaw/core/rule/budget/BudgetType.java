@@ -84,7 +84,8 @@ public final class BudgetType implements RuleType {
   /** These settings only choose the pieces. Any other may change how totals are judged. */
   @Override
   public boolean canBeSummed(RuleSpec rule) {
-    return Set.of(Settings.WITHIN, Settings.AGENTS, Settings.HEIGHTS, Settings.DURING).containsAll(rule.settings().values().keySet());
+    return Set.of(Settings.WITHIN, Settings.AGENTS, Settings.HEIGHTS, Settings.DURING)
+        .containsAll(rule.settings().values().keySet());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package jigsaw.core.rule.budget;
 
-import jigsaw.core.report.EventRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -12,6 +11,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.Columns;
+import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Near;
@@ -260,7 +260,8 @@ final class TolerantZone extends TolerantState<ZoneState> {
   public List<Fact> summed(long fromMs, long toMs) {
     List<Fact> sums = new ArrayList<>(logged.summed(fromMs, toMs));
     near.summed(fromMs, toMs).forEach(total -> sums.add(new Near(total)));
-    for (long second : sums.stream().mapToLong(total -> total.fromMs() / 1000).distinct().toArray()) {
+    for (long second :
+        sums.stream().mapToLong(total -> total.fromMs() / 1000).distinct().toArray()) {
       sums.add(new Near(new Emitter(rule.index(), zone, 0, second, second, second)));
     }
     return sums;

@@ -1,6 +1,5 @@
 package jigsaw.core.rule.budget;
 
-import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -181,13 +180,28 @@ final class ZoneState implements PlaceState, Outlook {
 
   @Override
   public List<Fact> summed(long fromMs, long toMs) {
-    return LongStream.iterate(nextSecond(fromMs / 1000 - 1), second -> second < Math.ceilDiv(toMs, 1000), this::nextSecond)
-        .<Fact>mapToObj(second -> new SquadTotal(rule.index(), zone, 0, second, sum(second, second + 1), 0, rule.changeNumberFor(zone)))
+    return LongStream.iterate(
+            nextSecond(fromMs / 1000 - 1),
+            second -> second < Math.ceilDiv(toMs, 1000),
+            this::nextSecond)
+        .<Fact>mapToObj(
+            second ->
+                new SquadTotal(
+                    rule.index(),
+                    zone,
+                    0,
+                    second,
+                    sum(second, second + 1),
+                    0,
+                    rule.changeNumberFor(zone)))
         .toList();
   }
 
-  @Override public long amountOf(int squad, EventRequest request) {
-    return LongStream.range(request.fromMs() / 1000, request.toMs() / 1000).map(second -> totalOf(List.of(squad), second)).reduce(0, Amounts::plus);
+  @Override
+  public long amountOf(int squad, EventRequest request) {
+    return LongStream.range(request.fromMs() / 1000, request.toMs() / 1000)
+        .map(second -> totalOf(List.of(squad), second))
+        .reduce(0, Amounts::plus);
   }
 
   private long totalOf(List<Integer> squads, long second) {

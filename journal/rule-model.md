@@ -24,10 +24,7 @@ second copy of each rule, on JSON, which was twice found wrong.
 
 Three more were hidden in data: an empty list of kinds in `IncidentBook` and `RuleChanges`, and a lookback of 0 in `LimitsDecider`.
 
-**Where the next features go.** Tags, permits, hours and heights narrow `Filter.concerns` and `placesOf`. The reducers' short cuts
-through `Locator`, and `NearStays`, read the places directly, and must be closed to a filter that narrows by place. `any` changes a
-bound and `SiteState`'s search. `of`, `where` and `sum` choose a filter, and need two more forms of setting: a word and a map. A
-shortfall needs a lower `Bound`, and coverage in `PlaceState.judge`.
+**What was built on it** is in [further forms of rule](rule-forms.md).
 
 **Verdicts are unchanged.** `jigsaw check --json` printed the same bytes before and after for five generated traces (4.1 million
 lines), each under three tolerances. 320 simulation seeds, with changes, arrivals, retention and none, gave the same counts of every

@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.SettingValue;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
@@ -46,7 +47,7 @@ final class DoubtReasons {
             : Stream.empty();
     // An order's time is the cluster's, so no clock error keeps an agent present after it. Its
     // actions still count for their lookback.
-    boolean presence = mission.rules().get(cell.rule()).type().equals("occupancy");
+    boolean presence = isOfPresence(cell);
     return closeness.surely(
             there.place(),
             cell.window(),
@@ -105,7 +106,7 @@ final class DoubtReasons {
     RuleSpec rule = mission.rules().get(cell.rule());
     // An action with no fix is weighed against others, whose stamps may be off the other way.
     long slackMs =
-        truth.isWeighed(gap) && !rule.type().equals("occupancy")
+        truth.isWeighed(gap) && !isOfPresence(cell)
             ? 2000 * mission.tolerance().clockSeconds()
             : mission.tolerance().clockMs();
     long lookbackMs = rule.withinMs() + slackMs;
@@ -149,7 +150,7 @@ final class DoubtReasons {
   private boolean isNearAfterService(int agent, Cell cell) {
     ServicePeriod service = mission.service(agent);
     long startMs = mission.startOf(cell.window());
-    return mission.rules().get(cell.rule()).type().equals("occupancy")
+    return isOfPresence(cell)
         && service.isOverBy(startMs)
         && (truth.keptServiceUntilMs(agent) != Mission.NO_END
             || startMs <= service.leavesMs() + mission.tolerance().clockMs());
@@ -159,5 +160,11 @@ final class DoubtReasons {
   private boolean outlivesService(Missing gap, Cell cell) {
     return mission.service(gap.agent()).isOverBy(mission.startOf(cell.window()))
         && !isSpent(gap, cell);
+  }
+
+  private boolean isOfPresence(Cell cell) {
+    RuleSpec rule = mission.rules().get(cell.rule());
+    return rule.type().equals("occupancy")
+        || new SettingValue.Word("seconds").equals(rule.settings().values().get("sum"));
   }
 }

@@ -84,6 +84,11 @@ final class CellState implements PlaceState, Outlook {
   }
 
   @Override
+  public boolean knowsForGood(Fact fact) {
+    return !rule.narrowing().narrows(cell) && knows(fact);
+  }
+
+  @Override
   public boolean isShortenedBy(Fact fact) {
     Presence presence = (Presence) fact;
     List<Stay> held = agents.getOrDefault(presence.agent(), List.of());

@@ -16,8 +16,12 @@ import jigsaw.core.change.Amendment;
 import jigsaw.core.change.KeyTheft;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.Near;
 import jigsaw.core.report.Report;
+import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.SettingValue;
+import jigsaw.core.spec.Settings;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
@@ -138,6 +142,38 @@ class WithdrawnFactTest {
     shard.run(60, 60, 0);
     assertThat(shard.verdict(CELLS, 20).answer()).isEqualTo(Answer.VIOLATION);
     assertThat(shard.verdict(CELLS, 60).answer()).isEqualTo(Answer.VIOLATION);
+  }
+
+  /**
+   * The leader sifts a repeat before the change, which is ahead of it in the log, takes the first
+   * back.
+   */
+  @Test
+  void whereTheRosterHasASayNoRepeatIsDropped() {
+    Mission plain = Field.mission(agent("a", 0).withTags(List.of("drone")));
+    ScriptedShard shard =
+        new ScriptedShard(
+            plain.withRules(
+                plain.rules().stream()
+                    .map(
+                        rule ->
+                            rule.with(Settings.AGENTS, new SettingValue.Kinds(List.of("drone"))))
+                    .toList()));
+    shard.record(0, Event.emit(at(1), lat(0), lon(0), 1));
+    shard.run(10, 10, 0);
+    List<Fact> logged = new ArrayList<>();
+    shard.reportAs(
+        report -> {
+          logged.addAll(shard.decider().view().withoutKnown(report).facts());
+          return report;
+        });
+    shard.refill();
+    shard.decide(19);
+
+    assertThat(logged)
+        .filteredOn(fact -> !(fact instanceof Near))
+        .map(Fact::rule)
+        .contains(ZONES, CELLS);
   }
 
   @Test

@@ -300,7 +300,7 @@ final class MissionReader {
             rule.note(
                 key,
                 nobody
-                    + (key.equals(Settings.KINDS)
+                    + (key.equals(Settings.KINDS) && !rule.mentions("any")
                         ? ", so agents within their limits cannot break this rule"
                         : ""));
           }

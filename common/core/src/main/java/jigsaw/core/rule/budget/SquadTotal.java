@@ -59,7 +59,9 @@ public record SquadTotal(
 
   @Override
   public long key() {
-    return keyOf(second, squad);
+    // Those of different versions stay apart. Only a few can be on their way at once.
+    long version = changeNumber == Hindsight.NOT_STATED ? 0 : changeNumber & 15;
+    return keyOf(second, squad) | version << 20;
   }
 
   static long keyOf(long second, int squad) {

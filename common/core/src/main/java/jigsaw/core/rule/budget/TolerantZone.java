@@ -244,7 +244,7 @@ final class TolerantZone extends TolerantState<ZoneState> {
 
   @Override
   public boolean knowsForGood(Fact fact) {
-    return knows(fact);
+    return fact instanceof Near(Emitter _) ? knows(fact) : super.knowsForGood(fact);
   }
 
   @Override

@@ -21,15 +21,15 @@ final class ZoneInsets {
 
   /** Call it before the total itself is merged. */
   void merge(SquadTotal total) {
-    if (!total.inset().isNone() || insets.containsKey(total.key())) {
+    if (!total.inset().isNone() || insets.containsKey(keyOf(total))) {
       Inset merged = mergedWith(total);
-      insets.compute(total.key(), (_, _) -> merged.isNone() ? null : merged);
+      insets.compute(keyOf(total), (_, _) -> merged.isNone() ? null : merged);
     }
   }
 
   /** For a total that is no larger than the one held: whether it lets no more cross an edge. */
   boolean knows(SquadTotal total) {
-    Inset held = insets.get(total.key());
+    Inset held = insets.get(keyOf(total));
     return held == null || held.equals(mergedWith(total));
   }
 
@@ -38,7 +38,7 @@ final class ZoneInsets {
   }
 
   Inset of(SquadTotal total) {
-    return insets.getOrDefault(total.key(), Inset.NONE);
+    return insets.getOrDefault(keyOf(total), Inset.NONE);
   }
 
   long sum(long second, ToLongFunction<Inset> edge) {
@@ -72,5 +72,10 @@ final class ZoneInsets {
     for (int left = in.count(); left > 0; left--) {
       insets.put(in.varint(), Inset.read(Long.MAX_VALUE, in));
     }
+  }
+
+  /** The same under every version of the mission. */
+  private static long keyOf(SquadTotal total) {
+    return SquadTotal.keyOf(total.second(), total.squad());
   }
 }

@@ -106,6 +106,11 @@ final class ZoneState implements PlaceState, Outlook {
     return gainFrom((SquadTotal) fact) <= 0;
   }
 
+  @Override
+  public boolean knowsForGood(Fact fact) {
+    return !rule.narrowing().narrows(zone) && knows(fact);
+  }
+
   /** A replica that had counted any of them folds anew, and reports what still counts. */
   @Override
   public boolean withdraw(Hindsight hindsight, int changeNumber) {

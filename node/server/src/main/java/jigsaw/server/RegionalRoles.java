@@ -1,5 +1,7 @@
 package jigsaw.server;
 
+import jigsaw.mission.atlas.RegionCalls;
+import java.util.function.Consumer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,7 +35,8 @@ final class RegionalRoles implements Administration, Mirroring {
   private final Administration local;
   private final RegionGuard.Parts parts;
   private final CompletableFuture<RegionGuard> guard = new CompletableFuture<>();
-  private volatile @Nullable Neighbours neighbours;
+  private final CompletableFuture<RegionCalls> calls = new CompletableFuture<>();
+private volatile @Nullable Neighbours neighbours;
   private volatile Mirroring mirroring = Mirroring.NONE;
   private String name = "";
 
@@ -63,6 +66,7 @@ final class RegionalRoles implements Administration, Mirroring {
       parts.shards().post().onWant(others::want);
 
       neighbours = others;
+calls.complete(others.calls());
       RegionGuard begun = new RegionGuard(parts);
       begun.start(wasPlain ? SETTLING_MS : 0);
       mirroring = begun;
@@ -70,7 +74,10 @@ final class RegionalRoles implements Administration, Mirroring {
     }
   }
 
-  Optional<Neighbours> neighbours() {
+  @Override
+public void whenRegional(Consumer<RegionCalls> task) { var _ = calls.thenAccept(task); }
+
+Optional<Neighbours> neighbours() {
     return Optional.ofNullable(neighbours);
   }
 

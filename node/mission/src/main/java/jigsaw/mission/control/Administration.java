@@ -1,5 +1,7 @@
 package jigsaw.mission.control;
 
+import jigsaw.mission.atlas.RegionCalls;
+import java.util.function.Consumer;
 import java.util.concurrent.CompletableFuture;
 import jigsaw.wire.Histories;
 
@@ -14,7 +16,10 @@ public interface Administration {
    */
   CompletableFuture<Long> confirm(long patienceMs);
 
-  /** What tells others how far the configuration has come, and hears what they know. */
+  /** Gives the way to other regions, now or once the cluster has some. */
+default void whenRegional(Consumer<RegionCalls> task) {}
+
+/** What tells others how far the configuration has come, and hears what they know. */
   default Histories histories() {
     return Histories.NONE;
   }

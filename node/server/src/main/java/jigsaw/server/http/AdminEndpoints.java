@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import java.util.concurrent.CompletableFuture;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
@@ -65,7 +66,10 @@ final class AdminEndpoints {
   private final Gateway gateway;
 
   /** Null if the cluster has no regions. */
-  private final @Nullable OrderRouter router;
+  
+/** Done once the cluster has regions. */
+private final CompletableFuture<OrderRouter> router = new CompletableFuture<>();
+
 
   /** One kind of order: {@code POST /v1/admin/<name>}. */
   interface Action {
@@ -94,10 +98,7 @@ final class AdminEndpoints {
     this.administration = administration;
     confirmed = new ConfirmedAnswers(administration);
     local = new LocalOrders(administration, clockMs);
-    router =
-        administration instanceof Neighbours neighbours
-            ? new OrderRouter(local, neighbours.calls())
-            : null;
+    administration.whenRegional(calls -> router.complete(new OrderRouter(local, calls)));
   }
 
   void configuration(Context request, Reply reply) throws IOException {
@@ -144,9 +145,7 @@ final class AdminEndpoints {
   }
 
   Reply.Endpoint serving(String name, Action action) {
-    if (router != null) {
-      router.offer(name, action);
-    }
+    var _ = router.thenAccept(regions -> regions.offer(name, action));
     return (request, reply) -> {
       try {
         JsonNode body =
@@ -157,9 +156,7 @@ final class AdminEndpoints {
         }
         Rights.admitOrder(Tokens.callerOf(request), name, (ObjectNode) body, gateway.known());
         action.address((ObjectNode) body, request);
-        if (router != null) {
-          reply.document(
-              reply.awaitOutcome(router.route(name, (ObjectNode) body, tokens.get().generation())));
+        if (router.isDone()) { reply.document( reply.awaitOutcome(router.join().route(name, (ObjectNode) body, tokens.get().generation())));
           return;
         }
         OrderRouter.requireKnownRegion(body, administration.current().mission());

@@ -80,3 +80,4 @@ the only replica whose true address its robot could learn. It now leaves that re
 | `leaving-drops-doubt` | It patched code that only data of 0.5.0 reaches | It patches `Weighing.inService` |
 | `StolenNodeTest` (second reading) | **Weaker.** A replica could hold the port, and then no `Moved` was sent. The form before also allowed that, less often | It stops all other nodes until the spare has the port |
 | `KeptLinesTest` (second reading) | **Weaker.** It lost the case of a client that gives no `clock_set`, when the agent [stopped doubting](agent-limits.md) such lines | The line must still count once. That its true time is in doubt is back, and expected to fail: it is a listed false Clear |
+| `SimRobot.checkDated`, seed 9000500002 | **Looser.** A robot acted within its `off`, lost power before that was stored, and started again before the `until`. The contract lets the agent believe that `off` | It has the excuse that robots below seed 9e9 had |

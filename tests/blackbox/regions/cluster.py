@@ -26,6 +26,7 @@ ENVIRONMENT = os.environ | {"JIGSAW_JAVA_OPTIONS": "-XX:TieredStopAtLevel=1"}
 class Regions:
     def __init__(self, folder: Path, regions: tuple[str, ...], base_port: int) -> None:
         self.folder = folder
+        self.node_program = JIGSAW  # For the next node that starts.
         self.nodes = {r: [f"n{3 * i + j}" for j in (1, 2, 3)] for i, r in enumerate(regions)}
         self.homes = {node: region for region, nodes in self.nodes.items() for node in nodes}
         self.hosts = {region: region for region in regions}  # A take-over changes this.
@@ -108,7 +109,7 @@ class Regions:
     def start(self, *nodes: str) -> None:
         for node in nodes:
             with (self.home(node) / "log").open("a") as log:
-                command = [JIGSAW, Path("node"), self.home(node)]
+                command = [self.node_program, Path("node"), self.home(node)]
                 self._processes[node] = subprocess.Popen(
                     command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=ENVIRONMENT
                 )

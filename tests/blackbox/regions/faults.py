@@ -1,5 +1,6 @@
 """What can happen to a region. Each fault ends only when all is repaired."""
 
+import os
 import random
 import shutil
 import time
@@ -7,8 +8,9 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from pathlib import Path
 
-from ..cluster import now_ms, wait_until
+from ..cluster import JIGSAW, now_ms, wait_until
 from ..logs import Json
 from .cluster import Regions
 from .operators import Operators
@@ -100,6 +102,20 @@ class Faults:
                 self._restart(node)
                 self._cluster.await_ready(node)
 
+    def upgrade(self, _: str) -> None:
+        """Every node goes to $NEXT_JIGSAW, back, and there again. Then the cluster is finalized."""
+        later = Path(os.environ["NEXT_JIGSAW"])
+        for program in later, JIGSAW, later:
+            self._cluster.node_program = program
+            for node, region in self._cluster.homes.items():
+                with self._noting("restart", region):
+                    self._cluster.kill(node)
+                    self._cluster.start(node)
+                    self._cluster.await_ready(node)
+        order = self._cluster.command("cluster", "finalize", "--reason", "a check")
+        if order.returncode or order.stdout.count("~ format") < len(self._cluster.nodes):
+            raise RuntimeError(f"finalize: {order.stdout}{order.stderr}")
+
     def crash_in_cut(self, region: str) -> None:
         with self._cut_off(region):
             self.crash(region)
@@ -184,6 +200,7 @@ FAULTS: dict[str, Callable[[Faults, str], None]] = {
     "crash": Faults.crash,
     "crash-in-cut": Faults.crash_in_cut,
     "siege": Faults.siege,
+    "upgrade": Faults.upgrade,
     "blackout": Faults.blackout,
     "pair": Faults.restart_beside_dead,
     "destroy": Faults.destroy,

@@ -1,5 +1,7 @@
 package jigsaw.simulation;
 
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -54,6 +56,7 @@ final class SimRobot implements GroupListener {
 
   /** When it started, by how many actions it had done. */
   private final NavigableMap<Integer, Long> startsMs = new TreeMap<>();
+private final NavigableSet<Long> trueStartsMs = new TreeSet<>();
 
   private @Nullable Agent agent;
   private SigningKey key;
@@ -227,7 +230,9 @@ final class SimRobot implements GroupListener {
                     && event.latE7() == deed.latE7()
                     && event.lonE7() == deed.lonE7()
                     && Math.abs(event.timeMs() - deed.timeMs()) <= slackMs;
-    if (counts && log.stream().map(LateRecord::unwrapped).noneMatch(shows)) {
+    long nextStartMs = Objects.requireNonNullElse(trueStartsMs.ceiling(deed.timeMs()), Long.MAX_VALUE);
+boolean breaksBelievedOff = log.stream().anyMatch(event -> event.type() == EventType.OFF && spans(event, deed.timeMs(), nextStartMs));
+if (counts && !breaksBelievedOff && log.stream().map(LateRecord::unwrapped).noneMatch(shows)) {
       stage
           .invariantChecker()
           .broken(Invariant.ACTION_IS_LOGGED_OR_BLIND, "agent %d: %s", index, deed);
@@ -297,6 +302,7 @@ final class SimRobot implements GroupListener {
       }
     }
     startsMs.putIfAbsent(done.size(), loop.wallMs());
+trueStartsMs.add(stage.world().wallMs());
 
     Agent started = group.agents().getFirst();
     loop.execute(

@@ -137,8 +137,7 @@ public final class NodeProcess {
     var _ =
         node.control()
             .misfit()
-            .acceptEither(
-                node.upgrades().outdated(),
+            .thenAccept(
                 cause -> ending.complete(new InputException(folder.path().toString(), 0, cause)));
     peers.open(new InetSocketAddress(folder.bindHost(), self.peerPort()));
     AgentListener.open(

@@ -1,14 +1,14 @@
 package jigsaw.server;
 
-import jigsaw.mission.atlas.RegionCalls;
-import java.util.function.Consumer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import jigsaw.host.Host;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.Descent;
+import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
@@ -36,7 +36,7 @@ final class RegionalRoles implements Administration, Mirroring {
   private final RegionGuard.Parts parts;
   private final CompletableFuture<RegionGuard> guard = new CompletableFuture<>();
   private final CompletableFuture<RegionCalls> calls = new CompletableFuture<>();
-private volatile @Nullable Neighbours neighbours;
+  private volatile @Nullable Neighbours neighbours;
   private volatile Mirroring mirroring = Mirroring.NONE;
   private String name = "";
 
@@ -66,7 +66,7 @@ private volatile @Nullable Neighbours neighbours;
       parts.shards().post().onWant(others::want);
 
       neighbours = others;
-calls.complete(others.calls());
+      calls.complete(others.calls());
       RegionGuard begun = new RegionGuard(parts);
       begun.start(wasPlain ? SETTLING_MS : 0);
       mirroring = begun;
@@ -75,9 +75,11 @@ calls.complete(others.calls());
   }
 
   @Override
-public void whenRegional(Consumer<RegionCalls> task) { var _ = calls.thenAccept(task); }
+  public void whenRegional(Consumer<RegionCalls> task) {
+    var _ = calls.thenAccept(task);
+  }
 
-Optional<Neighbours> neighbours() {
+  Optional<Neighbours> neighbours() {
     return Optional.ofNullable(neighbours);
   }
 

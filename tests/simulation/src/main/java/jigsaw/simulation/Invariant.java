@@ -71,7 +71,10 @@ public enum Invariant {
 
   /** After a restore nothing later is decided until the operator resumes. */
   RESTORE_AWAITS_ORDERS,
-  /** No node runs a release that lacks a format which any node has begun to write. */
+  /**
+   * A release that lacks a format in use does not start, or after the loss of a whole disk is never
+   * confirmed.
+   */
   ALL_READ_THE_FORMAT,
   /** Each breach in the feed lies in an incident, whose id lasts and is the same on every node. */
   BREACH_HAS_AN_INCIDENT,

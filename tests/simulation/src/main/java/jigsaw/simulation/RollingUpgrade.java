@@ -8,11 +8,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.bytes.Release;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
+import jigsaw.mission.control.Control;
 import jigsaw.mission.control.Order;
 import jigsaw.server.ForeignDataException;
 import jigsaw.server.Node;
@@ -37,7 +43,13 @@ final class RollingUpgrade {
   private final Stage stage;
   private final RandomGenerator random;
   private List<SimNodes> regions = List.of();
-  private boolean finalizing;
+
+  /**
+   * By machine, how often its disk had been replaced when it was last sure to have, or to be given,
+   * its marks.
+   */
+  private final Map<Integer, Integer> replacementsWhenMarked = new HashMap<>();
+
   private boolean inUse;
   private int orders;
 
@@ -53,23 +65,64 @@ final class RollingUpgrade {
     int format = installed.getOrDefault(machine, OLD_FORMAT);
     Release release =
         running.computeIfAbsent(host, _ -> new Release("with format " + format, format));
+    boolean outdated =
+        inUse && release.newestFormat() == OLD_FORMAT && installed.containsKey(machine);
+    int malformedBefore = stage.world().network().malformed().size();
     try {
       release.run(code);
     } catch (ForeignDataException refusal) {
-      if (!finalizing || format == NEW_FORMAT) {
+      if (replacementsWhenMarked.isEmpty() || format == NEW_FORMAT) {
         throw refusal;
       }
-      stage.invariantChecker().note("old release refuses its data", machine);
-      installed.put(machine, NEW_FORMAT);
-      host.machine().kill();
+      installAgain(host, "old release refuses its data");
       return;
+    } catch (RuntimeException failure) {
+      if (!outdated
+          || Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+              .noneMatch(MalformedException.class::isInstance)) {
+        throw failure;
+      }
+      installAgain(host, "old release cannot read a log");
     }
-    inUse |= release.formatInUse() == NEW_FORMAT;
-    if (inUse && release.newestFormat() == OLD_FORMAT && installed.containsKey(machine)) {
+    if (release.formatInUse() == NEW_FORMAT && host.machine().up()) {
+      inUse = true;
+      replacementsWhenMarked.put(machine, host.machine().disk().replacements());
+    } else if (outdated) {
+      stage.world().network().forgetMalformedFrom(malformedBefore);
+      requireIdle(host);
+    }
+  }
+
+  /**
+   * Only the loss of a whole disk, with its marks, lets the old release start. It must then get no
+   * further.
+   */
+  private void requireIdle(SimHost host) {
+    Machine machine = host.machine();
+    Optional<Control> control =
+        regions.stream()
+            .flatMap(
+                region ->
+                    IntStream.range(0, region.size())
+                        .filter(node -> region.machine(node).equals(machine))
+                        .mapToObj(region::node))
+            .filter(Objects::nonNull)
+            .map(Node::control)
+            .findAny();
+    if (machine.disk().replacements() == replacementsWhenMarked.getOrDefault(machine.node(), 0)
+        || control.filter(Control::confirmed).isPresent()) {
       stage
           .invariantChecker()
-          .broken(Invariant.ALL_READ_THE_FORMAT, "machine %d runs the old release", machine);
+          .broken(Invariant.ALL_READ_THE_FORMAT, "machine %d runs the old release", machine.node());
+    } else if (control.filter(own -> own.misfit().isDone()).isPresent()) {
+      installAgain(host, "old release learns the format and stops");
     }
+  }
+
+  private void installAgain(SimHost host, String cause) {
+    stage.invariantChecker().note(cause, host.machine().node());
+    installed.put(host.machine().node(), NEW_FORMAT);
+    host.machine().kill();
   }
 
   void begin(List<SimNodes> all) {
@@ -138,7 +191,12 @@ final class RollingUpgrade {
     SimNodes region = regions.get(random.nextInt(regions.size()));
     Node node = region.anyNode();
     if (node != null && (early || steps.isEmpty())) {
-      finalizing = true;
+      installed
+          .keySet()
+          .forEach(
+              machine ->
+                  replacementsWhenMarked.putIfAbsent(
+                      machine, stage.world().machine(machine).disk().replacements()));
       Order order = new Order("finalize " + ++orders, "the simulation", "finalize", "a test");
       region.whenDone(
           node.upgrades().finalization(false),

@@ -1,7 +1,5 @@
 package jigsaw.simulation;
 
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,8 +7,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import jigsaw.agent.Agent;
 import jigsaw.agent.AgentGroup;
@@ -56,7 +56,8 @@ final class SimRobot implements GroupListener {
 
   /** When it started, by how many actions it had done. */
   private final NavigableMap<Integer, Long> startsMs = new TreeMap<>();
-private final NavigableSet<Long> trueStartsMs = new TreeSet<>();
+
+  private final NavigableSet<Long> trueStartsMs = new TreeSet<>();
 
   private @Nullable Agent agent;
   private SigningKey key;
@@ -230,9 +231,13 @@ private final NavigableSet<Long> trueStartsMs = new TreeSet<>();
                     && event.latE7() == deed.latE7()
                     && event.lonE7() == deed.lonE7()
                     && Math.abs(event.timeMs() - deed.timeMs()) <= slackMs;
-    long nextStartMs = Objects.requireNonNullElse(trueStartsMs.ceiling(deed.timeMs()), Long.MAX_VALUE);
-boolean breaksBelievedOff = log.stream().anyMatch(event -> event.type() == EventType.OFF && spans(event, deed.timeMs(), nextStartMs));
-if (counts && !breaksBelievedOff && log.stream().map(LateRecord::unwrapped).noneMatch(shows)) {
+    long nextStartMs =
+        Objects.requireNonNullElse(trueStartsMs.ceiling(deed.timeMs()), Long.MAX_VALUE);
+    boolean breaksBelievedOff =
+        log.stream()
+            .anyMatch(
+                event -> event.type() == EventType.OFF && spans(event, deed.timeMs(), nextStartMs));
+    if (counts && !breaksBelievedOff && log.stream().map(LateRecord::unwrapped).noneMatch(shows)) {
       stage
           .invariantChecker()
           .broken(Invariant.ACTION_IS_LOGGED_OR_BLIND, "agent %d: %s", index, deed);
@@ -302,7 +307,7 @@ if (counts && !breaksBelievedOff && log.stream().map(LateRecord::unwrapped).none
       }
     }
     startsMs.putIfAbsent(done.size(), loop.wallMs());
-trueStartsMs.add(stage.world().wallMs());
+    trueStartsMs.add(stage.world().wallMs());
 
     Agent started = group.agents().getFirst();
     loop.execute(

@@ -1,8 +1,8 @@
 package jigsaw.mission.control;
 
-import jigsaw.mission.atlas.RegionCalls;
-import java.util.function.Consumer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.wire.Histories;
 
 /** How the configuration is read and changed. Any thread of any node may call it. */
@@ -17,9 +17,9 @@ public interface Administration {
   CompletableFuture<Long> confirm(long patienceMs);
 
   /** Gives the way to other regions, now or once the cluster has some. */
-default void whenRegional(Consumer<RegionCalls> task) {}
+  default void whenRegional(Consumer<RegionCalls> task) {}
 
-/** What tells others how far the configuration has come, and hears what they know. */
+  /** What tells others how far the configuration has come, and hears what they know. */
   default Histories histories() {
     return Histories.NONE;
   }

@@ -244,7 +244,10 @@ public final class Control implements Administration, Start {
     return emptied;
   }
 
-  /** Completes, with the cause for a person, if this node's disk is of a history that was lost. */
+  /**
+   * Completes, with the cause for a person, if this node's disk is of a history that was lost, or
+   * its program lacks the cluster's format.
+   */
   public CompletableFuture<String> misfit() {
     return misfit;
   }
@@ -575,7 +578,9 @@ public final class Control implements Administration, Start {
     if (next.revision() <= current.revision()) {
       return;
     }
-    Restores.misfit(current, next).ifPresent(misfit::complete);
+    Restores.misfit(current, next)
+        .or(() -> FormatSetting.misfit(FormatSetting.of(next)))
+        .ifPresent(misfit::complete);
     if (misfit.isDone()) {
       return;
     }

@@ -1,12 +1,12 @@
 package jigsaw.server.http;
 
-import java.util.concurrent.CompletableFuture;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -26,11 +26,9 @@ import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Plan;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.Restores;
-import jigsaw.mission.neighbour.Neighbours;
 import jigsaw.wire.Histories;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.keys.KeyRing;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -65,11 +63,8 @@ final class AdminEndpoints {
   private final LocalOrders local;
   private final Gateway gateway;
 
-  /** Null if the cluster has no regions. */
-  
-/** Done once the cluster has regions. */
-private final CompletableFuture<OrderRouter> router = new CompletableFuture<>();
-
+  /** Done once the cluster has regions. */
+  private final CompletableFuture<OrderRouter> router = new CompletableFuture<>();
 
   /** One kind of order: {@code POST /v1/admin/<name>}. */
   interface Action {
@@ -156,7 +151,10 @@ private final CompletableFuture<OrderRouter> router = new CompletableFuture<>();
         }
         Rights.admitOrder(Tokens.callerOf(request), name, (ObjectNode) body, gateway.known());
         action.address((ObjectNode) body, request);
-        if (router.isDone()) { reply.document( reply.awaitOutcome(router.join().route(name, (ObjectNode) body, tokens.get().generation())));
+        if (router.isDone()) {
+          reply.document(
+              reply.awaitOutcome(
+                  router.join().route(name, (ObjectNode) body, tokens.get().generation())));
           return;
         }
         OrderRouter.requireKnownRegion(body, administration.current().mission());

@@ -5,6 +5,7 @@ import java.util.stream.Collectors;
 import jigsaw.core.bytes.Release;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.schema.release.NodeRelease;
@@ -14,13 +15,6 @@ import jigsaw.wire.Placement;
  * The order that puts a format into use, once every node of every region has said that it reads it.
  */
 record Finalization(int format, List<NodeRelease> nodes) implements Administration.Change {
-  private static final String SETTING = "format";
-
-  static int formatOf(Configuration configuration) {
-    String value = configuration.settings().get(SETTING);
-    return value == null ? Release.BASE_FORMAT : Integer.parseInt(value);
-  }
-
   /**
    * The order for the newest format that any of the nodes has.
    *
@@ -53,8 +47,9 @@ record Finalization(int format, List<NodeRelease> nodes) implements Administrati
 
   @Override
   public Outcome applyTo(Configuration current, long nowMs) {
-    if (formatOf(current) >= format) {
-      return new Outcome(current, List.of("format " + formatOf(current) + " is in use already"));
+    if (FormatSetting.of(current) >= format) {
+      return new Outcome(
+          current, List.of("format " + FormatSetting.of(current) + " is in use already"));
     }
     for (Placement.Node node : current.placement().nodes()) {
       if (!node.isRevoked()
@@ -64,9 +59,9 @@ record Finalization(int format, List<NodeRelease> nodes) implements Administrati
       }
     }
     return new Outcome(
-        current.withSetting(SETTING, Integer.toString(format)),
+        FormatSetting.with(current, format),
         List.of(
-            "~ format: %d -> %d".formatted(formatOf(current), format),
+            "~ format: %d -> %d".formatted(FormatSetting.of(current), format),
             "no node can go back to a release that lacks it"));
   }
 }

@@ -9,6 +9,7 @@ import jigsaw.host.Peers;
 import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Control;
+import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.schema.release.NodeRelease;
 
@@ -29,7 +30,6 @@ public final class Upgrades {
   private final Control control;
   private final IntConsumer markData;
   private final ReleaseSurvey survey;
-  private final CompletableFuture<String> outdated = new CompletableFuture<>();
   private int markedFormat = Release.BASE_FORMAT;
 
   /**
@@ -46,17 +46,10 @@ public final class Upgrades {
     this.loop = loop;
     this.control = control;
     this.markData = markData;
-    follow(Finalization.formatOf(control.current()));
+    follow(FormatSetting.of(control.current()));
     survey = new ReleaseSurvey(host, loop, peers, regions, control::current, this::answer);
-    control.subscribe(loop, latest -> follow(Finalization.formatOf(latest)));
+    control.subscribe(loop, latest -> follow(FormatSetting.of(latest)));
     loop.execute(this::askIfUnconfirmed);
-  }
-
-  /**
-   * Completes, with the cause for a person, if the cluster uses a format that this program lacks.
-   */
-  public CompletableFuture<String> outdated() {
-    return outdated;
   }
 
   /**
@@ -89,14 +82,13 @@ public final class Upgrades {
   }
 
   private void follow(int format) {
-    if (format > release.newestFormat()) {
-      outdated.complete(
-          "the cluster has been finalized at format %d, and release %s has only %d. Run the other nodes' release"
-              .formatted(format, release.name(), release.newestFormat()));
-    } else {
-      mark(format);
-      release.use(format);
-    }
+    FormatSetting.misfit(format)
+        .ifPresentOrElse(
+            control.misfit()::complete,
+            () -> {
+              mark(format);
+              release.use(format);
+            });
   }
 
   private void mark(int format) {

@@ -24,6 +24,7 @@ public final class Drive {
 
   private final World world;
   private final Machine machine;
+  private int replacements;
   private final SplittableRandom random;
   private final Map<String, SimFolder> folders = new TreeMap<>();
   private final Set<Inode> unreadable = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -132,6 +133,7 @@ public final class Drive {
 
   /** Crashes the machine and gives it an old disk. */
   public void restore(Image image) {
+    replacements++;
     machine.crash();
     folders.clear();
     image.folders.forEach((name, files) -> folder(name).load(files));
@@ -152,6 +154,11 @@ public final class Drive {
 
   public void wipeBeside(String kept) {
     restoreBeside(kept, new Image());
+  }
+
+  /** How often its contents have been replaced or wiped. */
+  public int replacements() {
+    return replacements;
   }
 
   public List<String> folderNames() {

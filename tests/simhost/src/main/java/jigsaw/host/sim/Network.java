@@ -113,6 +113,11 @@ public final class Network {
     return Collections.unmodifiableList(malformed);
   }
 
+  /** For messages that a test expects their receiver to refuse. */
+  public void forgetMalformedFrom(int count) {
+    malformed.subList(count, malformed.size()).clear();
+  }
+
   boolean send(SimHost sender, int to, String topic, byte[] message) {
     int from = sender.machine().node();
     world.trace(Arrays.hashCode(message));

@@ -1,0 +1,33 @@
+package jigsaw.mission.control;
+
+import java.util.Optional;
+import jigsaw.core.bytes.Release;
+
+/** The {@linkplain Release format} at which the cluster has been finalized. */
+public final class FormatSetting {
+  private static final String NAME = "format";
+
+  private FormatSetting() {}
+
+  public static int of(Configuration configuration) {
+    String value = configuration.settings().get(NAME);
+    return value == null ? Release.BASE_FORMAT : Integer.parseInt(value);
+  }
+
+  public static Configuration with(Configuration configuration, int format) {
+    return configuration.withSetting(NAME, Integer.toString(format));
+  }
+
+  /**
+   * Why this program cannot be a node of a cluster with that format, for a person; or empty if it
+   * can.
+   */
+  public static Optional<String> misfit(int format) {
+    Release release = Release.current();
+    return format <= release.newestFormat()
+        ? Optional.empty()
+        : Optional.of(
+            "the cluster has been finalized at format %d, and release %s has only %d. Run the other nodes' release"
+                .formatted(format, release.name(), release.newestFormat()));
+  }
+}

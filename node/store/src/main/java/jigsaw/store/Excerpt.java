@@ -54,9 +54,16 @@ record Excerpt(
   private static List<StoredBlock> around(Wanted.Entry wanted, List<IndexFile> indexes) {
     List<StoredBlock> found = new ArrayList<>();
     RangeSet newer = new RangeSet();
+    long first = Math.max(wanted.first(), wanted.number() - MOST_ENTRIES);
+    long last = Math.min(wanted.last(), wanted.number() + MOST_ENTRIES);
     for (IndexFile index : indexes.reversed()) {
+      // Reading a long log from its start would otherwise go through all later indexes for each
+      // part.
+      if (!index.mayList(wanted.agent(), wanted.log(), first, last)) {
+        continue;
+      }
       for (StoredBlock block : index.blocksOf(wanted.agent()).reversed()) {
-        if (block.overlaps(wanted.log(), wanted.first(), wanted.last())) {
+        if (block.overlaps(wanted.log(), first, last)) {
           // Only the newest account of a number counts.
           if (!newer.intersects(TOP - block.last(), TOP - block.first())) {
             found.add(block);

@@ -9,6 +9,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Checksums;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.LogKind;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
@@ -22,6 +23,11 @@ final class IndexFile {
   private final FileName name;
   private final DiskFile file;
   private final @Nullable IndexDirectory directory;
+
+  /**
+   * For each agent and log, its lowest number and one more than its highest; both 0 until needed.
+   */
+  private long @Nullable [] extents;
 
   IndexFile(Disk disk, FileName name) {
     this.name = name;
@@ -78,6 +84,28 @@ final class IndexFile {
     } catch (MalformedException e) {
       return UNREADABLE;
     }
+  }
+
+  /** False if it lists none of those entries. Only the first call for an agent reads the file. */
+  synchronized boolean mayList(int agent, LogKind log, long first, long last) {
+    int slot = Arrays.binarySearch(agents(), agent);
+    if (slot < 0) {
+      return false;
+    }
+    int perAgent = 2 * LogKind.values().length;
+    long[] known = extents == null ? new long[perAgent * agents().length] : extents;
+    extents = known;
+    int at = perAgent * slot + 2 * log.ordinal();
+    if (known[at] == 0 && known[at + 1] == 0) {
+      known[at] = Long.MAX_VALUE;
+      for (StoredBlock block : blocksOf(agent)) {
+        if (block.log() == log && !block.isHole()) {
+          known[at] = Math.min(known[at], block.first());
+          known[at + 1] = Math.max(known[at + 1], block.last() + 1);
+        }
+      }
+    }
+    return known[at] <= last && first < known[at + 1];
   }
 
   /** Writes, in this one's place, an index that lists nothing of those generations or agents. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
+import jigsaw.core.log.LogKind;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.DiskFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +68,23 @@ class AgedStoreTest {
     restart();
 
     assertThat(rig.store().heldEvents(0).contains(1)).isFalse();
+  }
+
+  @Test
+  void anOldEventIsFoundWithoutReadingLaterIndexesAgain() {
+    assertThat(rig.files("index")).hasSizeGreaterThan(5);
+    readsToFetch(10);
+
+    assertThat(readsToFetch(9)).as("one list and one block").isEqualTo(2);
+  }
+
+  private long readsToFetch(long seq) {
+    long before = rig.machine.disk().reads();
+    boolean[] done = {false};
+    rig.store()
+        .fetch(List.of(new Wanted.Entry(0, LogKind.EVENTS, seq, seq, seq)), _ -> done[0] = true);
+    assertThat(rig.world.runUntil(() -> done[0], 1000)).isTrue();
+    return rig.machine.disk().reads() - before;
   }
 
   private void assertAllHeld() {

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import jigsaw.core.geo.Box;
+import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
@@ -52,15 +54,23 @@ final class EmitterRegions {
     Mission mission = book.mission();
     Rule rule = book.rules().get(violation.rule());
     long lastMs = violation.toMs() - 1;
+    Box target = rule.places().shape(violation.place()).box();
     Map<String, Long> earliest = new TreeMap<>();
     for (int agent = 0; agent < mission.agents().size(); agent++) {
       RosterHistory rows = mission.rosterHistory(agent);
       AgentSpec limits = rows.loosestDuring(0, lastMs);
-      if (mission.joinsMs(agent) <= lastMs && rule.concerns(limits)) {
+      String region = rows.at(lastMs).region();
+      long bestMs = earliest.getOrDefault(region, Reach.NEVER);
+      // Distances to an outline are costly, and few agents are nearer than all before them.
+      if (mission.joinsMs(agent) <= lastMs
+          && rule.concerns(limits)
+          && bestMs > mission.startsMs()
+          && (bestMs == Reach.NEVER
+              || book.reach().box(limits, limits.start(), bestMs).intersects(target))) {
         long atMs =
             book.reach()
                 .earliestMs(limits, limits.start(), rule, violation.place(), Mission.NO_END);
-        earliest.merge(rows.at(lastMs).region(), atMs, Math::min);
+        earliest.merge(region, atMs, Math::min);
       }
     }
     return earliest;

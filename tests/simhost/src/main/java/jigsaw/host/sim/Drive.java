@@ -28,6 +28,7 @@ public final class Drive {
   private final SplittableRandom random;
   private final Map<String, SimFolder> folders = new TreeMap<>();
   private final Set<Inode> unreadable = Collections.newSetFromMap(new IdentityHashMap<>());
+  private long reads;
   private long capacityBytes = ROOMY_BYTES;
   private int minSyncMicros = 200;
   private int maxSyncMicros = 400;
@@ -208,7 +209,13 @@ public final class Drive {
     }
   }
 
+  /** How many there have been. */
+  public long reads() {
+    return reads;
+  }
+
   void read(Inode file, long offset) {
+    reads++;
     if (offset < SECTOR_BYTES && unreadable.contains(file)) {
       throw new DiskFault("Input/output error");
     }

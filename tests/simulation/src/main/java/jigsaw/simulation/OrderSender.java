@@ -17,6 +17,7 @@ final class OrderSender {
   private final Stage stage;
   private final SimNodes cluster;
   private final Runnable onAnswer;
+
   private int open;
 
   OrderSender(Stage stage, SimNodes cluster, Runnable onAnswer) {

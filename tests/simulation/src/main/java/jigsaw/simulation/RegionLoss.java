@@ -51,8 +51,12 @@ final class RegionLoss {
     return lost;
   }
 
-  /** Runs until the stand-ins serve, the operator has resumed them, and all links have healed. */
-  void run() {
+  /**
+   * Runs until the stand-ins serve, the operator has resumed them, and all links have healed.
+   *
+   * @return the time by which agents must have followed
+   */
+  long run() {
     awaitMirror();
     world.runFor(random.nextInt(1000));
     borders.cutOff(lost, FOR_GOOD_MS);
@@ -67,6 +71,7 @@ final class RegionLoss {
 
     orderTakeOver();
     await(() -> isTakenOver() ? "" : "the take-over is not committed");
+    long followedByMs = world.wallMs() + PATIENCE_MS;
     lost.passTo(partner, entryAt(partner));
     if (random.nextBoolean()) {
       Machine host = partner.nodes().machine(random.nextInt(partner.nodes().size()));
@@ -78,6 +83,7 @@ final class RegionLoss {
     operator.after(random.nextInt(3000), () -> operator.give("resume", Restores.resume(), _ -> {}));
     operator.after(random.nextInt(3000), () -> regions.forEach(one -> one.faults().mend()));
     await(operator::awaited);
+    return followedByMs;
   }
 
   /** What the mirror lacks after this, the agents still have. */

@@ -48,8 +48,7 @@ final class RegionOrders {
   }
 
   String awaited(SimRegion region) {
-    if (region.nodes().configuration().settings().keySet().stream()
-        .anyMatch(name -> name.startsWith("pending/"))) {
+    if (hasPending(region)) {
       return "the end of a pending order";
     }
     Mission slice = region.nodes().configuration().mission();
@@ -80,7 +79,15 @@ final class RegionOrders {
   }
 
   String awaitedInPause() {
-    return ordering.contains(paused) ? "an order is open" : "";
+    // One try may have been refused while another is still being prepared.
+    return ordering.contains(paused) || (paused != null && hasPending(paused))
+        ? "an order is open"
+        : "";
+  }
+
+  private static boolean hasPending(SimRegion region) {
+    return region.nodes().configuration().settings().keySet().stream()
+        .anyMatch(one -> one.startsWith("pending/"));
   }
 
   private void amend(SimRegion region, OrderSender sender, int timesLeft) {

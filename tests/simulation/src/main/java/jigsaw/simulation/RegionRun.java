@@ -49,6 +49,7 @@ final class RegionRun {
   private final @Nullable RegionOrders orders;
 
   private final boolean losesOne;
+  private long followedByMs;
 
   private final @Nullable RollingUpgrade upgrade;
 
@@ -178,7 +179,7 @@ final class RegionRun {
       await(Invariant.NOTHING_IS_DROPPED, 3 * PATIENCE_MS, orders::awaited);
       await(Invariant.NOTHING_IS_DROPPED, SimRegion::awaitedRobots);
     }
-    promptFromMs = unhindered ? promptFromMs : world.wallMs();
+    promptFromMs = unhindered ? promptFromMs : Math.max(world.wallMs(), followedByMs);
     settle();
     // A mark follows a settled verdict, and may still be on its way from another region.
     world.runFor(Run.PROMISED_WAIT_MS);
@@ -210,7 +211,7 @@ final class RegionRun {
       orders.pauseIn(loss.victim());
       stage.await(Invariant.NOTHING_IS_DROPPED, 3 * PATIENCE_MS, orders::awaitedInPause);
     }
-    loss.run();
+    followedByMs = loss.run();
     if (orders != null) {
       orders.pauseIn(null);
     }

@@ -85,6 +85,14 @@ final class SimRegion {
   void addNewRobots(List<RuleSpec> rules, Random random) {
     Configuration known = nodes.configuration();
     Mission latest = known.mission();
+    // A take-over may have lost the latest guests, whose numbers are then given out again.
+    int kept =
+        Math.max(
+            stage.setup().agentCount(),
+            robots.stream().mapToInt(SimRobot::index).max().orElse(0) + 1);
+    if (nodes.isTakenOver()) {
+      stage.logs().subList(kept, stage.logs().size()).clear();
+    }
     for (int agent = stage.logs().size(); agent < latest.agents().size(); agent++) {
       stage
           .logs()

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ import jigsaw.mission.control.StoredItems;
 import jigsaw.schema.orders.StoredHearsay;
 import jigsaw.schema.orders.StoredIntent;
 import jigsaw.schema.orders.StoredLease;
+import jigsaw.schema.orders.StoredStatement;
 
 /**
  * What a region's configuration holds about orders between regions: its own that are being
@@ -136,9 +138,17 @@ record BorderState(Configuration configuration) {
         List.of(change));
   }
 
-  /** For a statement: those of the names that the region may hold only by its lease, if at all. */
-  StoredLease leaseAmong(String region, List<MissionItem> asked) {
-    return lease(beyondBoundsOf(region, asked), leaseOf(region).getUntilMs());
+  /** States those names, and whatever else the region must hold. */
+  StoredStatement answerTo(String region, List<MissionItem> asked) {
+    Set<MissionItem> names =
+        new HashSet<>(holdersByBounds(configuration.region()).getOrDefault(region, Set.of()));
+    Set<MissionItem> leased = new LinkedHashSet<>(asked);
+    leased.removeIf(name -> name.kind() != MissionItem.Kind.PLACE || names.contains(name));
+    names.addAll(asked);
+    return StatementCodec.write(statementOf(names))
+        .setLease(lease(leased, leaseOf(region).getUntilMs()))
+        .setStamp(stamp())
+        .build();
   }
 
   Outcome withoutEndedLeases(long nowMs) {

@@ -1,7 +1,6 @@
 package jigsaw.mission.neighbour;
 
 import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -207,17 +206,7 @@ final class BorderTalks {
                     (current, nowMs) ->
                         new BorderState(current)
                             .share(asker, StoredItems.read(request.getVisitedList()), nowMs)))
-        .thenApply(
-            _ -> {
-              BorderState state = state();
-              Set<MissionItem> names = new HashSet<>(asked);
-              names.addAll(state.holdersOf(calls.links().own()).getOrDefault(asker, Set.of()));
-              return StatementCodec.write(state.statementOf(names))
-                  .setLease(state.leaseAmong(asker, asked))
-                  .setStamp(state.stamp())
-                  .build()
-                  .toByteArray();
-            });
+        .thenApply(_ -> state().answerTo(asker, asked).toByteArray());
   }
 
   private CompletableFuture<byte[]> getReady(RegionLinks.Sender from, PrepareRequest request) {

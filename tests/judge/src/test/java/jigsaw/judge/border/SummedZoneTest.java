@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.change.KeyTheft;
 import jigsaw.core.region.MissionSplit;
+import jigsaw.core.retain.NeededEvidence;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
@@ -16,6 +18,9 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.mission.border.OwnersNeeds;
+import jigsaw.schema.border.GuestNeeds;
 import org.junit.jupiter.api.Test;
 
 /** West owns a zone that holds all three regions, with a budget of 100 in 5 s. */
@@ -89,6 +94,20 @@ class SummedZoneTest {
     scene.runTo(27);
     assertThat(owners(5)).isEqualTo(CLEAR);
     assertThat(owners(15)).isEqualTo("clear lost region:far blind");
+  }
+
+  @Test
+  void aRegionKeepsAllItsEventsOfTheSecondsThatAViolationNames() throws Exception {
+    Mission owner = scene.west.mission();
+    long second = BorderScene.at(12) / 1000;
+    NeededEvidence named = new NeededEvidence();
+    named.keep(new EventRange(new Roster(owner).agentNamed("region:far"), second, second + 4));
+
+    GuestNeeds answer = GuestNeeds.parseFrom(OwnersNeeds.answer(named, owner, "far"));
+    NeededEvidence atHome = NeededEvidence.read(new ByteReader(answer.getNeeds().toByteArray()));
+    EventRange any = new EventRange(7, 1, 9);
+    assertThat(atHome.keeps(any, BorderScene.at(16), BorderScene.at(20))).isTrue();
+    assertThat(atHome.keeps(any, BorderScene.at(17), BorderScene.at(20))).isFalse();
   }
 
   private String owners(int second) {

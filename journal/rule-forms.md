@@ -16,6 +16,8 @@
 
 - On two regions of three processes, the preset `rules` with 1,200 agents gave 62,377 windows, with Violations of all twelve rules. `check` on the
   trace and `mission backtest` on the stored logs gave the same answer and evidence for each.
+- With none of these forms, `FoldBenchmark` took a median of 533 ns before and 510 ns after for a live event, and 151 and 161 ns for a replayed
+  one. That is three pairs, each on one shared core, and single passes differ by more.
 - The simulation's `DoubtReasons` took only `occupancy` for presence. It now takes `sum: seconds` too, since the oracle holds an agent that has not
   joined, or has left, to be anywhere. `ReportTap` and `ReportOrder` ask the rule's filter for amounts. The oracle does not.
 

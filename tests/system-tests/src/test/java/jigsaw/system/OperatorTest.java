@@ -158,10 +158,13 @@ class OperatorTest {
   @Test
   @Order(3)
   void aBacktestTriesOtherRulesAndStillAwaitsTheDarkAgent() throws Exception {
-    Path shorter =
+    Path draft =
         Files.writeString(
-            folder.resolve("shorter.yaml"),
-            Files.readString(folder.resolve("mission.yaml")).replace("1h", "5s"));
+            folder.resolve("draft.yaml"),
+            Files.readString(folder.resolve("mission.yaml"))
+                .replace(
+                    "1h",
+                    "1h, during: [{from: '2023-11-14T22:13:25Z', to: '2023-11-15T00:00:00Z'}]"));
     Jigsaw.Outcome same =
         Jigsaw.run(
             "mission",
@@ -174,8 +177,8 @@ class OperatorTest {
     assertThat(same.status()).as(same.err()).isEqualTo(1);
     assertThat(same.out()).contains("1 Violation, 1 Unknown and 0 Clear windows");
     Jigsaw.Outcome other =
-        Jigsaw.run("mission", "backtest", shorter, "--from", STARTS_MS, "--cluster", cluster.dir());
-    assertThat(other.status()).isEqualTo(3);
+        Jigsaw.run("mission", "backtest", draft, "--from", STARTS_MS, "--cluster", cluster.dir());
+    assertThat(other.status()).as(other.err()).isEqualTo(3);
     assertThat(other.out()).contains("dark", "0 Violation, 3 Unknown and 3 Clear windows");
   }
 

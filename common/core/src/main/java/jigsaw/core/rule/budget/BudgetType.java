@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.filter.ActionFilter;
 import jigsaw.core.filter.EmitFilter;
@@ -11,8 +12,6 @@ import jigsaw.core.filter.Filter;
 import jigsaw.core.filter.PresenceFilter;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
-import jigsaw.core.presence.StayExplanation;
-import jigsaw.core.presence.StaySummary;
 import jigsaw.core.rule.Bound;
 import jigsaw.core.rule.Explanation;
 import jigsaw.core.rule.Rule;
@@ -20,6 +19,8 @@ import jigsaw.core.rule.RuleSyntax;
 import jigsaw.core.rule.RuleType;
 import jigsaw.core.rule.Setting;
 import jigsaw.core.rule.Summary;
+import jigsaw.core.rule.shared.presence.StayExplanation;
+import jigsaw.core.rule.shared.presence.StaySummary;
 import jigsaw.core.spec.DurationText;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -118,7 +119,14 @@ public final class BudgetType implements RuleType {
       return sumsSeconds(rule) ? "seconds of presence" : "emissions";
     }
     String events =
-        OF.in(rule) + " events" + (WHERE.in(rule).isEmpty() ? "" : " with " + WHERE.in(rule));
+        WHERE.in(rule).entrySet().stream()
+            .map(field -> " " + field)
+            .sorted()
+            .collect(
+                Collectors.joining(
+                    " and",
+                    OF.in(rule) + (WHERE.in(rule).isEmpty() ? " events" : " events with"),
+                    ""));
     return SUM.in(rule).equals(ActionFilter.EVENTS)
         ? events
         : "the values of '" + SUM.in(rule) + "' in " + events;

@@ -2,11 +2,11 @@ package jigsaw.core.rule.budget;
 
 import java.util.Collection;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.presence.Headcount;
-import jigsaw.core.presence.StayMeasure;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Bound;
 import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.shared.presence.Headcount;
+import jigsaw.core.rule.shared.presence.StayMeasure;
 
 /**
  * Adds up agents' time in a zone, to the millisecond, over each lookback that ends on a whole

@@ -2,10 +2,10 @@ package jigsaw.core.rule.occupancy;
 
 import java.util.Collection;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.presence.Headcount;
-import jigsaw.core.presence.StayMeasure;
 import jigsaw.core.rule.Bound;
 import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.shared.presence.Headcount;
+import jigsaw.core.rule.shared.presence.StayMeasure;
 
 /** Finds where a cell has held too many agents, whoever they were, for so long without a break. */
 record Dwell(long forMs) implements StayMeasure {

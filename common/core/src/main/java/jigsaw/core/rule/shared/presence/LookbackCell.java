@@ -1,4 +1,4 @@
-package jigsaw.core.presence;
+package jigsaw.core.rule.shared.presence;
 
 import java.util.Collection;
 import java.util.List;
@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.presence.CellState.Visit;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Outlook;
@@ -15,6 +14,7 @@ import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.TolerantState;
 import jigsaw.core.rule.UnplacedPiece;
+import jigsaw.core.rule.shared.presence.CellState.Visit;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package jigsaw.core.presence;
+package jigsaw.core.rule.shared.presence;
 
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,5 +1,5 @@
 /**
  * Turns positions into stays, for every rule that counts presence. Start at {@link
- * jigsaw.core.presence.StaySummary}.
+ * jigsaw.core.rule.shared.presence.StaySummary}.
  */
-package jigsaw.core.presence;
+package jigsaw.core.rule.shared.presence;

@@ -1,14 +1,14 @@
-package jigsaw.core.presence;
+package jigsaw.core.rule.shared.presence;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import jigsaw.core.presence.CellState.Visit;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.TolerantState;
 import jigsaw.core.rule.UnplacedPiece;
+import jigsaw.core.rule.shared.presence.CellState.Visit;
 import jigsaw.core.verdict.Missing;
 
 /**

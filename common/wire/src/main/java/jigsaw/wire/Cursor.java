@@ -97,9 +97,21 @@ public record Cursor(long clusterId, long history, List<Long> positions, RegionC
   }
 
   public Cursor with(int shard, long position) {
-    Long[] moved = positions.toArray(Long[]::new);
+    Long[] moved =
+        (shard < positions.size() ? this : ofShards(shard + 1)).positions.toArray(Long[]::new);
     moved[shard] = position;
     return new Cursor(clusterId, history, List.of(moved));
+  }
+
+  /** A shard that was added after the cursor was given out is at its start. */
+  public long position(int shard) {
+    return shard < positions.size() ? positions.get(shard) : 0;
+  }
+
+  /** With a position for just so many shards. */
+  public Cursor ofShards(int count) {
+    return new Cursor(
+        clusterId, history, IntStream.range(0, count).mapToObj(this::position).toList());
   }
 
   /** The place in that region's feed; empty at its start. */
@@ -137,7 +149,8 @@ public record Cursor(long clusterId, long history, List<Long> positions, RegionC
   public boolean covers(Cursor other) {
     return isRegional()
         ? regional.covers(other.regional)
-        : latest(other).positions.equals(positions);
+        : IntStream.range(0, other.positions.size())
+            .allMatch(shard -> position(shard) >= other.position(shard));
   }
 
   /** The first cursor that covers both. */
@@ -148,8 +161,8 @@ public record Cursor(long clusterId, long history, List<Long> positions, RegionC
     return new Cursor(
         clusterId,
         Math.max(history, other.history),
-        IntStream.range(0, positions.size())
-            .mapToObj(shard -> Math.max(positions.get(shard), other.positions.get(shard)))
+        IntStream.range(0, Math.max(positions.size(), other.positions.size()))
+            .mapToObj(shard -> Math.max(position(shard), other.position(shard)))
             .toList());
   }
 }

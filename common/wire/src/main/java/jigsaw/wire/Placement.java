@@ -21,6 +21,7 @@ import jigsaw.core.verdict.Verdict;
  * @param shardMembers for each shard, its three nodes
  * @param shardOfPlace for each rule and place, its shard
  * @param memberships by squad, for those that have shrunk or begun a move at some time
+ * @param addedShards the first members of each shard that the cluster was not made with
  */
 public record Placement(
     long version,
@@ -30,11 +31,13 @@ public record Placement(
     List<List<Integer>> shardMembers,
     List<Integer> controlMembers,
     List<List<Integer>> shardOfPlace,
-    Map<Integer, Membership> memberships) {
+    Map<Integer, Membership> memberships,
+    List<List<Integer>> addedShards) {
   /** The shard that judges a region's foreign places, and so the one that exports. */
   public static final int BORDER_SHARD = 0;
 
   private static final int FORMAT = 3;
+  private static final int FORMAT_WITH_ADDED_SHARDS = 4;
 
   /** It lacks the memberships, and agents of every release can read it. */
   private static final int FORMAT_WITHOUT_MOVES = 1;
@@ -65,7 +68,8 @@ public record Placement(
         shardMembers,
         controlMembers,
         shardOfPlace,
-        Map.of());
+        Map.of(),
+        List.of());
   }
 
   /** A machine, and where agents, other nodes and operators reach it. */
@@ -137,7 +141,8 @@ public record Placement(
         shardMembers,
         controlMembers,
         shardOfPlace,
-        memberships);
+        memberships,
+        addedShards);
   }
 
   public Placement withVersion(long other) {
@@ -149,7 +154,8 @@ public record Placement(
         shardMembers,
         controlMembers,
         shardOfPlace,
-        memberships);
+        memberships,
+        addedShards);
   }
 
   /**
@@ -174,7 +180,15 @@ public record Placement(
   /** The same version, with these shards for each rule's places. */
   public Placement withPlaces(List<List<Integer>> shards) {
     return new Placement(
-        version, nodes, stripes, squadReplicas, shardMembers, controlMembers, shards, memberships);
+        version,
+        nodes,
+        stripes,
+        squadReplicas,
+        shardMembers,
+        controlMembers,
+        shards,
+        memberships,
+        addedShards);
   }
 
   /**
@@ -218,7 +232,8 @@ public record Placement(
         shardMembers,
         controlMembers,
         shardOfPlace,
-        all);
+        all,
+        addedShards);
   }
 
   /**
@@ -243,7 +258,8 @@ public record Placement(
             goal.shardMembers,
             goal.controlMembers,
             shardOfPlace,
-            memberships)
+            memberships,
+            addedShards)
         .withMemberships(begun);
   }
 
@@ -280,14 +296,43 @@ public record Placement(
     return shardMembers.size();
   }
 
-  /** The shard that decides a place; for the limits rule, the place is an agent. */
-  public int shardOf(int rule, int place) {
-    return rule == Verdict.LIMITS ? place % shardCount() : shardOfPlace.get(rule).get(place);
+  /** How many shards the cluster was made with. Only those judge agents' limits. */
+  public int firstShardCount() {
+    return shardCount() - addedShards.size();
   }
 
-  /** Whether it has the same shards, and every place of the earlier placement where it was. */
+  /** The next version, with further shards on these members. They have no places yet. */
+  public Placement withShards(List<List<Integer>> more) {
+    return new Placement(
+        version + 1,
+        nodes,
+        stripes,
+        squadReplicas,
+        Stream.concat(shardMembers.stream(), more.stream()).toList(),
+        controlMembers,
+        shardOfPlace,
+        memberships,
+        Stream.concat(addedShards.stream(), more.stream()).toList());
+  }
+
+  /**
+   * The members with which the shard's log begins. {@code first} is the cluster's first placement.
+   */
+  public List<Integer> foundersOf(int shard, Placement first) {
+    return shard < firstShardCount()
+        ? first.shardMembers.get(shard)
+        : addedShards.get(shard - firstShardCount());
+  }
+
+  /** The shard that decides a place; for the limits rule, the place is an agent. */
+  public int shardOf(int rule, int place) {
+    return rule == Verdict.LIMITS ? place % firstShardCount() : shardOfPlace.get(rule).get(place);
+  }
+
+  /** Whether it has every shard of the earlier placement, and every place where it was. */
   public boolean keepsPlacesOf(Placement earlier) {
-    return shardCount() == earlier.shardCount()
+    return firstShardCount() == earlier.firstShardCount()
+        && shardCount() >= earlier.shardCount()
         && shardOfPlace.size() >= earlier.shardOfPlace.size()
         && IntStream.range(0, earlier.shardOfPlace.size())
             .allMatch(
@@ -298,7 +343,11 @@ public record Placement(
   }
 
   public void write(ByteWriter out) {
-    out.u8(memberships.isEmpty() ? FORMAT_WITHOUT_MOVES : FORMAT)
+    int format =
+        !addedShards.isEmpty()
+            ? FORMAT_WITH_ADDED_SHARDS
+            : memberships.isEmpty() ? FORMAT_WITHOUT_MOVES : FORMAT;
+    out.u8(format)
         .varint(version)
         .list(nodes, Node::write)
         .varint(stripes)
@@ -306,14 +355,17 @@ public record Placement(
         .list(shardMembers, Placement::writeIndexes);
     writeIndexes(controlMembers, out);
     out.list(shardOfPlace, Placement::writeIndexes);
-    if (!memberships.isEmpty()) {
+    if (format >= FORMAT) {
       out.list(
           memberships.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
+    }
+    if (format == FORMAT_WITH_ADDED_SHARDS) {
+      out.list(addedShards, Placement::writeIndexes);
     }
   }
 
   public static Placement read(ByteReader in) {
-    int format = in.versionUpTo(FORMAT, "the placement");
+    int format = in.versionUpTo(FORMAT_WITH_ADDED_SHARDS, "the placement");
     long version = in.varint();
     List<Node> nodes = in.list(Node::read);
     int stripes = in.index();
@@ -326,7 +378,8 @@ public record Placement(
         in.list(Placement::readIndexes),
         readIndexes(in),
         in.list(Placement::readIndexes),
-        format == FORMAT ? readMemberships(in, squads) : Map.of());
+        format >= FORMAT ? readMemberships(in, squads) : Map.of(),
+        format == FORMAT_WITH_ADDED_SHARDS ? in.list(Placement::readIndexes) : List.of());
   }
 
   private static Map<Integer, Membership> readMemberships(

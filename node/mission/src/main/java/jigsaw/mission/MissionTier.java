@@ -48,6 +48,7 @@ public final class MissionTier {
   private final GroupSettings settings;
   private final Start start;
   private final Loop loop;
+  private final Loop worker;
   private final QueryService queries;
   private final PostOffice post;
   private final Map<Integer, ShardMember> members = new ConcurrentSkipListMap<>();
@@ -99,7 +100,7 @@ public final class MissionTier {
     loop = host.newLoop("queries");
     new ClusterClock(host.clock(), loop, peers, () -> this.placement).start();
     post = new PostOffice(links, peers, host.newLoop("border"), this::mayLead);
-    Loop worker = host.newBackgroundWorker("roll-ups");
+    worker = host.newBackgroundWorker("roll-ups");
     queries =
         new QueryService(
             loop,
@@ -110,12 +111,7 @@ public final class MissionTier {
             () -> this.placement,
             clusterId,
             host.newRandom().nextLong());
-    IntStream.range(0, placement.shardCount())
-        .forEach(
-            shard -> {
-              Group.whenSummoned(peers, ShardMember.groupName(shard), loop, () -> open(shard));
-              FormerLedger.offer(host, peers, shard, worker);
-            });
+    expectShardsFrom(0);
     join();
   }
 
@@ -172,7 +168,9 @@ public final class MissionTier {
       throw new IllegalArgumentException(
           "placement " + next.version() + " moves places between shards");
     }
+    int had = placement.shardCount();
     placement = next;
+    expectShardsFrom(had);
     answering.forEach(
         (shard, group) ->
             NodeChanges.place(group, next, next.shardMembers().get(shard), start.outsiders()));
@@ -242,6 +240,15 @@ public final class MissionTier {
   /** Whether one of this node's members has a fence that waits for the next revision. */
   boolean isFencedAt(long revision) {
     return members.values().stream().anyMatch(member -> member.isFencedAt(revision));
+  }
+
+  private void expectShardsFrom(int firstShard) {
+    IntStream.range(firstShard, placement.shardCount())
+        .forEach(
+            shard -> {
+              Group.whenSummoned(peers, ShardMember.groupName(shard), loop, () -> open(shard));
+              FormerLedger.offer(host, peers, shard, worker);
+            });
   }
 
   private void join() {

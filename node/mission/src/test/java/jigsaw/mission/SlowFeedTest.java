@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.mission.query.Feed;
+import jigsaw.wire.Cursor;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,6 +27,25 @@ class SlowFeedTest {
     }
 
     assertThat(pages.getLast().unavailableShards().contains(0)).isEqualTo(unavailable);
+  }
+
+  @Test
+  void onceShardsAreAddedThePastComesInTheOrderOfDecisionThoughOneIsSlow() {
+    ShardCluster two = new ShardCluster(1, 2, 20);
+    Cursor start = two.queries().start();
+    two.world.runFor(40_000);
+    two.placement = two.placement.withShards(List.of(List.of(3, 4, 5)));
+    two.tiers.values().forEach(tier -> tier.apply(two.placement));
+    for (int member = 0; member < 3; member++) {
+      two.world.network().delay(member, two.outsider, 100);
+    }
+    two.world.runFor(3000);
+
+    List<Feed.Item> read = two.watch(two.outsider, start);
+    two.world.runFor(1000);
+
+    assertThat(read.stream().map(Feed.Item::decidedMs).toList()).hasSizeGreaterThan(20).isSorted();
+    assertThat(read.getLast().cursor()).isEqualTo(two.await(two.queries().now()));
   }
 
   private void follow(Feed feed) {

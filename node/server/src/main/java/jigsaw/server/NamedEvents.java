@@ -45,7 +45,7 @@ final class NamedEvents {
   }
 
   long records(int shard) {
-    return positions.get(shard).records;
+    return shard < positions.size() ? positions.get(shard).records : 0;
   }
 
   /**
@@ -64,6 +64,9 @@ final class NamedEvents {
     if (next.records <= records(shard)) {
       return next.equals(positions.get(shard));
     }
+while (positions.size() <= shard) {
+positions.add(new Position(0, 0));
+}
     positions.set(shard, next);
     for (EventRange range : item.verdict().events()) {
       if (squads.contains(roster.squadOf(range.agent()))) {
@@ -117,7 +120,12 @@ final class NamedEvents {
     ByteReader in = Checksums.open(file);
     if (in != null) {
       in.version(FORMAT, "the file of named events");
-      Collections.copy(read.positions, in.list(from -> new Position(from.varint(), from.int32())));
+      List<Position> saved = in.list(from -> new Position(from.varint(), from.int32()));
+if (saved.size() > shardCount) {
+// It is of a history that had added shards.
+return read;
+}
+Collections.copy(read.positions, saved);
       read.passedOver.addAll(in.list(ByteReader::index));
       for (int left = in.count(); left > 0; left--) {
         read.named.put(in.index(), RangeSet.read(in));

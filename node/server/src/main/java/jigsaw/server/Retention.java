@@ -160,7 +160,7 @@ public final class Retention {
 
     void start() {
       named = events;
-      if (shards.stream().anyMatch(shard -> shard.revision() > known.revision())) {
+      if (shards.size() != known.placement().shardCount() || shards.stream().anyMatch(shard -> shard.revision() > known.revision())) {
         // This node may have an old disk, and with it an old setting.
         rest();
       } else if (!events.isWholeFor(followed)
@@ -181,7 +181,7 @@ public final class Retention {
     }
 
     private void read(Feed feed) {
-      if (anyShard(shard -> cursor.positions().get(shard) < shards.get(shard).records())) {
+      if (anyShard(shard -> cursor.position(shard) < shards.get(shard).records())) {
         then(feed.next(), page -> take(page, feed));
       } else {
         answerRegions();
@@ -212,7 +212,7 @@ public final class Retention {
         int shard = part.shard();
         for (Feed.Item item : part.items().toList()) {
           // Later records may name agents that this round's roster lacks.
-          if (item.cursor().positions().get(shard) <= shards.get(shard).records()
+          if (item.cursor().position(shard) <= shards.get(shard).records()
               && !events.take(shard, item, roster, followed)) {
             startOver();
             return;

@@ -162,7 +162,9 @@ final class Stripe implements PeerChannels.Listener {
   }
 
   void apply(Rulebook rulebook, Placement placement) {
-    reports.apply(placement);
+    if (reports.apply(placement)) {
+      folds.reportAllCoverage();
+    }
     if (rulebook.mission().changeNumber() != context.mission().changeNumber()) {
       int before = context.mission().changeNumber();
       context.followed().set(rulebook);

@@ -73,6 +73,7 @@ final class ChangeRun {
   private final long extraMs;
   private final boolean bursts;
   private final boolean plans;
+  private boolean gainsShards;
 
   private final @Nullable RollingUpgrade upgrade;
 
@@ -124,6 +125,13 @@ final class ChangeRun {
     return new ChangeRun(seed, true, false).run();
   }
 
+  /** The same as {@link #run}, on a cluster that gains shards during the storm. */
+  static Simulation.Result runGainingShards(long seed) {
+    ChangeRun run = new ChangeRun(seed, false, false);
+    run.gainsShards = true;
+    return run.run();
+  }
+
   static Setup lengthened(Setup drawn, Random random, long lengthMs) {
     Mission mission = drawn.mission().endingAt(World.START_MS + lengthMs);
     Trace actions = RandomLog.trace(mission, random, true, random.nextInt(1, 4));
@@ -165,7 +173,9 @@ final class ChangeRun {
     orders.after(random.nextInt(7000 + (int) extraMs), plans ? this::plan : () -> amend(2));
     if (upgrade != null) {
       upgrade.begin(List.of(cluster));
-    } else if (random.nextInt(3) == 0) {
+    } else     if (gainsShards) {
+nodeOrders.gainShards();
+} else if (random.nextInt(3) == 0) {
       nodeOrders.begin();
     }
     switch (random.nextInt(4)) {
@@ -248,7 +258,7 @@ final class ChangeRun {
     finalCheck.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
     finalCheck.judgeShown(beforeImport, finals);
     finalCheck.judgeFinal(finals);
-    new PagingCheck(stage, latest).judge(reader.heard());
+    new PagingCheck(stage, latest, cluster.configuration().placement()).judge(reader.heard());
     if (expiry != null) {
       faults.mend();
       await(Invariant.REDUNDANCY_RETURNS, cluster::awaited);

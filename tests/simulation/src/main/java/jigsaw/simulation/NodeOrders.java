@@ -1,5 +1,7 @@
 package jigsaw.simulation;
 
+import jigsaw.mission.control.ShardGrowth;
+
 import java.util.List;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Roster;
@@ -24,6 +26,28 @@ final class NodeOrders {
     orders.after(
         stage.random().nextInt(8000),
         stage.random().nextInt(3) > 0 ? this::addAndMove : this::move);
+  }
+
+  /** Adds up to two shards, however few the nodes are, and later moves places to them. */
+  void gainShards() {
+    ShardGrowth growth = new ShardGrowth(true);
+    Placement first = stage.setup().placement();
+    List<String> nodes = first.nodes().stream().map(Placement.Node::name).toList();
+    int shards = first.shardCount() + stage.random().nextInt(1, 3);
+    Runnable move = () -> orders.give("move places", growth.movePlaces((rule, place) -> rule + place), _ -> noteMovedPlaces());
+    orders.after(
+        stage.random().nextInt(5000),
+        () -> orders.give("add shards", growth.addShards(nodes, _ -> shards), _ -> orders.after(stage.random().nextInt(4000), move)));
+    if (stage.random().nextInt(3) == 0) {
+      begin();
+    }
+  }
+
+  private void noteMovedPlaces() {
+    Placement now = cluster.configuration().placement();
+    if (now.shardOfPlace().stream().flatMap(List::stream).anyMatch(shard -> shard >= now.firstShardCount())) {
+      stage.invariantChecker().note("places moved to a new shard", "");
+    }
   }
 
   /** Waits until a drained node holds nothing, and returns it, as it may then be switched off. */

@@ -80,7 +80,7 @@ final class Shown {
   void skipped(int shard, Cursor before, long firstPosition, long endPosition) {
     skipped.computeIfAbsent(shard, _ -> new RangeSet()).add(firstPosition, endPosition - 1);
     if (!restored
-        && (before.positions().get(shard) != firstPosition
+        && (before.position(shard) != firstPosition
             || feed.containsKey(new Position(shard, firstPosition + 1)))) {
       stage
           .invariantChecker()
@@ -91,14 +91,15 @@ final class Shown {
   /** One record of a reader's feed, which was at {@code before}. */
   void fed(int shard, Cursor before, Feed.Item item) {
     Verdict verdict = item.verdict();
-    long position = before.positions().get(shard);
+    long position = before.position(shard);
+    Cursor next = before.with(shard, position + 1);
     boolean follows =
         restored
-            ? item.cursor().covers(before.with(shard, position + 1))
-            : item.cursor().equals(before.with(shard, position + 1))
+            ? item.cursor().covers(next)
+            : item.cursor().equals(next.ofShards(Math.max(next.positions().size(), item.cursor().positions().size())))
                 && !skipped.getOrDefault(shard, new RangeSet()).contains(position);
     Verdict first =
-        feed.putIfAbsent(new Position(shard, item.cursor().positions().get(shard)), verdict);
+        feed.putIfAbsent(new Position(shard, item.cursor().position(shard)), verdict);
     if (first == null) {
       stage.invariantChecker().note("record", verdict);
     }

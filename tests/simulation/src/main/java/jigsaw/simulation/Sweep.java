@@ -31,6 +31,7 @@ public final class Sweep {
           Map.entry("--restores", ArrivalRun::runRestoring),
           Map.entry("--arrivals", ArrivalRun::run),
           Map.entry("--revocations", RevocationRun::run),
+Map.entry("--shards", ChangeRun::runGainingShards),
           Map.entry("--moves", MoveRun::run),
           Map.entry("--retention", ChangeRun::runExpiring),
           Map.entry("--changes", ChangeRun::run));

@@ -111,6 +111,14 @@ class SimulationTest {
   }
 
   @Test
+  void placesMoveToNewShardsWithNoWrongOrLostVerdict() throws InterruptedException {
+    Sweep sweep = new Sweep(ChangeRun::runGainingShards, 1, 8, 3);
+    sweep.run(2);
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached()).contains("places moved to a new shard");
+  }
+
+  @Test
   void movesLoseNothingWhateverFailsAtAnyStep() throws InterruptedException {
     Sweep sweep = new Sweep(MoveRun::run, 1, 30, 3);
     sweep.run(2);

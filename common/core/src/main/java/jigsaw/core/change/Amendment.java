@@ -1,13 +1,17 @@
 package jigsaw.core.change;
 
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.Span;
 import jigsaw.core.spec.Tether;
 import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +87,26 @@ public record Amendment(Mission mission, List<String> changes) {
     }
     end(draft, agent, current.edgeFrom(fromMs), lost);
     return draft.finish(Mission.NO_END);
+  }
+
+  /** Ends these places, and begins each again as it is, after all the others of its rule. */
+  public static Amendment renew(Mission current, List<BitSet> placesByRule, long fromMs) {
+    long edgeMs = changeEdge(current, fromMs);
+    MissionDraft draft = new MissionDraft(current);
+    for (int rule = 0; rule < placesByRule.size(); rule++) {
+      List<PlaceSpec> places = new ArrayList<>(draft.rules.get(rule).places());
+      for (int index : placesByRule.get(rule).stream().toArray()) {
+        PlaceSpec place = places.get(index);
+        Span span = place.span();
+        if (!span.open() || span.fromMs() > edgeMs) {
+          throw new IllegalArgumentException(place.name() + " is not in force from then on");
+        }
+        places.set(index, place.during(new Span(span.changeNumber(), span.fromMs(), edgeMs)));
+        places.add(place.during(new Span(current.changeNumber() + 1, edgeMs, Mission.NO_END)));
+      }
+      draft.rules.set(rule, draft.rules.get(rule).withPlaces(List.copyOf(places)));
+    }
+    return draft.finish(edgeMs);
   }
 
   /** Retires these logs. */

@@ -92,7 +92,8 @@ public final class PlacementPlanner {
         placement.shardMembers(),
         placement.controlMembers(),
         PlaceSharding.extend(mission, placement.shardOfPlace()),
-        placement.memberships());
+        placement.memberships(),
+        placement.addedShards());
   }
 
   /**

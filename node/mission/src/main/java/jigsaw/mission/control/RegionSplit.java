@@ -147,7 +147,8 @@ public final class RegionSplit {
                 List.of(growth.members()),
                 growth.members(),
                 its.shardOfPlace(),
-                its.memberships()));
+                its.memberships(),
+                List.of()));
   }
 
   /**

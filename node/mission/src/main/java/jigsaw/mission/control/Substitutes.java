@@ -95,11 +95,14 @@ public record Substitutes(Configuration backedUp, Configuration next) {
             .mapToObj(
                 shard ->
                     replace(
-                        old.shardMembers().get(shard), revoked, latest.shardMembers().get(shard)))
+                        old.shardMembers().get(shard),
+                        revoked,
+                        (shard < latest.shardCount() ? latest : old).shardMembers().get(shard)))
             .toList(),
         replace(old.controlMembers(), revoked, latest.controlMembers()),
         old.shardOfPlace(),
-        memberships);
+        memberships,
+        old.addedShards());
   }
 
   /** A revoked member that has no successor yet stays, and is replaced like any other. */

@@ -171,7 +171,8 @@ public final class Succession {
         old.shardMembers().stream().map(set -> standInsOf(set, old)).toList(),
         standInsOf(old.controlMembers(), old),
         old.shardOfPlace(),
-        memberships);
+        memberships,
+        old.addedShards().stream().map(set -> standInsOf(set, old)).toList());
   }
 
   /**

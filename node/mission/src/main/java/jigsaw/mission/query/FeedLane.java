@@ -2,6 +2,7 @@ package jigsaw.mission.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.mission.ledger.FeedBlock;
@@ -30,6 +31,7 @@ final class FeedLane {
 
   private static final int ENOUGH_BYTES = 256 << 10;
   private static final long NOT_ASKED = -1;
+  private static final long NOT_TOLD = -1;
 
   /**
    * Consecutive blocks, how many records the member's ledger has, and the cluster's time.
@@ -60,8 +62,10 @@ final class FeedLane {
   private final long number;
   private final List<FeedBlock> fetched = new ArrayList<>();
   private long fetchedBytes;
+  private long fetchedToMs = Long.MIN_VALUE;
+  private long takenNanos;
   private long position;
-  private long memberRecords;
+  private long memberRecords = NOT_TOLD;
   private long askedFrom = NOT_ASKED;
   private int member;
   private long heardNanos;
@@ -87,6 +91,7 @@ final class FeedLane {
 
   void open(long nowNanos) {
     mayMoveAtNanos = nowNanos;
+    takenNanos = nowNanos;
     heardNanos = router.outages().has(shard) ? nowNanos - UNAVAILABLE_AFTER_NANOS - 1 : nowNanos;
     triedNanos = nowNanos;
     ask();
@@ -146,6 +151,7 @@ final class FeedLane {
         fetched.add(block);
         fetchedBytes += block.payload().length;
         position = block.endPosition();
+        fetchedToMs = Math.max(fetchedToMs, block.decidedMs());
       }
     }
     askIfBehind();
@@ -155,10 +161,24 @@ final class FeedLane {
     return !fetched.isEmpty();
   }
 
-  List<FeedBlock> take() {
-    List<FeedBlock> taken = List.copyOf(fetched);
-    fetched.clear();
-    fetchedBytes = 0;
+  boolean offers(Predicate<FeedBlock> due) {
+    return hasBlocks() && due.test(fetched.getFirst());
+  }
+
+  /** The time from which it has history still to fetch. A lane that gets nowhere owes none. */
+  long owedFromMs(long nowNanos) {
+    boolean behind = memberRecords == NOT_TOLD || position < memberRecords;
+    boolean moving = hasBlocks() || nowNanos - takenNanos < STALE_MS * 1_000_000;
+    return behind && moving && !isUnavailable(nowNanos) ? fetchedToMs : Long.MAX_VALUE;
+  }
+
+  List<FeedBlock> take(Predicate<FeedBlock> due, long nowNanos) {
+    List<FeedBlock> taken = fetched.stream().takeWhile(due).toList();
+    fetched.subList(0, taken.size()).clear();
+    for (FeedBlock block : taken) {
+      fetchedBytes -= block.payload().length;
+      takenNanos = nowNanos;
+    }
     askIfBehind();
     return taken;
   }

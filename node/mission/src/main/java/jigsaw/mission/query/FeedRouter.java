@@ -1,6 +1,5 @@
 package jigsaw.mission.query;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,11 +43,19 @@ public final class FeedRouter {
   }
 
   Feed open(Cursor after) {
-    List<FeedLane> lanes = new ArrayList<>();
-    for (long position : after.positions()) {
-      lanes.add(new FeedLane(this, lanes.size(), nextNumber.getAndIncrement(), position));
-    }
-    return new MergedFeed(this, loop, lanes, after);
+    return new MergedFeed(this, loop, after);
+  }
+
+  FeedLane newLane(int shard, long position) {
+    return new FeedLane(this, shard, nextNumber.getAndIncrement(), position);
+  }
+
+  boolean hasAddedShards() {
+    return !placement.get().addedShards().isEmpty();
+  }
+
+  int shardCount() {
+    return placement.get().shardCount();
   }
 
   /** Any thread may call this. The node's own members do, so that a record needs no hand-off. */

@@ -51,7 +51,9 @@ final class HistoryFeed implements Feed {
         (continued
                 ? withinKnownPositions(reached, histories)
                 : Cursor.start(reached.clusterId(), shards))
-            .in(present);
+            .in(present)
+            // A restore may have lost shards that were added.
+            .ofShards(router.shardCount());
     records = router.open(entered);
     return CompletableFuture.completedFuture(passed(new Page(List.of(), entered, List.of())));
   }

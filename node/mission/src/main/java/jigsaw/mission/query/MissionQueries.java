@@ -62,6 +62,11 @@ public interface MissionQueries {
   /** From the shards that answer. */
   CompletableFuture<Situation> situation();
 
+  /** By rule and place, the facts a second that the shard has lately had. A list may end early. */
+  default CompletableFuture<List<List<Double>>> loads(int shard) {
+    return CompletableFuture.failedFuture(new UnavailableException(shard));
+  }
+
   /** The same for one agent alone. */
   CompletableFuture<Situation> situationOf(int agent);
 

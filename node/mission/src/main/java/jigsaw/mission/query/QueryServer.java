@@ -111,6 +111,14 @@ public final class QueryServer {
                             .varint(state.timeMs())
                             .varint(state.ledger().records()));
               });
+      case ShardQuery.Loads _ ->
+          whenDeciding(
+              call,
+              false,
+              () -> {
+                inHand.end(call);
+                answer(call, state.loads()::write);
+              });
       case ShardQuery.Needed _ ->
           whenCurrent(call, true, () -> answerOnWorker(call, ShardNeeds.of(state)::write));
       case ShardQuery.Unsealed unsealed -> whenCurrent(call, false, () -> tell(call, unsealed));

@@ -27,7 +27,8 @@ public final class QueryService implements MissionQueries {
   private final Supplier<ShardConfig> known;
   private final FeedRouter feeds;
   private final ShardCalls calls;
-  private final Cursor start;
+  private final long clusterId;
+  private final Supplier<Placement> placement;
   private volatile List<Long> lineage = List.of(0L);
 
   /**
@@ -56,12 +57,13 @@ public final class QueryService implements MissionQueries {
     this.feeds =
         new FeedRouter(feedLoop, peers, placement, changeNumber, outages, random + Long.MIN_VALUE);
     this.calls = new ShardCalls(loop, peers, placement, outages, random);
-    this.start = Cursor.start(clusterId, placement.get().shardCount());
+    this.clusterId = clusterId;
+    this.placement = placement;
   }
 
   @Override
   public Cursor start() {
-    return start.in(lineage.getLast());
+    return Cursor.start(clusterId, placement.get().shardCount()).in(lineage.getLast());
   }
 
   @Override
@@ -77,7 +79,7 @@ public final class QueryService implements MissionQueries {
                     () ->
                         cursor.complete(
                             new Cursor(
-                                start.clusterId(),
+                                clusterId,
                                 lineage.getLast(),
                                 shards.stream().map(MissionStatus.Shard::records).toList()))));
     return cursor;
@@ -85,8 +87,7 @@ public final class QueryService implements MissionQueries {
 
   @Override
   public Feed feed(Cursor after) {
-    if (after.clusterId() != start.clusterId()
-        || after.positions().size() != start.positions().size()) {
+    if (after.clusterId() != clusterId) {
       throw new IllegalArgumentException("the cursor " + after.text() + " is from another cluster");
     }
     return new HistoryFeed(feeds, loop, () -> lineage, after);
@@ -155,7 +156,7 @@ public final class QueryService implements MissionQueries {
 
   @Override
   public CompletableFuture<Situation> situation() {
-    return IntStream.range(0, start.positions().size())
+    return IntStream.range(0, placement.get().shardCount())
         .mapToObj(
             shard ->
                 look(shard, false)
@@ -191,6 +192,11 @@ public final class QueryService implements MissionQueries {
   public CompletableFuture<Long> unsealedFromMsAt(int agent, long timeMs) {
     int shard = known.get().placement().shardOf(Verdict.LIMITS, agent);
     return ask(shard, new ShardQuery.Unsealed(agent, timeMs), ByteReader::signed);
+  }
+
+  @Override
+  public CompletableFuture<List<List<Double>>> loads(int shard) {
+    return ask(shard, new ShardQuery.Loads(), PlaceLoads::readRates);
   }
 
   private CompletableFuture<Situation> look(int shard, boolean everyAgent) {
@@ -293,7 +299,7 @@ public final class QueryService implements MissionQueries {
 
   private void heads(Consumer<List<MissionStatus.Shard>> all) {
     Map<Integer, MissionStatus.Shard> heard = new TreeMap<>();
-    int shardCount = start.positions().size();
+    int shardCount = placement.get().shardCount();
     Consumer<MissionStatus.Shard> take =
         head -> {
           heard.put(head.shard(), head);

@@ -41,6 +41,9 @@ sealed interface ShardQuery {
   /** Asks for the {@link ShardNeeds}. */
   record Needed() implements ShardQuery {}
 
+  /** Asks for the {@link PlaceLoads}. */
+  record Loads() implements ShardQuery {}
+
   /** Asks an agent's own shard from when it was unsealed at that time. */
   record Unsealed(int agent, long timeMs) implements ShardQuery {}
 
@@ -60,6 +63,7 @@ sealed interface ShardQuery {
   default void write(ByteWriter out) {
     switch (this) {
       case Head _ -> out.u8(0);
+      case Loads _ -> out.u8(8);
       case Needed _ -> out.u8(5);
       case LookAt(int changeNumber, int agent) -> out.u8(7).varint(changeNumber).varint(agent);
       case Unsealed(int agent, long timeMs) -> out.u8(6).varint(agent).signed(timeMs);
@@ -78,7 +82,8 @@ sealed interface ShardQuery {
   }
 
   static ShardQuery read(ByteReader in) {
-    return switch (in.index(8)) {
+    return switch (in.index(9)) {
+      case 8 -> new Loads();
       case 7 -> new LookAt(in.index(), in.index());
       case 6 -> new Unsealed(in.index(), in.signed());
       case 3 -> new Look(in.index(), in.bool());

@@ -27,6 +27,11 @@ public interface ShardView {
 
   Ledger ledger();
 
+  /** This member's own measure, which decides nothing. */
+  default PlaceLoads loads() {
+    return new PlaceLoads();
+  }
+
   long timeMs();
 
   /** From when orders may have been lost in a restore, so that nothing is Clear. */

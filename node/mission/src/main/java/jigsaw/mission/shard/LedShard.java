@@ -37,7 +37,8 @@ record LedShard(
 
   @Override
   public int shardCount() {
-    return state.config().placement().shardCount();
+    // This placement is the one that the node started with, and the shard may be newer.
+    return Math.max(shard + 1, state.config().placement().shardCount());
   }
 
   @Override

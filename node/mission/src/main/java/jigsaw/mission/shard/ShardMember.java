@@ -84,7 +84,7 @@ public final class ShardMember implements StateMachine {
             placement.get().shardMembers().get(shard).stream()
                 .filter(node -> node != peers.self())
                 .toList();
-    group = Group.open(host, peers, groupName(shard), founding.shardMembers().get(shard), settings);
+    group = Group.open(host, peers, groupName(shard), first.foundersOf(shard, founding), settings);
     worker = host.newWorker("ledger-" + shard);
     stripes = new Stripes(shard, peers, placement, group.loop());
     writeDelay = new DiskDelay(group.loop()::monotonicNanos);

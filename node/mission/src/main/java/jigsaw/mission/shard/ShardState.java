@@ -14,6 +14,7 @@ import jigsaw.mission.ledger.EncodedRecords;
 import jigsaw.mission.ledger.Ledger;
 import jigsaw.mission.query.Fencing;
 import jigsaw.mission.query.FormerEpochs;
+import jigsaw.mission.query.PlaceLoads;
 import jigsaw.mission.query.Selector;
 import jigsaw.mission.query.ShardView;
 import jigsaw.schema.shard.StoredDecision;
@@ -43,6 +44,7 @@ final class ShardState implements ShardView {
   private final ShardConfig origin;
   private final Ledger ledger;
   private final Pace pace = new Pace();
+  private final PlaceLoads loads = new PlaceLoads();
   private final ShardAbsences absences = new ShardAbsences();
   private final OwnOutputs outputs = new OwnOutputs();
   private ShardDecider own;
@@ -92,6 +94,9 @@ final class ShardState implements ShardView {
     boolean advances = decision.input() instanceof ConfigEntry.Advance;
     follow(decision, entry, record(decision, advances ? () -> {} : show));
     noteFence();
+    if (decision.input() instanceof Entry batch) {
+      batch.reports().forEach(next -> loads.count(next.report().facts(), decision.timeMs()));
+    }
     if (advances) {
       show.run();
     }
@@ -283,7 +288,7 @@ final class ShardState implements ShardView {
               shard,
               origin.revision(),
               origin.rules().mission(),
-              placement.shardCount(),
+              placement.firstShardCount(),
               placement.shardOfPlace(),
               ledger::writeMigrated);
     }
@@ -324,6 +329,11 @@ final class ShardState implements ShardView {
   /** This member's own measure, which decides nothing. */
   Pace pace() {
     return pace;
+  }
+
+  @Override
+  public PlaceLoads loads() {
+    return loads;
   }
 
   ShardAbsences absences() {

@@ -27,6 +27,7 @@ final class NodeActions {
         "node-revoke",
         AdminActions.of(
             body -> revoke(body, services), "name", "accept_loss", "admin_sha256", "read"));
+    ShardActions.addTo(actions, services);
     actions.put("rebalance", AdminActions.of(_ -> NodeChanges.rebalance()));
   }
 

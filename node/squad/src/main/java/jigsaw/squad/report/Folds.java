@@ -153,7 +153,7 @@ public final class Folds {
   }
 
   /** A new stream needs this. */
-  void reportAllCoverage() {
+  public void reportAllCoverage() {
     running().forEach(SquadReplica::reportAllCoverage);
     reports.sendBatch();
   }

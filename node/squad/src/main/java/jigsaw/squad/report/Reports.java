@@ -47,8 +47,8 @@ public final class Reports implements FoldSink {
   private final List<HotPlaces> hotByShard = new ArrayList<>();
   private final List<HotPlaces> fullByShard = new ArrayList<>();
   private final List<RangeSet> nearByShard = new ArrayList<>();
-  private final long[] hintedMs;
-  private final boolean[] hinted;
+  private long[] hintedMs = {};
+  private boolean[] hinted = {};
   private final Coalesced sendUrgent;
   final StandingRequests standing = new StandingRequests();
   private Placement placement;
@@ -74,9 +74,6 @@ public final class Reports implements FoldSink {
 
   public Reports(StripeContext stripe, Placement placement) {
     this.stripe = stripe;
-    this.hintedMs = new long[placement.shardCount()];
-    Arrays.fill(hintedMs, stripe.nowMs() - Timings.HOT_LIFE_MS);
-    this.hinted = new boolean[placement.shardCount()];
     this.placement = placement;
     this.sendUrgent =
         new Coalesced(
@@ -85,7 +82,14 @@ public final class Reports implements FoldSink {
               standing.answerDue();
               streams.forEach(ReportStream::send);
             });
-    for (int shard = 0; shard < placement.shardCount(); shard++) {
+    addStreams();
+  }
+
+  private void addStreams() {
+    hintedMs = Arrays.copyOf(hintedMs, placement.shardCount());
+    hinted = Arrays.copyOf(hinted, placement.shardCount());
+    for (int shard = streams.size(); shard < placement.shardCount(); shard++) {
+      hintedMs[shard] = stripe.nowMs() - Timings.HOT_LIFE_MS;
       streams.add(
           new ReportStream(
               stripe,
@@ -98,11 +102,15 @@ public final class Reports implements FoldSink {
     }
   }
 
-  public void apply(Placement next) {
+  /** Returns whether there are new shards, which need all coverage. */
+  public boolean apply(Placement next) {
+    boolean grown = next.shardCount() > streams.size();
     placement = next;
+    addStreams();
     for (int shard = 0; shard < streams.size(); shard++) {
       streams.get(shard).setMembers(next.shardMembers().get(shard));
     }
+    return grown;
   }
 
   /** Forgets all that it was given. Each fold must then begin again from a snapshot. */
@@ -116,10 +124,11 @@ public final class Reports implements FoldSink {
   void inherit(OpenReports open) {
     if (!open.equals(inherited)) {
       List<OpenReports.OfShard> byShard = open.byShard(stripe.rulebook());
-      if (byShard.size() != streams.size()) {
+      // A shard that has been added since had no place then.
+      if (byShard.size() > streams.size()) {
         throw new MalformedException("its reports are for " + byShard.size() + " shards");
       }
-      for (int shard = 0; shard < streams.size(); shard++) {
+      for (int shard = 0; shard < byShard.size(); shard++) {
         streams.get(shard).inherit(byShard.get(shard));
       }
       inherited = open;

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
@@ -74,7 +73,8 @@ public final class ShardInbox implements Peers.Receiver {
   public void receive(int node, long incarnation, byte[] bytes) {
     FromShard message = FromShard.read(bytes);
     if (message.shard() >= reports.streams().size()) {
-      throw new MalformedException("node " + node + " speaks for no known shard");
+      // The sender has heard of a new shard first.
+      return;
     }
     ReportStream stream = reports.streams().get(message.shard());
     stream.onHeard();

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
       ClusterNodeCommands.Add.class,
       ClusterNodeCommands.Drain.class,
       ClusterNodeCommands.Revoke.class,
-      ClusterNodeCommands.Rebalance.class,
+      RebalanceCommand.class,
       ClusterNodeCommands.Ready.class,
       ClusterNodeCommands.Restart.class,
       FinalizeCommand.class,

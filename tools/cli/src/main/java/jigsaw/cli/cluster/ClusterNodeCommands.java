@@ -1,5 +1,6 @@
 package jigsaw.cli.cluster;
 
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -161,31 +162,6 @@ final class ClusterNodeCommands {
             name);
       }
       return 0;
-    }
-  }
-
-  @Command(
-      name = "rebalance",
-      description = "Spreads squads and Raft members over the sites, in like shares.")
-  static final class Rebalance implements Callable<Integer> {
-    @Mixin private OrderOptions order = new OrderOptions();
-    @Mixin private Patience patience = new Patience();
-
-    @Override
-    public Integer call() {
-      order.inEachRegion(this::rebalance);
-      return 0;
-    }
-
-    private void rebalance() {
-      long revision =
-          order.send("rebalance", Json.MAPPER.createObjectNode()).path("revision").asLong(0);
-      if (!order.dryRun()) {
-        ClusterFolder folder = order.folder();
-        System.err.println(
-            AuditCommand.describe(Settling.awaitRebalanced(folder, patience.length(), revision)));
-        folder.remember(Settling.await(folder, patience.length(), List.of()));
-      }
     }
   }
 

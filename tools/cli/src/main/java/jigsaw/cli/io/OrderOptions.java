@@ -253,6 +253,26 @@ public final class OrderOptions {
     return answer;
   }
 
+  /**
+   * One step of a command whose output is another order's entry.
+   *
+   * @return whether it was given, which it is not if a dry run shows no change
+   */
+  public boolean sendUnlessIdle(String action, ObjectNode fields) {
+    ObjectNode entry = client().dryRun(action, withRegion(fields));
+    if (entry.path("changes").isEmpty()) {
+      return false;
+    }
+    String told = action + ":" + AuditCommand.changesOf(entry);
+    if (!dryRun) {
+      entry = client().commit(action, withRegion(fields), who, reason);
+      folder().catchUp(entry);
+      told = AuditCommand.describe(entry);
+    }
+    told.lines().map(Output::printable).forEach(System.err::println);
+    return !dryRun;
+  }
+
   /** The same for an order that makes a secret. That alone is the output, unless it is JSON. */
   public void sendAndPrint(String action, ObjectNode fields, String name, String secret) {
     if (dryRun) {

@@ -263,8 +263,7 @@ public final class FeedSubscription implements AutoCloseable {
 
   /** How many of them the listener has had. */
   private long passedOf(PackedRecords packed) {
-    return delivered.of(packed.region()).orElseThrow().position(packed.shard())
-        - packed.first();
+    return delivered.of(packed.region()).orElseThrow().position(packed.shard()) - packed.first();
   }
 
   private synchronized boolean hasPassedProofs() {

@@ -34,18 +34,19 @@ class SlowFeedTest {
     ShardCluster two = new ShardCluster(1, 2, 20);
     Cursor start = two.queries().start();
     two.world.runFor(40_000);
-    two.placement = two.placement.withShards(List.of(List.of(3, 4, 5)));
-    two.tiers.values().forEach(tier -> tier.apply(two.placement));
+    Cursor end = two.await(two.queries().now());
+    // The new shard never answers, and must not hold the others up for long.
+    two.tier(two.outsider).apply(two.placement.withShards(List.of(List.of(3, 4, 5))));
     for (int member = 0; member < 3; member++) {
       two.world.network().delay(member, two.outsider, 100);
     }
     two.world.runFor(3000);
 
     List<Feed.Item> read = two.watch(two.outsider, start);
-    two.world.runFor(1000);
+    two.world.runFor(1500);
 
     assertThat(read.stream().map(Feed.Item::decidedMs).toList()).hasSizeGreaterThan(20).isSorted();
-    assertThat(read.getLast().cursor()).isEqualTo(two.await(two.queries().now()));
+    assertThat(read.getLast().cursor()).isEqualTo(end.ofShards(3));
   }
 
   private void follow(Feed feed) {

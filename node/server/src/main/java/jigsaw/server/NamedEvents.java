@@ -64,9 +64,9 @@ final class NamedEvents {
     if (next.records <= records(shard)) {
       return next.equals(positions.get(shard));
     }
-while (positions.size() <= shard) {
-positions.add(new Position(0, 0));
-}
+    while (positions.size() <= shard) {
+      positions.add(new Position(0, 0));
+    }
     positions.set(shard, next);
     for (EventRange range : item.verdict().events()) {
       if (squads.contains(roster.squadOf(range.agent()))) {
@@ -121,11 +121,11 @@ positions.add(new Position(0, 0));
     if (in != null) {
       in.version(FORMAT, "the file of named events");
       List<Position> saved = in.list(from -> new Position(from.varint(), from.int32()));
-if (saved.size() > shardCount) {
-// It is of a history that had added shards.
-return read;
-}
-Collections.copy(read.positions, saved);
+      if (saved.size() > shardCount) {
+        // It is of a history that had added shards.
+        return read;
+      }
+      Collections.copy(read.positions, saved);
       read.passedOver.addAll(in.list(ByteReader::index));
       for (int left = in.count(); left > 0; left--) {
         read.named.put(in.index(), RangeSet.read(in));

@@ -160,7 +160,8 @@ public final class Retention {
 
     void start() {
       named = events;
-      if (shards.size() != known.placement().shardCount() || shards.stream().anyMatch(shard -> shard.revision() > known.revision())) {
+      if (shards.size() != known.placement().shardCount()
+          || shards.stream().anyMatch(shard -> shard.revision() > known.revision())) {
         // This node may have an old disk, and with it an old setting.
         rest();
       } else if (!events.isWholeFor(followed)

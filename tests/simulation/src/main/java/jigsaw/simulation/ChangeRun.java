@@ -173,9 +173,9 @@ final class ChangeRun {
     orders.after(random.nextInt(7000 + (int) extraMs), plans ? this::plan : () -> amend(2));
     if (upgrade != null) {
       upgrade.begin(List.of(cluster));
-    } else     if (gainsShards) {
-nodeOrders.gainShards();
-} else if (random.nextInt(3) == 0) {
+    } else if (gainsShards) {
+      nodeOrders.gainShards();
+    } else if (random.nextInt(3) == 0) {
       nodeOrders.begin();
     }
     switch (random.nextInt(4)) {

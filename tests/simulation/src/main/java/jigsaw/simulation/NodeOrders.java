@@ -1,12 +1,11 @@
 package jigsaw.simulation;
 
-import jigsaw.mission.control.ShardGrowth;
-
 import java.util.List;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Roster;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.ShardGrowth;
 import jigsaw.store.EvidenceStore;
 import jigsaw.wire.Placement;
 
@@ -28,24 +27,41 @@ final class NodeOrders {
         stage.random().nextInt(3) > 0 ? this::addAndMove : this::move);
   }
 
-  /** Adds up to two shards, however few the nodes are, and later moves places to them. */
   void gainShards() {
-    ShardGrowth growth = new ShardGrowth(true);
-    Placement first = stage.setup().placement();
-    List<String> nodes = first.nodes().stream().map(Placement.Node::name).toList();
-    int shards = first.shardCount() + stage.random().nextInt(1, 3);
-    Runnable move = () -> orders.give("move places", growth.movePlaces((rule, place) -> rule + place), _ -> noteMovedPlaces());
+    int more = stage.random().nextInt(1, 3);
     orders.after(
-        stage.random().nextInt(5000),
-        () -> orders.give("add shards", growth.addShards(nodes, _ -> shards), _ -> orders.after(stage.random().nextInt(4000), move)));
+        stage.random().nextInt(5000), () -> gainShards(stage, cluster, orders, more, () -> {}));
     if (stage.random().nextInt(3) == 0) {
       begin();
     }
   }
 
-  private void noteMovedPlaces() {
+  /** Adds shards, however few the nodes are, and later moves places to them. */
+  static void gainShards(
+      Stage stage, SimNodes cluster, OrderSender orders, int more, Runnable done) {
+    ShardGrowth growth = new ShardGrowth(true);
+    Placement first = stage.setup().placement();
+    List<String> nodes = first.nodes().stream().map(Placement.Node::name).toList();
+    Runnable move =
+        () ->
+            orders.give(
+                "move places",
+                growth.movePlaces((rule, place) -> rule + place),
+                _ -> {
+                  noteMovedPlaces(stage, cluster);
+                  done.run();
+                });
+    orders.give(
+        "add shards",
+        growth.addShards(nodes, _ -> first.shardCount() + more),
+        _ -> orders.after(stage.random().nextInt(4000), move));
+  }
+
+  private static void noteMovedPlaces(Stage stage, SimNodes cluster) {
     Placement now = cluster.configuration().placement();
-    if (now.shardOfPlace().stream().flatMap(List::stream).anyMatch(shard -> shard >= now.firstShardCount())) {
+    if (now.shardOfPlace().stream()
+        .flatMap(List::stream)
+        .anyMatch(shard -> shard >= now.firstShardCount())) {
       stage.invariantChecker().note("places moved to a new shard", "");
     }
   }

@@ -15,8 +15,8 @@ import jigsaw.judge.Run;
 import jigsaw.mission.query.Feed;
 import jigsaw.operator.alert.PageRehearsal;
 import jigsaw.operator.incident.Incident;
-import jigsaw.wire.Placement;
 import jigsaw.operator.incident.IncidentBook;
+import jigsaw.wire.Placement;
 
 /**
  * Gives a run's feed, as its reader got it, to the code that groups incidents and decides on pages.
@@ -143,7 +143,8 @@ final class PagingCheck {
     Set<Integer> shards = new TreeSet<>();
     for (int rule = 0; rule < mission.rules().size(); rule++) {
       for (int place = 0; place < mission.rules().get(rule).places().size(); place++) {
-        if (names.rule(rule).equals(incident.rule()) && names.place(rule, place).equals(incident.place())) {
+        if (names.rule(rule).equals(incident.rule())
+            && names.place(rule, place).equals(incident.place())) {
           shards.add(placement.shardOf(rule, place));
         }
       }

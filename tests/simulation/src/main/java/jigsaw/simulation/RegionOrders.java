@@ -29,6 +29,7 @@ final class RegionOrders {
   private final Random random;
   private final Map<SimRegion, OrderSender> senders = new LinkedHashMap<>();
   private final Set<SimRegion> ordering = new HashSet<>();
+  private final Set<SimRegion> toGrow = new HashSet<>();
   private @Nullable SimRegion paused;
   private int agentCount;
 
@@ -45,6 +46,11 @@ final class RegionOrders {
       stints.order(region.stage(), sender);
     }
     startNewRobots();
+  }
+
+  /** Each region gains a shard before its first amendment. */
+  void gainShards() {
+    toGrow.addAll(regions);
   }
 
   String awaited(SimRegion region) {
@@ -96,6 +102,18 @@ final class RegionOrders {
       return;
     }
     ordering.add(region);
+    if (toGrow.remove(region)) {
+      NodeOrders.gainShards(
+          region.stage(),
+          region.nodes(),
+          sender,
+          1,
+          () -> {
+            ordering.remove(region);
+            amend(region, sender, timesLeft);
+          });
+      return;
+    }
     Mission own = StatedMission.latest(region.nodes().configuration().mission());
     Mission stated = RandomChange.inRegion(own, region.name(), agentCount++, random);
     sender.give(

@@ -111,6 +111,13 @@ final class RegionRun {
     return new RegionRun(seed, seed % 4 == 0, true).run();
   }
 
+  /** Each region also gains a shard. In every other seed one is then lost. */
+  static Simulation.Result runGainingShards(long seed) {
+    RegionRun run = new RegionRun(seed, true, seed % 2 == 0);
+    Optional.ofNullable(run.orders).ifPresent(RegionOrders::gainShards);
+    return run.run();
+  }
+
   /** The regions r0, r1, ..., with their squads mixed. Half the places name their home. */
   static Mission inRegions(Mission mission, int count, RandomGenerator random) {
     List<AgentSpec> agents = new ArrayList<>();

@@ -96,10 +96,12 @@ final class Shown {
     boolean follows =
         restored
             ? item.cursor().covers(next)
-            : item.cursor().equals(next.ofShards(Math.max(next.positions().size(), item.cursor().positions().size())))
+            : item.cursor()
+                    .equals(
+                        next.ofShards(
+                            Math.max(next.positions().size(), item.cursor().positions().size())))
                 && !skipped.getOrDefault(shard, new RangeSet()).contains(position);
-    Verdict first =
-        feed.putIfAbsent(new Position(shard, item.cursor().position(shard)), verdict);
+    Verdict first = feed.putIfAbsent(new Position(shard, item.cursor().position(shard)), verdict);
     if (first == null) {
       stage.invariantChecker().note("record", verdict);
     }

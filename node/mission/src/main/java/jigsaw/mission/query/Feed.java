@@ -26,13 +26,13 @@ public interface Feed {
   record Part(int shard, FeedBlock block, Cursor after) {
     /** Unpacks them at each call. */
     public List<Verdict> records() {
-      int passed = (int) Math.max(0, after.positions().get(shard) - block.recordsPosition());
+      int passed = (int) Math.max(0, after.position(shard) - block.recordsPosition());
       return block.records().subList(passed, block.count());
     }
 
     /** Resumes after that many of the {@link #records}. */
     public Cursor cursorAfter(int count) {
-      return after.with(shard, after.positions().get(shard) + count);
+      return after.with(shard, after.position(shard) + count);
     }
 
     public Stream<Item> items() {

@@ -1,12 +1,12 @@
 package jigsaw.server.http;
 
+import java.util.List;
 import java.util.Map;
-import jigsaw.mission.control.ShardGrowth;
-import tools.jackson.databind.JsonNode;
 import java.util.stream.IntStream;
 import jigsaw.client.Layout;
-import java.util.List;
 import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.ShardGrowth;
+import tools.jackson.databind.JsonNode;
 
 /** Reads the orders by which a cluster gains shards. */
 final class ShardActions {
@@ -23,9 +23,14 @@ final class ShardActions {
     if (!body.path("nodes").isArray()) {
       throw new IllegalArgumentException("'nodes' must list the nodes that are running");
     }
-    int most = body.has("most") ? (int) OrderFields.whole(body, "most", 1, Short.MAX_VALUE) : Short.MAX_VALUE;
+    int most =
+        body.has("most")
+            ? (int) OrderFields.whole(body, "most", 1, Short.MAX_VALUE)
+            : Short.MAX_VALUE;
     return new ShardGrowth(OrderFields.flag(body, LONG_LOOKBACKS))
-        .addShards(OrderRouter.namesIn(body.path("nodes")), nodes -> Math.min(most, nodes / Layout.MIN_NODES));
+        .addShards(
+            OrderRouter.namesIn(body.path("nodes")),
+            nodes -> Math.min(most, nodes / Layout.MIN_NODES));
   }
 
   /** Every shard must answer, so no place goes to one that does not decide yet. */
@@ -34,7 +39,9 @@ final class ShardActions {
     new ConfirmedAnswers(services.administration()).require();
     int shards = services.queries().start().positions().size();
     List<List<List<Double>>> told =
-        IntStream.range(0, shards).mapToObj(services.queries()::loads).toList().stream().map(Reply::awaitSilently).toList();
+        IntStream.range(0, shards).mapToObj(services.queries()::loads).toList().stream()
+            .map(Reply::awaitSilently)
+            .toList();
     Administration.Change change =
         growth.movePlaces(
             (rule, place) ->

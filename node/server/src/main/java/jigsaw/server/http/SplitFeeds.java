@@ -21,7 +21,8 @@ record SplitFeeds(Atlas atlas) {
           (from.isEmpty() ? given : cursor).of(from).filter(own -> !own.isRegional()).orElse(null);
       if (old != null) {
         // A node may have served the old nodes' later records before it heard of the split.
-        Cursor shared = old.ofShards(1).with(0, Math.min(old.positions().getFirst(), split.position()));
+        Cursor shared =
+            old.ofShards(1).with(0, Math.min(old.positions().getFirst(), split.position()));
         cursor = cursor.with(region.name(), split.stayed() ? old : shared);
         cursor = split.stayed() && !from.isEmpty() ? cursor.with(from, shared) : cursor;
       }

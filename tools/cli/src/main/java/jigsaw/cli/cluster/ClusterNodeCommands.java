@@ -1,6 +1,5 @@
 package jigsaw.cli.cluster;
 
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,7 +9,6 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.RegionOption;
-import jigsaw.cli.shift.AuditCommand;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.HomeFinder;

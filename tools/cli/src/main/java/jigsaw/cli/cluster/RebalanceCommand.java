@@ -1,25 +1,26 @@
 package jigsaw.cli.cluster;
 
-import jigsaw.files.text.Json;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import jigsaw.cli.io.OrderOptions;
+import jigsaw.cli.shift.AuditCommand;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.Layout;
 import jigsaw.client.Settling;
 import jigsaw.files.text.InputException;
-import jigsaw.client.ClusterClient;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import jigsaw.cli.shift.AuditCommand;
-import jigsaw.cli.io.OrderOptions;
+import jigsaw.files.text.Json;
 import jigsaw.wire.Placement;
-import jigsaw.client.ClusterFolder;
-import java.util.stream.IntStream;
-import java.util.concurrent.Callable;
-import jigsaw.client.Layout;
-import java.util.List;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "rebalance",
-    description = "Spreads squads and Raft members over the sites in like shares, and adds a shard for every three further nodes.")
+    description =
+        "Spreads squads and Raft members over the sites in like shares, and adds a shard for every three further nodes.")
 final class RebalanceCommand implements Callable<Integer> {
   @Mixin private OrderOptions order = new OrderOptions();
   @Mixin private ClusterNodeCommands.Patience patience = new ClusterNodeCommands.Patience();
@@ -29,7 +30,8 @@ final class RebalanceCommand implements Callable<Integer> {
 
   @Option(
       names = "--long-lookbacks",
-      description = "Also move places that look back over two minutes. Their Violations can be late until that evidence has been reread.")
+      description =
+          "Also move places that look back over two minutes. Their Violations can be late until that evidence has been reread.")
   private boolean longLookbacks;
 
   @Override
@@ -43,9 +45,11 @@ final class RebalanceCommand implements Callable<Integer> {
 
   private void rebalance() {
     ClusterFolder folder = order.folder();
-    long revision = order.send("rebalance", Json.MAPPER.createObjectNode()).path("revision").asLong(0);
+    long revision =
+        order.send("rebalance", Json.MAPPER.createObjectNode()).path("revision").asLong(0);
     if (!order.dryRun()) {
-      System.err.println(AuditCommand.describe(Settling.awaitRebalanced(folder, patience.length(), revision)));
+      System.err.println(
+          AuditCommand.describe(Settling.awaitRebalanced(folder, patience.length(), revision)));
       folder.remember(Settling.await(folder, patience.length(), List.of()));
     }
     ClusterClient client = ClusterClient.connect(folder, revision);

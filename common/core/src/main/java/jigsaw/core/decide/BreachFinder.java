@@ -224,10 +224,15 @@ final class BreachFinder {
   void adopt(long from, long to, boolean asBroken) {
     for (PendingRequest pending : List.copyOf(pendingRequests.tailMap(from).values())) {
       long last = pending.eventRequest().window();
-      if (pending.firstWindow() < to) {
+      long first = pending.firstWindow();
+      boolean answered = asBroken && from <= first && first < to;
+      if ((answered && last < to) || (first < to && broken.containsAll(first, last))) {
         pendingRequests.remove(last);
-        broken.remove(pending.firstWindow(), last);
-        changed.add(pending.firstWindow(), last);
+        broken.remove(first, last);
+        changed.add(first, last);
+      } else if (answered) {
+        // What the archive has as broken is never judged again, so its request must stay.
+        pending.resumeAt(to);
       }
     }
     if (asBroken) {

@@ -38,6 +38,17 @@ class HintTest {
   }
 
   @Test
+  void anAgentThatCountsOnHintsHearsAtOnceThatItsReplicaIsCutOff() {
+    TestCluster cluster = new TestCluster(1);
+    TestLink link = cluster.connect(0, 0);
+    link.send(cluster.emission(0, 1, 1));
+    cluster.await(() -> link.easedRules == 1, 200);
+
+    List.of(1, 2).forEach(peer -> cluster.world.network().cut(peer, 0));
+    cluster.await(() -> link.paces.stream().anyMatch(ToAgent.Pace::cutOff), 200);
+  }
+
+  @Test
   void noRuleIsEasedOnceItsShardIsDead() {
     TestCluster cluster = new TestCluster(1);
     TestLink link = cluster.connect(0, 0);

@@ -52,9 +52,9 @@ public final class Peer {
     return unheardTicks >= SILENT_TICKS;
   }
 
-  /** Whether it has stayed silent for as long again. */
+  /** Whether it has stayed silent for another heartbeat. */
   public boolean staysSilent() {
-    return unheardTicks > 2 * SILENT_TICKS;
+    return unheardTicks >= SILENT_TICKS + HEARTBEAT_TICKS;
   }
 
   /** Whether it is not dead. This goes by the clock, since it decides what counts as a copy. */

@@ -24,11 +24,12 @@ class HintTest {
   void aShardThatIsBehindKeepsNoAgentHinted() {
     TestCluster cluster = new TestCluster(1);
     TestLink link = cluster.connect(0, 0);
-    link.send(cluster.emission(0, 1, 90));
+    link.send(cluster.emission(0, 1, 99));
     cluster.await(() -> link.hotRules == 1, 500);
 
+    cluster.world.runFor(1000);
     cluster.shard.withholdsAcks = true;
-    link.sendUrgent(cluster.emission(0, 2, 9));
+    link.sendUrgent(cluster.emission(0, 2, 0));
     cluster.world.runFor(900);
     assertThat(link.hotRules).isEqualTo(1);
     cluster.await(() -> link.hotRules == 0, 300);

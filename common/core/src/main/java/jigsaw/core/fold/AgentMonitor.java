@@ -5,7 +5,7 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
-import jigsaw.core.rule.Leeway;
+import jigsaw.core.rule.BatchLeeway;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.rule.Watch;
@@ -17,7 +17,7 @@ public final class AgentMonitor {
   private int agent;
   private final RangeSet breachedWindows = new RangeSet();
   private Watch[] watches;
-  private Leeway[] leeways;
+  private BatchLeeway[] leeways;
   private LimitsCheck limits;
   private RosterHistory rosterHistory;
   private long hotRules;
@@ -49,10 +49,10 @@ public final class AgentMonitor {
         .toArray(Watch[]::new);
   }
 
-  private Leeway[] newLeeways(Rulebook rulebook) {
+  private BatchLeeway[] newLeeways(Rulebook rulebook) {
     return rulebook.rules().stream()
         .map(rule -> rule.summary().newLeeway(agent))
-        .toArray(Leeway[]::new);
+        .toArray(BatchLeeway[]::new);
   }
 
   private LimitsCheck newLimits(Rulebook rulebook) {
@@ -103,14 +103,14 @@ public final class AgentMonitor {
     easedRules = mask;
   }
 
-  /** See {@link Leeway#learn}. */
+  /** See {@link BatchLeeway#learn}. */
   public void learn(int rule, int place, int kind, long timeMs) {
     leeways[rule].learn(place, kind, timeMs);
   }
 
   /** All events so far are on their way. */
   public void sent() {
-    for (Leeway leeway : leeways) {
+    for (BatchLeeway leeway : leeways) {
       leeway.sent();
     }
   }

@@ -19,8 +19,8 @@ public interface Summary {
   Watch newWatch(int agent);
 
   /** On the agent, which of those can wait after all. */
-  default Leeway newLeeway(int agent) {
-    return Leeway.NONE;
+  default BatchLeeway newLeeway(int agent) {
+    return BatchLeeway.NONE;
   }
 
   /** At the squad, what events amount to. */

@@ -4,7 +4,9 @@ package jigsaw.core.rule;
 public enum Urgency {
   /** It cannot complete a violation. */
   LATER,
-  /** It is a piece, and within its agent's {@link Leeway}: a hint would call for it in time. */
+  /**
+   * It is a piece, and within its agent's {@link BatchLeeway}: a hint would call for it in time.
+   */
   ON_HINT,
   /** It could be a piece. */
   SOON,

@@ -157,7 +157,10 @@ public final class Session {
     }
   }
 
-  /** Tells an agent that waits for this node's answer or hint, or that thinks worse of it than it should. */
+  /**
+   * Tells an agent that waits for this node's answer or hint, or that thinks worse of it than it
+   * should.
+   */
   void tellPaceIfAwaited() {
     if (pendingBytes(Lane.LIVE) + pendingBytes(Lane.REPLAY) > 0
         || (easedRules != 0 && notices.pace().cutOff())

@@ -12,7 +12,7 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Near;
-import jigsaw.core.rule.Leeway;
+import jigsaw.core.rule.BatchLeeway;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Reducer;
 import jigsaw.core.rule.Rule;
@@ -132,8 +132,8 @@ record TotalSummary(Rule rule) implements Summary {
   }
 
   @Override
-  public Leeway newLeeway(int agent) {
-    return rule.withinMs() < ZoneLeeway.LEAST_LOOKBACK_MS ? Leeway.NONE : new ZoneLeeway(rule);
+  public BatchLeeway newLeeway(int agent) {
+    return rule.withinMs() < ZoneLeeway.LEAST_LOOKBACK_MS ? BatchLeeway.NONE : new ZoneLeeway(rule);
   }
 
   @Override

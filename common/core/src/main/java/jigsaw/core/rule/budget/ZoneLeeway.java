@@ -6,7 +6,7 @@ import jigsaw.core.geo.Locator;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.Amounts;
-import jigsaw.core.rule.Leeway;
+import jigsaw.core.rule.BatchLeeway;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Urgency;
 
@@ -15,7 +15,7 @@ import jigsaw.core.rule.Urgency;
  * seconds. The shard has those seconds' totals, so it knows the most that all agents can be holding
  * back, and calls the zone hot while there is still that much room. No share has to be handed out.
  */
-final class ZoneLeeway implements Leeway {
+final class ZoneLeeway implements BatchLeeway {
   /** The seconds that count ended at least two seconds ago, so they have reached the shard. */
   static final int NEWEST_SECONDS_AGO = 3;
 

@@ -11,7 +11,7 @@ import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Near;
-import jigsaw.core.rule.Leeway;
+import jigsaw.core.rule.BatchLeeway;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Reducer;
 import jigsaw.core.rule.Rule;
@@ -85,8 +85,8 @@ record KindSummary(Rule rule, List<String> kinds) implements Summary {
 
   /** A sighting that the squad has is as good as the agent's own. */
   @Override
-  public Leeway newLeeway(int agent) {
-    return new Leeway() {
+  public BatchLeeway newLeeway(int agent) {
+    return new BatchLeeway() {
       private final Long2LongHashMap seenMs = new Long2LongHashMap(NEVER_SEEN);
 
       @Override

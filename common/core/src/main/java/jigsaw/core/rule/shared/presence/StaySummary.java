@@ -12,7 +12,7 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Near;
-import jigsaw.core.rule.Leeway;
+import jigsaw.core.rule.BatchLeeway;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Reducer;
@@ -102,7 +102,7 @@ public record StaySummary(Rule rule, Reach reach, @Nullable StayMeasure measure)
    * that could make a crowd. So only entering is news.
    */
   @Override
-  public Leeway newLeeway(int agent) {
+  public BatchLeeway newLeeway(int agent) {
     return (event, judged, eased) -> {
       boolean stays = judged == Urgency.SOON;
       boolean leaves = judged == Urgency.NOW && rule.places().holding(event).length == 0;

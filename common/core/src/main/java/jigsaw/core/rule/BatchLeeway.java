@@ -6,8 +6,8 @@ import jigsaw.core.log.Event;
  * Which of an agent's pieces can complete no violation as things stand, and so may travel with its
  * other events. Like a {@link Watch}, it never changes what an event means.
  */
-public interface Leeway {
-  Leeway NONE = (_, judged, _) -> judged;
+public interface BatchLeeway {
+  BatchLeeway NONE = (_, judged, _) -> judged;
 
   /**
    * Takes each event with the urgency that the watch gave it, and returns that or a lower one.

@@ -237,7 +237,8 @@ final class CellState implements PlaceState, Outlook {
     // Whoever was seen inside may have stayed, up to their next known stay. If that would make a
     // crowd, now or while the rest of those stays may be held back, a proof needs only that rest.
     long heldFromMs = nowMs - FoldSink.LONGEST_DEFERRAL_MS;
-    IntPredicate counted = agent -> rule.narrowing().counts(agent, cell, heldFromMs, nowMs, 0);
+    IntPredicate counted =
+        agent -> rule.narrowing().counts(agent, cell, heldFromMs, nowMs + StaySummary.NOTICE_MS, 0);
     long unprovedFromMs = Long.MAX_VALUE;
     List<Visit> visits = new ArrayList<>();
     for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A place whose rule weighs the stays of a whole lookback, by its {@link StayMeasure}. */
 final class LookbackCell extends TolerantState<CellState> implements Outlook {
-  /** A hint needs about this long to reach the agents and bring their latest stays back. */
-  private static final long NOTICE_MS = 3000;
 
   private final int cell;
   private final StayMeasure measure;
@@ -174,7 +172,7 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
   @Override
   public boolean nearLimit(long nowMs) {
     long fromMs = nowMs - FoldSink.LONGEST_DEFERRAL_MS;
-    long toMs = nowMs + NOTICE_MS;
+    long toMs = nowMs + StaySummary.NOTICE_MS;
     RangeSet due = breaches(expected(fromMs, toMs), fromMs, toMs);
     return !due.isEmpty()
         && !due.minus(breaches(bearingOn(logged, fromMs, toMs), fromMs, toMs)).isEmpty();

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record StaySummary(Rule rule, Reach reach, @Nullable StayMeasure measure)
     implements Summary {
+  /** A hint needs about this long to reach the agents and bring their latest stays back. */
+  static final long NOTICE_MS = 3000;
+
   public static StaySummary atAnInstant(Rule rule) {
     return new StaySummary(rule, new Reach(rule.mission()), null);
   }

@@ -237,12 +237,20 @@ final class StayTrack implements Track {
       Fact fact = Presence.of(rule, cell, agent, List.of(stay));
       if (near) {
         sink.fact(new Near(fact));
-      } else if (continues && stay.fromMs() >= sinceMs) {
+      } else if (continues && stay.fromMs() >= sinceMs && !mayBreakWithTime(cell, stay)) {
         sink.continuation(fact);
       } else {
         sink.fact(fact);
       }
     }
+  }
+
+  /** The shard hints a cell only as it hears of it, so such a stay must not be held back. */
+  private boolean mayBreakWithTime(int cell, Stay stay) {
+    return summary.measure() != null
+        || (rule.narrowing().narrows(cell)
+            && rule.narrowing().nextChangeMs(agent, cell, stay.fromMs())
+                < stay.toMs() + StaySummary.NOTICE_MS);
   }
 
   /**

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -326,8 +327,7 @@ final class BreachFinder {
       ArchivedPages.@Nullable Results recalled,
       long settledTo,
       long overdueTo,
-      LongUnaryOperator atHandTo) {
-    foreign.forget(broken, overdueTo);
+      LongUnaryOperator atHandTo) { forgetForeign(broken, overdueTo);
     if (pendingRequests.isEmpty()
         && recalled == null
         && changed.nextPresent(residentFrom) >= limit) {
@@ -340,7 +340,7 @@ final class BreachFinder {
       RangeSet asked = recalled.slice().judged();
       due.addAll(asked.within(0, limit - 1).minus(recalled.broken()));
       changed.addAll(asked.within(limit, Long.MAX_VALUE));
-      foreign.forget(recalled.broken(), overdueTo);
+      forgetForeign(recalled.broken(), overdueTo);
     }
     for (long from = due.nextPresent(0), to; from < limit; from = due.nextPresent(to)) {
       if (broken.contains(from)) {
@@ -363,8 +363,7 @@ final class BreachFinder {
         proved.put(from, new Proof(from, to, events));
       }
     }
-    foreign.forget(broken, overdueTo);
-    for (EventResponse eventResponse : early) {
+    forgetForeign(broken, overdueTo); for (EventResponse eventResponse : early) {
       if (pendingRequests.containsKey(eventResponse.window())) {
         accept(eventResponse);
       }
@@ -378,8 +377,12 @@ final class BreachFinder {
           last >= settledTo && last < overdueTo
               ? pending.proof(rule.bound(place).breaksAt(), true)
               : proofOf(pending, settledTo);
-      if (events != null) {
-        long to = from >= settledTo ? last + 1 : Math.min(last + 1, atHandTo.applyAsLong(from));
+      long provedTo = last + 1;
+if (events == null && foreign.at(from) instanceof PlaceState.Proved(List<EventRange> shown)) {
+events = shown;
+provedTo = Math.min(provedTo, foreign.nextChange(from));
+}
+if (events != null) { long to = from >= settledTo ? provedTo : Math.min(provedTo, atHandTo.applyAsLong(from));
         if (to > from) {
           proved.put(from, new Proof(from, to, events));
           pending.resumeAt(to);
@@ -396,7 +399,16 @@ final class BreachFinder {
     return Proofs.joined(proved.values(), settledTo);
   }
 
-  private boolean asksGuests(EventRequest request) {
+  /** A foreign proof stays while a request still waits for it. */
+private void forgetForeign(RangeSet found, long shownTo) {
+if (!foreign.isEmpty()) {
+RangeSet unproved = new RangeSet();
+pendingRequests.forEach((last, pending) -> unproved.add(pending.firstWindow(), last));
+foreign.forget(found.minus(unproved), shownTo);
+}
+}
+
+private boolean asksGuests(EventRequest request) {
     return request.squads().stream().anyMatch(coverage::isGuest);
   }
 
@@ -496,7 +508,7 @@ final class BreachFinder {
   /** The first window whose proof is gathered, and waits only for a recall. */
   long firstGathered(long settledTo) {
     for (Map.Entry<Long, PendingRequest> entry : pendingRequests.headMap(settledTo).entrySet()) {
-      if (proofOf(entry.getValue(), settledTo) != null) {
+      if (proofOf(entry.getValue(), settledTo) != null || foreign.at(entry.getValue().firstWindow()) != null) {
         return entry.getValue().firstWindow();
       }
     }

@@ -383,7 +383,30 @@ class BorderSchedulesTest {
     assertThat(scene.owners(ZONE, "border", 5)).isEqualTo("violation complete e-2");
   }
 
-  /** 18. */
+  /** The totals come first, so the window is archived as broken while its events are asked for. */
+  @Test
+  void aProxysProofAnswersARequestWhoseWindowHasLeftMemory() { enterFromBothSides();
+    scene.robot("w-2").jam(true);
+    scene.robot("e-2").jam(true);
+    scene.robot("e-2").emit(100);
+    for (int second = 100; second <= 3000; second += 100) {
+      scene.runTo(second, 1000);
+      scene.robot("e-2").emit(1);
+    }
+    scene.east.answersRequests = false;
+    scene.robot("e-2").jam(false);
+    scene.runTo(3020);
+scene.cut();
+scene.east.answersRequests = true;
+scene.runTo(3022);
+assertThat(scene.proxyShows(ZONE, 5)).isTrue();
+scene.east.answersRequests = false;
+scene.heal();
+scene.runTo(3026);
+    assertThat(scene.owners(ZONE, "border", 5)).isEqualTo("violation incomplete e-2");
+  }
+
+/** 18. */
   @Test
   void afterALongCutALiveViolationWaitsForNoBacklogAndMemoryHasNotGrown() {
     enterFromBothSides();

@@ -43,3 +43,5 @@ A halt was chosen over a fenced window. A fence holds back later windows, but ea
 - **That only the mission tier had to be deaf.** On real processes a new node heard of the split a second late. Its stripes took the old shard's acknowledgements meanwhile, and then had to fold everything again.
 - **That a member starts in no time.** In the simulation the pause is some 300 ms. On a node with half a core, the first replay of the log took 9.4 s, and the fifth 1.4 s. So each new node replays its image a few times before the halt (`TrialStart`).
 - **That a region's name stands for all that its nodes hold.** With inherited slices, a token that was confined to one region would have seen all.
+- **That a place which a slice holds is one that it shares.** Every order about any place then needed both sides. Holding a place no longer shares it, so an inherited slice shows no Violation beyond its agents' bounds.
+- **That the simulation covered orders.** It does not go through the HTTP endpoints, which told regions by the class of their administration. For a while no order was passed on, and only a slow test would have shown it.

@@ -1,5 +1,9 @@
 package jigsaw.simulation;
 
+import jigsaw.mission.control.AuditEntry;
+import jigsaw.core.change.StatedMission;
+import jigsaw.core.spec.RuleSpec;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,6 +87,41 @@ class AddedRegionTest {
 
     assertThat(borderAt(brokenMs).answer()).isEqualTo(Answer.VIOLATION);
     assertThat(regions.site(regions.any("west"), "west").get(laterMs)).matches(Verdict::isAllClear);
+  }
+
+  @Test
+  void aPlaceThatOnlyOneSideReachesCanBeChangedDuringACut() {
+    order();
+    finish();
+    world.runFor(5000);
+    regions.cutOff("n10", "n11", "n12");
+
+    AuditEntry entry = regions.order(regions.node("n1"), (current, nowMs) -> {
+              Mission stated = StatedMission.latest(current.mission());
+              List<RuleSpec> rules = stated.rules().stream().map(rule -> rule.withPlaces(List.of(Borderland.place("inland", -50, rule.defaultLimit())))).toList();
+              return MissionChanges.apply(stated.withRules(rules), MissionChanges.SOON).applyTo(current, nowMs);
+            });
+    assertThat(entry.changes()).anyMatch(change -> change.startsWith("- place west"));
+    regions.intoNextWindow(31_000);
+    List.of("a", "b").forEach(kind -> regions.robot("m-1").collect(kind, "west"));
+    world.runFor(3000);
+
+    assertThat(regions.site(regions.any("mid"), "west")).isEmpty();
+  }
+
+  @Test
+  void aRobotThatWasAwayThroughoutFindsTheRegionAfterItsTakeOver() {
+    regions.machine("m-1").radio().jam();
+    order();
+    finish();
+    regions.awaitMirrored("mid");
+    regions.burn("n10", "n11", "n12");
+    regions.takeOver("mid", regions.any(regions.entryOf("mid").partner()));
+    long before = regions.robot("m-1").acknowledged.max();
+
+    regions.machine("m-1").radio().up();
+
+    regions.await("the agent", 30_000, () -> regions.robot("m-1").acknowledged.max() > before + 10);
   }
 
   @Test

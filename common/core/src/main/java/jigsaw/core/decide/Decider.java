@@ -433,8 +433,7 @@ public final class Decider {
       }
       if (!isOfForeignPlace(record)) {
         shown.add(record);
-      } else if (record.answer() == Answer.VIOLATION
-          || (record.contradicted() && !record.events().isEmpty())) {
+      } else if ((record.answer() == Answer.VIOLATION || (record.contradicted() && !record.events().isEmpty())) && exports.mayProveAt(record.rule(), record.place())) {
         shown.add(
             record.answer() == Answer.VIOLATION
                 ? record
@@ -586,7 +585,7 @@ public final class Decider {
         coverage,
         lateSeals,
         now,
-        Math.max(exports.reachesMs(), imports.keptThroughMs()));
+        Math.max(exports.reachesMs(), imports.keptThroughMs()), exports);
   }
 
   public Hints hints() {

@@ -33,6 +33,8 @@ public final class DeciderView {
   /** The last instant of which something has crossed a border for good. */
   private final long crossedMs;
 
+private final Exports exports;
+
   DeciderView(
       Mission mission,
       PlaceDeciders placeDeciders,
@@ -41,7 +43,7 @@ public final class DeciderView {
       FleetCoverage coverage,
       LateSeals lateSeals,
       WindowProgress now,
-      long crossedMs) {
+      long crossedMs, Exports exports) { this.exports = exports;
     this.crossedMs = crossedMs;
     this.mission = mission;
     this.placeDeciders = placeDeciders;
@@ -62,13 +64,13 @@ public final class DeciderView {
     List<Verdict> records =
         placeDeciders.of(rule, place).open(Math.min(now.begun(), mission.windowOf(toMs)));
     if (mission.isForeign(rule, place)) {
-      records.removeIf(record -> record.answer() != Answer.VIOLATION);
+      records.removeIf(record -> record.answer() != Answer.VIOLATION || isHidden(rule, place));
     }
     return records;
   }
 
   /** The same for a span, in runs whose windows are all at risk or all not. That takes longer. */
-  public List<Verdict> openByRisk(Verdict.Subject span) {
+  public List<Verdict> openByRisk(Verdict.Subject span) { if (isHidden(span.rule(), span.place())) { return List.of(); }
     return placeDeciders
         .of(span.rule(), span.place())
         .openByRisk(
@@ -76,14 +78,16 @@ public final class DeciderView {
   }
 
   /** An owned place's Violations in a span that are not settled, without their blockers. */
-  public List<Verdict> openViolations(Verdict.Subject span) {
+  public List<Verdict> openViolations(Verdict.Subject span) { if (isHidden(span.rule(), span.place())) { return List.of(); }
     return placeDeciders
         .of(span.rule(), span.place())
         .openViolations(
             mission.windowOf(span.fromMs()), Math.min(now.begun(), mission.windowOf(span.toMs())));
   }
 
-  /** For each place, its warning if it is close to its limit when asked. They are no verdicts. */
+  private boolean isHidden(int rule, int place) { return mission.isForeign(rule, place) && !exports.mayProveAt(rule, place); }
+
+/** For each place, its warning if it is close to its limit when asked. They are no verdicts. */
   public Iterator<Optional<Warning>> warnings() {
     return placeDeciders.all().stream()
         .map(placeDecider -> Optional.ofNullable(placeDecider.warning(now)))

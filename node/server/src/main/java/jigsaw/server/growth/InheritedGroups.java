@@ -1,5 +1,7 @@
 package jigsaw.server.growth;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
@@ -49,7 +51,8 @@ public final class InheritedGroups {
   private final Map<CopiedGroup, ImageReceiver> receivers = new EnumMap<>(CopiedGroup.class);
   private final Peers peers;
   private Configuration known;
-  private int trialsLeft = MOST_TRIALS;
+  private @Nullable Group trialGroup;
+private int trialsLeft = MOST_TRIALS;
   private volatile BooleanSupplier ready = () -> true;
 
   /** Make it before any member has started. */
@@ -86,7 +89,8 @@ public final class InheritedGroups {
     if (images.add(group)) {
       register.replace(group.group, new byte[0]);
     }
-    ImageReceiver receiver = receiverOf(group);
+    if (trialGroup == null) { trialGroup = TrialGroup.start(host, peers, Growth.in(known).orElseThrow().members()); }
+ImageReceiver receiver = receiverOf(group);
     // The split is worked out from the halted configuration, so that must be on this disk too.
     if (!step.hasCut()
         || (step.getCut().getRevision() <= stored.revision() && ready.getAsBoolean())) {
@@ -132,7 +136,8 @@ public final class InheritedGroups {
     if (images.isEmpty() || Growth.newNodes(next).contains(peers.self())) {
       return;
     }
-    for (CopiedGroup group : images) {
+    Optional.ofNullable(trialGroup).ifPresent(Group::close);
+for (CopiedGroup group : images) {
       DataImage image = receiverOf(group).image();
       if (split) {
         image.freeze();

@@ -36,6 +36,17 @@ A halt was chosen over a fenced window. A fence holds back later windows, but ea
 - Only nodes with one shard can be split, since only shard 0 exports.
 - A restore of a backup from before the split would give the places two owners, and is refused.
 
+## Measured
+
+One run each of `jigsaw bench` at 20 events a second for each agent. The generator and all nodes shared 11 cores of a busy machine.
+
+| agents | halt | new shard leads, after the split | late Violations | worst |
+|---|---|---|---|---|
+| 1,200, two splits | 0.2 to 0.3 s | 3.2 s | 0 | 4.2 s |
+| 6,000 | 0.6 s | 3.7 s | 309 | 32.6 s |
+
+In the second, the generator itself ran up to 13.9 s late, and Violations took 7 to 10 s already while squads moved to the cold nodes. The longest stall has not been traced. On three cores a new region needs 10 to 20 s.
+
 ## Wrong guesses
 
 - **That the new nodes could be ordinary spares.** After a power cut just behind the split, the old members' gate waited for them as possible successors, for good. They are now shut out of the old groups from the start.

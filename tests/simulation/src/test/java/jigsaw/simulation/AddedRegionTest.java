@@ -1,21 +1,20 @@
 package jigsaw.simulation;
 
-import jigsaw.mission.control.AuditEntry;
-import jigsaw.core.change.StatedMission;
-import jigsaw.core.spec.RuleSpec;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Objects;
+import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.World;
+import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Growth;
 import jigsaw.mission.control.MissionChanges;
@@ -96,10 +95,20 @@ class AddedRegionTest {
     world.runFor(5000);
     regions.cutOff("n10", "n11", "n12");
 
-    AuditEntry entry = regions.order(regions.node("n1"), (current, nowMs) -> {
+    AuditEntry entry =
+        regions.order(
+            regions.node("n1"),
+            (current, nowMs) -> {
               Mission stated = StatedMission.latest(current.mission());
-              List<RuleSpec> rules = stated.rules().stream().map(rule -> rule.withPlaces(List.of(Borderland.place("inland", -50, rule.defaultLimit())))).toList();
-              return MissionChanges.apply(stated.withRules(rules), MissionChanges.SOON).applyTo(current, nowMs);
+              List<RuleSpec> rules =
+                  stated.rules().stream()
+                      .map(
+                          rule ->
+                              rule.withPlaces(
+                                  List.of(Borderland.place("inland", -50, rule.defaultLimit()))))
+                      .toList();
+              return MissionChanges.apply(stated.withRules(rules), MissionChanges.SOON)
+                  .applyTo(current, nowMs);
             });
     assertThat(entry.changes()).anyMatch(change -> change.startsWith("- place west"));
     regions.intoNextWindow(31_000);

@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -327,7 +326,8 @@ final class BreachFinder {
       ArchivedPages.@Nullable Results recalled,
       long settledTo,
       long overdueTo,
-      LongUnaryOperator atHandTo) { forgetForeign(broken, overdueTo);
+      LongUnaryOperator atHandTo) {
+    forgetForeign(broken, overdueTo);
     if (pendingRequests.isEmpty()
         && recalled == null
         && changed.nextPresent(residentFrom) >= limit) {
@@ -363,7 +363,8 @@ final class BreachFinder {
         proved.put(from, new Proof(from, to, events));
       }
     }
-    forgetForeign(broken, overdueTo); for (EventResponse eventResponse : early) {
+    forgetForeign(broken, overdueTo);
+    for (EventResponse eventResponse : early) {
       if (pendingRequests.containsKey(eventResponse.window())) {
         accept(eventResponse);
       }
@@ -378,11 +379,12 @@ final class BreachFinder {
               ? pending.proof(rule.bound(place).breaksAt(), true)
               : proofOf(pending, settledTo);
       long provedTo = last + 1;
-if (events == null && foreign.at(from) instanceof PlaceState.Proved(List<EventRange> shown)) {
-events = shown;
-provedTo = Math.min(provedTo, foreign.nextChange(from));
-}
-if (events != null) { long to = from >= settledTo ? provedTo : Math.min(provedTo, atHandTo.applyAsLong(from));
+      if (events == null && foreign.at(from) instanceof PlaceState.Proved(List<EventRange> shown)) {
+        events = shown;
+        provedTo = Math.min(provedTo, foreign.nextChange(from));
+      }
+      if (events != null) {
+        long to = from >= settledTo ? provedTo : Math.min(provedTo, atHandTo.applyAsLong(from));
         if (to > from) {
           proved.put(from, new Proof(from, to, events));
           pending.resumeAt(to);
@@ -400,15 +402,15 @@ if (events != null) { long to = from >= settledTo ? provedTo : Math.min(provedTo
   }
 
   /** A foreign proof stays while a request still waits for it. */
-private void forgetForeign(RangeSet found, long shownTo) {
-if (!foreign.isEmpty()) {
-RangeSet unproved = new RangeSet();
-pendingRequests.forEach((last, pending) -> unproved.add(pending.firstWindow(), last));
-foreign.forget(found.minus(unproved), shownTo);
-}
-}
+  private void forgetForeign(RangeSet found, long shownTo) {
+    if (!foreign.isEmpty()) {
+      RangeSet unproved = new RangeSet();
+      pendingRequests.forEach((last, pending) -> unproved.add(pending.firstWindow(), last));
+      foreign.forget(found.minus(unproved), shownTo);
+    }
+  }
 
-private boolean asksGuests(EventRequest request) {
+  private boolean asksGuests(EventRequest request) {
     return request.squads().stream().anyMatch(coverage::isGuest);
   }
 
@@ -508,7 +510,8 @@ private boolean asksGuests(EventRequest request) {
   /** The first window whose proof is gathered, and waits only for a recall. */
   long firstGathered(long settledTo) {
     for (Map.Entry<Long, PendingRequest> entry : pendingRequests.headMap(settledTo).entrySet()) {
-      if (proofOf(entry.getValue(), settledTo) != null || foreign.at(entry.getValue().firstWindow()) != null) {
+      if (proofOf(entry.getValue(), settledTo) != null
+          || foreign.at(entry.getValue().firstWindow()) != null) {
         return entry.getValue().firstWindow();
       }
     }

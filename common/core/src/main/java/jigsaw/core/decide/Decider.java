@@ -433,7 +433,9 @@ public final class Decider {
       }
       if (!isOfForeignPlace(record)) {
         shown.add(record);
-      } else if ((record.answer() == Answer.VIOLATION || (record.contradicted() && !record.events().isEmpty())) && exports.mayProveAt(record.rule(), record.place())) {
+      } else if ((record.answer() == Answer.VIOLATION
+              || (record.contradicted() && !record.events().isEmpty()))
+          && exports.mayProveAt(record.rule(), record.place())) {
         shown.add(
             record.answer() == Answer.VIOLATION
                 ? record
@@ -585,7 +587,8 @@ public final class Decider {
         coverage,
         lateSeals,
         now,
-        Math.max(exports.reachesMs(), imports.keptThroughMs()), exports);
+        Math.max(exports.reachesMs(), imports.keptThroughMs()),
+        exports);
   }
 
   public Hints hints() {

@@ -33,7 +33,7 @@ public final class DeciderView {
   /** The last instant of which something has crossed a border for good. */
   private final long crossedMs;
 
-private final Exports exports;
+  private final Exports exports;
 
   DeciderView(
       Mission mission,
@@ -43,7 +43,9 @@ private final Exports exports;
       FleetCoverage coverage,
       LateSeals lateSeals,
       WindowProgress now,
-      long crossedMs, Exports exports) { this.exports = exports;
+      long crossedMs,
+      Exports exports) {
+    this.exports = exports;
     this.crossedMs = crossedMs;
     this.mission = mission;
     this.placeDeciders = placeDeciders;
@@ -70,7 +72,10 @@ private final Exports exports;
   }
 
   /** The same for a span, in runs whose windows are all at risk or all not. That takes longer. */
-  public List<Verdict> openByRisk(Verdict.Subject span) { if (isHidden(span.rule(), span.place())) { return List.of(); }
+  public List<Verdict> openByRisk(Verdict.Subject span) {
+    if (isHidden(span.rule(), span.place())) {
+      return List.of();
+    }
     return placeDeciders
         .of(span.rule(), span.place())
         .openByRisk(
@@ -78,16 +83,21 @@ private final Exports exports;
   }
 
   /** An owned place's Violations in a span that are not settled, without their blockers. */
-  public List<Verdict> openViolations(Verdict.Subject span) { if (isHidden(span.rule(), span.place())) { return List.of(); }
+  public List<Verdict> openViolations(Verdict.Subject span) {
+    if (isHidden(span.rule(), span.place())) {
+      return List.of();
+    }
     return placeDeciders
         .of(span.rule(), span.place())
         .openViolations(
             mission.windowOf(span.fromMs()), Math.min(now.begun(), mission.windowOf(span.toMs())));
   }
 
-  private boolean isHidden(int rule, int place) { return mission.isForeign(rule, place) && !exports.mayProveAt(rule, place); }
+  private boolean isHidden(int rule, int place) {
+    return mission.isForeign(rule, place) && !exports.mayProveAt(rule, place);
+  }
 
-/** For each place, its warning if it is close to its limit when asked. They are no verdicts. */
+  /** For each place, its warning if it is close to its limit when asked. They are no verdicts. */
   public Iterator<Optional<Warning>> warnings() {
     return placeDeciders.all().stream()
         .map(placeDecider -> Optional.ofNullable(placeDecider.warning(now)))

@@ -72,8 +72,8 @@ public final class Exports {
   /** By rule and agent, whether its bound touches a proxy. It only saves work. */
   private final Map<Long, Boolean> atBorder = new HashMap<>();
 
- /** By {@link HotPlaces#key}, whether any own agent's bound touches it. It only saves work. */
- private final Map<Long, Boolean> withinBounds = new HashMap<>();
+  /** By {@link HotPlaces#key}, whether any own agent's bound touches it. It only saves work. */
+  private final Map<Long, Boolean> withinBounds = new HashMap<>();
 
   /** The proxies at which an {@code off} promises a stay beyond {@link #promisedToMs}. */
   private final NavigableSet<Long> promising = new TreeSet<>();
@@ -350,15 +350,23 @@ public final class Exports {
   }
 
   /**
-   * Whether this shard may show Violations at a foreign place. An inherited slice also holds places that are
-   * not shared, whose terms their owners change without asking it.
+   * Whether this shard may show Violations at a foreign place. An inherited slice also holds places
+   * that are not shared, whose terms their owners change without asking it.
    */
   boolean mayProveAt(int rule, int place) {
     return !mission.homes().inherited()
-        || withinBounds.computeIfAbsent(HotPlaces.key(rule, place),
-            _ -> IntStream.range(0, mission.agents().size())
+        || withinBounds.computeIfAbsent(
+            HotPlaces.key(rule, place),
+            _ ->
+                IntStream.range(0, mission.agents().size())
                     .filter(agent -> !mission.isGuest(agent))
-                    .anyMatch(agent -> Bounds.touches(rulebook, mission.rosterHistory(agent).loosestSince(0), rulebook.rules().get(rule), place)));
+                    .anyMatch(
+                        agent ->
+                            Bounds.touches(
+                                rulebook,
+                                mission.rosterHistory(agent).loosestSince(0),
+                                rulebook.rules().get(rule),
+                                place)));
   }
 
   /** Takes a Violation that this shard shows at a foreign place. */

@@ -107,6 +107,7 @@ final class BorderTalks {
             STATE,
             requestFor(asked).toBuilder()
                 .addAllVisited(StoredItems.write(also.keySet()))
+                .setInherited(local.current().mission().homes().inherited())
                 .build()
                 .toByteArray())
         // Whether there is nothing to do can only be told from the latest configuration.
@@ -206,7 +207,10 @@ final class BorderTalks {
                     (current, nowMs) ->
                         new BorderState(current)
                             .share(asker, StoredItems.read(request.getVisitedList()), nowMs)))
-        .thenApply(_ -> state().answerTo(asker, asked).toByteArray());
+        .thenApply(_ -> state().answerTo(asker, asked))
+        .thenApply(
+            answer -> request.getInherited() ? answer.toBuilder().clearLease().build() : answer)
+        .thenApply(StoredStatement::toByteArray);
   }
 
   private CompletableFuture<byte[]> getReady(RegionLinks.Sender from, PrepareRequest request) {

@@ -23,7 +23,7 @@ final class NodeWatch {
   void check(ClusterClient cluster, long nowMs) {
     checks.values().removeIf(check -> !check.isAlive());
     List<Placement.Node> nodes = cluster.placement().nodes();
- excuseAllBut(nodes.stream().map(Placement.Node::name).toList());
+    excuseAllBut(nodes.stream().map(Placement.Node::name).toList());
     for (int index = 0; index < nodes.size(); index++) {
       Placement.Node node = nodes.get(index);
       checks.computeIfAbsent(
@@ -35,9 +35,11 @@ final class NodeWatch {
   }
 
   /** One that has gone to a new region is watched there. */
-void excuseAllBut(List<String> names) { failingSinceMs.replaceAll((name, sinceMs) -> names.contains(name) ? sinceMs : 0); }
+  void excuseAllBut(List<String> names) {
+    failingSinceMs.replaceAll((name, sinceMs) -> names.contains(name) ? sinceMs : 0);
+  }
 
-void note(String node, boolean serves, long nowMs) {
+  void note(String node, boolean serves, long nowMs) {
     failingSinceMs.merge(
         node, serves ? 0 : nowMs, (held, latest) -> serves || held == 0 ? latest : held);
   }

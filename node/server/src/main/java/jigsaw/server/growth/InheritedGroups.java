@@ -1,7 +1,5 @@
 package jigsaw.server.growth;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
@@ -24,6 +22,7 @@ import jigsaw.schema.image.ImageStep;
 import jigsaw.store.image.DataImage;
 import jigsaw.store.image.ImageReceiver;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +51,7 @@ public final class InheritedGroups {
   private final Peers peers;
   private Configuration known;
   private @Nullable Group trialGroup;
-private int trialsLeft = MOST_TRIALS;
+  private int trialsLeft = MOST_TRIALS;
   private volatile BooleanSupplier ready = () -> true;
 
   /** Make it before any member has started. */
@@ -89,8 +88,10 @@ private int trialsLeft = MOST_TRIALS;
     if (images.add(group)) {
       register.replace(group.group, new byte[0]);
     }
-    if (trialGroup == null) { trialGroup = TrialGroup.start(host, peers, Growth.in(known).orElseThrow().members()); }
-ImageReceiver receiver = receiverOf(group);
+    if (trialGroup == null) {
+      trialGroup = TrialGroup.start(host, peers, Growth.in(known).orElseThrow().members());
+    }
+    ImageReceiver receiver = receiverOf(group);
     // The split is worked out from the halted configuration, so that must be on this disk too.
     if (!step.hasCut()
         || (step.getCut().getRevision() <= stored.revision() && ready.getAsBoolean())) {
@@ -137,7 +138,7 @@ ImageReceiver receiver = receiverOf(group);
       return;
     }
     Optional.ofNullable(trialGroup).ifPresent(Group::close);
-for (CopiedGroup group : images) {
+    for (CopiedGroup group : images) {
       DataImage image = receiverOf(group).image();
       if (split) {
         image.freeze();

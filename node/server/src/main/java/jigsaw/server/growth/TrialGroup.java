@@ -2,14 +2,14 @@ package jigsaw.server.growth;
 
 import java.util.List;
 import jigsaw.consensus.Group;
-import jigsaw.host.Host;
-import jigsaw.consensus.StateMachine;
 import jigsaw.consensus.GroupSettings;
+import jigsaw.consensus.StateMachine;
+import jigsaw.host.Host;
 import jigsaw.host.Peers;
 
 /**
- * A Raft group of a new region's nodes that decides nothing. Its gate and its election load the code that
- * those of the real groups will be waiting for.
+ * A Raft group of a new region's nodes that decides nothing. Its gate and its election load the
+ * code that those of the real groups will be waiting for.
  */
 final class TrialGroup implements StateMachine {
   private TrialGroup() {}

@@ -132,7 +132,8 @@ record TakeOverPlan(
             ? "no other region can mirror it"
             : "region " + partner + " mirrors it from now on");
     Atlas.Region next =
-        new Atlas.Region(lost.name(), nodes, epoch, partner, epoch, current.region(), 0, lost.descent());
+        new Atlas.Region(
+            lost.name(), nodes, epoch, partner, epoch, current.region(), 0, lost.descent());
     return new Outcome(current.withAtlas(current.atlas().with(next)), changes);
   }
 

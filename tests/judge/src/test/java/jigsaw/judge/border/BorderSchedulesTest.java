@@ -385,7 +385,8 @@ class BorderSchedulesTest {
 
   /** The totals come first, so the window is archived as broken while its events are asked for. */
   @Test
-  void aProxysProofAnswersARequestWhoseWindowHasLeftMemory() { enterFromBothSides();
+  void aProxysProofAnswersARequestWhoseWindowHasLeftMemory() {
+    enterFromBothSides();
     scene.robot("w-2").jam(true);
     scene.robot("e-2").jam(true);
     scene.robot("e-2").emit(100);
@@ -396,17 +397,17 @@ class BorderSchedulesTest {
     scene.east.answersRequests = false;
     scene.robot("e-2").jam(false);
     scene.runTo(3020);
-scene.cut();
-scene.east.answersRequests = true;
-scene.runTo(3022);
-assertThat(scene.proxyShows(ZONE, 5)).isTrue();
-scene.east.answersRequests = false;
-scene.heal();
-scene.runTo(3026);
+    scene.cut();
+    scene.east.answersRequests = true;
+    scene.runTo(3022);
+    assertThat(scene.proxyShows(ZONE, 5)).isTrue();
+    scene.east.answersRequests = false;
+    scene.heal();
+    scene.runTo(3026);
     assertThat(scene.owners(ZONE, "border", 5)).isEqualTo("violation incomplete e-2");
   }
 
-/** 18. */
+  /** 18. */
   @Test
   void afterALongCutALiveViolationWaitsForNoBacklogAndMemoryHasNotGrown() {
     enterFromBothSides();

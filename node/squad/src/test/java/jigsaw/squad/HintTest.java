@@ -29,13 +29,16 @@ class HintTest {
 
     cluster.world.runFor(1000);
     cluster.shard.withholdsAcks = true;
-    link.sendUrgent(cluster.emission(0, 2, 0));
+    // Its clock runs backwards, which is reported at once.
+    link.sendUrgent(TestCluster.positions(0, 2, 2));
     cluster.world.runFor(900);
     assertThat(link.hotRules).isEqualTo(1);
     cluster.await(() -> link.hotRules == 0, 300);
 
     cluster.shard.withholdsAcks = false;
-    cluster.await(() -> link.hotRules == 1, 1200);
+    cluster.world.runFor(1000);
+    link.send(cluster.emission(0, 3, 0));
+    cluster.await(() -> link.hotRules == 1, 50);
   }
 
   @Test

@@ -24,6 +24,11 @@ The later release is `tests/upgrade/next-release.patch`. All runs shared a machi
 | run | result |
 |---|---|
 | Black box, `rolling`, 400 agents on 3 cores | Every check held. The worst Violation took 950 ms. Members began to adopt 31 times |
+| The same at the standard load, on 11 cores | Every promise held, and the worst Violation took 1,601 ms. But `run` failed: the last fault, an emptied disk after finalizing, began 10 s after the load had ended |
+| Regional black box, `upgrade`, two regions | The first run finalized only one region; see below. In the second, with a cut afterwards, every check held |
+| `sweep --upgrades 1`, 460 seeds | One failed; see below. It passes now |
+| `sweep --region-upgrades 1`, 76 seeds | All passed |
+| Release 0.5.0 on data that this one had opened | It refuses, and quotes the mark. It also advises emptying the folder, which cannot be changed now |
 
 ## Wrong guesses
 

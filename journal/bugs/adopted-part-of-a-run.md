@@ -9,4 +9,4 @@ and then decided the second: Clear. It takes a leader that decides otherwise, as
 
 **Fix.** Such a request stays, for the windows that no adopted record has proved.
 
-**Test.** `AdoptedPartTest`. The simulation's upgrades had passed 600 seeds with the bug in.
+**Test.** `AdoptedPartTest`. The simulation's upgrades had passed over 500 seeds with the bug in.

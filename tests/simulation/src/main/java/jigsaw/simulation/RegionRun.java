@@ -177,7 +177,7 @@ final class RegionRun {
     if (orders == null) {
       await(
           Invariant.HOME_IS_ENOUGH,
-          Run.PROMISED_WAIT_MS,
+          Math.max(0, followedByMs - world.wallMs()) + Run.PROMISED_WAIT_MS,
           new RegionsCheck(stage, regions)::unproved);
     }
 

@@ -21,11 +21,6 @@ import jigsaw.core.spec.SummedZone;
 
 /** Which zones regions sum up for their owners. See {@link SummedZone}. */
 public final class SummedZones {
-  /**
-   * A record names each guest that it awaits or rests on, which is worth their rows up to about
-   * this many.
-   */
-  public static final int MOST_GUESTS = 10_000;
 
   private SummedZones() {}
 

@@ -12,6 +12,12 @@ import jigsaw.core.bytes.ByteWriter;
  * @param regions those that sum it, under whatever terms it comes to have
  */
 public record SummedZone(String rule, String place, List<String> regions) {
+  /**
+   * A zone with more guests is summed. A record names each guest that it awaits or rests on, which
+   * is worth their rows up to about this many.
+   */
+  public static final int MOST_GUESTS = 10_000;
+
   private static final String PREFIX = "region:";
 
   /** The name of the region's delegate, and of its squad. */

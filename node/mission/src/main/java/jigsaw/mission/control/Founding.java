@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
 import jigsaw.core.region.MissionSplit;
-import jigsaw.core.region.SummedZones;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.SummedZone;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.wire.Placement;
 
@@ -24,7 +24,7 @@ public record Founding(Mission whole, List<Configuration> regions) {
    */
   public static Founding of(
       Mission mission, SequencedMap<String, List<Placement.Node>> nodes, int stripes) {
-    return of(mission, nodes, stripes, SummedZones.MOST_GUESTS);
+    return of(mission, nodes, stripes, SummedZone.MOST_GUESTS);
   }
 
   /** The same, where a zone is summed up if it would make more guests than that. */

@@ -4,8 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import jigsaw.core.log.LateRecord;
-import jigsaw.core.region.MissionSplit;
-import jigsaw.core.region.SummedZones;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.SummedZone;
 import jigsaw.core.verdict.EventRange;
@@ -18,15 +17,14 @@ public final class Delegates {
   private Delegates() {}
 
   public static int numberOf(Mission whole, String delegate) {
-    return whole.agents().size()
-        + MissionSplit.regionsOf(whole).indexOf(SummedZone.regionOf(delegate));
+    return whole.agents().size() + regionsOf(whole).indexOf(SummedZone.regionOf(delegate));
   }
 
   public static boolean isOne(Mission whole, int number) {
     int count = whole.agents().size();
     return number >= count
-        && (count > SummedZones.MOST_GUESTS || !whole.homes().summed().isEmpty())
-        && number < count + MissionSplit.regionsOf(whole).size();
+        && (count > SummedZone.MOST_GUESTS || !whole.homes().summed().isEmpty())
+        && number < count + regionsOf(whole).size();
   }
 
   /** Whether a record that names the first names the second. */
@@ -42,7 +40,7 @@ public final class Delegates {
     if (named.stream().allMatch(one -> one < whole.agents().size())) {
       return named;
     }
-    List<String> regions = MissionSplit.regionsOf(whole);
+    List<String> regions = regionsOf(whole);
     Set<Integer> resolved = new TreeSet<>();
     for (int one : named) {
       List<Integer> its =
@@ -61,7 +59,7 @@ public final class Delegates {
     if (shares.isEmpty()) {
       return plain;
     }
-    List<String> regions = MissionSplit.regionsOf(whole);
+    List<String> regions = regionsOf(whole);
     return (agent, seq) -> {
       for (EventRange share : shares) {
         if (standsFor(whole, regions, share.agent(), agent)) {
@@ -73,5 +71,9 @@ public final class Delegates {
       }
       return plain.event(agent, seq);
     };
+  }
+
+  private static List<String> regionsOf(Mission whole) {
+    return whole.agents().stream().map(AgentSpec::region).distinct().toList();
   }
 }

@@ -206,9 +206,9 @@ public final class Uplink {
     return link == null ? 0 : link.detector.lagMs();
   }
 
-  /** The active link's, or 0 with none. */
+  /** That of the link for urgent frames, whose answers keep it up to date; or 0 with none. */
   public long roundTripMs() {
-    ReplicaLink link = links.active();
+    ReplicaLink link = router.promptLink();
     return link == null ? 0 : link.detector.roundTripMs();
   }
 

@@ -7,4 +7,8 @@ Independent testers (models) saw each once, on cores that other work shared. Bot
 | A node fails during a drain | 8.0 s with a kill, 6.7 s with a cut. [A stop of 2 s](bugs/survivor-fails-during-a-drain.md) was then found and shortened | Four nodes; n3 is drained, and n1 killed 3 s later. The cut was not run | 0.33, 0.47 |
 | Slow writes beside a dead node | 5.6 and 5.2 s | `--fault kill:n1@5s+22s --fault slow-disk:n2@9s+16s`, which adds 500 ms to each sync | 3.08, 2.67; after a jam 3.38, 2.38 |
 
+A third run of the second, on six shared cores, gave 3.4 s, and 4.4 after a jam.
+
+A tester also saw a Violation 76 s late after narrow links between regions, while another cluster was starting on its cores. `tests.blackbox.regions --regions 3 --seed 5 --faults narrow crash-in-cut` showed nothing late after them.
+
 With one node dead, every sync on a Violation's path is the slow disk's, and there are up to six in a row. So syncs of over about 800 ms would pass 5 s, and no default can prevent that without skipping one.

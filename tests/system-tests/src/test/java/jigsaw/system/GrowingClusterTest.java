@@ -113,6 +113,11 @@ class GrowingClusterTest {
                 .map(line -> Json.MAPPER.readTree(line).path("id").asString()))
         .isNotEmpty()
         .doesNotHaveDuplicates();
+    Jigsaw.succeed("retention", "30d", "--reason", "test", "--cluster", cluster());
+    for (String region : List.of("region-1", "region-2")) {
+      assertThat(Jigsaw.succeed("audit", "--region", region, "--cluster", cluster()))
+          .contains("retention-set by");
+    }
     Jigsaw.succeed("mission", "export", scratch.resolve("files"), "--cluster", copy);
     assertThat(MissionFiles.read(scratch.resolve("files/mission.yaml")).agents()).hasSize(240);
   }

@@ -18,6 +18,13 @@ A node that serves the whole fleet's feed or map still holds every slice, so its
 
 ## Orders
 
-At 600,000 agents, `cluster init` took 160 s and wrote 1.6 GB. For one region, `agent retire` took 11 s, of which the command's CPU was 5.7 s, and
-`mission apply` 83 s, with 22 s. Most of the latter went on reading every slice to rewrite Prometheus's targets, which no longer happens. It was not
-measured again. **The target of 1 s is missed,** and an order for all 100 regions was not run.
+At 600,000 agents, `cluster init` took 99 s and wrote 1.6 GB. These commands were for one region, and shared the nodes' three cores.
+
+| command | seconds | its own CPU, seconds |
+|---|---|---|
+| `mission export` | 12 | 5.8 |
+| `agent retire`, twice | 8, 14 | 4.3, 5.1 |
+| `mission apply` of one row | 32 | 14 |
+
+**The target of 1 s is missed,** and an order for all 100 regions was not run. `mission apply` took 83 and 89 s while it read every slice,
+first to rewrite Prometheus's targets, and then because the files named an agent that had since retired.

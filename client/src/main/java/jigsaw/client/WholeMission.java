@@ -2,6 +2,7 @@ package jigsaw.client;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -97,15 +98,17 @@ public final class WholeMission {
 
   /**
    * What files are compared with. For a region it is that region's own part, if they hold nothing
-   * else but what their author has edited.
+   * else but what it once had, or their author has edited.
    */
   public static Mission toCompareWith(
       ClusterFolder folder, Mission files, Set<MissionItem> edited) {
     if (folder.spansRegions()) {
       return bestKnown(folder);
     }
-    Mission own = MissionParts.join(List.of(ClusterClient.connect(folder).mission()));
-    Set<MissionItem> held = MissionItems.of(own).items();
+    Mission slice = ClusterClient.connect(folder).mission();
+    Mission own = MissionParts.join(List.of(slice));
+    Set<MissionItem> held = new HashSet<>(MissionItems.of(own).items());
+    held.addAll(MissionParts.namesOf(slice, folder.region()));
     return MissionItems.of(files).items().stream()
             .allMatch(item -> held.contains(item) || edited.contains(item))
         ? own

@@ -107,3 +107,11 @@ Little was gained here. Per-frame maps left the acknowledgements, and an agent n
 | Holding acknowledgements for 2 s | 2,000 sends a second fewer, 0.04 cores, for a slower detector |
 | Another Ed25519 library | the checks take 0.06 cores in all; a native library for each platform might save half |
 | Reading routine links on a tick, with urgent frames on the standby | 12 to 18% in the spike. It needs the transport to stop waking for a socket |
+
+## Why calls are paced as they are
+
+- An unanswered call is given up quickly, since TCP would wait for seconds after a jam. Ever rarer calls wait 1.5, 3 and 6 s, for a slow link.
+- While all replicas refuse, the others are called only right after the primary, so that returning nodes each get their own agents.
+- A handshake is awaited for long, since it is probably queued.
+- A third link is opened for a hinted cell on a long link, since each event is then a packet and two streams often stall together.
+- A hint takes a round trip, so pieces stay urgent for a little longer than that after an urgent event.

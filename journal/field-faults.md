@@ -67,3 +67,21 @@ Clocks were set by libfaketime. The MAVLink packets were made up; no autopilot w
 A robot's clock is held to the cluster's, so its day cannot be hurried. Faking the pongs would have needed a seam in the library.
 But a numbered feed may send lines of any age, so `BackDatedDayTest` gives the day to plain `agent run` processes, which it kills
 or stops four times each. When the robots did not send their last lines again, it failed with `blind`, as it should.
+
+## The test of each
+
+| fault | test |
+|---|---|
+| a quiet source stalls everything | `FieldFaultsTest.aQuietSourceStallsNothing` |
+| no data announced as recovery | `FieldFaultsTest.noDataIsNeverAnnouncedAsRecovery` |
+| green during failover | `FieldFaultsTest.nothingIsGreenDuringAFailover` |
+| buffered positions ignored | `FieldFaultsTest.bufferedPositionsCountWhenTheyArrive` and `aShownPositionNeverJumpsBack` |
+| duplicate pages | `OperatorTest.duplicatePagesAreDeliveredAtLeastOnceWithOneId` |
+| a counter restarts at reboot | `ConflictTest.aCounterThatRestartsIsNeverAcknowledgedAsADuplicate` |
+| marked as seen before being stored | `FieldFaultsTest.anEventIsNotMarkedAsSeenBeforeItIsStored` |
+| the memory of duplicates expires | `SquadDurabilityTest.anEmissionResentSevenHoursAndARestartLaterCountsOnce` |
+| a backlog holds up live data | `FieldFaultsTest.aBacklogHoldsUpNoLiveData`, in virtual time; the benchmark measures the waits |
+| a wiped node votes | `GateTest.aWipedNodeDoesNotVote` |
+| a failed sync is acknowledged | `SquadDurabilityTest.aFailedSyncStopsTheNodeUnacknowledged` and `aNearlyFullDiskRefusesEvidenceAndTheOthersCarryOn`; `StoreDurabilityTest.aFullDiskStopsTheNodeAndLosesNothingSynced` |
+| polygons misread | `PlacesReaderTest.aBoxAcrossTheAntimeridianIsCutThereWithItsHole`, `eachFeatureThatCannotBeUsedIsRefusedByName` and `aHoleIsOutsideAndItsRimInsideInEitherWinding` |
+| a fence checked against a lost position | `FieldFaultsTest.aFenceIsNotCheckedAgainstALostPosition` |

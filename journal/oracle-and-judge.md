@@ -38,3 +38,16 @@ reading back 31 s and judging under 20 s.
 
 A piece stamped more than three windows behind all markers raises a `limits` Violation, but the Clear that it breaks is
 not marked contradicted: that state is gone.
+
+## Readings shared with the product
+
+The oracle reads the definitions as the product does on these points:
+
+- Two consecutive events prove the stay between them, unless the first has no fix or is `blind`.
+- `off` proves presence until its end only if it is the last event at its window's marker. `until` is exclusive.
+- Lost evidence blocks a place from the window in which the agent could first reach it, from its last fix.
+- After `blind` the position is unknown until `until` or the next fix, whichever is later.
+- An emit of 0 is no piece, and an agent with `max_emit` 0 is irrelevant to budgets.
+- Under `scope: fleet`, lost evidence blocks every place.
+- A `limits` Violation is dated at the window of the later offending event.
+- An agent is to blame for a contradicted Clear only if it had broken a limit by one of its pieces. A late record is to blame only if the proof needs it.

@@ -39,3 +39,17 @@ The busiest node's sending in ten simulated seconds, with regions of three nodes
 | bytes of its mission and atlas | 821 | 1,722 | 11,659 |
 
 The atlas grows with the number of regions. A zone that spans all regions is not in this count.
+
+## Schedules that break a naive version
+
+Each test fails if the defence is taken out.
+
+| schedule | defence | test |
+|---|---|---|
+| One of two that committed dies, and the other's old disk joins the third | No restarted disk is trusted | `GateTest.aNodeWithAnOldDiskDoesNotVote` |
+| A region that is only cut off is taken over | It stops and hands over | `TakeOverTest.aRegionThatWasOnlyCutOff...` |
+| The mirror has coverage without its facts | An image is a state that the data had | `ImageTest.anImageIsAlways...` |
+| A budget rises while a cut-off region proves the old one broken | Its copy ends beforehand | `BorderOrdersTest.aRegionThatMissesTheOutcome...` |
+| The owner clears by a bound that a robot breaks | The piece contradicts the Clear | `BorderSchedulesTest.aClearThatRestedOnABound...` |
+| A cut-off region widens an agent's reach | That needs the neighbour | `BorderOrdersTest.aRegionThatIsCutOffTakes...` |
+| An order is given in a cut, and the site burns | A take-over raises a restore's doubt | `TakeOverTest.ordersThatWereMirrored...` |

@@ -131,7 +131,7 @@ public final class CollectFilter extends Filter {
   @Override
   public double outsideM(int agent, EventView event, int site) {
     int[] named = placeNamedBy(event);
-    if (takes(event) && named.length > 0 && named[0] == site) {
+    if (takes(event) && Arrays.binarySearch(named, site) >= 0) {
       return 0;
     }
     return isOnlyFor(named) || !countsIfNear(event, site)
@@ -160,7 +160,7 @@ public final class CollectFilter extends Filter {
 
   /** Whether a collect that names these counts for no other site, wherever it was made. */
   private boolean isOnlyFor(int[] named) {
-    return named.length > 0 && spans[named[0]].open();
+    return named.length > 0 && spans[named[named.length - 1]].open();
   }
 
   /** It does unless it names another site, which the rule knew when it first also knew this one. */
@@ -169,13 +169,15 @@ public final class CollectFilter extends Filter {
         || !names.isKnown(event.site(), Math.max(event.timeMs(), namedFromMs[site]));
   }
 
+  /** More than one if the site has since ended and begun again as it was, in another shard. */
   private int[] inForce(String name, long timeMs) {
     int[] named = places.named(name);
-    for (int site : named) {
-      if (knownFromMs[site] <= timeMs && timeMs < spans[site].toMs()) {
-        return named.length == 1 ? named : new int[] {site};
-      }
-    }
-    return Places.NONE;
+    return named.length == 0 || (named.length == 1 && isMeantAt(named[0], timeMs))
+        ? named
+        : Arrays.stream(named).filter(site -> isMeantAt(site, timeMs)).toArray();
+  }
+
+  private boolean isMeantAt(int site, long timeMs) {
+    return knownFromMs[site] <= timeMs && timeMs < spans[site].toMs();
   }
 }

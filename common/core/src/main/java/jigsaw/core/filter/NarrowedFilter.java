@@ -73,7 +73,7 @@ final class NarrowedFilter extends Filter {
   /** An event that names the place counts for all of it, wherever it happened. */
   private double rangeM(AgentSpec row, EventView event, int place) {
     int[] named = whole.placeNamedBy(event);
-    return named.length > 0 && named[0] == place ? Double.MAX_VALUE : whole.rangeM(row);
+    return Arrays.binarySearch(named, place) >= 0 ? Double.MAX_VALUE : whole.rangeM(row);
   }
 
   @Override

@@ -29,6 +29,8 @@ import jigsaw.judge.sample.HandIns;
 import jigsaw.judge.sample.RandomMission;
 import jigsaw.judge.sample.RandomTerms;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The verdicts on noisy logs, against the continuous truth behind them. */
 class TruthPropertyTest {
@@ -96,6 +98,13 @@ class TruthPropertyTest {
             EnginePropertyTest.forEachSeed(
                 EnginePropertyTest.SEEDS / 15, TruthPropertyTest::longJam))
         .contains("0 TOO_CLOSE", "1 TOO_CLOSE", "2 TOO_CLOSE");
+  }
+
+  /** In the first, a late record adds to a close call. The second has windows of one second. */
+  @ParameterizedTest
+  @ValueSource(ints = {21, 27})
+  void norDoesAFractionOfASecond(int seed) {
+    assertThat(longJam(new Random(seed * 0x9E3779B97F4A7C15L))).isNotEmpty();
   }
 
   private static Stream<String> longJam(Random random) {

@@ -113,22 +113,28 @@ final class TolerantZone extends TolerantState<ZoneState> {
 
   /**
    * Whether one of its lookbacks reaches the budget, by the exact clock error. A window does not
-   * wait for later stamps, so the next one stands in for it where those are needed.
+   * wait for later stamps, so the next one stands in for it where those add anything. To ask
+   * whether they are needed would let a late record turn an Unknown into a Clear.
    */
   private boolean mayBreak(long window, List<UnplacedPiece> unplaced) {
-    if (!Inset.mattersUnder(mission.tolerance())) {
+    // With windows of one second, more than the last would have to be asked.
+    if (!Inset.mattersUnder(mission.tolerance()) || overshootSeconds == 0) {
       return true;
     }
     long start = mission.startOf(window) / 1000;
     long end = mission.endOf(window) / 1000;
-    return LongStream.rangeClosed(start + 1, end).anyMatch(to -> mayReach(to, to < end, unplaced))
-        || (mayReach(start, true, unplaced) && !mayReach(start, false, unplaced));
+    long budget = rule.bound(zone).breaksAt();
+    long earlier = mostBefore(start, true, unplaced);
+    return LongStream.rangeClosed(start + 1, end)
+            .anyMatch(to -> mostBefore(to, to < end, unplaced) >= budget)
+        || (earlier >= budget
+            && (earlier > mostBefore(start, false, unplaced) || earlier == Long.MAX_VALUE));
   }
 
   /**
    * For the lookback that ends at that whole second, with or without what is stamped from then on.
    */
-  private boolean mayReach(long to, boolean withLater, List<UnplacedPiece> unplaced) {
+  private long mostBefore(long to, boolean withLater, List<UnplacedPiece> unplaced) {
     long from = to - rule.withinMs() / 1000;
     long clockMs = mission.tolerance().clockMs();
     long most = sum(from - 1, withLater ? to + 1 : to, List.of());
@@ -142,7 +148,7 @@ final class TolerantZone extends TolerantState<ZoneState> {
         most = Amounts.plus(most, one.weight().amount());
       }
     }
-    return most >= rule.bound(zone).breaksAt();
+    return most;
   }
 
   /** The last second before {@code to} whose lookback holds enough of what was emitted by then. */

@@ -44,10 +44,17 @@ The same seed. No true breach ended as Clear.
 | zones | 95.3% | `too_close`, 2.6%; `no_fix`, 1.7%; the dark robot, 1.7% | 96.9 of 98.9 | up to 0.4% |
 | cells | 97.3% | the dark robot, 2.1% | 99.3 of 99.4 | 0.1% |
 
-- Sites were still falling in the twelfth hour: `blind` went from 2.0% to 6.4% in the last four. That is not traced, and the sample area had none of it. Another seed or a longer shift may miss 90%.
-- The gap in zones is not traced either.
-- Three in four cells await a robot whose link is down, so the 24% counts what the target leaves out. The ideal monitor is only asked at the end, so the share of *its* prompt verdicts is not measured.
-- On `field` (500 agents, 8 h) the dark robot has no `range` and takes every Clear after the first hour: 4.0%, 28.3% and 1.4% are decided. That is at least 98.6% of the ideal.
+- Sites' `blind` went from 2.0% to 6.4% in the last four hours. That is the workload: the blinds that its robots never hand in cover 6.6% of that hour, of which 2.6% began after their last battery swap. Each lapses with the lookback. On seed 3513 it peaks at 3.9% in hour 7, and ends at 2.5%.
+- Zones lost a window at the end of many breaches, since the clock error was rounded up to a second. Totals now say how much of their large emissions lies too far from the second's edges (`Inset`). That gives 98.5 to 98.8% of the ideal, where seed 3513's whole fleet had 98.5.
+- **A wrong guess** gave 99.2 to 99.3%. A window does not wait for later stamps, so the next stands in for it. To do that only where they are needed let a late record turn an Unknown into a Clear. It would take totals that keep late records apart.
+- Three in four cells await a robot whose link is down, so the 24% counts what the target leaves out. `bench` gives the share of the ideal monitor's prompt verdicts.
+- On `field` (500 agents, 8 h) the dark robot has no `range` and takes every Clear after the first hour: 4.0%, 28.3% and 1.4% are decided. That is at least 98.6% of the ideal. The 61% of zones and 96% of cells that 0.5.0 is quoted with had that robot's log. With it, half an hour now gives 96.5% and 99.4%.
+
+## Twelve back-dated hours on a cluster
+
+With its link lines, `swarm` played a past shift at only five times real time, whatever the rate of events, so the run left them out. After a node was killed, the replay fell
+from 35,000 events a second to about 1,000 for five minutes, and the shard had some forty leaders. The stripes were mostly reading the disk for event requests, which each new leader
+sends anew. It recovered, and is not fixed.
 
 ## `range`
 

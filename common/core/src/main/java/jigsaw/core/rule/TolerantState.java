@@ -174,6 +174,18 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState,
   }
 
   @Override
+  public List<Fact> summed(long fromMs, long toMs) {
+    List<Fact> sums = new ArrayList<>(logged.summed(fromMs, toMs));
+    near.summed(fromMs, toMs).forEach(total -> sums.add(new Near(total)));
+    return sums;
+  }
+
+  @Override
+  public long amountOf(int squad, EventRequest request) {
+    return logged.amountOf(squad, request);
+  }
+
+  @Override
   public void forget(long fromMs, long toMs) {
     if (toMs - slackMs() > fromMs) {
       logged.forget(fromMs, toMs - slackMs());

@@ -11,7 +11,6 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.Columns;
-import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Near;
@@ -264,18 +263,12 @@ final class TolerantZone extends TolerantState<ZoneState> {
 
   @Override
   public List<Fact> summed(long fromMs, long toMs) {
-    List<Fact> sums = new ArrayList<>(logged.summed(fromMs, toMs));
-    near.summed(fromMs, toMs).forEach(total -> sums.add(new Near(total)));
+    List<Fact> sums = new ArrayList<>(super.summed(fromMs, toMs));
     for (long second :
         sums.stream().mapToLong(total -> total.fromMs() / 1000).distinct().toArray()) {
       sums.add(new Near(new Emitter(rule.index(), zone, 0, second, second, second)));
     }
     return sums;
-  }
-
-  @Override
-  public long amountOf(int squad, EventRequest request) {
-    return logged.amountOf(squad, request);
   }
 
   @Override

@@ -36,7 +36,7 @@ Only the radio bytes and the hints are beyond the noise.
 Each agent is also told what its squad has sighted. Telling only what had been repeated cut those frames from 475 a second to 360, so first sightings are told too. What the whole shard has would cut them further in a
 mission's first minutes, and was not built.
 
-The standard load for 40 s on a quiet machine, seed 933, in turn, with a trace in both. The judge passed all. The later commit also has the [later hedge and sliced sweeps](stripe-waits.md).
+The standard load for 40 s on a quiet machine, seed 933, in turn, with a trace in both. The judge passed all. The later commit also has the [later hedge and sliced sweeps](stripe-waits.md), and markers by squad, which were dropped.
 
 | | b17671e9 | with both |
 |---|---|---|

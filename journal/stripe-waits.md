@@ -19,7 +19,7 @@ A sync takes 0.4 ms, so the median is near its floor. The p99 of a sync is 2.5 m
 |---|---|---|
 | The second partner gets an urgent batch after 30 ms and not 3, if the first is the primary | 64 such sends a second became 0 | yes |
 | Links are swept in slices, and squads take turns at overdue checks | The poller's long tasks fell from about 105 in 40 s to 31 | yes |
-| A squad's markers come within 100 ms of each other | Not measured alone | yes |
+| A squad's markers come within 100 ms of each other | No gain was shown. With 15,000 agents the generator's lateness tripled, perhaps because a squad shares one of its threads | no |
 | Background writes sync each 128 KiB, and the journal grows by as much | Alone, 1 MiB held the disk for 1.2 ms and 128 KiB for 0.4. In the cluster, syncs of over 2.5 ms were as many: 793 and 675 with it, 591 without, on a busy host | yes, and worth a quiet run |
 | [Turns of 0.4 ms from Linux](../experiments/short-turns/README.md), again | Read to folded, p99: 17 and 30 ms with it, 11 without, on a busy host. Stripes waited for a core as long | no |
 | `O_DIRECT`, with or without `O_DSYNC` | 0.53 and 0.58 ms for a sync, against 0.52 | no |

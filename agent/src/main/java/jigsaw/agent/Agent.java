@@ -3,7 +3,6 @@ package jigsaw.agent;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import jigsaw.agent.RulebookCompiler.Own;
 import jigsaw.agent.link.Alarm;
@@ -28,11 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One agent of an {@link AgentGroup}. Use it only on the group's loop. */
 public final class Agent {
-  /** The fleet's markers fall due together, so the squads take turns over this time. */
-  private static final long MARKER_SPREAD_MS = 400;
-
-  /** A squad's markers come close together, so that its places are decided once, and soon. */
-  private static final long SQUAD_SPREAD_MS = 100;
+  /** The fleet's markers fall due together, so each agent sends its own this much later at most. */
+  private static final long MARKER_SPREAD_MS = 600;
 
   /** A crowd that stays is proved anew by a window's first events, which markers must not delay. */
   private static final long MARKER_LEAST_DELAY_MS = 100;
@@ -144,11 +140,7 @@ public final class Agent {
         new MarkerSigner(group, log, member.key(), name, windows -> batcher.add(windows, inCrowd));
     redelivery = new Redelivery(group, log, uplink, markerSigner);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
-    markerDelayMs =
-        MARKER_LEAST_DELAY_MS
-            + new SplittableRandom(mission.agents().get(log.agent()).squad().hashCode())
-                .nextLong(MARKER_SPREAD_MS)
-            + group.random().nextLong(SQUAD_SPREAD_MS);
+    markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);
     log.forEachHeld(event -> uplink.flag(event.seq(), monitor.observe(event)));
   }
 

@@ -79,7 +79,9 @@ public final class AgentMonitor {
         lateAction || breachedWindows.max() > lastBreached ? Urgency.NOW : Urgency.LATER;
     for (int rule = 0; rule < watches.length; rule++) {
       Urgency forRule = watches[rule].observe(event, (hotRules & 1L << rule) != 0);
-      forRule = leeways[rule].relax(event, forRule, (easedRules & ~hotRules & 1L << rule) != 0);
+      if (forRule != Urgency.LATER || easedRules != 0) {
+        forRule = leeways[rule].relax(event, forRule, (easedRules & ~hotRules & 1L << rule) != 0);
+      }
       if (forRule.compareTo(urgency) > 0) {
         urgency = forRule;
       }

@@ -43,7 +43,9 @@ final class ZoneLeeway implements BatchLeeway {
 
   @Override
   public Urgency relax(Event event, Urgency judged, boolean eased) {
-    if (judged != Urgency.SOON && zones.length == 0) {
+    if (!eased || (judged != Urgency.SOON && zones.length == 0)) {
+      // An agent that can use no share does not pay for keeping one.
+      zones = Places.NONE;
       return judged;
     }
     int[] holding = locator.holding(event);
@@ -59,7 +61,7 @@ final class ZoneLeeway implements BatchLeeway {
     long amount = filter.amountOf(event);
     emitted[0] = Amounts.plus(emitted[0], amount);
     held = Amounts.plus(held, amount);
-    return eased && held <= share ? Urgency.ON_HINT : judged;
+    return held <= share ? Urgency.ON_HINT : judged;
   }
 
   @Override

@@ -296,3 +296,18 @@ they would break. The memory and feed figures at ten times are from profiles; th
 | Each node follows the whole feed, for incidents | up to 0.1 core | 1 core | only the control group's nodes do |
 | Pulses between all nodes, and hints from all shards | 500 packets/s into a node | 5,000 | only between nodes that share work |
 | The judge, at 20 bytes an event | 3 GB for 120 s | 29 GB | judge by region |
+
+## The busiest of twelve regions, on one machine
+
+`bench --preset busiest-region --quick --duration 45s --seed 951`, with four cores for each of its nodes and 14 for the generator, on a 32-core machine that ran nothing else.
+The commits ran in turn. The host took cores away in the first pair, which is in brackets. The judge passed all six.
+
+| | 8f3b7cf0 | 3a705e8e, with fewer urgent frames and paced work |
+|---|---|---|
+| local p99, ms; the target is 50 | (301), 100, 184 | (1,675), 215, 164 |
+| its median | (73), 18, 14 | (67), 14, 15 |
+| cores of both regions | (10.8), 10.2, 10.1 | (11.2), 9.6, 9.9 |
+| lateness of the agents' lines, p99 | (24), 29, 81 | (103), 86, 133 |
+
+Nearly all the slowest waits came while the generator was 40 to 750 ms late, so these runs do not show what the nodes can do. About a million events were received twice in each.
+**The question for separate machines** is therefore: is the p99 under 50 ms when the agents have machines of their own? Six nodes, a reader and three load machines answer it. That has not been run.

@@ -33,7 +33,7 @@ public final class SwarmCommand implements Callable<Integer> {
   @Option(
       names = "--processes",
       paramLabel = "N",
-      description = "How many processes host the agents, up to 1000. Default: one for each 750.")
+      description = "How many processes host the agents, up to 1000. Default: one for each 7,500.")
   private @Nullable Integer processes;
 
   @Option(

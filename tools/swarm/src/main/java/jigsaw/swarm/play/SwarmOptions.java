@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to play a trace.
  *
- * @param processes how many processes host the agents, or 0 for one for each 750
+ * @param processes how many processes host the agents, or 0 for one for each 7,500
  * @param acks the file that gets a line for each acknowledgement
  * @param progress takes lines for a person, from any thread
  * @param light whether the processes are to be small, however many agents they host

@@ -12,6 +12,7 @@ import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
+import jigsaw.server.mirror.MirrorKeeper;
 import jigsaw.store.DiskStore;
 import jigsaw.store.EncodedBatch;
 import jigsaw.store.EvidenceStore;
@@ -40,7 +41,14 @@ final class JournalTap {
       noteRecoverable();
     }
     stage.copies().restarted(node, stage.world().nowMicros());
-    return Forwarding.withDisks(host, TappedDisk::new);
+    return new Forwarding.ToHost(host) {
+      // A mirror has another region's journals, whose agents have the same numbers.
+      @Override
+      public Disk disk(String folder) {
+        Disk disk = super.disk(folder);
+        return folder.startsWith(MirrorKeeper.FOLDER) ? disk : new TappedDisk(disk);
+      }
+    };
   }
 
   /**

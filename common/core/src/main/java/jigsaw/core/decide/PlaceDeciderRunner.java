@@ -100,6 +100,7 @@ final class PlaceDeciderRunner {
     }
     foreseen.set(i, placeDecider.brokenFrom(now.begun()));
     workQueue.setProgress(i, placeDecider.settledTo(), placeDecider.blockingSquad());
+    workQueue.setBroken(i, placeDecider.brokenFrom(placeDecider.settledTo()));
   }
 
   boolean hasRecalls() {

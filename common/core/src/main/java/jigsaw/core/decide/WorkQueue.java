@@ -19,6 +19,13 @@ final class WorkQueue {
 
   private final byte[] tasks;
   private final BitSet pending = new BitSet();
+
+  /** Those with a Violation that has not settled. Its breach may carry on into the next window. */
+  private final BitSet broken = new BitSet();
+
+  /** Those of them that have yet to {@link #JUDGE}. */
+  private final BitSet pressing = new BitSet();
+
   private final int[] blockingSquads;
   private final BitSet[] blockedBySquad;
   private final long[] settledTo;
@@ -53,6 +60,12 @@ final class WorkQueue {
   void add(int placeDecider, int more) {
     tasks[placeDecider] |= (byte) more;
     pending.set(placeDecider, tasks[placeDecider] != 0);
+    pressing.set(placeDecider, (tasks[placeDecider] & JUDGE) != 0 && broken.get(placeDecider));
+  }
+
+  void setBroken(int placeDecider, boolean isBroken) {
+    broken.set(placeDecider, isBroken);
+    add(placeDecider, 0);
   }
 
   void addToAll(int more) {
@@ -92,9 +105,12 @@ final class WorkQueue {
 
   /**
    * The place decider whose turn it is, or -1. One that has only to settle windows from {@code
-   * heldFrom} on is passed over.
+   * heldFrom} on is passed over. One that is pressing goes out of turn.
    */
   int next(long heldFrom) {
+    if (!pressing.isEmpty()) {
+      return pressing.nextSetBit(0);
+    }
     int placeDecider = firstDue(turn, heldFrom);
     placeDecider = placeDecider >= 0 ? placeDecider : firstDue(0, heldFrom);
     turn = placeDecider >= 0 ? placeDecider : turn;
@@ -120,8 +136,16 @@ final class WorkQueue {
     return placeDecider;
   }
 
-  /** Removes and returns a place decider's tasks. */
+  /**
+   * Removes and returns a place decider's tasks. One that is pressing only judges, so that its
+   * Unknowns cannot keep the others from their turns.
+   */
   int take(int placeDecider) {
+    if (pressing.get(placeDecider)) {
+      tasks[placeDecider] &= (byte) ~JUDGE;
+      add(placeDecider, 0);
+      return JUDGE;
+    }
     int taken = tasks[placeDecider];
     tasks[placeDecider] = 0;
     pending.clear(placeDecider);

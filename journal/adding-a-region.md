@@ -45,10 +45,33 @@ One run each of `jigsaw bench` at 20 events a second for each agent. The generat
 | 1,200, two splits | 0.2 to 0.3 s | 3.2 s | 0 | 4.2 s |
 | 6,000 | 0.6 s | 3.7 s | 309 | 32.6 s |
 
-In the second, the generator itself ran up to 13.9 s late, and Violations took 7 to 10 s already while squads moved to the cold nodes. The longest stall has not been traced. On three cores a new region needs 10 to 20 s.
+In the second, the generator itself ran up to 13.9 s late, and Violations took 7 to 10 s already while squads moved to the cold nodes. On three cores a new region needs 10 to 20 s.
+
+### Where the time goes
+
+Two more runs of 6,000 agents, for 60 s each, had 14 cores. The six nodes took about 10 of them at the peak, and the generator 3.3 on average, so it ran late again. The first run was profiled. The second has
+[the fix](bugs/lasting-breach-waited-for-unknowns.md) for what that found. The times are from the halt, by the audit log and the nodes' logs. Those do not time a side's first verdict.
+
+| | before the fix | after it |
+|---|---|---|
+| the split commits | 0.3 s | 0.2 s |
+| the old nodes follow it | 0.8 s | 0.6 s |
+| the new nodes follow it | 1.5 s | 1.3 s |
+| the new control group leads | 1.8 s | 1.7 s |
+| the new shard leads | 6.1 s | 4.3 s |
+| late Violations | 22 | 50 |
+| the worst wait | 14.8 s | 7.9 s |
+| the generator's own lateness at that time | 3.8 s | 6.9 s |
+
+1. **The longest waits were on the old side,** for breaches that carried on into a new window. That is fixed: in the second run each rule's worst wait opened a breach.
+2. **The generator's lateness** counts in each wait. It may explain the second run's greater count, but no run has shown that. One with the generator on a machine of its own is still to be made.
+3. **The new shard's start is open,** and can alone take over 5 s. In the profile its snapshot was restored 2.7 s after the halt, and the rest was mostly the replay of its log. A snapshot just before the halt should spare much of that.
+
+A third run gave the nodes a lower priority than the generator. Other work then came onto its cores, the command took 72 s in place of about 25, and the run was stopped without a result.
 
 ## Wrong guesses
 
+- **That a wait of 22.9 s in `GrowingClusterTest` came from an overloaded machine.** It was the same on quiet cores, and [the benchmark's mistake](bugs/benchmark-blamed-a-jammed-piece.md).
 - **That the new nodes could be ordinary spares.** After a power cut just behind the split, the old members' gate waited for them as possible successors, for good. They are now shut out of the old groups from the start.
   The images then carried that note, and the new members shut out each other.
 - **That only the mission tier had to be deaf.** On real processes a new node heard of the split a second late. Its stripes took the old shard's acknowledgements meanwhile, and then had to fold everything again.

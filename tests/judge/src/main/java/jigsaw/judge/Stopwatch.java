@@ -66,14 +66,14 @@ final class Stopwatch {
     // A piece recorded just before a jam can be caught by it, through no fault of the monitor.
     long certainMs = firstProofMs(window, subject.latest());
     if (seenMs >= (double) certainMs && followsJam(window, subject.latest(), certainMs)) {
-      add(Timing.Kind.LATE_VIOLATION, window, opensBreach, certainMs, seenMs);
+      add(Timing.Kind.LATE_VIOLATION, window, opensBreach, certainMs, certainMs, seenMs);
       return idealMs;
     }
     if (followsJam(window, subject.earliest(), idealMs)) {
-      add(Timing.Kind.LATE_VIOLATION, window, opensBreach, idealMs, seenMs);
+      add(Timing.Kind.LATE_VIOLATION, window, opensBreach, idealMs, certainMs, seenMs);
       return idealMs;
     }
-    add(Timing.Kind.LIVE, window, opensBreach, idealMs, seenMs);
+    add(Timing.Kind.LIVE, window, opensBreach, idealMs, certainMs, seenMs);
     long receivedMs =
         subject.received().equals(subject.latest())
             ? certainMs
@@ -115,7 +115,7 @@ final class Stopwatch {
     if (freedMs >= subject.run().liveFromMs()
         && (double) freedMs <= seenMs
         && Double.isFinite(seenMs)) {
-      add(Timing.Kind.LATE_CLEAR, window, false, freedMs, seenMs);
+      add(Timing.Kind.LATE_CLEAR, window, false, freedMs, freedMs, seenMs);
     }
     return Arrivals.NEVER;
   }
@@ -162,7 +162,13 @@ final class Stopwatch {
     return enoughMs;
   }
 
-  private void add(Timing.Kind kind, long window, boolean opensBreach, long fromMs, double seenMs) {
+  private void add(
+      Timing.Kind kind,
+      long window,
+      boolean opensBreach,
+      long fromMs,
+      long certainMs,
+      double seenMs) {
     waits.add(
         new Timing.Wait(
             kind,
@@ -171,6 +177,7 @@ final class Stopwatch {
             window,
             opensBreach,
             fromMs,
-            seenMs - (double) fromMs));
+            seenMs - (double) fromMs,
+            certainMs));
   }
 }

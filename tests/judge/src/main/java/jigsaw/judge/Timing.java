@@ -26,9 +26,23 @@ public record Timing(List<Wait> waits, long decidable, long decided) {
    * One verdict's wait.
    *
    * @param opensBreach it is a Violation, and the window before it is not broken
+   * @param certainMs as {@code fromMs}, or later if a jam may have caught evidence that was
+   *     recorded just before it
    */
   public record Wait(
-      Kind kind, int rule, int place, long window, boolean opensBreach, long fromMs, double ms) {}
+      Kind kind,
+      int rule,
+      int place,
+      long window,
+      boolean opensBreach,
+      long fromMs,
+      double ms,
+      long certainMs) {
+    /** The part for which no jam can be to blame. Promises are about this. */
+    public double owedMs() {
+      return ms - (double) (certainMs - fromMs);
+    }
+  }
 
   static Timing sum(List<Timing> parts) {
     return new Timing(

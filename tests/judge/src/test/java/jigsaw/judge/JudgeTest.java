@@ -206,6 +206,26 @@ class JudgeTest {
   }
 
   @Test
+  void aWaitIsOwedInFullUnlessAJamMayHaveCaughtItsPiece() {
+    move(VIOLATION, 8500);
+    jamY(5000, 9000);
+    assertThat(judge().timing().waits())
+        .filteredOn(Timing.Wait::opensBreach)
+        .extracting(Timing.Wait::owedMs)
+        .containsExactly(5500.0);
+  }
+
+  @Test
+  void noneOfAWaitIsOwedWhileTheJamThatMayHaveCaughtItsPieceLasts() {
+    move(VIOLATION, 8500);
+    jamY(3007, 9000);
+    assertThat(judge().timing().waits())
+        .filteredOn(Timing.Wait::opensBreach)
+        .extracting(Timing.Wait::owedMs)
+        .containsExactly(-500.0);
+  }
+
+  @Test
   void failsAViolationAfterFiveSeconds() {
     move(VIOLATION, 8001);
     assertFaults(Fault.LATE_VIOLATION);

@@ -107,7 +107,7 @@ record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> pr
           .filter(
               wait ->
                   wait.kind() == Timing.Kind.LIVE
-                      && wait.ms() > (double) run.deadlineMs()
+                      && wait.owedMs() > (double) run.deadlineMs()
                       && !homes.isAtBorder(wait))
           .findFirst()
           .ifPresent(wait -> problems.add("a Violation within a region came late: " + wait));

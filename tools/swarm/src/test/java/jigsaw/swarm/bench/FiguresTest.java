@@ -14,7 +14,7 @@ class FiguresTest {
   void percentilesAreWaitsThatHappened() {
     Stream<Timing.Wait> waits =
         IntStream.rangeClosed(1, 150)
-            .mapToObj(i -> new Timing.Wait(Timing.Kind.LIVE, 0, 0, 0, true, 0, 151 - i));
+            .mapToObj(i -> new Timing.Wait(Timing.Kind.LIVE, 0, 0, 0, true, 0, 151 - i, 0));
     assertThat(Spread.of("all", waits)).isEqualTo(new Spread("all", 150, 75, 149, 150));
   }
 

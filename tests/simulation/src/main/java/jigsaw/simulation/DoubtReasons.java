@@ -53,38 +53,15 @@ final class DoubtReasons {
             cell.window(),
             agent ->
                 truth.keptLimitsUntilMs(agent) > mission.endOf(cell.window())
-                    && (!presence || servesAt(agent, startMs)))
+                    && (!presence || !mission.service(agent).isOverBy(startMs)))
         || Stream.concat(
                 late,
                 reference.oracle().blockers(there.rule()).mustDoubt(there.place(), cell.window()))
-            // The oracle takes an agent that joins late as silent until its first fix.
-            .filter(
-                loss -> loss.seq() > 0 || mission.countsFromMs(loss.agent()) == mission.startsMs())
             .filter(loss -> loss.fromMs() < truth.keptLimitsUntilMs(loss.agent()))
             .anyMatch(
                 loss ->
                     outlastsService(
                         loss, cell, reference.delivered().blockers(there.rule()), there.place()));
-  }
-
-  /** The oracle takes an agent that joins late, with no position, as silent until its first fix. */
-  private boolean servesAt(int agent, long startMs) {
-    long joinsMs = mission.service(agent).joinsMs();
-    return !mission.service(agent).isOverBy(startMs)
-        && (joinsMs < startMs
-            || mission.agents().get(agent).start() != null
-            || (joinsMs == startMs && !hasPromptFix(agent, joinsMs)));
-  }
-
-  private boolean hasPromptFix(int agent, long joinsMs) {
-    return stage.logs().get(agent).events().values().stream()
-        .filter(event -> event.timeMs() >= joinsMs)
-        .limit(1)
-        .anyMatch(
-            first ->
-                first.hasFix()
-                    && first.timeMs() - joinsMs <= mission.tolerance().silenceMs()
-                    && mission.windowOf(first.timeMs()) == mission.windowOf(joinsMs));
   }
 
   /**

@@ -24,7 +24,7 @@ final class FixGaps {
 
   private static void addGapsOf(OracleStint stint, Trace trace, int agent, List<Loss> losses) {
     Mission mission = trace.mission();
-    long startsMs = Math.max(mission.startsMs(), stint.fromMs());
+    long startsMs = Math.max(trace.countsFromMs(agent), stint.fromMs());
     OracleLog log = trace.log(agent);
     Fix start = stint.fromMs() == 0 ? mission.agents().get(agent).start() : null;
     Fix last = start;

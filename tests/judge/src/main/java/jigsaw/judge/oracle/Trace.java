@@ -75,10 +75,15 @@ public final class Trace {
     return mission.windowOf(lastMs);
   }
 
-  /** Takes its agents' tags and squads, at each time, from a mission whose roster has changed. */
+  /** Takes when its agents joined, and their tags and squads, from a mission that has changed. */
   public Trace withRowsOf(Mission changed) {
     changing = changed;
     return this;
+  }
+
+  /** The mission's start, or the later time at which the agent joined. */
+  long countsFromMs(int agent) {
+    return Math.max(mission.startsMs(), changing == null ? 0 : changing.service(agent).joinsMs());
   }
 
   AgentSpec rowAt(int agent, long timeMs) {

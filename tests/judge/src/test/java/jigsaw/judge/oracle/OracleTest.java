@@ -5,8 +5,16 @@ import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import jigsaw.core.log.Event;
 import jigsaw.core.sample.Field;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionHistory;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Limit;
 import org.junit.jupiter.api.Test;
 
@@ -63,5 +71,25 @@ class OracleTest {
     }
     assertThat(new Oracle(trace).breaches(0))
         .containsExactly(new Limits.Breach(Limit.SPEED, 3, trace.mission().firstWindow(), true));
+  }
+
+  @Test
+  void anUnplacedAgentMayLoiterOnlyFromWhenItJoins() {
+    List<PlaceSpec> yard = List.of(new PlaceSpec("yard", Field.square(0, 0, 20), 0));
+    RuleSpec loitering =
+        new RuleSpec("loitering", "occupancy", RuleSpec.Scope.REACH, yard, 15_000, List.of());
+    Mission stated =
+        Field.mission(Field.agent("x", 0).withStart(null))
+            .withRules(List.of(loitering))
+            .withTolerance(Tolerance.DEFAULT);
+    ServicePeriod late = ServicePeriod.joining(START_MS + 10_000, ServicePeriod.FIRST_LOG);
+    MissionHistory history = new MissionHistory(List.of(), Map.of(0, late), Map.of());
+    Trace joining =
+        new Trace(stated)
+            .withRowsOf(stated.withContent(stated.agents(), List.of(), stated.rules(), history));
+
+    assertThat(new Oracle(new Trace(stated)).closeness(0).witnessed(0).stream())
+        .containsExactly(1, 2, 3);
+    assertThat(new Oracle(joining).closeness(0).witnessed(0).stream()).containsExactly(2, 3);
   }
 }

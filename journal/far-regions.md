@@ -28,3 +28,4 @@ At 600,000 agents, `cluster init` took 99 s and wrote 1.6 GB. These commands wer
 
 **The target of 1 s is missed,** and an order for all 100 regions was not run. `mission apply` took 83 and 89 s while it read every slice,
 first to rewrite Prometheus's targets, and then because the files named an agent that had since retired.
+[Where the time goes](scale.md#where-an-orders-time-goes-at-600000-agents) has later figures.

@@ -311,3 +311,25 @@ The commits ran in turn. The host took cores away in the first pair, which is in
 
 Nearly all the slowest waits came while the generator was 40 to 750 ms late, so these runs do not show what the nodes can do. About a million events were received twice in each.
 **The question for separate machines** is therefore: is the p99 under 50 ms when the agents have machines of their own? Six nodes, a reader and three load machines answer it. That has not been run.
+
+## Where an order's time goes at 600,000 agents
+
+Orders for one of 100 regions took 8 to 32 s ([far regions](far-regions.md)), and the target is 1 s. **The time is the command's, not the node's.**
+`agent-retire` posted straight to a node took 0.33 to 0.45 s in four tries. The causes:
+
+- **The rig.** Six idle nodes used 2.7 of the three cores that the command shared. With only the region's three nodes, the same
+  `agent retire` fell from 7 to 14 s to about 6.
+- **The optimizing compiler** took over half of the command's CPU. The launcher now leaves it off for `agent` and `mission` orders with `--region`.
+- **The region's slice,** of 3.8 MB, names all 198,000 sites of other regions. The command decodes the folder's copy, and after any change
+  fetches it again only to learn the nodes: 5 MB of JSON, which a node takes 0.5 s to send. In a profile, fetching and decoding were
+  about 60% of the main thread's samples. Far sites are now packed as they are read.
+
+| three alternating runs each | `agent retire`, s | its CPU, s | `mission apply` of one row, s | its CPU, s |
+|---|---|---|---|---|
+| before | 5.5, 6.7, 6.2 | 4.0 to 4.4 | 15.6, 14.4, 16.1 | 11.3 to 12.3 |
+| far sites packed as read | 4.5, 5.2, 4.5 | 3.4 to 4.0 | | |
+| and the first compiler only | 4.4, 3.4, 2.5 | 1.6 to 1.8 | 9.8, 10.7, 11.6 | 4.7 to 5.2 |
+
+The agents were silent, the other regions absent, and the machine overloaded: `jigsaw --version` alone took 1.3 s.
+**The command still misses the target.** Not built: asking a node for its placement without the mission, and leaving far sites out of what commands fetch.
+Both change the API. Not measured: the whole fleet's files applied with `--region`, which the first compiler alone may make slower.

@@ -17,6 +17,14 @@ add_agent_options() {
     -XX:MinHeapFreeRatio=10 -XX:MaxHeapFreeRatio=30 -XX:-ShrinkHeapInSteps)
 }
 
+# add_order_options ARGS...: adds to the array `java`. An order for one region is over before the
+# optimizing compiler repays its work.
+add_order_options() {
+  if [[ ${1:-} =~ ^(agent|mission)$ && $* == *" --region"* && $* == *" --reason"* ]]; then
+    java+=(-XX:TieredStopAtLevel=1)
+  fi
+}
+
 # run_with_archive ARCHIVE COMMAND JAVA ARGS...: runs Java with the archive, and does not return.
 # The first `status` that succeeds makes it, since that loads what every query needs: TLS, HTTP
 # and JSON. Java ignores an archive that other jars made.

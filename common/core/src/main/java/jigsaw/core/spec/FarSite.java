@@ -62,6 +62,6 @@ public record FarSite(String home, long hash, long fromMs, long toMs) {
   }
 
   static FarSite read(ByteReader in) {
-    return new FarSite(in.text().intern(), in.int64(), in.varint(), Mission.NO_END - in.varint());
+    return new FarSite(in.text(), in.int64(), in.varint(), Mission.NO_END - in.varint());
   }
 }

@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,22 +27,27 @@ public final class FarSiteList extends AbstractList<FarSite> implements RandomAc
   /** The indexes in the order of their hashes. Two threads may both make it, on first use. */
   private volatile int @Nullable [] byHash;
 
-  private FarSiteList(List<FarSite> sites) {
-    hashes = new long[sites.size()];
+  private FarSiteList(int count, Supplier<FarSite> next) {
+    hashes = new long[count];
     IntStream.Builder starts = IntStream.builder();
-    int index = 0;
-    for (FarSite site : sites) {
-      if (runs.isEmpty() || !withHash(runs.getLast(), site.hash()).equals(site)) {
+    for (int index = 0; index < count; index++) {
+      FarSite site = next.get();
+      if (runs.isEmpty() || !inOneRun(runs.getLast(), site)) {
         runs.add(site);
         starts.add(index);
       }
-      hashes[index++] = site.hash();
+      hashes[index] = site.hash();
     }
     runStarts = starts.build().toArray();
   }
 
   public static FarSiteList of(List<FarSite> sites) {
-    return sites instanceof FarSiteList packed ? packed : new FarSiteList(sites);
+    return sites instanceof FarSiteList packed ? packed : new FarSiteList(sites.size(), sites.iterator()::next);
+  }
+
+  /** Packs each entry as it is read, since every command reads this list. */
+  static FarSiteList read(ByteReader in) {
+    return new FarSiteList(in.count(), () -> FarSite.read(in));
   }
 
   @Override
@@ -84,6 +91,12 @@ public final class FarSiteList extends AbstractList<FarSite> implements RandomAc
       byHash = order;
     }
     return order;
+  }
+
+  private static boolean inOneRun(FarSite one, FarSite other) {
+    return one.fromMs() == other.fromMs()
+        && one.toMs() == other.toMs()
+        && one.home().equals(other.home());
   }
 
   private static FarSite withHash(FarSite site, long hash) {

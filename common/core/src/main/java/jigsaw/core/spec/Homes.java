@@ -109,7 +109,7 @@ public record Homes(
         readNames(in),
         readNames(in),
         in.list(ByteReader::index),
-        in.list(FarSite::read),
+        FarSiteList.read(in),
         in.bool(),
         in.list(SummedZone::read));
   }

@@ -40,7 +40,7 @@ final class ChangedMissionCheck {
     this.expired = expired;
     truth = new ChangedTruth(stage, mission, wiped, departureHeardMs);
     marks = new MarkReasons(stage, mission, truth);
-    doubts = new DoubtReasons(stage, mission, truth);
+    doubts = new DoubtReasons(mission, truth);
   }
 
   /** See {@link DoubtReasons#agrees}. */

@@ -21,12 +21,10 @@ import jigsaw.simulation.ChangedTruth.Reference;
  * Where a mission that changed must be in doubt, must not be, or may be by the order of arrival.
  */
 final class DoubtReasons {
-  private final Stage stage;
   private final Mission mission;
   private final ChangedTruth truth;
 
-  DoubtReasons(Stage stage, Mission mission, ChangedTruth truth) {
-    this.stage = stage;
+  DoubtReasons(Mission mission, ChangedTruth truth) {
     this.mission = mission;
     this.truth = truth;
   }

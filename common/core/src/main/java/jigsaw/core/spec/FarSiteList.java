@@ -42,7 +42,9 @@ public final class FarSiteList extends AbstractList<FarSite> implements RandomAc
   }
 
   public static FarSiteList of(List<FarSite> sites) {
-    return sites instanceof FarSiteList packed ? packed : new FarSiteList(sites.size(), sites.iterator()::next);
+    return sites instanceof FarSiteList packed
+        ? packed
+        : new FarSiteList(sites.size(), sites.iterator()::next);
   }
 
   /** Packs each entry as it is read, since every command reads this list. */

@@ -1,5 +1,6 @@
 package jigsaw.judge;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -82,11 +83,17 @@ public final class Judge {
   /** A Clear that a late record or a region's totals contradict names the events itself. */
   private Stream<Verdict.Subject> explainedBy(Verdict verdict) {
     return verdict.contradicted()
-            && (needsLateRecord(verdict)
-                || verdict.events().stream()
-                    .anyMatch(range -> Delegates.isOne(mission, range.agent())))
+            && (needsLateRecord(verdict) || sumsUpAnOffender(verdict))
         ? Stream.of(verdict.subject())
         : verdict.contradicts().stream();
+  }
+
+  /** A summed zone names no offender, but the oracle must know of one among its contributors. */
+  private boolean sumsUpAnOffender(Verdict clear) {
+    Held named = Delegates.named(oracle.trace(), clear.events());
+    return clear.events().stream().anyMatch(range -> Delegates.isOne(mission, range.agent()))
+        && IntStream.range(0, mission.agents().size())
+            .anyMatch(agent -> oracle.isToBlame(agent, clear.subject(), named));
   }
 
   /** Whether its events prove it only with what a late record holds, in one window at least. */

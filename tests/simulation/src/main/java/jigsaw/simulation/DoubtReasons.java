@@ -1,5 +1,10 @@
 package jigsaw.simulation;
 
+import java.util.List;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
+import jigsaw.core.log.RecoveredSpan;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
@@ -114,8 +119,32 @@ final class DoubtReasons {
         .allMatch(
             gap ->
                 (truth.isWeighed(gap) && mayDiffer)
+                    || (other.answer() == Answer.CLEAR && isLateAndRecovered(gap))
                     || (gap.cause() != Missing.Cause.TOO_CLOSE
                         && (offends.test(gap.agent()) || outlivesService(gap, cell))));
+  }
+
+  /**
+   * A late blind marks a Clear that came before it, for good. If it comes first, it leaves an Unknown
+   * that the hand-in makes Clear.
+   */
+  private boolean isLateAndRecovered(Missing gap) {
+    List<Event> blinds =
+        truth
+            .eventsOf(new EventRange(gap.agent(), gap.first(), gap.last()))
+            .flatMap(event -> Stream.ofNullable(LateRecord.heldBy(event)))
+            .filter(held -> held.type() == EventType.BLIND)
+            .toList();
+    return gap.cause() == Missing.Cause.BLIND
+        && !blinds.isEmpty()
+        && blinds.stream().allMatch(blind -> isHandedIn(gap.agent(), blind));
+  }
+
+  /** Whether the hand-in is enough for an unmarked Clear is for {@link #isLost} to say. */
+  private boolean isHandedIn(int agent, Event blind) {
+    return stage.logs().get(agent).events().tailMap(blind.seq(), false).values().stream()
+        .flatMap(event -> Stream.ofNullable(RecoveredSpan.of(event)))
+        .anyMatch(span -> span.fromMs() <= blind.value() && span.untilMs() >= blind.timeMs());
   }
 
   /**

@@ -29,6 +29,7 @@ final class FeedReader {
   private @Nullable Cursor end;
   private int node;
   private int requests;
+  private int seenBeforeTakeOver;
 
   /** A restless reader also changes nodes for no reason, and now and then starts again. */
   FeedReader(Stage stage, SimNodes cluster, Shown shown, boolean restless) {
@@ -67,7 +68,12 @@ final class FeedReader {
     return Cursor.start(SimNodes.ID, stage.setup().placement().shardCount());
   }
 
-  void moveOn() {
+  void followTakeOver() {
+    seenBeforeTakeOver = seen.size();
+    moveOn();
+  }
+
+  private void moveOn() {
     node = (node + 1) % cluster.size();
     Node next = cluster.node(node);
     if (next == null) {
@@ -78,6 +84,7 @@ final class FeedReader {
     if (restless && stage.random().nextInt(8) == 0) {
       cursor = start();
       seen.clear();
+      seenBeforeTakeOver = 0;
       heard.clear();
     }
     pull(next.missionTier().queries().feed(cursor));
@@ -105,7 +112,7 @@ final class FeedReader {
 
   /**
    * After a take-over, a window is unavailable until it is decided again, and a Violation's
-   * evidence must become complete again. Neither takes an answer back.
+   * evidence must become complete again, once. Neither takes an answer back.
    */
   private Stream<Verdict> news(Verdict record) {
     if (record.isUnavailable()) {
@@ -114,13 +121,21 @@ final class FeedReader {
       return Stream.of(record);
     }
     RangeSet times = RangeSet.of(record.fromMs(), record.toMs() - 1);
-    seen.stream()
-        .map(Run.Seen::verdict)
-        .filter(old -> old.rule() == record.rule() && old.place() == record.place())
-        .filter(old -> old.settled() && old.answer() == Answer.VIOLATION)
-        .forEach(old -> times.remove(old.fromMs(), old.toMs() - 1));
+    times.removeAll(
+        settledTimes(record, seen.subList(0, seenBeforeTakeOver))
+            .minus(settledTimes(record, seen.subList(seenBeforeTakeOver, seen.size()))));
     return IntStream.range(0, times.rangeCount())
         .mapToObj(i -> record.over(times.first(i), times.last(i) + 1, record.events()));
+  }
+
+  private static RangeSet settledTimes(Verdict violation, List<Run.Seen> among) {
+    RangeSet times = new RangeSet();
+    among.stream()
+        .map(Run.Seen::verdict)
+        .filter(old -> old.rule() == violation.rule() && old.place() == violation.place())
+        .filter(old -> old.settled() && old.answer() == Answer.VIOLATION)
+        .forEach(old -> times.add(old.fromMs(), old.toMs() - 1));
+    return times;
   }
 
   private boolean hasLostItsHistory() {

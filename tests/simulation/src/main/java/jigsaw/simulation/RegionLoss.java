@@ -69,6 +69,7 @@ final class RegionLoss {
       lost.machines().forEach(node -> lost.faults().losePower(world.machine(node), FOR_GOOD_MS));
     }
 
+    regions.forEach(SimRegion::expectTakeOver);
     orderTakeOver();
     await(() -> isTakenOver() ? "" : "the take-over is not committed");
     long followedByMs = world.wallMs() + PATIENCE_MS;

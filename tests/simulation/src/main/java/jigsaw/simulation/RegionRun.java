@@ -198,6 +198,7 @@ final class RegionRun {
     } else {
       orders.judge(finals);
     }
+    await(Invariant.ACKNOWLEDGED_SURVIVES, SimRegion::awaitedEvidence);
     stage.invariantChecker().throwIfBroken();
     return new Simulation.Result(
         world.fingerprint(), stage.elapsedMs(), stage.invariantChecker().counts());

@@ -1,5 +1,7 @@
 package jigsaw.simulation;
 
+import jigsaw.judge.oracle.Oracle;
+import jigsaw.judge.oracle.OracleRule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,6 +32,7 @@ final class ReportOrder {
   private record Sender(int node, int shard) {}
 
   private final Stage stage;
+  private final Oracle oracle;
 
   /** All totals that each sender has given or built on, in order. */
   private final Map<Sender, List<SquadTotal>> totals = new HashMap<>();
@@ -39,7 +42,8 @@ final class ReportOrder {
   /** How many of its sender's totals there were after each report. */
   private final Map<StreamPosition, Integer> totalsThrough = new HashMap<>();
 
-  ReportOrder(Stage stage) {
+  ReportOrder(Stage stage, Oracle oracle) {
+    this.oracle = oracle;
     this.stage = stage;
   }
 
@@ -96,13 +100,15 @@ final class ReportOrder {
       Event event = LateRecord.unwrapped(logged);
       if (sealed.test(logged) && event.timeMs() >= stage.mission().countsFromMs(agent)) {
         for (Rule rule : rulebook.rules()) {
-          for (int zone :
-              rule.summary().unnamedMs() > 0 ? rule.filter().placesOf(agent, event) : Places.NONE) {
-            if (stage.setup().placement().shardOf(rule.index(), zone) == sender.shard) {
+          OracleRule stated = oracle.rule(rule.index());
+          long amount = stated.leastAmount(event);
+          for (int zone : amount > 0 ? rule.places().holding(event) : Places.NONE) {
+            if (stage.setup().placement().shardOf(rule.index(), zone) == sender.shard
+ && stated.terms().counts(agent, zone, event.timeMs()) && stated.terms().holds(agent, zone, event, 0)) {
               emitted.merge(
                   new Cell(
                       rule.index(), zone, rulebook.roster().squadOf(agent), event.timeMs() / 1000),
-                  rule.filter().amountOf(event),
+                  amount,
                   Amounts::plus);
             }
           }

@@ -1,7 +1,9 @@
 package jigsaw.simulation;
 
+import jigsaw.judge.oracle.Oracle;
+import jigsaw.judge.oracle.OracleRule;
+import jigsaw.judge.oracle.Trace;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.filter.Filter;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Marker;
@@ -21,9 +23,13 @@ final class ReportTap {
   private final ReportedSeals seals;
   private final ReportOrder order;
 
+  /** It has no events, and only says what each rule counts. */
+  private final Oracle oracle;
+
   ReportTap(Stage stage, ReportedSeals seals) {
     this.seals = seals;
-    this.order = new ReportOrder(stage);
+    this.oracle = new Oracle(new Trace(stage.mission()));
+    this.order = new ReportOrder(stage, oracle);
     this.stage = stage;
   }
 
@@ -97,15 +103,14 @@ final class ReportTap {
   }
 
   private void check(int from, SquadTotal total) {
-    Filter filter = stage.setup().rulebook().rules().get(total.rule()).filter();
+    OracleRule rule = oracle.rule(total.rule());
     long emitted = 0;
     for (int agent : stage.setup().rulebook().roster().members(total.squad())) {
       for (Event logged : stage.logs().get(agent).events().values()) {
         Event event = LateRecord.unwrapped(logged);
-        if (filter.takes(event)
-            && event.timeMs() / 1000 == total.second()
+        if (event.timeMs() / 1000 == total.second()
             && isDurable(Copies.Item.event(agent, event.seq()))) {
-          emitted = Amounts.plus(emitted, filter.amountOf(event));
+          emitted = Amounts.plus(emitted, rule.leastAmount(event));
         }
       }
     }

@@ -1,5 +1,8 @@
 package jigsaw.simulation;
 
+import java.util.Set;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,8 +28,10 @@ final class Shown {
   /** What was decided when a query was asked. */
   static final class Floor {
     private final Map<Cell, Verdict> decided;
+    private final boolean takenOver;
 
-    private Floor(Map<Cell, Verdict> decided) {
+    private Floor(Map<Cell, Verdict> decided, boolean takenOver) {
+      this.takenOver = takenOver;
       this.decided = decided;
     }
   }
@@ -36,7 +41,12 @@ final class Shown {
   private final Map<Cell, Verdict> decided = new LinkedHashMap<>();
   private final Map<Position, Verdict> feed = new HashMap<>();
   private final Map<Integer, RangeSet> skipped = new HashMap<>();
+
+  /** The very records that came from before a take-over, whose evidence the mirror may lack. */
+  private final Set<Verdict> ofFormerEpoch = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private boolean restored;
+  private boolean expectsTakeOver;
   private boolean takenOver;
 
   Shown(Stage stage) {
@@ -50,7 +60,7 @@ final class Shown {
   }
 
   Floor floor() {
-    return new Floor(new LinkedHashMap<>(decided));
+    return new Floor(new LinkedHashMap<>(decided), takenOver);
   }
 
   /** Verdicts may be gone, and the feed skips positions. */
@@ -59,12 +69,18 @@ final class Shown {
     restored = true;
   }
 
+  /** This region or another is about to be taken over. Only then may a record be unavailable. */
+  void expectTakeOver() {
+    expectsTakeOver = true;
+  }
+
   /** The feed skips positions, but what it had shown must not go back. */
   void takenOver() {
     restored = true;
     takenOver = true;
     // Until a lost proof is made again, its place's owner says that the window is unavailable.
     decided.values().removeIf(isProxys);
+    ofFormerEpoch.addAll(decided.values());
   }
 
   void requireUndecidedAfter(long timeMs) {
@@ -123,6 +139,9 @@ final class Shown {
       @Nullable Mission known,
       List<Verdict> verdicts,
       List<Verdict.Subject> unavailable) {
+    if (takenOver && !floor.takenOver) {
+      ofFormerEpoch.addAll(verdicts);
+    }
     Map<Cell, Verdict> owed = new LinkedHashMap<>(floor.decided);
     // Such a run ends at the asked node's own time, which may be wrong.
     for (Verdict.Subject run : unavailable) {
@@ -185,6 +204,9 @@ final class Shown {
   }
 
   private void remember(Verdict verdict) {
+    if (verdict.isUnavailable() && !expectsTakeOver) {
+      stage.invariantChecker().broken(Invariant.VERDICT_IS_FINAL, "no region is lost: %s", verdict);
+    }
     if (verdict.answer() == Answer.UNKNOWN) {
       return;
     }
@@ -192,7 +214,7 @@ final class Shown {
       Verdict before = decided.get(cell);
       if (before != null && before.answer() != verdict.answer()) {
         stage.invariantChecker().broken(Invariant.VERDICT_IS_FINAL, "%s and %s", before, verdict);
-      } else if (before == null || isOlder(before, verdict)) {
+      } else if (before == null || isOlder(before, verdict) || (ofFormerEpoch.contains(before) && !isOlder(verdict, before))) {
         decided.put(cell, verdict);
       }
     }
@@ -202,7 +224,7 @@ final class Shown {
     return verdict.answer() != other.answer()
         || (other.contradicted() && !verdict.contradicted())
         || (verdict.isAllClear() && !other.isAllClear())
-        || (other.settled() && !verdict.settled() && !isProxys.test(verdict) && !takenOver);
+        || (other.settled() && !verdict.settled() && !isProxys.test(verdict) && !ofFormerEpoch.contains(other));
   }
 
   private List<Cell> cells(Verdict.Subject subject) {

@@ -1,5 +1,7 @@
 package jigsaw.simulation;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ final class SimRegion {
   private final Shown shown;
   private final Map<String, JournalTap> standInTaps = new HashMap<>();
   private final List<SimRobot> robots = new ArrayList<>();
+  private final Set<SimRobot> readBack = new HashSet<>();
 
   /** Adds its nodes' machines to the world. */
   SimRegion(Stage whole, Configuration first, Supervisor supervisor) {
@@ -118,12 +121,16 @@ final class SimRegion {
         .around(host);
   }
 
+  void expectTakeOver() {
+    shown.expectTakeOver();
+  }
+
   /** Its readers and operators follow a take-over. */
   void passTo(SimRegion partner, Atlas.Region entry) {
     nodes.replaceBy(Partners.inService(entry).map(Placement.Node::name).toList(), partner.nodes);
     shown.takenOver();
-    reader.moveOn();
-    restlessReader.moveOn();
+    reader.followTakeOver();
+    restlessReader.followTakeOver();
   }
 
   SimNodes nodes() {
@@ -152,6 +159,17 @@ final class SimRegion {
 
   String awaitedRobots() {
     return robots.stream().allMatch(SimRobot::finished) ? "" : "a robot has not finished";
+  }
+
+  /** Empty once some node has given back all of each robot's log. Call it until then. */
+  String awaitedEvidence() {
+    List<SimRobot> unread = robots.stream().filter(robot -> !readBack.contains(robot)).toList();
+    for (SimRobot robot : unread) {
+      for (int node = 0; node < nodes.size(); node++) {
+        new EvidenceQuery(stage, nodes, node, robot.index(), () -> readBack.add(robot)).readFrom(1);
+      }
+    }
+    return unread.isEmpty() ? "" : "no node gives the log of agent " + unread.getFirst().index();
   }
 
   boolean isForeign(Verdict record) {

@@ -233,10 +233,13 @@ final class SimRobot implements GroupListener {
                     && Math.abs(event.timeMs() - deed.timeMs()) <= slackMs;
     long nextStartMs =
         Objects.requireNonNullElse(trueStartsMs.ceiling(deed.timeMs()), Long.MAX_VALUE);
+    // An agent that had stored anything after the off knows better than to believe it.
     boolean breaksBelievedOff =
         log.stream()
-            .anyMatch(
-                event -> event.type() == EventType.OFF && spans(event, deed.timeMs(), nextStartMs));
+            .filter(event -> event.timeMs() <= Math.max(deed.timeMs(), nextStartMs - slackMs))
+            .reduce((_, later) -> later)
+            .filter(last -> last.type() == EventType.OFF && spans(last, deed.timeMs(), nextStartMs))
+            .isPresent();
     if (counts && !breaksBelievedOff && log.stream().map(LateRecord::unwrapped).noneMatch(shows)) {
       stage
           .invariantChecker()

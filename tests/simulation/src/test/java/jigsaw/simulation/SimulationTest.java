@@ -254,6 +254,12 @@ class SimulationTest {
 
   @Test
   @Tag("slow")
+  void aLateBlindThatIsHandedInMayLeaveAMarkInOnlyOneOrderOfArrival() {
+    assertThatCode(() -> ArrivalRun.run(21_000_000_106L)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @Tag("slow")
   void aLateRecordThatAProofDoesNotNeedHidesNoOffender() {
     assertThatCode(() -> ArrivalRun.run(77_002_037)).doesNotThrowAnyException();
   }

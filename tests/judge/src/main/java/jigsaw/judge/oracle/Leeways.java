@@ -317,8 +317,12 @@ final class Leeways {
 
   private void addSure(int place, long fromMs, long toMs, int key, long weight) {
     if (lateSeq > 0 && !sureOfLate && rule.terms().narrows(place)) {
-      // Its agent may not count when the record is stamped, and then no seal is awaited.
-      return;
+      // No seal that holds the record is awaited until its agent next counts.
+      List<OracleTerms.Stretch> awaited = rule.terms().counted(agent, place, sureFromMs, endMs);
+      if (awaited.isEmpty()) {
+        return;
+      }
+      fromMs = Math.max(fromMs, mission.startOf(mission.windowOf(awaited.getFirst().fromMs())));
     }
     counted(place, inStint(Math.max(fromMs, sureFromMs)), inStint(toMs))
         .forEach(part -> of(place).surely.add(part.fromMs(), part.toMs(), key, weight));

@@ -458,6 +458,9 @@ public final class Agent {
 
     @Override
     public void rejected(ToAgent.Reject.Cause cause, EntryRanges items) {
+      if (cause == ToAgent.Reject.Cause.OUTSIDE_MISSION) {
+        log.noteOutsideMission(items.windows());
+      }
       String reason =
           switch (cause) {
             case CONFLICT -> "the cluster holds another account of them";

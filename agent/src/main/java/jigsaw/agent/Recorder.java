@@ -323,7 +323,7 @@ final class Recorder {
   }
 
   private boolean isBeyond(long usedBytes, long mostBytes) {
-    return usedBytes - log.staging().bytes() >= mostBytes && !log.allAcknowledged();
+    return usedBytes - log.staging().bytes() >= mostBytes && log.expectsAcknowledgement();
   }
 
   boolean hasRoom() {

@@ -45,6 +45,7 @@ public final class SpooledLog {
   /** What this run has read back from the {@link Shelf}, which needs no second copy. */
   private final RangeSet readBack = new RangeSet();
 
+  private final RangeSet outsideMission = new RangeSet();
   private RangeSet acknowledged = new RangeSet();
   private DigestChain chain;
 
@@ -176,6 +177,17 @@ public final class SpooledLog {
 
   public boolean allAcknowledged() {
     return markers.isEmpty() && acknowledged.nextAbsent(1) > lastSeq();
+  }
+
+  /** Whether waiting can free any room. It cannot for markers beyond the mission's end. */
+  public boolean expectsAcknowledgement() {
+    return markers.keySet().stream().anyMatch(window -> !outsideMission.contains(window))
+        || acknowledged.nextAbsent(1) <= lastSeq();
+  }
+
+  /** The cluster has rejected these windows' markers. They stay, since the end may be put off. */
+  public void noteOutsideMission(RangeSet windows) {
+    outsideMission.addAll(windows);
   }
 
   /** The unacknowledged markers by window. One that is not yet signed has no signature bytes. */

@@ -260,6 +260,12 @@ class SimulationTest {
 
   @Test
   @Tag("slow")
+  void aMarkerBeyondAMovedEndHoldsUpNoLines() {
+    assertThatCode(() -> ChangeRun.runExpiring(21_000_000_158L)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @Tag("slow")
   void aLateRecordThatAProofDoesNotNeedHidesNoOffender() {
     assertThatCode(() -> ArrivalRun.run(77_002_037)).doesNotThrowAnyException();
   }

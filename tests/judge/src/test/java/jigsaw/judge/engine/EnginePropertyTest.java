@@ -159,6 +159,7 @@ public class EnginePropertyTest {
   void agentsAreStoodDownCarriedAndResumed() {
     Set<String> seen =
         forEachSeed(
+            2 * SEEDS,
             random -> {
               Mission drawn =
                   RandomMission.ranged(
@@ -175,7 +176,7 @@ public class EnginePropertyTest {
             });
     assertThat(seen)
         .contains(
-            "limits STOOD_DOWN",
+            "limits STOOD_DOWN", "contradicted",
             "CLEAR COMPLETE",
             "UNKNOWN INCOMPLETE",
             "UNKNOWN became CLEAR COMPLETE");

@@ -1,0 +1,39 @@
+package jigsaw.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.Release;
+import jigsaw.host.sim.World;
+import jigsaw.mission.control.Control;
+import jigsaw.mission.control.FormatSetting;
+import jigsaw.mission.control.Outcome;
+import org.junit.jupiter.api.Test;
+
+/** A node with no mark on its disk learns from the control group that its program is too old. */
+class LaterFormatTest {
+  @Test
+  void itStopsWithoutTakingUpThatConfiguration() {
+    Stage stage = Stage.of(new World(1), FoundBugsTest.fourNodes());
+    SimNodes cluster = new SimNodes(stage);
+    stage.await(Invariant.REDUNDANCY_RETURNS, 20_000, cluster::awaited);
+    List<Control> controls =
+        IntStream.range(0, cluster.size())
+            .mapToObj(node -> Objects.requireNonNull(cluster.node(node)).control())
+            .toList();
+    int later = Release.current().newestFormat() + 1;
+
+    new OrderSender(stage, cluster, () -> {})
+        .give(
+            "finalize",
+            (current, _) -> new Outcome(FormatSetting.with(current, later), List.of()),
+            _ -> {});
+    stage.world().runFor(3000);
+
+    assertThat(controls)
+        .anyMatch(control -> control.misfit().getNow("").contains("finalized at format " + later))
+        .allMatch(control -> FormatSetting.of(control.current()) < later);
+  }
+}

@@ -1,6 +1,5 @@
 package jigsaw.judge;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
@@ -82,8 +82,7 @@ public final class Judge {
 
   /** A Clear that a late record or a region's totals contradict names the events itself. */
   private Stream<Verdict.Subject> explainedBy(Verdict verdict) {
-    return verdict.contradicted()
-            && (needsLateRecord(verdict) || sumsUpAnOffender(verdict))
+    return verdict.contradicted() && (needsLateRecord(verdict) || sumsUpAnOffender(verdict))
         ? Stream.of(verdict.subject())
         : verdict.contradicts().stream();
   }

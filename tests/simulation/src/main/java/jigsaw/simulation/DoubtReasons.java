@@ -1,12 +1,12 @@
 package jigsaw.simulation;
 
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RecoveredSpan;
-import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
@@ -125,8 +125,8 @@ final class DoubtReasons {
   }
 
   /**
-   * A late blind marks a Clear that came before it, for good. If it comes first, it leaves an Unknown
-   * that the hand-in makes Clear.
+   * A late blind marks a Clear that came before it, for good. If it comes first, it leaves an
+   * Unknown that the hand-in makes Clear.
    */
   private boolean isLateAndRecovered(Missing gap) {
     List<Event> blinds =
@@ -142,7 +142,8 @@ final class DoubtReasons {
 
   /** Whether the hand-in is enough for an unmarked Clear is for {@link #isLost} to say. */
   private boolean isHandedIn(int agent, Event blind) {
-    return stage.logs().get(agent).events().tailMap(blind.seq(), false).values().stream()
+    return truth
+        .eventsOf(new EventRange(agent, blind.seq() + 1, Long.MAX_VALUE))
         .flatMap(event -> Stream.ofNullable(RecoveredSpan.of(event)))
         .anyMatch(span -> span.fromMs() <= blind.value() && span.untilMs() >= blind.timeMs());
   }

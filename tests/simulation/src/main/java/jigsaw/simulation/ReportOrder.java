@@ -1,7 +1,5 @@
 package jigsaw.simulation;
 
-import jigsaw.judge.oracle.Oracle;
-import jigsaw.judge.oracle.OracleRule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,6 +17,8 @@ import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.budget.SquadTotal;
+import jigsaw.judge.oracle.Oracle;
+import jigsaw.judge.oracle.OracleRule;
 import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 
@@ -104,7 +104,8 @@ final class ReportOrder {
           long amount = stated.leastAmount(event);
           for (int zone : amount > 0 ? rule.places().holding(event) : Places.NONE) {
             if (stage.setup().placement().shardOf(rule.index(), zone) == sender.shard
- && stated.terms().counts(agent, zone, event.timeMs()) && stated.terms().holds(agent, zone, event, 0)) {
+                && stated.terms().counts(agent, zone, event.timeMs())
+                && stated.terms().holds(agent, zone, event, 0)) {
               emitted.merge(
                   new Cell(
                       rule.index(), zone, rulebook.roster().squadOf(agent), event.timeMs() / 1000),

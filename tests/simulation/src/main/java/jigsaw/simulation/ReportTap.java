@@ -1,8 +1,5 @@
 package jigsaw.simulation;
 
-import jigsaw.judge.oracle.Oracle;
-import jigsaw.judge.oracle.OracleRule;
-import jigsaw.judge.oracle.Trace;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.LateRecord;
@@ -14,6 +11,9 @@ import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.budget.SquadTotal;
+import jigsaw.judge.oracle.Oracle;
+import jigsaw.judge.oracle.OracleRule;
+import jigsaw.judge.oracle.Trace;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.ToShard;
 

@@ -1,13 +1,13 @@
 package jigsaw.simulation;
 
-import java.util.Set;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import jigsaw.core.log.RangeSet;
@@ -214,7 +214,9 @@ final class Shown {
       Verdict before = decided.get(cell);
       if (before != null && before.answer() != verdict.answer()) {
         stage.invariantChecker().broken(Invariant.VERDICT_IS_FINAL, "%s and %s", before, verdict);
-      } else if (before == null || isOlder(before, verdict) || (ofFormerEpoch.contains(before) && !isOlder(verdict, before))) {
+      } else if (before == null
+          || isOlder(before, verdict)
+          || (ofFormerEpoch.contains(before) && !isOlder(verdict, before))) {
         decided.put(cell, verdict);
       }
     }
@@ -224,7 +226,10 @@ final class Shown {
     return verdict.answer() != other.answer()
         || (other.contradicted() && !verdict.contradicted())
         || (verdict.isAllClear() && !other.isAllClear())
-        || (other.settled() && !verdict.settled() && !isProxys.test(verdict) && !ofFormerEpoch.contains(other));
+        || (other.settled()
+            && !verdict.settled()
+            && !isProxys.test(verdict)
+            && !ofFormerEpoch.contains(other));
   }
 
   private List<Cell> cells(Verdict.Subject subject) {

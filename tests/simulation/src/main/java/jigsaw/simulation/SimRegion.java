@@ -1,12 +1,12 @@
 package jigsaw.simulation;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;

@@ -3,7 +3,9 @@ package jigsaw.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.wire.Membership;
 import org.junit.jupiter.api.Tag;
@@ -66,7 +68,13 @@ class SimulationTest {
     sweep.run(2);
 
     assertThat(sweep.failures()).isEmpty();
-    assertThat(sweep.reached()).contains("lost region BURNS", "lost region RUNS_ON", "change");
+    // A seed's fate moves with any change of timing, so further seeds are run until each has come.
+    List<String> fates = List.of("lost region BURNS", "lost region RETURNS", "lost region RUNS_ON");
+    Set<String> reached = new HashSet<>(sweep.reached());
+    for (long seed = 4_100_000_055L; seed < 4_100_000_075L && !reached.containsAll(fates); seed++) {
+      reached.addAll(RegionRun.runLosing(seed).counts().keySet());
+    }
+    assertThat(reached).containsAll(fates).contains("change");
   }
 
   @Test

@@ -434,13 +434,36 @@ public final class OracleBlockers {
     }
     int seq = markers.lastSeq(agent, sealedWindow);
     Event last = seq == 0 ? null : oracle.trace().log(agent).event(seq);
-    long offUntilMs = last != null && last.type() == EventType.OFF ? last.value() : 0;
+    long offUntilMs =
+        Math.max(
+            last != null && last.type() == EventType.OFF ? last.value() : 0,
+            untilOfOffThatSeals(agent, sealedWindow));
     return rule.terms()
         .counted(
             agent,
             place,
             Math.max(mission.startsMs(), Math.max(offUntilMs, mission.endOf(sealedWindow))),
             mission.endOf(window));
+  }
+
+  /**
+   * An earlier window's off may be what seals just that far, and then an early return is still
+   * unheard. It is 0 if there is no such off.
+   */
+  private long untilOfOffThatSeals(int agent, long sealedWindow) {
+    OracleLog log = oracle.trace().log(agent);
+    return offsCutShort.stream()
+        .filter(off -> off.agent == agent)
+        .map(off -> log.event(off.seq))
+        .filter(off -> off.timeMs() < mission.startOf(sealedWindow))
+        .filter(
+            off ->
+                markers.lastSeq(agent, mission.windowOf(Math.max(mission.startsMs(), off.timeMs())))
+                    == off.seq())
+        .mapToLong(Event::value)
+        .filter(untilMs -> mission.windowOf(untilMs) == sealedWindow + 1)
+        .max()
+        .orElse(0);
   }
 
   private boolean mayCount(int agent, int place, long fromMs, long toMs) {

@@ -176,7 +176,8 @@ public class EnginePropertyTest {
             });
     assertThat(seen)
         .contains(
-            "limits STOOD_DOWN", "contradicted",
+            "limits STOOD_DOWN",
+            "contradicted",
             "CLEAR COMPLETE",
             "UNKNOWN INCOMPLETE",
             "UNKNOWN became CLEAR COMPLETE");
@@ -208,6 +209,18 @@ public class EnginePropertyTest {
             "VIOLATION COMPLETE",
             "UNKNOWN INCOMPLETE")
         .contains("too close 0", "too close 1", "too close 2");
+  }
+
+  @Test
+  void aLateRecordCanMakeACloseCallAtANarrowedPlace() {
+    Set<String> seen =
+        forEachSeed(
+            random -> {
+              Mission mission = RandomTerms.of(tolerant(random), random);
+              return playAndJudge(
+                  LateLogs.of(RandomLog.trace(mission, random, true), random), random);
+            });
+    assertThat(seen).contains("CLEAR LOST");
   }
 
   @Test

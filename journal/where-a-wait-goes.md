@@ -39,3 +39,9 @@ A member now captures its state once the entries since have twice the state's by
 
 14.85 million events of the standard load, on eight cores, in turn: 21.5, 19.6 and 25.7 s before, and 10.0, 9.8 and 10.7 s with lines parsed and squads folded on all cores.
 The first parallel version took 16.7 s on a busy machine, against 23: half of its parsing went on Jackson's shared pool of buffers. Numbering and encoding are still on one thread each.
+
+## All of it, against 0.5.0
+
+With these changes and those of [leeway](leeway.md), three quiet pairs of 100 s gave [the same median and p99 as 0.5.0](../docs/reference/performance.md#the-present-code), on 0 to 5% less CPU.
+In two pairs the p99 was the same single wait in both commits, to within a millisecond: a crowd that became provable at 30.000 s (seed 961) and at 20.000 s (seed 962).
+So that wait comes of the protocol, and no saving of CPU will shorten it. It is the next thing to trace.

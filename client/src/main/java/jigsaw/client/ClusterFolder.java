@@ -28,6 +28,7 @@ import jigsaw.files.text.Times;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.Descent;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.Founding;
 import jigsaw.net.Authority;
 import jigsaw.net.FileDisk;
@@ -267,7 +268,8 @@ public final class ClusterFolder extends SettingsFolder {
   public static ClusterFolder create(Path path, Mission mission, Placement placement) {
     ClusterFolder cluster = unused(path);
     Configuration first =
-        new Configuration(cluster.agentKeys().issue(mission, new SecureRandom()), placement);
+        FormatSetting.forNewCluster(
+            new Configuration(cluster.agentKeys().issue(mission, new SecureRandom()), placement));
     cluster.found(first, List.of(first));
     return cluster;
   }
@@ -324,7 +326,9 @@ public final class ClusterFolder extends SettingsFolder {
       long placementVersion,
       Configuration first,
       NodeHeap heap) {
-    NodeFolder folder = NodeFolder.create(pathOf(node), node, authority, placementVersion, heap);
+    NodeFolder folder =
+        NodeFolder.create(
+            pathOf(node), node, authority, placementVersion, heap, FormatSetting.of(first));
     giveAdminDigest(folder);
     for (String file : List.of(AUTHORITY, READ_TOKEN)) {
       folder.write(file, this.<byte[]>read(file, bytes -> bytes));

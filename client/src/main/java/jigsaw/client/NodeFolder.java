@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import jigsaw.consensus.GroupSettings;
+import jigsaw.core.bytes.Release;
 import jigsaw.files.text.InputException;
 import jigsaw.mission.control.ControlSettings;
 import jigsaw.mission.control.Lineage;
@@ -33,6 +35,9 @@ public final class NodeFolder extends SettingsFolder {
   private static final String RENEWED_IDENTITY = "secrets/renewed.pem";
   private static final String RENEWED_TOKENS = "secrets/renewed.tokens";
   private static final String FORMAT = "1";
+
+  /** Release 0.6.0 refuses such a folder. It would not see the format in the first placement. */
+  private static final String FORMAT_OF_LATER_CLUSTERS = "2";
 
   private static final String DEFAULT_JVM_OPTIONS =
       """
@@ -99,20 +104,26 @@ public final class NodeFolder extends SettingsFolder {
           path.toString(), 0, "not a node's folder; give one such as DIR/nodes/n1");
     }
     NodeFolder folder = new NodeFolder(path);
-    if (!folder.setting("format").equals(FORMAT)) {
-      throw folder.badSetting("'format' must be " + FORMAT);
+    if (!Set.of(FORMAT, FORMAT_OF_LATER_CLUSTERS).contains(folder.setting("format"))) {
+      throw folder.badSetting("'format' must be " + FORMAT + " or " + FORMAT_OF_LATER_CLUSTERS);
     }
     return folder;
   }
 
   static NodeFolder create(
-      Path path, Placement.Node node, Authority authority, long placementVersion, NodeHeap heap) {
+      Path path,
+      Placement.Node node,
+      Authority authority,
+      long placementVersion,
+      NodeHeap heap,
+      int firstFormat) {
     NodeFolder folder = new NodeFolder(path);
     NodeIdentity identity = authority.issue(node.name(), node.host(), placementVersion);
     boolean local = node.host().startsWith("127.") || node.host().equals("localhost");
     folder.write(
         SETTINGS,
         """
+      # Never change this. A release that refuses it is too old for the cluster.
       format=%s
       name=%s
       # The address to listen on.
@@ -123,7 +134,10 @@ public final class NodeFolder extends SettingsFolder {
       # replace_after_s=60
       # To reach a peer at another address than the placement's: dial.n2=HOST:PORT
       """
-            .formatted(FORMAT, node.name(), local ? node.host() : "0.0.0.0"));
+            .formatted(
+                firstFormat == Release.BASE_FORMAT ? FORMAT : FORMAT_OF_LATER_CLUSTERS,
+                node.name(),
+                local ? node.host() : "0.0.0.0"));
     folder.write(
         JVM_OPTIONS,
         DEFAULT_JVM_OPTIONS

@@ -20,6 +20,7 @@ import jigsaw.files.text.InputException;
 import jigsaw.host.Disk;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.FirstPlacement;
 import jigsaw.net.ClusterTrust;
 import jigsaw.net.FileDisk;
 import jigsaw.wire.Placement;
@@ -86,7 +87,7 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
 
   /** The configuration that the cluster, or this region of it, was made with. */
   public Configuration firstConfiguration() {
-    return new Configuration(mission(), placement()).withAtlas(atlas());
+    return read(PLACEMENT, FirstPlacement::decode).configuration(mission()).withAtlas(atlas());
   }
 
   /** The last placement that was written here: where to find the nodes. */
@@ -115,9 +116,7 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
       write(ATLAS, first.atlas().encode());
     }
     write(MISSION, MissionCodec.encode(first.mission()));
-    ByteWriter out = new ByteWriter();
-    first.placement().write(out);
-    write(PLACEMENT, out.toBytes());
+    write(PLACEMENT, FirstPlacement.of(first).encode());
   }
 
   void keep(Placement latest) {

@@ -17,9 +17,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.text.InputException;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.FormatSetting;
+import jigsaw.mission.control.Lineage;
 import jigsaw.net.Authority;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.SigningKey;
@@ -45,6 +49,25 @@ class ClusterFolderTest {
     assertThat(moved.node(2).readToken()).isEqualTo(moved.readToken());
     assertThat(moved.adminToken()).isNotEqualTo(moved.readToken());
     assertThat(moved.node(2).bindHost()).isEqualTo("127.0.0.1");
+  }
+
+  @Test
+  void aNewClusterStartsInTheNewestFormatAndSoDoItsStandIns() {
+    int later = Release.current().newestFormat() + 1;
+    new Release("a later one", later).run(() -> create(MISSION));
+    NodeFolder node = ClusterFolder.open(temp.resolve("c")).node(0);
+    Configuration first = node.firstConfiguration();
+    Lineage mirrored = Lineage.decode(new Lineage(first, first).encode());
+
+    assertThat(
+            List.of(
+                first,
+                mirrored.latest(),
+                ClusterFolder.open(temp.resolve("c")).firstConfiguration(),
+                node.standIn(temp.resolve("s"), "s1", mirrored).firstConfiguration()))
+        .map(FormatSetting::of)
+        .containsOnly(later);
+    assertThat(node.settingsFile()).content().contains("\nformat=2\n");
   }
 
   @Test

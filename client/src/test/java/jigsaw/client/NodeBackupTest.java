@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import jigsaw.core.bytes.Release;
 import jigsaw.net.Authority;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,13 @@ class NodeBackupTest {
   void onlyAnUndamagedBackupIsRestoredAndNeverOverData(@TempDir Path temp) throws IOException {
     Placement.Node at = new Placement.Node("n1", "", "localhost", 1, 2, 3);
     NodeFolder node =
-        NodeFolder.create(temp.resolve("n1"), at, Authority.create(), 1, new NodeHeap(1280, 1280));
+        NodeFolder.create(
+            temp.resolve("n1"),
+            at,
+            Authority.create(),
+            1,
+            new NodeHeap(1280, 1280),
+            Release.BASE_FORMAT);
     Files.writeString(Files.createDirectories(node.data().resolve("shard")).resolve("log"), "x");
     Path backup = temp.resolve("backup");
     ByteArrayOutputStream sent = new ByteArrayOutputStream();

@@ -88,7 +88,10 @@ final class ChangeRun {
     stage = Stage.of(world, stints.followedIn(drawn).handingIn(seed));
     latest = stage.mission();
     upgrade = upgrading ? new RollingUpgrade(stage) : null;
-    cluster = new SimNodes(stage, SimNodes.MOST_SPARES);
+    Configuration first = stage.firstConfiguration();
+    cluster =
+        new SimNodes(
+            stage, upgrading ? RollingUpgrade.ofOldRelease(first) : first, SimNodes.MOST_SPARES);
     orders = new OrderSender(stage, cluster, this::learn);
     departures = new Departures(stage, cluster);
     nodeOrders = new NodeOrders(stage, cluster, orders);

@@ -80,7 +80,10 @@ final class RegionRun {
         .forEach(zone -> stage.invariantChecker().note("a summed zone", zone));
     Supervisor supervisor = new Supervisor(stage);
     regions =
-        founding.regions().stream().map(first -> new SimRegion(stage, first, supervisor)).toList();
+        founding.regions().stream()
+            .map(first -> upgrades ? RollingUpgrade.ofOldRelease(first) : first)
+            .map(first -> new SimRegion(stage, first, supervisor))
+            .toList();
     regions.forEach(SimRegion::addRobots);
     regions.forEach(region -> region.nodes().tapStandInsBy(this::tapStandIn));
     orders = changes ? new RegionOrders(stage, regions, stints) : null;

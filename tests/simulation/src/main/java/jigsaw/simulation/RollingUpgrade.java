@@ -18,7 +18,9 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.bytes.Release;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
+import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
+import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.Order;
 import jigsaw.server.ForeignDataException;
 import jigsaw.server.Node;
@@ -58,6 +60,11 @@ final class RollingUpgrade {
     this.stage = stage;
     random = stage.random();
     stage.world().runProgramsBy(this::run);
+  }
+
+  /** That first configuration as the old release would have made it. */
+  static Configuration ofOldRelease(Configuration first) {
+    return FormatSetting.with(first, OLD_FORMAT);
   }
 
   private void run(SimHost host, Runnable code) {

@@ -52,7 +52,7 @@ final class SimNodes {
 
   /** The spares' machines run nothing until {@link #startSpare}. */
   SimNodes(Stage stage, int spares) {
-    this(stage, new Configuration(stage.mission(), stage.setup().placement()), spares);
+    this(stage, stage.firstConfiguration(), spares);
   }
 
   SimNodes(Stage stage, Configuration first, int spares) {

@@ -2,14 +2,20 @@ package jigsaw.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.WeakHashMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
+import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.FormatSetting;
 
 /**
  * What the actors and the checks of one run share, or of one region in it.
@@ -33,6 +39,12 @@ record Stage(
 
   static Stage of(World world, Setup setup) {
     world.onlyRecordFailures();
+    // Each program learns the format in use for itself, as a process does.
+    Map<SimHost, Release> programs = new WeakHashMap<>();
+    int newest = Release.current().newestFormat();
+    world.runProgramsBy(
+        (host, code) ->
+            programs.computeIfAbsent(host, _ -> new Release(Release.NAME, newest)).run(code));
     return of(world, setup, new InvariantChecker(world), 0);
   }
 
@@ -65,6 +77,10 @@ record Stage(
 
   Mission mission() {
     return setup.mission();
+  }
+
+  Configuration firstConfiguration() {
+    return FormatSetting.forNewCluster(new Configuration(mission(), setup.placement()));
   }
 
   /** Ends a seed's story with the mission and every log. */

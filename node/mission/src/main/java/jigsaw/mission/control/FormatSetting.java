@@ -3,7 +3,10 @@ package jigsaw.mission.control;
 import java.util.Optional;
 import jigsaw.core.bytes.Release;
 
-/** The {@linkplain Release format} at which the cluster has been finalized. */
+/**
+ * The {@linkplain Release format} in which the cluster was made, or at which it has been finalized
+ * since.
+ */
 public final class FormatSetting {
   private static final String NAME = "format";
 
@@ -15,7 +18,14 @@ public final class FormatSetting {
   }
 
   public static Configuration with(Configuration configuration, int format) {
-    return configuration.withSetting(NAME, Integer.toString(format));
+    return format == Release.BASE_FORMAT
+        ? configuration.withoutSetting(NAME)
+        : configuration.withSetting(NAME, Integer.toString(format));
+  }
+
+  /** A new cluster has no earlier release to go back to, so nothing in it waits for finalizing. */
+  public static Configuration forNewCluster(Configuration first) {
+    return with(first, Release.current().newestFormat());
   }
 
   /**

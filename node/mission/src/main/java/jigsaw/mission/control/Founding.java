@@ -46,8 +46,9 @@ public record Founding(Mission whole, List<Configuration> regions) {
     for (Atlas.Region region : entries) {
       Mission slice = split.slice(region.name());
       regions.add(
-          new Configuration(slice, PlacementPlanner.plan(slice, region.nodes(), stripes))
-              .withAtlas(atlas));
+          FormatSetting.forNewCluster(
+              new Configuration(slice, PlacementPlanner.plan(slice, region.nodes(), stripes))
+                  .withAtlas(atlas)));
     }
     return new Founding(split.whole(), List.copyOf(regions));
   }

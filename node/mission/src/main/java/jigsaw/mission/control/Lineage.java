@@ -4,14 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Function;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.host.Disk;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.schema.mirror.StoredLineage;
-import jigsaw.wire.Placement;
 
 /** The configuration that a region was made with, and a later one: all that a node starts from. */
 public record Lineage(Configuration first, Configuration latest) {
@@ -26,11 +24,9 @@ public record Lineage(Configuration first, Configuration latest) {
   }
 
   public byte[] encode() {
-    ByteWriter placement = new ByteWriter();
-    first.placement().write(placement);
     return StoredLineage.newBuilder()
         .setMission(ByteString.copyFrom(MissionCodec.encode(first.mission())))
-        .setPlacement(ByteString.copyFrom(placement.toBytes()))
+        .setPlacement(ByteString.copyFrom(FirstPlacement.of(first).encode()))
         .setAtlas(ByteString.copyFrom(first.atlas().encode()))
         .setLaterDelta(ByteString.copyFrom(ConfigurationDelta.between(first, latest)))
         .build()
@@ -40,9 +36,8 @@ public record Lineage(Configuration first, Configuration latest) {
   public static Lineage decode(byte[] bytes) {
     StoredLineage stored = RegionMessages.parse(StoredLineage.parser(), bytes);
     Configuration first =
-        new Configuration(
-                MissionCodec.decode(stored.getMission().toByteArray()),
-                Placement.read(new ByteReader(stored.getPlacement().toByteArray())))
+        FirstPlacement.decode(stored.getPlacement().toByteArray())
+            .configuration(MissionCodec.decode(stored.getMission().toByteArray()))
             .withAtlas(Atlas.decode(stored.getAtlas().toByteArray()));
     return new Lineage(
         first,

@@ -13,11 +13,12 @@ package jigsaw.core.bytes;
  * <p>{@code FormatGuardTest} fails if an encoder changes in any other way.
  */
 public enum FormatChange {
+  /** A plan keeps its items as its author found them. */
+  PLAN_BASES(3),
   ;
 
   private final int format;
 
-  @SuppressWarnings("UnusedMethod") // Until the first change.
   FormatChange(int format) {
     this.format = format;
   }

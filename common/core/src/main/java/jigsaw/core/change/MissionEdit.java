@@ -67,7 +67,7 @@ public record MissionEdit(List<MissionItem> items, Mission values) {
   }
 
   /** A place that was stated under some terms of its rule, as it is under others. */
-  private static PlaceSpec moved(PlaceSpec place, RuleSpec from, RuleSpec to) {
+  static PlaceSpec moved(PlaceSpec place, RuleSpec from, RuleSpec to) {
     if (!from.type().equals(to.type())) {
       throw new IllegalArgumentException(
           "place %s is for a %s rule, and %s would be a %s rule"

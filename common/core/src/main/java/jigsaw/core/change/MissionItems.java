@@ -115,6 +115,27 @@ public final class MissionItems {
     return new MissionItems(next);
   }
 
+  /** One of these items, as a mission that holds nothing else. */
+  Mission get(MissionItem item) {
+    return Objects.requireNonNull(values.get(item));
+  }
+
+  PlaceSpec placeOf(MissionItem place) {
+    return get(place).areas().getFirst();
+  }
+
+  /** The terms of a rule, or of a place's rule. */
+  RuleSpec ruleOf(MissionItem item) {
+    return get(MissionItem.ofRule(item.rule())).rules().getFirst();
+  }
+
+  /** These, with other values in the form of {@link #get}. */
+  MissionItems replacing(Map<MissionItem, Mission> others) {
+    Map<MissionItem, Mission> next = new LinkedHashMap<>(values);
+    next.putAll(others);
+    return new MissionItems(next);
+  }
+
   /** Only the given items, and the rules of the places among them. */
   public MissionItems only(Collection<MissionItem> items) {
     return of(EMPTY).with(items, this);

@@ -1,58 +1,129 @@
 package jigsaw.core.change;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tolerance;
-import jigsaw.core.spec.Unicode;
+import org.locationtech.jts.geom.Geometry;
 
 /**
- * The permits that a rule's places have had. A change replaces a place and folds its lookback
- * again, so the new place must permit for that past just what was permitted at the time.
+ * The permits that places have had. A change replaces a place and folds its lookback again, so the
+ * new place must permit for that past just what was permitted at the time.
  */
-final class PermitHistory {
-  private final Map<String, List<PlaceSpec>> versionsByName;
-  private final long keptFromMs;
+public final class PermitHistory {
+  /** What a place keeps when it or its rule is renamed. */
+  private record Ground(String ruleType, Geometry shape) {}
+
+  private final Map<MissionItem, List<PlaceSpec>> versions;
+  private final Map<Ground, List<MissionItem>> dropped = new HashMap<>();
   private final long changeMs;
 
-  /** For a rule as it is stated by a change that applies from that time. */
-  PermitHistory(Mission current, RuleSpec stated, long changeMs) {
+  /** For a change that makes the rules those stated, from that time. */
+  PermitHistory(Mission current, List<RuleSpec> stated, long changeMs) {
     this.changeMs = changeMs;
-    keptFromMs = changeMs - stated.withinMs() - 4 * Tolerance.MAX_CLOCK_MS;
-    versionsByName =
-        current.rules().stream()
-            .filter(rule -> Unicode.same(rule.name(), stated.name()))
-            .flatMap(rule -> rule.places().stream())
-            .collect(Collectors.groupingBy(place -> Unicode.composed(place.name())));
+    versions = versionsIn(current.rules());
+    Set<MissionItem> kept = versionsIn(stated).keySet();
+    for (RuleSpec rule : current.rules()) {
+      for (PlaceSpec place : rule.places()) {
+        MissionItem item = MissionItem.ofPlace(rule.name(), place.name());
+        if (place.span().open() && !current.homes().isForeign(place) && !kept.contains(item)) {
+          dropped
+              .computeIfAbsent(new Ground(rule.type(), place.shape()), _ -> new ArrayList<>())
+              .add(item);
+        }
+      }
+    }
   }
 
   /** The place with its stated permits from the change on, and its real ones before. */
-  PlaceSpec continued(PlaceSpec stated) {
-    List<PlaceSpec> versions = versionsByName.get(Unicode.composed(stated.name()));
-    if (versions == null) {
-      return stated;
-    }
+  PlaceSpec continued(RuleSpec rule, PlaceSpec stated) {
+    List<PlaceSpec> past = pastOf(rule, stated);
     List<Permit> permits = new ArrayList<>(during(stated, changeMs, Mission.NO_END));
     long untilMs = changeMs;
-    for (int i = versions.size() - 1; i >= 0; i--) {
-      long fromMs = i == 0 ? 0 : Math.min(untilMs, versions.get(i).span().fromMs());
-      permits.addAll(during(versions.get(i), fromMs, untilMs));
+    for (int i = past.size() - 1; i >= 0; i--) {
+      long fromMs = i == 0 ? 0 : Math.min(untilMs, past.get(i).span().fromMs());
+      permits.addAll(during(past.get(i), fromMs, untilMs));
       untilMs = fromMs;
     }
+    long keptFromMs = changeMs - rule.withinMs() - 4 * Tolerance.MAX_CLOCK_MS;
     return stated.withPermits(
         stated.terms().withPermits(permits).permits().stream()
             .filter(permit -> permit.toMs() > keptFromMs)
             .toList());
   }
 
+  /**
+   * Its earlier versions, oldest first. A name that is not in force continues the place on the same
+   * ground that the change drops, if that shares its own name or its rule's, or is the only one.
+   */
+  private List<PlaceSpec> pastOf(RuleSpec rule, PlaceSpec stated) {
+    MissionItem own = MissionItem.ofPlace(rule.name(), stated.name());
+    List<PlaceSpec> named = versions.getOrDefault(own, List.of());
+    if (!named.isEmpty() && named.getLast().span().open()) {
+      return named;
+    }
+    List<MissionItem> there =
+        dropped.getOrDefault(new Ground(rule.type(), stated.shape()), List.of());
+    return there.stream()
+        .filter(
+            old ->
+                there.size() == 1 || old.name().equals(own.name()) || old.rule().equals(own.rule()))
+        .findFirst()
+        .map(versions::get)
+        .orElse(named);
+  }
+
+  /** Whether a change alters who is permitted at one of the remaining places in those times. */
+  public static boolean differs(Mission before, Mission after, long fromMs, long toMs) {
+    Map<MissionItem, List<PlaceSpec>> earlier = versionsIn(StatedMission.rulesAt(before, fromMs));
+    Set<String> changedSquads = new HashSet<>();
+    IntStream.range(0, before.agents().size())
+        .mapToObj(
+            agent ->
+                Stream.of(before, after)
+                    .map(one -> one.agents().get(agent).squad())
+                    .distinct()
+                    .toList())
+        .filter(squads -> squads.size() > 1)
+        .forEach(changedSquads::addAll);
+    return versionsIn(StatedMission.rulesAt(after, fromMs)).entrySet().stream()
+        .anyMatch(
+            place -> {
+              List<Permit> has = during(place.getValue().getLast(), fromMs, toMs);
+              List<Permit> had =
+                  earlier.getOrDefault(place.getKey(), List.of()).stream()
+                      .flatMap(old -> during(old, fromMs, toMs).stream())
+                      .toList();
+              return !has.equals(had)
+                  || has.stream()
+                      .anyMatch(permit -> changedSquads.stream().anyMatch(permit::names));
+            });
+  }
+
   static List<Permit> during(PlaceSpec place, long fromMs, long toMs) {
     return place.terms().permits().stream()
         .flatMap(one -> one.cutTo(fromMs, toMs).stream())
         .toList();
+  }
+
+  private static Map<MissionItem, List<PlaceSpec>> versionsIn(List<RuleSpec> rules) {
+    Map<MissionItem, List<PlaceSpec>> versions = new HashMap<>();
+    for (RuleSpec rule : rules) {
+      for (PlaceSpec place : rule.places()) {
+        versions
+            .computeIfAbsent(MissionItem.ofPlace(rule.name(), place.name()), _ -> new ArrayList<>())
+            .add(place);
+      }
+    }
+    return versions;
   }
 }

@@ -36,12 +36,13 @@ record RuleChanges(MissionDraft draft, long fromMs) {
         inForce.put(draft.rules.get(rule).name(), rule);
       }
     }
+    PermitHistory permits = new PermitHistory(draft.current, stated, fromMs);
     for (RuleSpec rule : stated) {
       refuseForeignNames(rule);
       Integer held = takeOut(inForce, rule.name());
       if (held != null && termsOf(draft.rules.get(held)).equals(termsOf(rule))) {
         changeDefaultLimit(held, rule.defaultLimit());
-        changePlaces(held, rule.places());
+        changePlaces(held, rule.places(), permits);
       } else if (held != null || !rule.places().isEmpty()) {
         if (held != null) {
           end(held);
@@ -49,7 +50,7 @@ record RuleChanges(MissionDraft draft, long fromMs) {
         draft.rules.add(
             rule.withPlaces(
                 rule.places().stream()
-                    .map(new PermitHistory(draft.current, rule, fromMs)::continued)
+                    .map(place -> permits.continued(rule, place))
                     .map(this::added)
                     .toList()));
         draft.note(
@@ -118,7 +119,7 @@ record RuleChanges(MissionDraft draft, long fromMs) {
         : ": limits between " + limits.getMin() + " and " + limits.getMax();
   }
 
-  private void changePlaces(int index, List<PlaceSpec> stated) {
+  private void changePlaces(int index, List<PlaceSpec> stated, PermitHistory permits) {
     RuleSpec rule = draft.rules.get(index);
     List<PlaceSpec> places = new ArrayList<>(rule.places());
     Map<String, Integer> inForce = new LinkedHashMap<>();
@@ -128,13 +129,12 @@ record RuleChanges(MissionDraft draft, long fromMs) {
       }
     }
     Set<String> names = Unicode.composed(inForce.keySet());
-    PermitHistory permits = new PermitHistory(draft.current, rule, fromMs);
     for (PlaceSpec place : stated) {
       Integer held =
           names.contains(Unicode.composed(place.name())) ? takeOut(inForce, place.name()) : null;
       String about = " place " + place.name() + " of " + rule.name();
       if (held == null) {
-        places.add(added(permits.continued(place)));
+        places.add(added(permits.continued(rule, place)));
         draft.note("+" + about + limitsOf(rule, List.of(place)));
         continue;
       }
@@ -145,7 +145,7 @@ record RuleChanges(MissionDraft draft, long fromMs) {
         places.add(
             added(
                 permits.continued(
-                    place.region().isEmpty() ? place.inRegion(before.region()) : place)));
+                    rule, place.region().isEmpty() ? place.inRegion(before.region()) : place)));
         draft.note("~%s: %s".formatted(about, differences));
       }
     }

@@ -12,6 +12,7 @@ import jigsaw.core.change.KeyTheft;
 import jigsaw.core.change.MissionEdit;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionItems;
+import jigsaw.core.change.PermitHistory;
 import jigsaw.core.change.Stale;
 import jigsaw.core.change.Staleness;
 import jigsaw.core.change.StatedMission;
@@ -50,6 +51,11 @@ public record MissionApplication(
         Amendment.ifAny(mission, edit.statedAfter(mission), edgeMs)
             .orElseThrow(() -> nothingToDo(current.mission(), notes));
     requireLeaveToRetire(mission, amendment.mission());
+    long earliestMs = Backdating.earliestMs(current, nowMs);
+    if (edgeMs < earliestMs
+        && PermitHistory.differs(mission, amendment.mission(), edgeMs, earliestMs)) {
+      throw Backdating.refusal("a change of who has a permit", edgeMs, current);
+    }
     Outcome outcome = MissionChanges.amended(then.next(), amendment);
     if (Plans.liesAhead(mission, edgeMs, nowMs) && fromMs != MissionChanges.SOON) {
       List<String> changes =
@@ -59,7 +65,7 @@ public record MissionApplication(
     List<String> changes = new ArrayList<>(outcome.changes());
     changes.addAll(1, notes);
     changes.addAll(0, then.changes());
-    return Plans.keepingPlansPossible(new Outcome(outcome.next(), changes));
+    return Plans.keepingPlansSound(current, new Outcome(outcome.next(), changes));
   }
 
   /** {@code notes} gets a line for whatever will not be as the files state it. */

@@ -78,7 +78,8 @@ public final class MissionChanges {
           long edgeMs = current.mission().edgeFrom(at(fromMs, current.mission(), nowMs));
           Outcome then = Plans.takeInThrough(current, edgeMs);
           Outcome own = amended(then.next(), amend.apply(then.next().mission(), edgeMs));
-          return Plans.keepingPlansPossible(
+          return Plans.keepingPlansSound(
+              current,
               new Outcome(
                   own.next(),
                   Stream.concat(then.changes().stream(), own.changes().stream()).toList()));

@@ -2,7 +2,10 @@ package jigsaw.mission.control;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import jigsaw.core.change.MissionEdit;
+import jigsaw.core.change.PlannedEdit;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.schema.configuration.StoredPlan;
 
@@ -12,8 +15,18 @@ import jigsaw.schema.configuration.StoredPlan;
  * @param id the revision of the order that made it
  * @param fromMs a window's edge
  * @param joining the logs that were enrolled for it, and serve from then
+ * @param base the edit's items as its author found them; empty if it was made in a format that has
+ *     no room for that
  */
-public record Plan(long id, long fromMs, MissionEdit edit, List<Integer> joining) {
+public record Plan(
+    long id, long fromMs, MissionEdit edit, List<Integer> joining, Optional<Mission> base) {
+  /** That mission as files would state it after this. */
+  Mission statedAfter(Mission current) {
+    return base.map(found -> PlannedEdit.on(current, edit, found, fromMs))
+        .orElse(edit)
+        .statedAfter(current);
+  }
+
   StoredPlan toStored() {
     return StoredPlan.newBuilder()
         .setId(id)
@@ -21,6 +34,7 @@ public record Plan(long id, long fromMs, MissionEdit edit, List<Integer> joining
         .addAllItems(StoredItems.write(edit.items()))
         .setValues(ByteString.copyFrom(MissionCodec.encode(edit.values())))
         .addAllJoining(joining)
+        .setBase(base.map(MissionCodec::encode).map(ByteString::copyFrom).orElse(ByteString.EMPTY))
         .build();
   }
 
@@ -31,6 +45,9 @@ public record Plan(long id, long fromMs, MissionEdit edit, List<Integer> joining
         new MissionEdit(
             StoredItems.read(stored.getItemsList()),
             MissionCodec.decode(stored.getValues().toByteArray())),
-        List.copyOf(stored.getJoiningList()));
+        List.copyOf(stored.getJoiningList()),
+        Optional.of(stored.getBase().toByteArray())
+            .filter(bytes -> bytes.length > 0)
+            .map(MissionCodec::decode));
   }
 }

@@ -2,14 +2,19 @@ package jigsaw.mission.control;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.MissionEdit;
 import jigsaw.core.change.MissionItem;
+import jigsaw.core.change.MissionItems;
+import jigsaw.core.change.PlannedEdit;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 
@@ -78,7 +83,7 @@ public final class Plans {
 
   private static Optional<Amendment> amendmentOf(Plan plan, Mission mission) {
     try {
-      return Amendment.ifAny(mission, plan.edit().statedAfter(mission), plan.fromMs());
+      return Amendment.ifAny(mission, plan.statedAfter(mission), plan.fromMs());
     } catch (IllegalArgumentException e) {
       throw new RefusedChangeException(
           "plan %d could not be carried out after this (%s); 'jigsaw mission cancel' removes it"
@@ -86,10 +91,43 @@ public final class Plans {
     }
   }
 
-  /** A plan that could not be taken in would stop all verdicts, so no order may leave one. */
-  static Outcome keepingPlansPossible(Outcome outcome) {
+  /**
+   * No order may leave a plan that could not be taken in, as that would stop all verdicts. Nor may
+   * it leave one that would undo it.
+   */
+  static Outcome keepingPlansSound(Configuration before, Outcome outcome) {
     Outcome _ = takeInThrough(outcome.next(), Mission.NO_END);
+    Map<Long, MissionItems> overwritten = overwrittenIn(before);
+    overwrittenIn(outcome.next())
+        .forEach(
+            (id, items) -> {
+              List<MissionItem> undone = items.differingFrom(overwritten.getOrDefault(id, items));
+              if (!undone.isEmpty()) {
+                throw new RefusedChangeException(
+                    ("plan %d was made before 'cluster finalize', and may undo this change of %s."
+                            + " Remove it with 'jigsaw mission cancel', give this order, and plan it again")
+                        .formatted(id, MissionItem.listed(undone)));
+              }
+            });
     return outcome;
+  }
+
+  /** A plan with no base puts back whole items. These are what each would replace, by its id. */
+  private static Map<Long, MissionItems> overwrittenIn(Configuration current) {
+    Map<Long, MissionItems> overwritten = new LinkedHashMap<>();
+    if (current.plans().stream().allMatch(plan -> plan.base().isPresent())) {
+      return overwritten;
+    }
+    Mission mission = current.mission();
+    for (Plan plan : current.plans()) {
+      if (plan.base().isEmpty()) {
+        MissionEdit stated =
+            plan.edit().only(MissionItems.of(plan.edit().values()).items()::contains);
+        overwritten.put(plan.id(), MissionItems.of(PlannedEdit.baseOf(stated, mission)));
+      }
+      mission = amendmentOf(plan, mission).map(Amendment::mission).orElse(mission);
+    }
+    return overwritten;
   }
 
   /**
@@ -114,16 +152,23 @@ public final class Plans {
           MissionChanges.amended(next, Amendment.apply(next.mission(), stated, soonMs, fromMs))
               .next();
     }
+    long edgeMs = mission.edgeFrom(fromMs);
+    MissionEdit later = edit.only(isNew.negate());
     Plan plan =
         new Plan(
             current.revision() + 1,
-            mission.edgeFrom(fromMs),
-            edit.only(isNew.negate()),
+            edgeMs,
+            later,
             IntStream.range(mission.agents().size(), next.mission().agents().size())
                 .boxed()
-                .toList());
+                .toList(),
+            FormatChange.PLAN_BASES.isInUse()
+                ? Optional.of(
+                    PlannedEdit.baseOf(later, takeInThrough(next, edgeMs).next().mission()))
+                : Optional.empty());
     String heading = "plan %d, from %s".formatted(plan.id(), Instant.ofEpochMilli(plan.fromMs()));
-    return keepingPlansPossible(
+    return keepingPlansSound(
+        current,
         new Outcome(
             next.withPlans(Stream.concat(next.plans().stream(), Stream.of(plan))),
             Stream.concat(Stream.of(heading), changes.stream()).toList()));
@@ -146,7 +191,7 @@ public final class Plans {
             next = MissionChanges.amended(next, withdrawal).next();
             changes.addAll(withdrawal.changes());
           }
-          return keepingPlansPossible(new Outcome(next, changes));
+          return keepingPlansSound(current, new Outcome(next, changes));
         });
   }
 

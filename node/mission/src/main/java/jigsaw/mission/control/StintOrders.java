@@ -1,6 +1,5 @@
 package jigsaw.mission.control;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -65,12 +64,9 @@ public record StintOrders(
   private Administration.Change dated(BiFunction<StintChanges, List<Integer>, Amendment> amend) {
     return (current, nowMs) -> {
       Mission known = current.mission();
-      // After a restore, an order that was lost is given again with its first time.
       if (fromMs != MissionChanges.SOON
-          && known.edgeFrom(fromMs) < nowMs
-          && Restores.doubtSinceMs(current).isEmpty()) {
-        throw new RefusedChangeException(
-            Instant.ofEpochMilli(fromMs) + " has passed, and this order cannot reach back");
+          && known.edgeFrom(fromMs) < Backdating.earliestMs(current, nowMs)) {
+        throw Backdating.refusal("this order", fromMs, current);
       }
       return MissionChanges.dated(
               Plans.liesAhead(known, fromMs, nowMs) ? MissionChanges.SOON : fromMs,

@@ -1,0 +1,241 @@
+package jigsaw.mission.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.bytes.Release;
+import jigsaw.core.change.FilesBasis;
+import jigsaw.core.change.MissionItems;
+import jigsaw.core.change.StatedMission;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Hours;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Permit;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.PlaceTerms;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tether;
+import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+
+/** A plan changes only what its author changed, whatever is ordered before its time. */
+class PlanAndOrderTest {
+  private static final long DAY_MS = 86_400_000;
+  private static final long PLANNED_MS = 5 * DAY_MS;
+
+  /** Edits of the files, no two of which set the same field. */
+  private enum Edit {
+    DEFAULT_LIMIT,
+    WITHIN,
+    SCOPE,
+    OWN_LIMIT,
+    OUTLINE,
+    HOURS,
+    PERMIT_ADDED,
+    PERMIT_EXTENDED,
+    PERMIT_ENDED,
+    PLACE_ADDED,
+    PLACE_REMOVED,
+    SQUAD,
+    SPEED,
+    KIND,
+    SENSOR_RANGE,
+    MAX_EMIT,
+    AREA_REDRAWN,
+    OTHER_AREA,
+    BASE,
+    RANGE,
+    TAG_ADDED,
+    TAG_REMOVED,
+    HEIGHT
+  }
+
+  private final Mission first = filesWith(Set.of());
+  private Configuration known = founded();
+
+  @Test
+  void plansAndOrdersTogetherMakeAllTheirEdits() {
+    finalized(
+        () -> {
+          for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            List<Set<Edit>> parts = List.of(edits(), edits(), edits(), edits());
+            for (Edit edit : Edit.values()) {
+              parts.get(random.nextInt(parts.size())).add(edit);
+            }
+            known = founded();
+
+            apply(parts.get(0), PLANNED_MS);
+            apply(parts.get(1), PLANNED_MS - DAY_MS);
+            apply(parts.get(2), MissionChanges.SOON);
+
+            Set<Edit> all = edits();
+            parts.subList(0, 3).forEach(all::addAll);
+            assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(filesWith(all))))
+                .as("seed %d: %s", seed, parts)
+                .isEmpty();
+          }
+        });
+  }
+
+  @Test
+  void aFieldThatBothSetIsThePlansFromItsTime() {
+    finalized(
+        () -> {
+          apply(edits(Edit.SPEED, Edit.HEIGHT), PLANNED_MS);
+          apply(edits(Edit.SPEED), MissionChanges.SOON);
+          apply(edits(Edit.KIND), MissionChanges.SOON);
+
+          Mission expected = filesWith(edits(Edit.SPEED, Edit.HEIGHT, Edit.KIND));
+          assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(expected))).isEmpty();
+        });
+  }
+
+  @Test
+  void untilFinalizingAnOrderThatAPlanWouldUndoIsRefused() {
+    new Release("unfinalized", FormatChange.PLAN_BASES.format())
+        .run(
+            () -> {
+              apply(edits(Edit.DEFAULT_LIMIT), PLANNED_MS);
+
+              assertThatThrownBy(() -> apply(edits(Edit.PERMIT_ENDED), MissionChanges.SOON))
+                  .hasMessageContainingAll("plan 2", "place yard of radio", "mission cancel");
+              apply(edits(Edit.SPEED), MissionChanges.SOON);
+            });
+  }
+
+  private static void finalized(Runnable test) {
+    Release release = new Release("finalized", FormatChange.PLAN_BASES.format());
+    release.use(release.newestFormat());
+    release.run(test);
+  }
+
+  private Configuration founded() {
+    return new Configuration(first, PlacementPlanner.plan(first, Fleets.nodes(3, 1), 1));
+  }
+
+  /** Each configuration passes through its stored form. */
+  private void apply(Set<Edit> edits, long fromMs) {
+    if (edits.isEmpty()) {
+      return;
+    }
+    Outcome outcome =
+        new MissionApplication(_ -> filesWith(edits), new FilesBasis.Overwrite(), false, fromMs)
+            .applyTo(known, DAY_MS);
+    Order order = new Order("" + known.revision(), "ann", "change", "a test");
+    byte[] delta =
+        ConfigurationDelta.between(known, outcome.next().audited(DAY_MS, order, outcome.changes()));
+    known = ConfigurationDelta.read(List.of(known), new ByteReader(delta)).orElseThrow();
+  }
+
+  /** What is in force from the last plan's time on. */
+  private static MissionItems fromThen(Mission mission) {
+    Mission stated = StatedMission.latest(mission);
+    RuleSpec rule =
+        stated
+            .rules()
+            .getFirst()
+            .withEachPlace(
+                place ->
+                    place.withPermits(
+                        place.terms().permits().stream()
+                            .flatMap(permit -> permit.cutTo(PLANNED_MS, Mission.NO_END).stream())
+                            .toList()));
+    return MissionItems.of(stated.withRules(List.of(rule)));
+  }
+
+  private static Set<Edit> edits(Edit... edits) {
+    Set<Edit> all = EnumSet.noneOf(Edit.class);
+    all.addAll(List.of(edits));
+    return all;
+  }
+
+  private static Mission filesWith(Set<Edit> edits) {
+    List<String> tags = new ArrayList<>();
+    if (!edits.contains(Edit.TAG_REMOVED)) {
+      tags.add("crane");
+    }
+    if (edits.contains(Edit.TAG_ADDED)) {
+      tags.add("drone");
+    }
+    AgentSpec row =
+        new AgentSpec(
+            "a0",
+            edits.contains(Edit.SQUAD) ? "s1" : "s0",
+            "r",
+            null,
+            edits.contains(Edit.SPEED) ? 2 : 1,
+            edits.contains(Edit.KIND) ? List.of("imagery") : List.of(),
+            edits.contains(Edit.SENSOR_RANGE) ? 20 : 10,
+            edits.contains(Edit.MAX_EMIT) ? 6 : 5,
+            0,
+            "",
+            new Tether(
+                edits.contains(Edit.BASE) ? 9 : 0, 0, edits.contains(Edit.RANGE) ? 200 : 100),
+            tags,
+            edits.contains(Edit.HEIGHT) ? 60 : 50);
+    PlaceSpec area =
+        edits.contains(Edit.OTHER_AREA)
+            ? new PlaceSpec("moor", square(7000), 0)
+            : new PlaceSpec("field", square(edits.contains(Edit.AREA_REDRAWN) ? 6000 : 5000), 0);
+    return new Mission(
+        "m",
+        1,
+        0,
+        Mission.NO_END,
+        10_000,
+        30,
+        List.of(row, Fleets.agent(1, 1)),
+        List.of(area),
+        List.of(ruleWith(edits)));
+  }
+
+  private static RuleSpec ruleWith(Set<Edit> edits) {
+    List<Permit> permits = new ArrayList<>();
+    if (!edits.contains(Edit.PERMIT_ENDED)) {
+      permits.add(
+          new Permit(
+              "job", List.of("a0"), 0, (edits.contains(Edit.PERMIT_EXTENDED) ? 9 : 8) * DAY_MS));
+    }
+    if (edits.contains(Edit.PERMIT_ADDED)) {
+      permits.add(new Permit("survey", List.of("a1"), 0, 8 * DAY_MS));
+    }
+    long limit = edits.contains(Edit.DEFAULT_LIMIT) ? 7 : 100;
+    List<PlaceSpec> places = new ArrayList<>();
+    places.add(
+        new PlaceSpec(
+                "yard",
+                square(edits.contains(Edit.OUTLINE) ? 2000 : 1000),
+                edits.contains(Edit.OWN_LIMIT) ? 50 : limit)
+            .withTerms(
+                new PlaceTerms(
+                    List.of(), edits.contains(Edit.HOURS) ? Hours.ALWAYS : null, permits)));
+    if (!edits.contains(Edit.PLACE_REMOVED)) {
+      places.add(new PlaceSpec("quay", square(3000), limit));
+    }
+    if (edits.contains(Edit.PLACE_ADDED)) {
+      places.add(new PlaceSpec("mill", square(4000), limit));
+    }
+    return new RuleSpec(
+            "radio",
+            "budget",
+            edits.contains(Edit.SCOPE) ? RuleSpec.Scope.FLEET : RuleSpec.Scope.REACH,
+            places,
+            edits.contains(Edit.WITHIN) ? 20_000 : 10_000,
+            List.of())
+        .withDefaultLimit(limit);
+  }
+
+  private static Geometry square(int side) {
+    return new GeometryFactory().toGeometry(new Envelope(0, side, 0, side));
+  }
+}

@@ -15,6 +15,9 @@ package jigsaw.core.bytes;
 public enum FormatChange {
   /** A plan keeps its items as its author found them. */
   PLAN_BASES(3),
+
+  /** Other regions copy planned places, so a plan is cancelled only once they have heard. */
+  PLANNED_COPIES(3),
   ;
 
   private final int format;

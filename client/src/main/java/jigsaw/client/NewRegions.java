@@ -32,7 +32,7 @@ public final class NewRegions {
    * @throws UnreachableException if a side of some split is away, or the split has not ended
    */
   public static void keep(ClusterFolder folder) {
-    Atlas told = Atlas.decode(atlasOf(folder).path("atlas").binaryValue());
+    Atlas told = atlasKnownTo(folder);
     Map<String, ClusterClient> sides = new TreeMap<>();
     for (Atlas.Region entry : told.regions()) {
       if (!folder.regions().contains(entry.name())
@@ -65,6 +65,15 @@ public final class NewRegions {
     } catch (UnreachableException | RefusedException | InputException | UncheckedIOException e) {
       LOG.debug("the folder stays as it is", e);
     }
+  }
+
+  /** As the nodes that the folder stands for know it now. */
+  public static Atlas atlasKnownTo(ClusterFolder folder) {
+    return atlasIn(atlasOf(folder));
+  }
+
+  static Atlas atlasIn(JsonNode document) {
+    return Atlas.decode(document.path("atlas").binaryValue());
   }
 
   /** The document of {@code /v1/atlas}. */

@@ -6,18 +6,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.files.text.Json;
+import jigsaw.mission.atlas.Atlas;
+import jigsaw.mission.control.Duties;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
 
-/** Waits until every node that holds something has caught up, so that any one may stop. */
+/** Waits until any one node may stop, with all its {@link Duties}. */
 public final class Settling {
+  private final ClusterFolder folder;
   private ClusterClient client;
   private List<String> awaited = List.of();
 
-  private Settling(ClusterClient client) {
-    this.client = client;
+  private Settling(ClusterFolder folder) {
+    this.folder = folder;
+    client = new ClusterClient(folder);
   }
 
   /**
@@ -27,8 +32,8 @@ public final class Settling {
    * @throws UnreachableException with what is still awaited, when patience runs out
    */
   public static Placement await(ClusterFolder folder, Duration patience, List<String> leaving) {
-    Settling settling = new Settling(new ClusterClient(folder));
-    if (!Polling.until(patience, () -> settling.look(leaving))) {
+    Settling settling = new Settling(folder);
+    if (!Polling.until(patience, () -> settling.look(leaving) && settling.lookBeyond(leaving))) {
       throw new UnreachableException("Not ready:\n  " + String.join("\n  ", settling.awaited));
     }
     return settling.client.placement();
@@ -72,6 +77,63 @@ public final class Settling {
             .flatMap(Optional::stream)
             .toList();
     return awaited.isEmpty();
+  }
+
+  /** Looks at what the nodes' machines do besides their own work. */
+  private boolean lookBeyond(List<String> leaving) {
+    if (folder.region().isEmpty()) {
+      return true;
+    }
+    try {
+      Atlas atlas = NewRegions.atlasIn(client.document("atlas"));
+      Placement placement = client.placement();
+      Stream<Duties> duties =
+          placement.nodes().stream()
+              .filter(
+                  node -> !node.isRevoked() && (leaving.isEmpty() || leaving.contains(node.name())))
+              .map(node -> Duties.of(node.name(), folder.region(), atlas));
+      awaited =
+          leaving.isEmpty()
+              ? Stream.concat(
+                      Duties.doubledStandIn(placement).map(this::describeDoubled).stream(),
+                      duties
+                          .flatMap(own -> own.standIns().stream())
+                          .map(Duties.StandIn::region)
+                          .distinct()
+                          .flatMap(this::lackOfHosted))
+                  .toList()
+              : duties
+                  .flatMap(own -> own.mirrored().stream())
+                  .distinct()
+                  .flatMap(this::lackOfMirrored)
+                  .toList();
+    } catch (UnreachableException e) {
+      awaited = List.of(String.valueOf(e.getMessage()));
+    }
+    return awaited.isEmpty();
+  }
+
+  private String describeDoubled(Placement.Node standIn) {
+    return "%s: its machine has two copies of the same data. Give the region a node with 'jigsaw cluster add --region %s', and drain %s"
+        .formatted(standIn.name(), folder.region(), standIn.name());
+  }
+
+  private Stream<String> lackOfHosted(String region) {
+    Settling hosted = new Settling(folder.region(region));
+    hosted.client = ClusterClient.connect(hosted.folder);
+    return hosted.look(List.of()) ? Stream.of() : hosted.awaited.stream();
+  }
+
+  /** The image on a node that leaves is made again from its region, so that must still be there. */
+  private Stream<String> lackOfMirrored(String region) {
+    try {
+      var _ = ClusterClient.connect(folder.region(region));
+      return Stream.of();
+    } catch (UnreachableException _) {
+      return Stream.of(
+          "region %s gives no answer, so its mirror here may be all that is left of it. Wait for it, or take it over"
+              .formatted(region));
+    }
   }
 
   private Optional<String> lack(int node, List<String> leaving) {

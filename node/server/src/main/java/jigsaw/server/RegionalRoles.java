@@ -67,7 +67,7 @@ final class RegionalRoles implements Administration, Mirroring {
 
       neighbours = others;
       calls.complete(others.calls());
-      RegionGuard begun = new RegionGuard(parts);
+      RegionGuard begun = new RegionGuard(parts, this);
       begun.start(wasPlain ? SETTLING_MS : 0);
       mirroring = begun;
       guard.complete(begun);

@@ -11,6 +11,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Control;
+import jigsaw.mission.control.Duties;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
@@ -55,6 +56,16 @@ public record RevocationGuard(String name, Map<Integer, Answer> answers) {
     return (current, nowMs) -> {
       Outcome outcome = NodeChanges.revoke(name).applyTo(current, nowMs);
       List<String> changes = new ArrayList<>(outcome.changes());
+      Duties.of(name, current)
+          .whyItHosts(name)
+          .ifPresent(
+              cause -> {
+                if (!acceptLoss) {
+                  throw new RefusedChangeException(
+                      cause + ". If it is stolen, revoke the stand-in first");
+                }
+                changes.add("its stand-ins are revoked once their regions hear of it");
+              });
       acceptedRisks(current.placement(), acceptLoss)
           .forEach(risk -> changes.add("accepted: " + risk));
       return new Outcome(outcome.next(), changes);

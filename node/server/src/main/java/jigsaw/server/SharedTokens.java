@@ -7,9 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import jigsaw.client.OperatorTokens;
 import jigsaw.consensus.Group;
 import jigsaw.host.Loop;
+import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.mission.control.Order;
 import jigsaw.schema.orders.StoredTokens;
+import jigsaw.server.mirror.Partners;
 
 /**
  * All regions take the same tokens. One that is cut off must be able to renew them, to shut a
@@ -42,6 +44,7 @@ final class SharedTokens {
     if (node.control().member().filter(Group::leading).isPresent()) {
       node.regionLinks().others().stream()
           .filter(region -> offered.getOrDefault(region, 0L) < generation)
+          .filter(this::hasNoStolenNode)
           .forEach(
               region ->
                   offer(
@@ -50,6 +53,14 @@ final class SharedTokens {
                           Objects.requireNonNull(settings.get(OperatorTokens.SETTING)))));
     }
     loop.schedule(LOOK_MICROS, this::look);
+  }
+
+  /** A region gives its tokens to all its nodes, also to a stand-in that it has yet to revoke. */
+  private boolean hasNoStolenNode(String region) {
+    Atlas atlas = node.control().current().atlas();
+    return atlas.region(region).stream()
+        .flatMap(Partners::inService)
+        .noneMatch(one -> atlas.runsOnRevokedHost(one.name()));
   }
 
   private void offer(String region, OperatorTokens tokens) {

@@ -13,6 +13,8 @@ package jigsaw.core.bytes;
  * <p>{@code FormatGuardTest} fails if an encoder changes in any other way.
  */
 public enum FormatChange {
+  /** A hand-over carries revoked keys, breaches of limits and every mark. */
+  WHOLE_HANDOVER(3),
   /** A plan keeps its items as its author found them. */
   PLAN_BASES(3),
 

@@ -123,6 +123,21 @@ public record Atlas(List<Region> regions, Ground ground) {
         .map(other -> ToAgent.Partner.of(name, other.nodes));
   }
 
+  /**
+   * Whether the node of that name is a stand-in whose host is revoked. A host that a take-over has
+   * only left behind may still run it.
+   */
+  public boolean runsOnRevokedHost(String node) {
+    String host = Placement.Node.certifiedAs(node);
+    return !host.equals(node)
+        && regions.stream()
+            .map(Region::nodes)
+            .anyMatch(
+                nodes ->
+                    nodes.stream().anyMatch(one -> one.isRevoked() && one.name().equals(host))
+                        && nodes.stream().noneMatch(one -> one.standsInFor().equals(host)));
+  }
+
   /** The splits in which the region was either side. */
   public Stream<Descent> descentsOf(String name) {
     return regions.stream()

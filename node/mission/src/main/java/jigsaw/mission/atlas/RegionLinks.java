@@ -144,6 +144,7 @@ public final class RegionLinks {
             .flatMap(region -> region.nodes().stream())
             .anyMatch(node -> node.isRevoked() && node.name().equals(name));
     return !revoked
+        && !known.runsOnRevokedHost(name)
         && known
             .region(from.region)
             .filter(

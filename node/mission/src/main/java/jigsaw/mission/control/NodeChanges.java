@@ -3,6 +3,7 @@ package jigsaw.mission.control;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -48,6 +49,10 @@ public final class NodeChanges {
   public static Administration.Change drain(String name) {
     return (current, _) -> {
       int leaver = indexOf(name, current.placement());
+      Optional<String> hosts = Duties.of(name, current).whyItHosts(name);
+      if (hosts.isPresent()) {
+        throw new RefusedChangeException(hosts.get());
+      }
       Configuration next = withDrained(current, name);
       if (next.placement().nodes().size() - drained(next).size() < PlacementPlanner.COPIES) {
         throw new RefusedChangeException("fewer than three nodes would be left; add one first");

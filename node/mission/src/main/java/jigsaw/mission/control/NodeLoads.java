@@ -22,6 +22,9 @@ final class NodeLoads {
     }
   }
 
+  private static final List<Function<Placement.Node, String>> FAILS_TOGETHER =
+      List.of(Duties::processOf, Placement.Node::host, Placement.Node::site);
+
   private final List<Placement.Node> nodes;
   private final long[] loads;
 
@@ -93,7 +96,9 @@ final class NodeLoads {
 
   /** Not if the set would be on fewer hosts, since one machine could then be a quorum. */
   boolean maySucceed(List<Integer> set, int leaver, int successor) {
-    return !set.contains(successor) && gain(set, leaver, successor, Placement.Node::host) >= 0;
+    return !set.contains(successor)
+        && gain(set, leaver, successor, Placement.Node::host) >= 0
+        && gain(set, leaver, successor, Duties::processOf) >= 0;
   }
 
   boolean keepsSites(List<Integer> set, int leaver, int successor) {
@@ -135,8 +140,7 @@ final class NodeLoads {
       @Nullable Move known, int index, List<Integer> set, int weight, Set<Integer> takers) {
     Move best = known;
     for (int from : set) {
-      boolean crowded =
-          alike(set, from, Placement.Node::host) > 1 || alike(set, from, Placement.Node::site) > 1;
+      boolean crowded = FAILS_TOGETHER.stream().anyMatch(trait -> alike(set, from, trait) > 1);
       for (int to : takers) {
         long gap = loads[from] - loads[to];
         Move move = new Move(index, from, to, crowded && spreads(set, from, to), gap);
@@ -152,8 +156,7 @@ final class NodeLoads {
   }
 
   private boolean spreads(List<Integer> set, int from, int to) {
-    return gain(set, from, to, Placement.Node::host) > 0
-        || gain(set, from, to, Placement.Node::site) > 0;
+    return FAILS_TOGETHER.stream().anyMatch(trait -> gain(set, from, to, trait) > 0);
   }
 
   /**

@@ -92,9 +92,14 @@ public final class Succession {
 
   static Configuration resumed(Configuration current, long nowMs) {
     long edgeMs = current.mission().edgeFrom(nowMs);
-    return shownUntilMs(current) == Mission.NO_END
-        ? shownUntil(tellingNeighbours(current, edgeMs), edgeMs)
-        : current;
+    if (shownUntilMs(current) != Mission.NO_END) {
+      return current;
+    }
+    Configuration next = shownUntil(tellingNeighbours(current, edgeMs), edgeMs);
+    // A region with more nodes than its partner has several on each machine.
+    return Duties.doubledStandIn(next.placement()).isPresent()
+        ? NodeChanges.withRebalancing(next, true)
+        : next;
   }
 
   /** The placement's version rises too, since other regions take the entry with the higher one. */

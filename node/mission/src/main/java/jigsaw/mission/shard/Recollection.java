@@ -3,13 +3,16 @@ package jigsaw.mission.shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import jigsaw.core.decide.ClockLag;
 import jigsaw.core.decide.DeciderView;
 import jigsaw.core.decide.Import;
+import jigsaw.core.report.Breach;
 import jigsaw.core.report.ProvedViolation;
 import jigsaw.core.report.Report;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.ledger.RecordCodec;
 import jigsaw.schema.shard.StoredRecollection;
@@ -19,8 +22,9 @@ import jigsaw.schema.shard.StoredRecollection;
  * number of times.
  *
  * @param changeNumber the version of the mission by which it was translated
- * @param records its Clears; its Violations that this epoch has not shown; and, marked as
- *     contradicted, this epoch's Violations from before it knew of such a Clear
+ * @param records its Clears, and its marks for this epoch's; its breaches of limits, and its other
+ *     Violations that this epoch has not shown; and, marked as contradicted, this epoch's
+ *     Violations from before it knew of such a Clear
  */
 public record Recollection(int changeNumber, List<Verdict> records) implements ShardInput {
   public byte[] encode() {
@@ -49,6 +53,7 @@ public record Recollection(int changeNumber, List<Verdict> records) implements S
     List<ProvedViolation> proofs =
         records.stream()
             .filter(record -> record.answer() == Answer.VIOLATION && !record.contradicted())
+            .filter(record -> record.rule() != Verdict.LIMITS)
             .map(
                 record ->
                     new ProvedViolation(
@@ -58,13 +63,13 @@ public record Recollection(int changeNumber, List<Verdict> records) implements S
                         mission.windowOf(record.toMs()),
                         record.events()))
             .toList();
-    Report nothing = new Report(List.of(), List.of(), List.of(), List.of());
+    Report breaches = new Report(List.of(), List.of(), breaches(mission), List.of());
     return new Import(
         mission.homes().own(),
         changeNumber,
         ClockLag.NONE,
         null,
-        nothing,
+        breaches,
         proofs,
         List.of(),
         List.of(),
@@ -73,15 +78,33 @@ public record Recollection(int changeNumber, List<Verdict> records) implements S
         Map.of());
   }
 
+  /**
+   * They hold under any version, since the limit that was broken may be in an order that is lost.
+   */
+  private List<Breach> breaches(Mission mission) {
+    List<Breach> breaches = new ArrayList<>();
+    for (Verdict record : records) {
+      Limit broke = record.broke();
+      if (broke != null) {
+        LongStream.range(mission.windowOf(record.fromMs()), mission.windowOf(record.toMs()))
+            .forEach(
+                window -> breaches.add(new Breach(record.place(), window, broke, record.events())));
+      }
+    }
+    return breaches;
+  }
+
   /** An open one that has settled meanwhile was marked then. */
   List<Verdict> marks(DeciderView view) {
     List<Verdict> marks = new ArrayList<>();
-    for (Verdict record : records) {
+    for (Verdict record : records.stream().filter(one -> one.rule() != Verdict.LIMITS).toList()) {
       long fromMs =
           record.settled()
               ? record.fromMs()
               : Math.max(record.fromMs(), view.settledThroughMs(record.rule(), record.place()));
-      if (record.answer() == Answer.VIOLATION && record.contradicted() && fromMs < record.toMs()) {
+      boolean isMarked =
+          record.answer() == Answer.CLEAR ? !record.isAllClear() : record.contradicted();
+      if (isMarked && fromMs < record.toMs()) {
         marks.add(record.over(fromMs, record.toMs(), record.events()));
       }
     }

@@ -102,7 +102,8 @@ final class AtlasNews {
     }
   }
 
-  private CompletableFuture<?> learn(byte[] message) {
+  /** Commits what that encoded atlas knows of other regions, and this one does not. */
+  CompletableFuture<?> learn(byte[] message) {
     Atlas told = Atlas.decode(message);
     if (newsIn(told, control.current()).isEmpty()) {
       return CompletableFuture.completedFuture(null);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import jigsaw.core.region.Ground;
 import jigsaw.host.Disk;
@@ -13,6 +14,7 @@ import jigsaw.host.Loop;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Succession;
 import jigsaw.schema.mirror.EpochQuestion;
 import jigsaw.server.mirror.Partners;
 import jigsaw.server.mirror.SealedFile;
@@ -51,13 +53,22 @@ final class EpochWatch {
     SealedFile.read(disk, FILE).flatMap(this::laterEntryIn).ifPresent(this::follow);
   }
 
-  void start(BooleanSupplier isMirrored) {
+  /** {@code learn} takes an encoded atlas, in which another region has a later epoch. */
+  void start(BooleanSupplier isMirrored, Function<byte[], CompletableFuture<?>> learn) {
     far.listen(
         QUESTIONS,
         worker,
         (name, _, question) ->
             answer(name, RegionMessages.parse(EpochQuestion.parser(), question)));
-    far.listen(ANSWERS, worker, (name, _, atlas) -> hear(name, atlas));
+    far.listen(
+        ANSWERS,
+        worker,
+        (name, _, atlas) -> {
+          hear(name, atlas);
+          if (formerSelf().filter(node -> node.name().equals(name)).isPresent()) {
+            var _ = learn.apply(atlas);
+          }
+        });
     worker.execute(() -> tick(isMirrored));
   }
 
@@ -76,28 +87,50 @@ final class EpochWatch {
     Atlas.Region own = Partners.own(known);
     List<Atlas.Region> others =
         known.atlas().regions().stream().filter(other -> !other.name().equals(own.name())).toList();
-    if (isMirrored.getAsBoolean() || others.isEmpty() || self >= own.nodes().size()) {
+    if (others.isEmpty() || self >= own.nodes().size()) {
       return;
     }
-    Placement.Node node = own.nodes().get(self);
-    byte[] question =
-        EpochQuestion.newBuilder()
-            .setRegion(own.name())
-            .setEpoch(own.epoch())
-            .setHost(node.host())
-            .setPort(node.peerPort())
-            .build()
-            .toByteArray();
     // Each is asked several times in a row, since the first questions only open the link.
     int round = turn++ / 4;
-    known.atlas().region(own.partner()).ifPresent(partner -> ask(partner, self + round, question));
-    ask(others.get(round % others.size()), self + round / others.size(), question);
+    Atlas.Region other = others.get(round % others.size());
+    formerSelf().ifPresent(former -> ask(former, other));
+    if (!isMirrored.getAsBoolean()) {
+      known
+          .atlas()
+          .region(own.partner())
+          .ifPresent(partner -> ask(nodeOf(partner, self + round), own));
+      ask(nodeOf(other, self + round / others.size()), own);
+    }
   }
 
-  private void ask(Atlas.Region region, int round, byte[] question) {
+  /**
+   * The node that this one stands in for, while that is trusted. If it was only cut off, its side
+   * may have taken other regions over, of which nobody on this side would ever hear.
+   */
+  private Optional<Placement.Node> formerSelf() {
+    List<Placement.Node> nodes = Succession.formerNodes(current.get());
+    String name = self < nodes.size() ? nodes.get(self).standsInFor() : "";
+    return nodes.stream().filter(node -> !node.isRevoked() && node.name().equals(name)).findFirst();
+  }
+
+  private static Placement.Node nodeOf(Atlas.Region region, int round) {
     List<Placement.Node> nodes = Partners.inService(region).toList();
-    Placement.Node node = nodes.get(round % nodes.size());
-    far.send(new FarPeers.Address(node.name(), node.host(), node.peerPort()), QUESTIONS, question);
+    return nodes.get(round % nodes.size());
+  }
+
+  /** Whether it knows of a later epoch of that region. */
+  private void ask(Placement.Node node, Atlas.Region about) {
+    Placement.Node own = Partners.own(current.get()).nodes().get(self);
+    far.send(
+        new FarPeers.Address(node.name(), node.host(), node.peerPort()),
+        QUESTIONS,
+        EpochQuestion.newBuilder()
+            .setRegion(about.name())
+            .setEpoch(about.epoch())
+            .setHost(own.host())
+            .setPort(own.peerPort())
+            .build()
+            .toByteArray());
   }
 
   private void answer(String name, EpochQuestion question) {

@@ -1,9 +1,11 @@
 package jigsaw.server.takeover;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.MessageLite;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -12,6 +14,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -27,7 +30,9 @@ import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.atlas.RegionLinks;
 import jigsaw.mission.atlas.RegionMessages;
+import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
+import jigsaw.mission.control.Duties;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Succession;
 import jigsaw.mission.ledger.RecordCodec;
@@ -42,6 +47,7 @@ import jigsaw.squad.SquadTier;
 import jigsaw.squad.query.EvidencePage;
 import jigsaw.store.EncodedBatch;
 import jigsaw.wire.Placement;
+import jigsaw.wire.keys.RevokedKeys;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,6 +136,7 @@ final class Handover {
     Mission mission = control.current().mission();
     var _ =
         announce(PATIENCE_MS)
+            .thenCompose(_ -> sendRevocations())
             .thenCompose(
                 _ ->
                     control.member().isEmpty()
@@ -151,15 +158,30 @@ final class Handover {
             .whenComplete((_, failure) -> worker.execute(() -> onEnd(failure)));
   }
 
+  /** They come first, so that a stolen key seals nothing more. */
+  private CompletableFuture<?> sendRevocations() {
+    RevokedKeys revoked = RevokedKeys.in(control.current().mission(), control.current().keys());
+    return revoked.byKey().isEmpty() || !FormatChange.WHOLE_HANDOVER.isInUse()
+        ? CompletableFuture.allOf()
+        : ask(HandoverDesk.REVOKED_KEYS, BytesValue.of(ByteString.copyFrom(revoked.encode())));
+  }
+
   private void onEnd(@Nullable Throwable failure) {
+    Configuration known = control.current();
+    String name = known.placement().nodes().get(successor.links().self()).name();
+    Optional<String> hosts = Duties.of(name, known).whyItHosts(name);
     if (failure != null) {
       LOG.warn("The hand-over will be tried again: {}", failure.getMessage());
       worker.schedule(5 * TICK_MICROS, this::tick);
     } else if (unmatched > 0) {
       LOG.warn(
-          "{} verdicts or logs need orders that the region has lost. Keep this node running until they are given again",
+          "{} verdicts or logs wait for orders that the region has lost, or for it to decide their windows. Keep this node running until then",
           unmatched);
       worker.schedule(AGAIN_MICROS, this::tick);
+    } else if (hosts.isPresent()) {
+      LOG.warn(
+          "Its own region's part is handed over, but do not stop or wipe this node: {}",
+          hosts.get());
     } else {
       LOG.info(
           "All is handed over. Once this epoch's other nodes say so too, all may be stopped and wiped");
@@ -180,11 +202,13 @@ final class Handover {
     }
     Iterator<List<Verdict>> parts =
         page.verdicts().stream()
+            .filter(run -> run.answer() != Answer.UNKNOWN)
             .filter(
                 run ->
-                    run.answer() != Answer.UNKNOWN
-                        && run.rule() != Verdict.LIMITS
-                        && !json.mission().isForeign(run.rule(), run.place()))
+                    run.rule() == Verdict.LIMITS
+                        ? FormatChange.WHOLE_HANDOVER.isInUse()
+                            && !json.mission().isGuest(run.place())
+                        : !json.mission().isForeign(run.rule(), run.place()))
             .gather(Gatherers.windowFixed(PAGE_ITEMS))
             .iterator();
     return Steps.each(
@@ -192,15 +216,18 @@ final class Handover {
         parts,
         part -> {
           HandedVerdicts.Builder handed = HandedVerdicts.newBuilder();
-          part.forEach(
-              run -> handed.addRecords(json.write(RecordCodec.withMissing(run, List.of()), null)));
+          for (Verdict run : part) {
+            // What a Clear lacks is the cause of its mark.
+            handed.addRecords(
+                json.write(
+                    run.answer() == Answer.CLEAR ? run : RecordCodec.withMissing(run, List.of()),
+                    null));
+          }
           return ask(HandoverDesk.VERDICTS, handed.build());
         });
   }
 
-  /**
-   * The new epoch finds breaches of limits, and Violations at its neighbours' places, from these.
-   */
+  /** The new epoch's neighbours find the Violations at their places from these. */
   private CompletableFuture<Void> sendLogs(Mission mission) {
     Roster roster = new Roster(mission);
     List<List<Integer>> replicas = control.current().placement().squadReplicas();

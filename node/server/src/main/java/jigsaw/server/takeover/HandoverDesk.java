@@ -1,5 +1,6 @@
 package jigsaw.server.takeover;
 
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.Parser;
 import java.time.Instant;
 import java.util.List;
@@ -18,7 +19,10 @@ import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.atlas.RegionLinks;
 import jigsaw.mission.atlas.RegionMessages;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
+import jigsaw.mission.control.KeyChanges;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Succession;
@@ -28,10 +32,12 @@ import jigsaw.schema.mirror.HandoverAnswer;
 import jigsaw.schema.mirror.HandoverNote;
 import jigsaw.squad.SquadTier;
 import jigsaw.store.EncodedBatch;
+import jigsaw.wire.keys.RevokedKeys;
 
 /** Takes what an old epoch of this region {@linkplain Handover hands over}. One worker owns it. */
 final class HandoverDesk {
   static final String SHOWN_UNTIL = "shown-until";
+  static final String REVOKED_KEYS = "revoked-keys";
   static final String VERDICTS = "verdicts";
   static final String LOG = "log";
   static final String DONE = "done";
@@ -39,13 +45,20 @@ final class HandoverDesk {
   private static final long NEWS_PATIENCE_MS = 2000;
 
   private final Control control;
+  private final Administration orders;
   private final AtlasNews news;
   private final SquadTier squads;
   private final RegionCalls former;
   private final VerdictComparison comparison;
   private final Loop worker;
 
-  HandoverDesk(RegionGuard.Parts parts, RegionCalls nodes, AtlasNews news, Loop worker) {
+  HandoverDesk(
+      RegionGuard.Parts parts,
+      Administration orders,
+      RegionCalls nodes,
+      AtlasNews news,
+      Loop worker) {
+    this.orders = orders;
     this.news = news;
     control = parts.control();
     squads = parts.squads();
@@ -69,6 +82,10 @@ final class HandoverDesk {
             comparison
                 .take(handed.getRecordsList())
                 .thenApply(HandoverAnswer.newBuilder()::setUnmatched));
+    serve(
+        REVOKED_KEYS,
+        BytesValue.parser(),
+        (caller, keys) -> onRevoked(caller, RevokedKeys.decode(keys.getValue().toByteArray())));
     serve(LOG, HandedLog.parser(), (_, log) -> onLog(log));
     serve(DONE, HandoverNote.parser(), this::onDone);
   }
@@ -148,6 +165,22 @@ final class HandoverDesk {
                 HandoverAnswer.newBuilder().setHeld(Handover.bytesOf(held.orElseThrow()::write)));
   }
 
+  private CompletableFuture<HandoverAnswer.Builder> onRevoked(String caller, RevokedKeys revoked) {
+    Configuration known = control.current();
+    if (revoked.unknownTo(known.mission(), known.keys()).isEmpty()) {
+      return CompletableFuture.completedFuture(HandoverAnswer.newBuilder());
+    }
+    Order order =
+        new Order(
+            "revoked keys of %s at %d".formatted(caller, known.revision()),
+            "the cluster",
+            "key-revoke",
+            caller + " has handed it over");
+    return orders
+        .commit(order, KeyChanges.revokeAgain(revoked))
+        .thenApply(_ -> HandoverAnswer.newBuilder());
+  }
+
   private CompletableFuture<HandoverAnswer.Builder> onDone(String caller, HandoverNote note) {
     Order order =
         new Order(
@@ -159,7 +192,7 @@ final class HandoverDesk {
         note.getUnmatched() == 0
             ? "nothing is left on it"
             : note.getUnmatched()
-                + " verdicts or logs are left on it, which need orders that were lost";
+                + " verdicts or logs are left on it, which wait for orders that were lost, or for windows to be decided";
     return control
         .commit(
             order,

@@ -13,6 +13,7 @@ import jigsaw.host.Peers;
 import jigsaw.mission.MissionTier;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionCalls;
+import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
 import jigsaw.server.mirror.MirrorKeeper;
@@ -34,6 +35,7 @@ public final class RegionGuard implements Mirroring {
   private final TakeOverPlanner planner;
   private final EpochWatch watch;
   private final AtlasNews news;
+  private final HostWatch hosts;
   private final HandoverDesk desk;
   private final AwaitedLogs logs;
   private final CompletableFuture<?> withdrawn;
@@ -57,7 +59,8 @@ public final class RegionGuard implements Mirroring {
       Configuration first,
       Supplier<CompletableFuture<Boolean>> upToDate) {}
 
-  public RegionGuard(Parts parts) {
+  /** {@code orders} also takes those that shards and neighbours must hear of. */
+  public RegionGuard(Parts parts, Administration orders) {
     disks = parts.disks;
     control = parts.control;
     Loop worker = disks.newWorker("take-overs");
@@ -77,7 +80,8 @@ public final class RegionGuard implements Mirroring {
             control::current,
             parts.peers.self());
     news = new AtlasNews(control, parts.regions, worker);
-    desk = new HandoverDesk(parts, nodes, news, worker);
+    hosts = new HostWatch(control, worker);
+    desk = new HandoverDesk(parts, orders, nodes, news, worker);
     logs = new AwaitedLogs(control::current, parts.squads);
     withdrawn =
         watch
@@ -94,7 +98,8 @@ public final class RegionGuard implements Mirroring {
     source.start(mirrorAfterMs);
     news.start();
     desk.start();
-    watch.start(source::isHeard);
+    watch.start(source::isHeard, news::learn);
+    hosts.start();
   }
 
   /**

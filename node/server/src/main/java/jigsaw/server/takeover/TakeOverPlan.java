@@ -127,6 +127,11 @@ record TakeOverPlan(
                   node.httpPort(),
                   imageless.contains(node.standsInFor()) ? ", empty" : ""));
     }
+    if (standIns.stream().map(node -> Placement.Node.certifiedAs(node.name())).distinct().count()
+        < COPIES) {
+      changes.add(
+          "one machine runs two of its copies, and must not fail; 'jigsaw cluster ready' says how to end that");
+    }
     changes.add(
         partner.isEmpty()
             ? "no other region can mirror it"

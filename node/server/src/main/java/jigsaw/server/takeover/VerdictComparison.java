@@ -1,14 +1,18 @@
 package jigsaw.server.takeover;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
@@ -40,10 +44,22 @@ final class VerdictComparison {
    * present}.
    */
   private record Overlap(Verdict former, Verdict present) {
+    private boolean wasBroken() {
+      return former.answer() == Answer.VIOLATION
+          || (former.contradicted() && !former.events().isEmpty());
+    }
+
+    /** A mark that names no events cannot be proved again, so it is copied. */
+    private boolean hasBareMark() {
+      return !former.isAllClear() && !wasBroken();
+    }
+
+    /** The mark has no Clear to go on yet, or the shards cannot take it. */
+    boolean leavesMark() {
+      return hasBareMark() && (!present.settled() || present.isAllClear());
+    }
+
     Stream<Verdict> toTake() {
-      boolean wasBroken =
-          former.answer() == Answer.VIOLATION
-              || (former.contradicted() && !former.events().isEmpty());
       boolean isBroken = present.answer() == Answer.VIOLATION || present.contradicted();
       return Stream.concat(
           Stream.of(Verdict.clear(present.subject(), false))
@@ -51,10 +67,13 @@ final class VerdictComparison {
           Stream.of(
                   Verdict.violation(
                       present.subject(), Evidence.COMPLETE, former.events(), List.of()))
-              .filter(_ -> wasBroken && !isBroken));
+              .filter(_ -> wasBroken() && !isBroken));
     }
 
     Stream<Verdict> toMark() {
+      if (hasBareMark() && present.isAllClear() && FormatChange.WHOLE_HANDOVER.isInUse()) {
+        return Stream.of(former.over(present.fromMs(), present.toMs(), List.of()));
+      }
       return Stream.of(present.asContradicted())
           .filter(_ -> former.answer() == Answer.CLEAR && present.answer() == Answer.VIOLATION);
     }
@@ -76,17 +95,34 @@ final class VerdictComparison {
   }
 
   /**
-   * Takes verdict records as users see them, and gives the number of those that this epoch's
-   * mission cannot name.
+   * Takes verdict records as users see them, and gives the number of those that this epoch cannot
+   * show yet: its mission cannot name them, or it has not decided the windows of their marks.
    */
   CompletableFuture<Long> take(List<String> lines) {
     Configuration known = current.get();
     VerdictJson json = new VerdictJson(known.mission());
-    List<Verdict> former = lines.stream().flatMap(line -> read(json, line)).toList();
+    List<Verdict> named = lines.stream().flatMap(line -> read(json, line)).toList();
+    List<Verdict> ofPlaces = named.stream().filter(run -> run.rule() != Verdict.LIMITS).toList();
+    Set<Verdict> left = new HashSet<>();
+    Consumer<Overlap> noteIfLeft =
+        overlap -> {
+          if (overlap.leavesMark()) {
+            left.add(overlap.former);
+          }
+        };
     // A Violation from before its shard knew of the Clear is found only by looking again.
-    return compare(known, json, former, Overlap::toTake)
-        .thenCompose(_ -> compare(known, json, former, Overlap::toMark))
-        .thenApply(_ -> (long) lines.size() - former.size());
+    return commit(known, named.stream().filter(run -> run.rule() == Verdict.LIMITS).toList())
+        .thenCompose(_ -> compare(known, json, ofPlaces, Overlap::toTake))
+        .thenCompose(_ -> compare(known, json, ofPlaces, Overlap::toMark))
+        .thenCompose(
+            _ ->
+                Steps.each(
+                    worker,
+                    ofPlaces.stream()
+                        .filter(run -> run.answer() == Answer.CLEAR && !run.isAllClear())
+                        .iterator(),
+                    run -> overlaps(run, json, noteIfLeft)))
+        .thenApply(_ -> (long) lines.size() - named.size() + left.size());
   }
 
   private static Stream<Verdict> read(VerdictJson json, String line) {
@@ -102,25 +138,24 @@ final class VerdictComparison {
       VerdictJson json,
       List<Verdict> former,
       Function<Overlap, Stream<Verdict>> result) {
-    Map<Integer, List<Verdict>> byShard = new TreeMap<>();
-    Consumer<Overlap> note =
-        overlap ->
-            result
-                .apply(overlap)
-                .forEach(
-                    record ->
-                        byShard
-                            .computeIfAbsent(
-                                known.placement().shardOf(record.rule(), record.place()),
-                                _ -> new ArrayList<>())
-                            .add(record));
+    List<Verdict> records = new ArrayList<>();
+    Consumer<Overlap> note = overlap -> result.apply(overlap).forEach(records::add);
     return Steps.each(worker, former.iterator(), run -> overlaps(run, json, note))
-        .thenCompose(
-            _ ->
-                Steps.each(
-                    worker,
-                    byShard.entrySet().iterator(),
-                    part -> commit(known, part.getKey(), part.getValue())));
+        .thenCompose(_ -> commit(known, records));
+  }
+
+  private CompletableFuture<Void> commit(Configuration known, List<Verdict> records) {
+    Map<Integer, List<Verdict>> byShard =
+        records.stream()
+            .collect(
+                Collectors.groupingBy(
+                    record -> known.placement().shardOf(record.rule(), record.place()),
+                    TreeMap::new,
+                    Collectors.toList()));
+    return Steps.each(
+        worker,
+        byShard.entrySet().iterator(),
+        part -> commit(known, part.getKey(), part.getValue()));
   }
 
   private CompletableFuture<Void> overlaps(

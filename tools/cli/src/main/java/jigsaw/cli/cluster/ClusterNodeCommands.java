@@ -130,6 +130,7 @@ final class ClusterNodeCommands {
     @Override
     public Integer call() throws InterruptedException {
       order.atHomeOfNode(name);
+      HostedStandIns.revoke(order, name, acceptLoss);
       ClusterFolder folder = order.folder();
       List<Placement.Node> nodes =
           ClusterClient.connect(folder).nodes().stream()

@@ -1,0 +1,135 @@
+package jigsaw.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import jigsaw.core.change.StatedMission;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.atlas.Atlas;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.KeyChanges;
+import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.control.Order;
+import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.Restores;
+import jigsaw.wire.Placement;
+import jigsaw.wire.keys.RevokedKeys;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** West runs on behind a cut, with orders that its next epoch never gets, and then hands over. */
+class HandoverTest {
+  private final ThreeRegions regions = new ThreeRegions(Long.getLong("seed", 1));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBreachOfLimitsThatOnlyTheOldEpochSawIsKept(boolean resumesFirst) {
+    regions.cutOff("west");
+    orderBehindTheCut(
+        (current, nowMs) -> {
+          Mission stated = StatedMission.latest(current.mission());
+          List<AgentSpec> agents = new ArrayList<>(stated.agents());
+          agents.replaceAll(row -> row.name().equals("w-3") ? row.ableToDoAll(List.of("a")) : row);
+          return MissionChanges.apply(stated.withAgents(agents), MissionChanges.SOON)
+              .applyTo(current, nowMs);
+        });
+    regions.world.runFor(20_000);
+    long brokenMs = regions.intoNextWindow(2000);
+    regions.robot("w-3").collect("b", "west");
+    regions.intoNextWindow(3000);
+    Verdict shown = regions.place(regions.node("n1"), Verdict.LIMITS, "w-3").get(brokenMs);
+    assertThat(shown).isNotNull();
+
+    takeOverAndHeal(resumesFirst);
+
+    assertThat(regions.place(regions.any("west"), Verdict.LIMITS, "w-3").get(brokenMs))
+        .isEqualTo(shown);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyStaysRevokedAndItsClearsStayMarked(boolean resumesFirst) {
+    long stolenMs = regions.intoNextWindow(23_000);
+    regions.awaitMirrored("west");
+    regions.cutOff("west");
+    RevokedKeys revoked =
+        new RevokedKeys(
+            Map.of(
+                ThreeRegions.keyOf("w-1").publicBase64(),
+                new RevokedKeys.Theft(stolenMs, ThreeRegions.keyOf("new").publicBase64())));
+    orderBehindTheCut(KeyChanges.revokeAgain(revoked));
+    regions.world.runFor(3000);
+    assertThat(regions.site(regions.node("n1"), "west").get(stolenMs))
+        .extracting(Verdict::answer, Verdict::evidence)
+        .containsExactly(Answer.CLEAR, Evidence.LOST);
+
+    takeOverAndHeal(resumesFirst);
+
+    Configuration present = regions.configuration("west");
+    assertThat(revoked.unknownTo(present.mission(), present.keys())).isEmpty();
+    NavigableMap<Long, Verdict> windows = regions.site(regions.any("west"), "west");
+    assertThat(windows.tailMap(stolenMs).values()).isNotEmpty().noneMatch(Verdict::isAllClear);
+  }
+
+  @Test
+  void twoRegionsThatHaveTakenEachOtherOverBothHandOver() {
+    regions.order("east", (current, _) -> new Outcome(mirroredByWest(current), List.of()));
+    regions.world.runFor(5000);
+    regions.burn("n7", "n8", "n9");
+    regions.awaitMirrored("east");
+    regions.cutOff("west");
+    regions.takeOver("west", regions.node("n4"));
+    regions.takeOver("east", regions.node("n1"));
+    regions.world.runFor(10_000);
+
+    regions.world.network().heal();
+    regions.world.runFor(40_000);
+
+    for (String region : List.of("west", "east")) {
+      assertThat(regions.configuration(region).atlas().regions())
+          .filteredOn(entry -> entry.epoch() > 0)
+          .hasSize(2);
+      assertThat(regions.configuration(region).audit())
+          .filteredOn(entry -> entry.changes().contains("nothing is left on it"))
+          .hasSize(3);
+    }
+  }
+
+  private static Configuration mirroredByWest(Configuration east) {
+    Placement next = east.placement().withNodes(east.placement().nodes());
+    Atlas.Region entry = new Atlas.Region("east", next.nodes(), next.version(), "west", 0, "east");
+    return east.withPlacement(next).withAtlas(east.atlas().with(entry));
+  }
+
+  private void orderBehindTheCut(Administration.Change change) {
+    regions.await(
+        regions
+            .node("n1")
+            .control()
+            .commit(new Order("lost", "a test", "change", "to see"), change));
+  }
+
+  private void takeOverAndHeal(boolean resumesFirst) {
+    regions.takeOver("west", regions.node("n4"));
+    for (boolean resumes : List.of(resumesFirst, !resumesFirst)) {
+      if (resumes) {
+        regions.order("west", Restores.resume());
+      } else {
+        regions.world.network().heal();
+      }
+      regions.world.runFor(35_000);
+    }
+    assertThat(regions.configuration("west").audit())
+        .filteredOn(entry -> entry.changes().contains("nothing is left on it"))
+        .hasSize(3);
+  }
+}

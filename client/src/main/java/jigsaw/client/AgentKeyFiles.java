@@ -3,11 +3,14 @@ package jigsaw.client;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
 import jigsaw.files.text.InputException;
 import jigsaw.wire.keys.SigningKey;
 
@@ -30,40 +33,93 @@ public final class AgentKeyFiles {
   }
 
   /**
-   * For each of these agents, the first public key that this folder has made for that log of it
-   * since the last that the cluster knows or was revoked, if any. The order that named it was
-   * refused, or a restore has lost it.
+   * For each of these agents, the key of the first lost order for that log of it, if any: one that
+   * this folder has made since the last that the cluster knows or was revoked.
+   *
+   * @throws InputException if there are several, and none is known to have been in force
    */
   public Map<String, String> unused(Map<String, Integer> logNumbers, Set<String> known) {
     Map<String, List<String>> secrets =
         folder.has(AGENT_KEYS) ? folder.readText(AGENT_KEYS, AgentKeyFiles::parse) : Map.of();
     Set<String> revoked = folder.revokedKeys().byKey().keySet();
+    KeyLog noted = KeyLog.parse(keyLogs());
     Map<String, String> unused = new HashMap<>();
-    Map<String, String> logs = new HashMap<>();
-    keyLogs()
-        .lines()
-        .map(line -> line.split(" ", 2))
-        .filter(pair -> pair.length == 2)
-        .forEach(pair -> logs.put(pair[0], pair[1]));
     for (String agent : logNumbers.keySet()) {
       String log = String.valueOf(logNumbers.get(agent));
-      secrets.getOrDefault(agent, List.of()).reversed().stream()
-          .map(secret -> SigningKey.fromBase64(secret).publicBase64())
-          .filter(key -> logs.getOrDefault(key, log).equals(log))
-          .takeWhile(key -> !known.contains(key) && !revoked.contains(key))
-          .forEach(key -> unused.put(agent, key));
+      List<String> made =
+          secrets.getOrDefault(agent, List.of()).reversed().stream()
+              .map(secret -> SigningKey.fromBase64(secret).publicBase64())
+              .filter(key -> noted.made().getOrDefault(key, log).equals(log))
+              .takeWhile(key -> !known.contains(key) && !revoked.contains(key))
+              .toList();
+      // A key is kept before its order is given, so one that was refused leaves its key too.
+      List<String> ordered =
+          made.size() < 2 ? made : made.stream().filter(noted.inForce()::containsKey).toList();
+      if (!ordered.isEmpty()) {
+        unused.put(agent, ordered.getLast());
+      } else if (!made.isEmpty()) {
+        throw new InputException(
+            folder.path().resolve(AGENT_KEYS).toString(),
+            0,
+            "has %d new keys for %s, and the lost order may have had any. Leave only the line that its robot has"
+                .formatted(made.size(), agent));
+      }
     }
     return unused;
   }
 
   /** Notes, by public key, the number of the log that each was made for. */
   public void keepLogs(Map<String, Integer> logNumbers) {
-    folder.inTurn(
-        () -> {
-          StringBuilder lines = new StringBuilder(keyLogs());
-          logNumbers.forEach((key, log) -> lines.append(key).append(' ').append(log).append('\n'));
-          folder.write(KEY_LOGS, lines.toString());
-        });
+    folder.inTurn(() -> folder.write(KEY_LOGS, keyLogs() + KeyLog.linesOfMade(logNumbers)));
+  }
+
+  /** Notes the keys of a mission that has its newest ones. Call it in the folder's turn. */
+  void keepInForce(Mission enrolled) {
+    Map<String, KeyLog.Owner> keys = ownersByKey(enrolled);
+    folder.mission().agents().forEach(first -> keys.remove(first.key()));
+    String held = keyLogs();
+    String news = KeyLog.parse(held).linesOfInForce(keys);
+    if (!news.isEmpty()) {
+      folder.write(KEY_LOGS, held + news);
+    }
+  }
+
+  /**
+   * By agent, a key that was made elsewhere, as by a robot that joined, and that a restore has
+   * taken out of force.
+   *
+   * @param known all the keys that the restored cluster has heard of
+   */
+  public Map<String, String> lostJoins(Mission restored, Set<String> known) {
+    KeyLog noted = KeyLog.parse(keyLogs());
+    Map<KeyLog.Owner, String> newest = new HashMap<>();
+    noted.inForce().forEach((key, owner) -> newest.put(owner, key));
+    Set<String> revoked = folder.revokedKeys().byKey().keySet();
+    Map<String, String> lost = new TreeMap<>();
+    for (KeyLog.Owner owner : ownersByKey(restored).values()) {
+      String key = newest.get(owner);
+      if (key != null
+          && !known.contains(key)
+          && !revoked.contains(key)
+          && !noted.made().containsKey(key)) {
+        lost.put(owner.agent(), key);
+      }
+    }
+    return lost;
+  }
+
+  /** Those of the region's own agents' latest logs. */
+  private static Map<String, KeyLog.Owner> ownersByKey(Mission mission) {
+    Roster roster = new Roster(mission);
+    Map<String, KeyLog.Owner> owners = new LinkedHashMap<>();
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      AgentSpec row = mission.agents().get(agent);
+      if (!mission.isGuest(agent) && roster.agentNamed(row.name()) == agent) {
+        owners.put(
+            row.key(), new KeyLog.Owner(row.name(), String.valueOf(mission.logNumber(agent))));
+      }
+    }
+    return owners;
   }
 
   private String keyLogs() {

@@ -447,8 +447,10 @@ public final class ClusterFolder extends SettingsFolder {
   }
 
   private void keepMission(ClusterClient client) {
+    Mission enrolled = client.keys().withNewestKeys(client.mission());
+    agentKeys().keepInForce(enrolled);
     write(KEY_RING, client.keys().encode());
-    write(LATEST_MISSION, MissionCodec.encode(client.keys().withNewestKeys(client.mission())));
+    write(LATEST_MISSION, MissionCodec.encode(enrolled));
   }
 
   /** A node that is deployed again from here must find its peers, and know what is revoked. */

@@ -177,6 +177,38 @@ class ClusterFolderTest {
   }
 
   @Test
+  void aRepeatedOrderTakesTheKeyThatWasInForceAndNotThatOfARefusedTry() {
+    ClusterFolder folder = create(MISSION);
+    List<SigningKey> tries =
+        Stream.generate(() -> SigningKey.generate(new SecureRandom())).limit(3).toList();
+    tries.forEach(key -> folder.agentKeys().keep(Map.of("d-1", key)));
+    String carriedOut = tries.get(1).publicBase64();
+
+    assertThatThrownBy(
+            () ->
+                folder
+                    .agentKeys()
+                    .unused(Map.of("d-1", 1), Set.of(folder.mission().agents().getFirst().key())))
+        .hasMessageContaining("3 new keys for d-1");
+    folder.agentKeys().keepInForce(MISSION.withAgents(List.of(AGENT.withKey(carriedOut))));
+
+    assertThat(folder.agentKeys().unused(Map.of("d-1", 1), Set.of())).containsValue(carriedOut);
+  }
+
+  @Test
+  void aJoinedKeyOutlastsNewsOfTheRestoredCluster() {
+    ClusterFolder folder = create(MISSION);
+    Mission restored = folder.mission();
+    String first = restored.agents().getFirst().key();
+    folder.agentKeys().keepInForce(MISSION.withAgents(List.of(AGENT.withKey("joined"))));
+    folder.agentKeys().keepInForce(restored);
+
+    assertThat(folder.agentKeys().lostJoins(restored, Set.of(first)))
+        .isEqualTo(Map.of("d-1", "joined"));
+    assertThat(folder.agentKeys().lostJoins(restored, Set.of(first, "joined"))).isEmpty();
+  }
+
+  @Test
   void aPlacementOfANewHistoryForgetsNoNodeAndNoRevocation() {
     ClusterFolder folder = create(MISSION);
     Placement first = folder.placement();

@@ -175,12 +175,13 @@ public final class DeciderView {
    * The start of the first window from which nothing is decided, so that the mission may change.
    */
   public long undecidedFromMs() {
+    // Nothing is exported, and no import is thinned, from a fence on.
+    long crossedTo =
+        crossedMs == 0 ? 0 : Math.min(mission.windowOf(crossedMs) + 1, placeDeciders.fenceWindow());
     long decidedTo =
         placeDeciders.all().stream()
             .mapToLong(PlaceDecider::decidedTo)
-            .reduce(
-                Math.max(limits.decidedTo(), crossedMs == 0 ? 0 : mission.windowOf(crossedMs) + 1),
-                Math::max);
+            .reduce(Math.max(limits.decidedTo(), crossedTo), Math::max);
     return mission.startOf(Math.max(mission.firstWindow(), decidedTo));
   }
 

@@ -44,6 +44,19 @@ public record StintOrders(
 
   /** With no {@code at}, each agent's base is its last sealed fix, or else its roster position. */
   public Administration.Change resume(@Nullable Fix at, int radiusM) {
+    return (current, nowMs) -> {
+      Outcome outcome = resumeAt(at, radiusM).applyTo(current, nowMs);
+      Mission mission = current.mission();
+      // The last sealed fix is now a later one than the lost order went by.
+      if (at == null && fromMs != MissionChanges.SOON && mission.edgeFrom(fromMs) < nowMs) {
+        throw new RefusedChangeException(
+            "a resume that is given again needs the base that it first had; give that as --at");
+      }
+      return outcome;
+    };
+  }
+
+  private Administration.Change resumeAt(@Nullable Fix at, int radiusM) {
     return dated(
         (changes, agents) ->
             changes
@@ -101,7 +114,9 @@ public record StintOrders(
   }
 
   private void requireHeard(Mission mission, List<Integer> agents, long heardMs) {
-    long dueMs = mission.startOf(mission.windowOf(heardMs - OVERDUE_MS));
+    // One that is given again after a restore finds its robots rightly off.
+    long servesToMs = fromMs == MissionChanges.SOON ? heardMs : mission.edgeFrom(fromMs);
+    long dueMs = Math.min(servesToMs, mission.startOf(mission.windowOf(heardMs - OVERDUE_MS)));
     List<MissionItem> unheard =
         agents.stream()
             .filter(

@@ -3,15 +3,18 @@ package jigsaw.cli.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.UnreachableException;
+import jigsaw.core.spec.Mission;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.wire.Placement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "resume",
@@ -26,7 +29,9 @@ final class ClusterResumeCommand implements Callable<Integer> {
     List<ClusterFolder> inDoubt = parts.size() == 1 ? parts : inDoubt(parts);
     for (ClusterFolder region : inDoubt) {
       order.in(region);
-      revokeAgain(region);
+      ClusterClient client = order.recallRevokedKeys();
+      revokeAgain(region, client);
+      joinAgain(region, client);
       order.sendAndKeep("restore-resume", Json.MAPPER.createObjectNode());
     }
     return 0;
@@ -52,8 +57,7 @@ final class ClusterResumeCommand implements Callable<Integer> {
   }
 
   /** This folder may be the only one that has survived with a revocation. */
-  private void revokeAgain(ClusterFolder folder) {
-    ClusterClient client = order.recallRevokedKeys();
+  private void revokeAgain(ClusterFolder folder, ClusterClient client) {
     for (Placement.Node node : folder.latestPlacement().nodes()) {
       int index = client.placement().indexOf(node.name());
       if (node.isRevoked() && index >= 0 && !client.placement().nodes().get(index).isRevoked()) {
@@ -62,5 +66,19 @@ final class ClusterResumeCommand implements Callable<Integer> {
             Json.MAPPER.createObjectNode().put("name", node.name()).put("accept_loss", true));
       }
     }
+  }
+
+  /** A robot's joining is no order that an operator could repeat. */
+  private void joinAgain(ClusterFolder folder, ClusterClient client) {
+    Mission restored = client.mission();
+    folder.agentKeys().lostJoins(restored, client.allKeys().everyKey(restored)).entrySet().stream()
+        .gather(Gatherers.windowFixed(OrderOptions.MOST_ITEMS))
+        .forEach(
+            page -> {
+              ObjectNode fields = Json.MAPPER.createObjectNode();
+              ObjectNode keys = fields.putObject("keys");
+              page.forEach(key -> keys.put(key.getKey(), key.getValue()));
+              order.send("key-rotate", fields);
+            });
   }
 }

@@ -22,7 +22,9 @@ import jigsaw.wire.keys.RevokedKeys;
 import jigsaw.wire.keys.SigningKey;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What every command that changes a cluster takes, and how it is sent. */
@@ -56,6 +58,10 @@ public final class OrderOptions {
       description = "Give it to that region's nodes, and for that region.")
   private List<String> regions = new ArrayList<>();
 
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command = CommandSpec.create();
+
+  private final RepeatCommand repeat = new RepeatCommand();
   private String shunned = "";
   private @Nullable ClusterFolder chosen;
 
@@ -136,8 +142,10 @@ public final class OrderOptions {
 
   /** A time for an order, fixed now so that a second try means the same. */
   public String time(String option, String text) {
-    return Times.format(
-        TimeOption.parse(option, text, () -> ClusterClient.connect(folder()).nowMs()));
+    String time =
+        Times.format(TimeOption.parse(option, text, () -> ClusterClient.connect(folder()).nowMs()));
+    repeat.fix(option, time);
+    return time;
   }
 
   public boolean json() {
@@ -249,6 +257,13 @@ public final class OrderOptions {
       } else {
         out.text(AuditCommand.describe(answer));
       }
+    }
+    if (!dryRun) {
+      repeat
+          .linesFor(command, AuditCommand.changesOf(answer))
+          .forEach(
+              line ->
+                  System.err.println("To repeat it after a restore: " + Output.printable(line)));
     }
     return answer;
   }

@@ -1,0 +1,68 @@
+package jigsaw.cli.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import jigsaw.cli.agent.AgentCommand;
+import jigsaw.cli.mission.PermitCommand;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+
+class RepeatCommandTest {
+  private static final String T = "2027-01-09T08:00:00Z";
+
+  private final RepeatCommand repeat = new RepeatCommand();
+
+  @Test
+  void itStatesRelativeAndDefaultTimesAndKeepsTextAsText() {
+    repeat.fix("--from", "2027-01-09T07:59:55Z");
+    repeat.fix("--to", "2027-01-09T08:59:55Z");
+
+    assertThat(
+            linesFor(
+                "version 2 from " + T,
+                "permit add job --rule r --place it's;$x --agents a b --from now --to +1h"))
+        .singleElement()
+        .asString()
+        .startsWith("jigsaw permit add ")
+        .contains(
+            "'--place=it'\\''s;$x'",
+            "--agents=a --agents=b",
+            "--from=2027-01-09T07:59:55Z --to=2027-01-09T08:59:55Z")
+        .endsWith("--as-of=" + T + " -- job");
+  }
+
+  @Test
+  void aSquadsResumeBecomesOneForEachBase() {
+    String changes =
+        """
+        version 2 from %1$s
+        + agent a: resumed from %1$s, within 500 m of -54.0, -1.5
+        + agent b: resumed from %1$s, within 500 m of 54.1, 1.0E-4
+        + agent c: resumed from %1$s, within 500 m of -54.0, -1.5
+        """
+            .formatted(T);
+
+    assertThat(linesFor(changes, "agent resume --squad s"))
+        .containsExactly(
+            "jigsaw agent resume --cluster=c --from=" + T + " --at=-54.0,-1.5 -- a c",
+            "jigsaw agent resume --cluster=c --from=" + T + " --at=54.1,1.0E-4 -- b");
+  }
+
+  @Test
+  void aFlagIsKept() {
+    assertThat(linesFor("version 2 from " + T, "agent stand-down a --unheard"))
+        .containsExactly("jigsaw agent stand-down --cluster=c --unheard --from=" + T + " -- a");
+  }
+
+  private List<String> linesFor(String changes, String typed) {
+    CommandLine jigsaw =
+        new CommandLine(CommandSpec.create().name("jigsaw"))
+            .addSubcommand(AgentCommand.class)
+            .addSubcommand(PermitCommand.class);
+    List<CommandLine> commands =
+        jigsaw.parseArgs((typed + " --cluster c").split(" ", -1)).asCommandLineList();
+    return repeat.linesFor(commands.getLast().getCommandSpec(), changes);
+  }
+}

@@ -207,6 +207,14 @@ public final class ClusterClient {
     if (WithheldMission.isExcerpt(mission())) {
       throw new RefusedException("that needs a name which sees all that these nodes hold");
     }
+    return requireOwnPartConfirmed();
+  }
+
+  /** The same for one who needs only their own part of that mission, and has one. */
+  ClusterClient requireOwnPartConfirmed() {
+    if (WithheldMission.isExcerpt(mission()) && mission().agents().isEmpty()) {
+      throw new RefusedException("these nodes hold no agent that this name may see");
+    }
     if (!state.get().confirmed()) {
       throw new UnreachableException("the control group cannot confirm the latest mission");
     }

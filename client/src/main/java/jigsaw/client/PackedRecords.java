@@ -74,7 +74,7 @@ public record PackedRecords(
   public static PackedRecords withNames(
       Feed.Part part, Mission mission, BitSet hidden, Focus focus) {
     FeedBlock block = part.block();
-    List<Verdict> records = shown(block, hidden);
+    List<Verdict> records = shown(block, hidden).stream().map(focus::shown).toList();
     byte[] names = {};
     if (!records.isEmpty()) {
       NamedRecords named = NamedRecords.of(mission, records, focus::holds);

@@ -27,7 +27,15 @@ public final class WholeMission {
    */
   public static Mission confirmed(ClusterFolder folder) {
     NewRegions.keep(folder);
-    return joined(folder.parts(), part -> ClusterClient.connect(part).requireConfirmed().mission());
+    return joined(
+        folder.parts(),
+        part -> {
+          ClusterClient client = ClusterClient.connect(part);
+          return (folder.region().isEmpty()
+                  ? client.requireConfirmed()
+                  : client.requireOwnPartConfirmed())
+              .mission();
+        });
   }
 
   /**

@@ -56,7 +56,7 @@ class PeopleTest {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Set<String> OF_OPERATORS =
       Set.of("acknowledge", "agent-lose", "agent-resume", "agent-stand-down");
-  private static final Set<String> OF_NODES = Set.of("contacts", "gate", "metrics", "node");
+  private static final Set<String> OF_NODES = Set.of("contacts", "gate", "metrics");
   private static final Set<String> OF_A_HOME = Set.of("alerts", "audit", "plans");
 
   /** What each route needs to answer about east. */

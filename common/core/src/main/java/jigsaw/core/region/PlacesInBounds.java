@@ -4,12 +4,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.geo.Box;
 import jigsaw.core.geo.Places;
 import jigsaw.core.geo.Shape;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.RuleSpec;
 
 /** Finds the places that some agents could ever reach. */
@@ -18,12 +20,27 @@ public final class PlacesInBounds {
 
   /** By rule. An agent with no area or range adds none, since it would add them all. */
   public static List<BitSet> of(Mission mission, Predicate<AgentSpec> chosen) {
+    return of(mission, histories(mission).map(rows -> rows.at(Event.MAX_TIME_MS)).filter(chosen));
+  }
+
+  /** The same by the rows that the mission began with, before any order. */
+  public static List<BitSet> byFirstRoster(Mission mission, Predicate<AgentSpec> chosen) {
+    return of(
+        mission,
+        histories(mission)
+            .filter(rows -> rows.service().joinsMs() == 0)
+            .map(rows -> rows.statedAt(Long.MIN_VALUE).spec())
+            .filter(chosen));
+  }
+
+  private static Stream<RosterHistory> histories(Mission mission) {
+    return IntStream.range(0, mission.agents().size()).mapToObj(mission::rosterHistory);
+  }
+
+  private static List<BitSet> of(Mission mission, Stream<AgentSpec> rows) {
     List<Shape> areas = mission.areas().stream().map(area -> new Shape(area.shape())).toList();
     List<AgentBound> bounds =
-        IntStream.range(0, mission.agents().size())
-            .mapToObj(agent -> mission.rosterHistory(agent).at(Event.MAX_TIME_MS))
-            .filter(chosen)
-            .filter(AgentSpec::isBounded)
+        rows.filter(AgentSpec::isBounded)
             .map(row -> AgentBound.of(row, mission, areas))
             .distinct()
             .toList();

@@ -71,7 +71,7 @@ final class BlockerTally implements ScanReducer<AwaitedAgents> {
         || Selector.isForeign(mission, verdict.rule(), verdict.place())) {
       return;
     }
-    List<Missing> awaited = Runs.missingBefore(verdict, endedMs);
+    List<Missing> awaited = Runs.missingBefore(focus.shown(verdict), endedMs);
     if (verdict.rule() == Verdict.LIMITS) {
       unsealed.put(verdict.place(), awaited);
       return;

@@ -28,4 +28,9 @@ public interface Focus {
                 || (verdict.answer() != Answer.VIOLATION
                     && verdict.missing().stream().anyMatch(gap -> holdsAgent(gap.agent())))));
   }
+
+  /** What the reader is told of a record that {@link #concerns} it. */
+  default Verdict shown(Verdict verdict) {
+    return verdict;
+  }
 }

@@ -28,7 +28,7 @@ public interface VerdictScan {
 
     public Page within(Focus focus) {
       return new Page(
-          verdicts.stream().filter(focus::concerns).toList(),
+          verdicts.stream().filter(focus::concerns).map(focus::shown).toList(),
           unavailable.stream().filter(focus::holds).toList(),
           last,
           unconfirmed);

@@ -175,7 +175,8 @@ final class AdminEndpoints {
       return () -> router.join().route(name, body, tokens.get().generation());
     }
     OrderRouter.requireKnownRegion(body, administration.current().mission());
-    Administration.Change change = tokens.get().guard(request, action.read(body));
+    Administration.Change change =
+        tokens.get().guard(request, Confinement.around(name, body, action.read(body)));
     return OrderFields.flag(body, "dry_run")
         ? () -> CompletableFuture.completedFuture(local.rehearse(change))
         : () -> local.commit(orderIn(body, name), change).thenApply(local::stamped);
@@ -195,6 +196,7 @@ final class AdminEndpoints {
       Context request, String action, String flag, BiFunction<Order, Boolean, T> reader) {
     try {
       JsonNode body = bodyOf(request, List.of("id", "who", "reason", flag));
+      Rights.sign(Tokens.callerOf(request), (ObjectNode) body);
       return reader.apply(orderIn(body, action), OrderFields.flag(body, flag));
     } catch (IllegalArgumentException | JacksonException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));

@@ -60,6 +60,9 @@ record ClearsEndpoint(Gateway gateway, LongSupplier clockMs, Supplier<NodeIdenti
         throw ApiException.unavailable("the shard that decides the place cannot be reached");
       }
       for (Verdict run : page.verdicts()) {
+        if (view.outlook().confined() && !view.holds(run.subject())) {
+          throw ApiException.notFound(selection.place() + " belongs to another region");
+        }
         (run.isAllClear() ? clear : other).add(run.fromMs(), run.toMs() - 1);
       }
     } while (!page.last());

@@ -161,6 +161,9 @@ final class ExplainEndpoint {
                     paging.offset(), paging.limit(), parameters.flag("all_events").orElse(false)),
                 clockMs.getAsLong());
     away.forEach(region -> document.withArrayProperty(RegionPart.UNAVAILABLE_REGIONS).add(region));
+    if (view.onlyAwaits(verdict)) {
+      document.remove(List.of("measure", "sealed", "excused"));
+    }
     boolean atHome =
         verdict.rule() == Verdict.LIMITS
             ? !mission.isGuest(verdict.place())

@@ -216,7 +216,7 @@ final class FeedStream {
               ? List.of()
               : lane.view.isAnotherSide()
                   ? proofs.passAside(names, record)
-                  : proofs.pass(names, record);
+                  : proofs.pass(names, lane.view.shown(record));
       if (!pieces.isEmpty()) {
         // A reader that resumes among the pieces of one record gets them all again.
         cursors.addAll(Collections.nCopies(pieces.size() - 1, cursor));
@@ -246,8 +246,7 @@ final class FeedStream {
    */
   private PackedRecords pack(Lane lane, Feed.Part part, Mission mission, BitSet hidden) {
     if (caller.isConfined()) {
-      return PackedRecords.withNames(
-          part, mission, hidden, Rights.sight(caller, mission, lane.view));
+      return PackedRecords.withNames(part, mission, hidden, lane.view);
     }
     return lane.view.isNeighbour()
         ? PackedRecords.withNames(part, mission, hidden, Focus.ALL)

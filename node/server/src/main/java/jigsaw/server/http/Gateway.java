@@ -111,7 +111,9 @@ final class Gateway {
 
   /** What the request may read of what it asks for. */
   ReaderScope scope(Parameters parameters) {
-    return known.scopeOf(Rights.regions(parameters.caller(), parameters.text(REGION), known));
+    return known
+        .scopeOf(Rights.regions(parameters.caller(), parameters.text(REGION), known))
+        .of(parameters.caller());
   }
 
   /** In another region than this node's, it can only tell which records the reader gets. */
@@ -162,13 +164,13 @@ final class Gateway {
    */
   Mission missionFor(Person caller, List<String> named, Mission slice) {
     String region = slice.homes().own();
-    Viewpoint view = viewpoint(region, known.scopeOf(named).outlookOf(region));
+    Viewpoint view = viewpoint(region, known.scopeOf(named).of(caller).outlookOf(region));
     if (!caller.isConfined()) {
       return view.isNeighbour() ? WithheldMission.excerpt(slice, view::holds) : slice;
     }
-    return Rights.seesAllOf(caller, slice)
+    return Rights.seesAllOf(caller, slice) && view.holdsEveryPlaceOf(slice)
         ? WithheldMission.withoutGuests(slice)
-        : WithheldMission.excerpt(slice, Rights.sight(caller, slice, view)::holds);
+        : WithheldMission.excerpt(slice, view::holds);
   }
 
   /** The keys that go with {@link #missionFor}. A guest's later keys are kept only at its home. */
@@ -237,7 +239,8 @@ final class Gateway {
             .setRoute(route)
             .putAllParameters(parameters.toMap())
             .addAllNamed(outlook.named())
-            .setWithProofs(outlook.withProofs());
+            .setWithProofs(outlook.withProofs())
+            .setConfined(outlook.confined());
     if (!scope.named().isEmpty()) {
       scope.provers().forEach(home -> question.putHomes(home, known.version(home)));
     }
@@ -329,7 +332,9 @@ final class Gateway {
         viewpoint(
             known.own(),
             new ReaderScope.Outlook(
-                List.copyOf(question.getNamedList()), question.getWithProofs()));
+                List.copyOf(question.getNamedList()),
+                question.getWithProofs(),
+                question.getConfined()));
     FarDesk.Pieces pieces =
         withRefusals(() -> part.of(view, new Parameters(question.getParametersMap())));
     return new FarDesk.Pieces() {

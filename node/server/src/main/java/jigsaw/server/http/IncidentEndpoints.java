@@ -36,6 +36,10 @@ final class IncidentEndpoints {
   private static final Duration LAG_PATIENCE = Duration.ofSeconds(2);
 
   private static final String ROUTE = "incidents";
+
+  /** A parameter that only nodes give: it leaves out what the reader may see, but not close. */
+  private static final String THEIRS = "theirs";
+
   private static final long PATIENCE_MS = 9000;
   private static final int MOST_DESCRIBED = 20_000;
 
@@ -100,6 +104,7 @@ final class IncidentEndpoints {
     Parameters parameters =
         new Parameters(request)
             .with("id", seen)
+            .with(THEIRS, Tokens.callerOf(request).isConfined())
             .with(Gateway.REGION, body.path(Gateway.REGION).asString(""));
     ReaderScope scope = gateway.scope(parameters);
     if (!scope.isRegional() && !parameters.caller().isConfined()) {
@@ -160,6 +165,11 @@ final class IncidentEndpoints {
                 : news.stream().map(one -> find(one, all, unavailable)).distinct())
             .filter(wanted)
             .toList();
+    if (!id.isEmpty()
+        && view.outlook().confined()
+        && news.stream().noneMatch(one -> view.lists(find(one, all, unavailable)))) {
+      throw ApiException.notFound("no incident of that region has the id '" + id + "'");
+    }
     List<Incident> open = all.stream().filter(notes::isOpen).filter(view::lists).toList();
     ObjectNode document = Json.MAPPER.createObjectNode().put("now_ms", clockMs.getAsLong());
     FeedHead.marking(document, unavailable).put("confirmed", isConfirmed);
@@ -226,6 +236,7 @@ final class IncidentEndpoints {
     Set<Incident.Kind> kinds = parameters.choices("kind", Incident.Kind.class);
     Optional<Boolean> open = parameters.flag("open");
     Optional<Boolean> pending = parameters.flag("pending");
+    boolean onlyTheirs = parameters.flag(THEIRS).orElse(false);
     Selections known = gateway.selections(view.slice());
     String rule = known.rule(parameters);
     String place = known.placeOrSquad(parameters);
@@ -238,7 +249,8 @@ final class IncidentEndpoints {
             && (rule.isEmpty() || rule.equals(one.rule()))
             && (place.isEmpty() || place.equals(one.place()))
             && (agent.isEmpty() || one.involves(agent))
-            && view.lists(one);
+            && view.lists(one)
+            && (!onlyTheirs || view.isTheirs(one));
   }
 
   /**

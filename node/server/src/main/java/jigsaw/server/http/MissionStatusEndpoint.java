@@ -216,7 +216,7 @@ final class MissionStatusEndpoint {
 
   /** The nodes speak of all their agents, and a plan may be about any. */
   private static ObjectNode narrowed(Viewpoint view, ObjectNode document) {
-    if (view.seesAll()) {
+    if (view.seesOrders()) {
       return document;
     }
     List<AgentSpec> all = view.mission().agents();

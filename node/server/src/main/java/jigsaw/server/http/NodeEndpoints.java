@@ -60,6 +60,12 @@ final class NodeEndpoints {
   void node(Context request, Reply reply) throws IOException {
     ObjectNode document = describe(services.awaited().get());
     Parameters parameters = new Parameters(request, "clocks", "recent");
+    if (!Rights.seesAllOf(parameters.caller(), mission)) {
+      // Commands need these to give a confined admin's orders.
+      reply.document(
+          document.retain("node", "state", "history", "restore_doubt", "restore_doubt_since"));
+      return;
+    }
     Supplier<CompletableFuture<TierStatus>> source =
         parameters.flag("recent").orElse(false) ? recent : services.squads();
     TierStatus tier;

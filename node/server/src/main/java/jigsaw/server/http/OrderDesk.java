@@ -95,7 +95,7 @@ final class OrderDesk {
           if (OperatorTokens.generationIn(current.settings()) > routed.getTokenGeneration()) {
             throw new ApiException(HttpStatus.UNAUTHORIZED, "the token has been renewed");
           }
-          return Rights.confined(body, asked).applyTo(current, nowMs);
+          return Confinement.around(routed.getAction(), body, asked).applyTo(current, nowMs);
         };
     if (OrderFields.flag(body, "dry_run")) {
       return local.rehearse(change);

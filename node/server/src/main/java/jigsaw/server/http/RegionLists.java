@@ -2,6 +2,7 @@ package jigsaw.server.http;
 
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class RegionLists {
         Map.of(
             AUDIT, (view, parameters) -> auditOf(administration.current(), view, parameters),
             PLANS, (_, _) -> AdminEndpoints.plansOf(administration.current()),
-            ROUTES, (_, _) -> dispatcher.describe(Long.MAX_VALUE));
+            ROUTES, (view, _) -> routesOf(view));
     lists.forEach(
         (name, own) -> {
           gateway.needNoShard(name);
@@ -89,6 +90,20 @@ final class RegionLists {
     reply.document(dispatcher.describe(parameters.parse("after", Long::parseLong, Long.MAX_VALUE)));
   }
 
+  /** Confined readers get the routes that page for their regions. */
+  private ObjectNode routesOf(Viewpoint view) {
+    ObjectNode all = dispatcher.describe(Long.MAX_VALUE);
+    if (view.outlook().confined()) {
+      all.withArrayProperty(ROUTES)
+          .removeIf(
+              route ->
+                  !route.path("regions").isEmpty()
+                      && Collections.disjoint(
+                          OrderRouter.namesIn(route.path("regions")), view.outlook().named()));
+    }
+    return all;
+  }
+
   private static ObjectNode auditOf(Configuration current, Viewpoint view, Parameters parameters) {
     // A reader of all regions gets the entries from before a split once.
     long after =
@@ -108,9 +123,11 @@ final class RegionLists {
 
   private ObjectNode gather(String list, Parameters parameters) {
     ReaderScope scope = gateway.scope(parameters).atHome();
-    scope
-        .regions()
-        .forEach(home -> Rights.requireAllOf(parameters.caller(), gateway.known(), home));
+    if (!list.equals(ROUTES) || !scope.isRegional()) {
+      scope
+          .regions()
+          .forEach(home -> Rights.requireAllOf(parameters.caller(), gateway.known(), home));
+    }
     List<RegionPart> parts = Reply.awaitSilently(gateway.ask(scope, list, parameters));
     if (parts.stream().allMatch(RegionPart::away)) {
       throw ApiException.unavailable(

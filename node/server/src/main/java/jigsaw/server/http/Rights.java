@@ -7,16 +7,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.region.MissionFork;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.Unicode;
-import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.query.Focus;
 import jigsaw.operator.access.Person;
+import jigsaw.operator.region.RosterRegion;
 import jigsaw.server.far.KnownSlice;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -26,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Rights {
   private static final String ORDERS = "/v1/admin/";
 
-  /** In an order as it is passed on to another region. No caller can send this field. */
+  /** Nodes of 0.6.0 check only this, by their own region's name. No caller can send it. */
   private static final String CONFINED_TO = "confined_to";
 
   /** They narrow their answers by {@link #regions}, or tell nothing of any agent or place. */
@@ -51,6 +48,7 @@ final class Rights {
           "log",
           "map",
           "metrics/mission",
+          "node",
           "openapi",
           "overview",
           "permits",
@@ -66,7 +64,7 @@ final class Rights {
           "verdicts");
 
   /** They tell of one region's nodes, and call {@link #requireAllOf} it. */
-  static final Set<String> OF_NODES = Set.of("contacts", "gate", "metrics", "node");
+  static final Set<String> OF_NODES = Set.of("contacts", "gate", "metrics");
 
   private static final Set<String> FOR_OPERATORS =
       Set.of("acknowledge", "agent-lose", "agent-resume", "agent-stand-down");
@@ -84,7 +82,7 @@ final class Rights {
           "key-revoke",
           "key-rotate");
 
-  /** They change whatever the region that commits them is the home of. */
+  /** Only their outcome shows what they change, and {@link Confinement} checks that. */
   private static final Set<String> ABOUT_A_REGION =
       Set.of("alerts-add", "alerts-remove", "mission-apply", "mission-cancel", "restore-resume");
 
@@ -130,15 +128,21 @@ final class Rights {
     return List.of(known.spelling(typed));
   }
 
-  /** Whether the caller sees all that the nodes with that slice hold. */
+  /** Whether the caller may read what the nodes with that slice say of their agents and orders. */
   static boolean seesAllOf(Person caller, Mission slice) {
-    return !caller.isConfined() || caller.regions().stream().anyMatch(slice.homes()::isAllOf);
+    return !caller.isConfined() || holdAllOf(RosterRegion.named(caller.regions()), slice);
   }
 
-  /** The agents and places of a region's mission whose terms a confined caller may see. */
-  static Focus sight(Person caller, Mission mission, Viewpoint view) {
-    return (rule, place) ->
-        rule == Verdict.LIMITS ? owns(caller, mission, place) : view.holds(rule, place);
+  /** Whether all that those nodes are, or have ever been, the home of belongs to these regions. */
+  static boolean holdAllOf(Set<RosterRegion> regions, Mission slice) {
+    return slice.homes().isSlice()
+        && !slice.homes().inherited()
+        && regions.containsAll(RosterRegion.named(MissionFork.regionsHomedIn(slice)))
+        && IntStream.range(0, slice.agents().size())
+            .allMatch(
+                agent ->
+                    slice.isGuest(agent)
+                        || regions.contains(new RosterRegion(slice.agents().get(agent).region())));
   }
 
   static void requireAllOf(Person caller, KnownRegions known, String home) {
@@ -153,7 +157,11 @@ final class Rights {
 
   static boolean hasAgent(Person caller, String name, KnownRegions known) {
     return !caller.isConfined()
-        || homesOf(caller, known)
+        || Stream.concat(
+                homesOf(caller, known),
+                known.atlas().names().stream()
+                    .filter(home -> known.homesAbout(home, name).ofAgent(name).isPresent())
+                    .map(known::slice))
             .anyMatch(
                 slice -> {
                   int agent = slice.get(Roster.class, Roster::new).agentNamed(name);
@@ -161,21 +169,30 @@ final class Rights {
                 });
   }
 
-  /** Checks what the order names, and writes into it who gives it. */
-  static void admitOrder(Person caller, String order, ObjectNode body, KnownRegions known) {
+  /** Only the folder's tokens, which many share, may say who gives an order. */
+  static void sign(Person caller, ObjectNode body) {
     if (!caller.isOfTheFolder()) {
       body.put("who", caller.name());
     }
+  }
+
+  /** Checks what the order names, and writes into it who gives it. */
+  static void admitOrder(Person caller, String order, ObjectNode body, KnownRegions known) {
+    sign(caller, body);
     if (!caller.isConfined()) {
       return;
     }
-    List<String> _ = regions(caller, body.path(Gateway.REGION).asString(""), known);
+    List<String> addressed = regions(caller, body.path(Gateway.REGION).asString(""), known);
+    Confinement.write(caller, body);
     if (ABOUT_A_REGION.contains(order)) {
       require(
           !known.own().isEmpty() && body.has(Gateway.REGION),
           caller,
           "give that order, but with --region for a region that has its own nodes");
       caller.regions().forEach(body.putArray(CONFINED_TO)::add);
+      if (order.equals("alerts-add") && body.path("regions").isEmpty()) {
+        addressed.forEach(body.putArray("regions")::add);
+      }
     } else if (ABOUT_AGENTS.contains(order)) {
       require(!body.path("agents").isObject(), caller, "name agents but by a list");
       List<String> agents =
@@ -185,29 +202,7 @@ final class Rights {
               .toList();
       require(!agents.isEmpty() || body.has("squad"), caller, "give that order for all agents");
       agents.forEach(name -> requireAgent(caller, name, known));
-      if (body.has("squad")) {
-        String squad = AdminEndpoints.text(body, "squad");
-        require(
-            homesOf(caller, known).anyMatch(slice -> ownsSquad(caller, slice.mission(), squad)),
-            caller,
-            "change all of " + squad);
-      }
     }
-  }
-
-  /** The same change, which only a region that the order's giver is confined to may commit. */
-  static Administration.Change confined(JsonNode body, Administration.Change change) {
-    return (current, nowMs) -> {
-      Outcome outcome = change.applyTo(current, nowMs);
-      if (body.has(CONFINED_TO)
-          && body.path(CONFINED_TO)
-              .valueStream()
-              .map(JsonNode::asString)
-              .noneMatch(current.region()::equals)) {
-        throw new ApiException(HttpStatus.FORBIDDEN, "this name may change nothing");
-      }
-      return outcome;
-    };
   }
 
   /** "Did you mean" would tell a confined caller other regions' names. */
@@ -230,16 +225,6 @@ final class Rights {
   }
 
   private static boolean owns(Person caller, Mission mission, int agent) {
-    return caller.regions().contains(mission.agents().get(agent).region())
-        || (!mission.homes().inherited() && caller.regions().contains(mission.homeOfAgent(agent)));
-  }
-
-  private static boolean ownsSquad(Person caller, Mission mission, String squad) {
-    int[] members =
-        IntStream.range(0, mission.agents().size())
-            .filter(agent -> Unicode.same(mission.agents().get(agent).squad(), squad))
-            .toArray();
-    return members.length > 0
-        && IntStream.of(members).allMatch(agent -> owns(caller, mission, agent));
+    return Unicode.contains(caller.regions(), mission.agents().get(agent).region());
   }
 }

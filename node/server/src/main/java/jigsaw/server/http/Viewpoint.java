@@ -1,18 +1,25 @@
 package jigsaw.server.http;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.query.Focus;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.Selector;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.NamedHomes;
+import jigsaw.operator.region.Owners;
+import jigsaw.operator.region.RosterRegion;
 import jigsaw.operator.status.Regions;
 import jigsaw.server.far.KnownSlice;
 
@@ -78,6 +85,7 @@ record Viewpoint(
   /** Whether the reader gets every record of the region, so that none need be looked at. */
   boolean seesAll() {
     return outlook.withProofs()
+        && !outlook.confined()
         && (outlook.named().isEmpty()
             || outlook.named().stream().anyMatch(mission().homes()::isAllOf));
   }
@@ -93,6 +101,59 @@ record Viewpoint(
   @Override
   public boolean concerns(Verdict verdict) {
     return isShown(verdict.rule(), verdict.place()) && Focus.super.concerns(verdict);
+  }
+
+  /** Of a record that only awaits their agents, confined readers are told no more than that. */
+  @Override
+  public Verdict shown(Verdict verdict) {
+    if (!onlyAwaits(verdict)) {
+      return verdict;
+    }
+    List<Missing> own = verdict.missing().stream().filter(gap -> holdsAgent(gap.agent())).toList();
+    Verdict bare =
+        verdict.answer() == Answer.CLEAR
+            ? Verdict.questionedClear(verdict.subject(), own)
+            : Verdict.unknown(verdict.subject(), verdict.evidence(), own, verdict.atRisk());
+    return verdict.isUnavailable() ? bare.asUnavailable() : bare;
+  }
+
+  /** Whether a confined reader has neither its place nor any of its events. */
+  boolean onlyAwaits(Verdict verdict) {
+    return outlook.confined()
+        && !holds(verdict.subject())
+        && verdict.events().stream().noneMatch(range -> holdsAgent(range.agent()));
+  }
+
+  boolean holdsEveryPlaceOf(Mission slice) {
+    return IntStream.range(0, slice.rules().size())
+        .allMatch(
+            rule ->
+                IntStream.range(0, slice.rules().get(rule).places().size())
+                    .allMatch(place -> holds(rule, place)));
+  }
+
+  /**
+   * Whether the reader may be told of these nodes' orders, which can be about anything at home
+   * here.
+   */
+  boolean seesOrders() {
+    return seesAll()
+        || (outlook.withProofs()
+            && outlook.confined()
+            && Rights.holdAllOf(RosterRegion.named(outlook.named()), mission()));
+  }
+
+  /** Whether it is at a place of the named regions, or about their agents. Reach is not enough. */
+  boolean isTheirs(Incident incident) {
+    Set<RosterRegion> theirs = RosterRegion.named(outlook.named());
+    Verdict.Subject at =
+        slice()
+            .get(PlacesByName.class, PlacesByName::of)
+            .places()
+            .get(List.of(incident.rule(), incident.place()));
+    return !Collections.disjoint(theirs, RosterRegion.named(incident.regions()))
+        || (at != null
+            && !Collections.disjoint(theirs, ownersIn(slice()).of(at.rule(), at.place())));
   }
 
   /** Whether the reader gets this incident of the region. */
@@ -124,19 +185,31 @@ record Viewpoint(
 
   private boolean isOf(String named, int rule, int place) {
     KnownSlice slice = slice();
-    String home = homes.apply(named);
-    if (rule == Verdict.LIMITS) {
+    if (outlook.confined()) {
+      // Only the home knows its agents' first rows.
+      return ownersIn(slice).of(rule, place).contains(new RosterRegion(named))
+          || (rule != Verdict.LIMITS && isPlaceOf(named, rule, place));
+    } else if (rule == Verdict.LIMITS) {
       return named.equals(slice.mission().agents().get(place).region())
           || (!slice.mission().homes().inherited()
               && named.equals(slice.mission().homeOfAgent(place)));
     }
-    return home.equals(region)
-        ? slice.get(Regions.class, Regions::new).holds(named, rule, place)
+    return isPlaceOf(named, rule, place);
+  }
+
+  private boolean isPlaceOf(String named, int rule, int place) {
+    KnownSlice slice = slice();
+    return homes.apply(named).equals(region)
+        ? homeGives(slice, named, rule, place)
         : hasPlace(named, slice.names().rule(rule), slice.names().place(rule, place));
   }
 
   private boolean isOf(String named, Incident incident) {
-    if (homes.apply(named).equals(region)) {
+    if (outlook.confined()) {
+      // Another region's squad may hold up a place of theirs.
+      return isTheirs(incident)
+          || hasPlace(named, incident.grounds().rule(), incident.grounds().place());
+    } else if (homes.apply(named).equals(region)) {
       return mission().homes().isAllOf(named)
           || incident.concerns(List.of(named))
           || (incident.kind().isProved() && hasPlace(named, incident.rule(), incident.place()));
@@ -152,7 +225,17 @@ record Viewpoint(
     Verdict.Subject there =
         slice.get(PlacesByName.class, PlacesByName::of).places().get(List.of(rule, place));
     return there != null
-        && (slice.mission().homes().isAllOf(named)
-            || slice.get(Regions.class, Regions::new).holds(named, there.rule(), there.place()));
+        && ((!outlook.confined() && slice.mission().homes().isAllOf(named))
+            || homeGives(slice, named, there.rule(), there.place()));
+  }
+
+  private boolean homeGives(KnownSlice home, String named, int rule, int place) {
+    return outlook.confined()
+        ? ownersIn(home).isOpenTo(new RosterRegion(named), rule, place)
+        : home.get(Regions.class, Regions::new).holds(named, rule, place);
+  }
+
+  private static Owners ownersIn(KnownSlice slice) {
+    return slice.get(Owners.class, Owners::new);
   }
 }

@@ -1,0 +1,154 @@
+package jigsaw.server.http;
+
+import io.javalin.http.HttpStatus;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import jigsaw.core.change.MissionItem;
+import jigsaw.core.change.MissionItems;
+import jigsaw.core.change.StatedMission;
+import jigsaw.core.region.MissionFork;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Unicode;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.Plan;
+import jigsaw.operator.access.Person;
+import jigsaw.operator.alert.AlertRoute;
+import jigsaw.operator.region.Owners;
+import jigsaw.operator.region.RosterRegion;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Keeps a confined person's order to what is theirs. It is checked where the order is committed, on
+ * the configuration before and after, since only the home knows all that an order changes.
+ */
+record Confinement(Set<RosterRegion> regions) {
+  /** In an order as it is passed on. No caller can send this field. */
+  private static final String FIELD = "givers_regions";
+
+  static void write(Person giver, ObjectNode body) {
+    giver.regions().forEach(body.putArray(FIELD)::add);
+  }
+
+  /** The same change, which fails with 403 if it touches what is not the giver's. */
+  static Administration.Change around(String order, JsonNode body, Administration.Change change) {
+    if (!body.has(FIELD)) {
+      return change;
+    }
+    Confinement giver = new Confinement(RosterRegion.named(OrderRouter.namesIn(body.path(FIELD))));
+    return (current, nowMs) -> {
+      // First, since the order's own refusal could name a squad's other members.
+      if (body.has("squad")) {
+        giver.requireSquad(current.mission(), AdminEndpoints.text(body, "squad"));
+      } else if (order.equals("restore-resume")) {
+        giver.require(RosterRegion.named(MissionFork.regionsHomedIn(current.mission())));
+      }
+      Outcome outcome = change.applyTo(current, nowMs);
+      giver.requireMission(current.mission(), outcome.next().mission());
+      giver.requirePlans(current, outcome.next());
+      giver.requirePlans(outcome.next(), current);
+      giver.requireRoutes(current, outcome.next());
+      giver.requireRoutes(outcome.next(), current);
+      return outcome;
+    };
+  }
+
+  private void requireSquad(Mission mission, String squad) {
+    IntStream.range(0, mission.agents().size())
+        .filter(
+            agent ->
+                !mission.service(agent).leaves()
+                    && Unicode.same(mission.agents().get(agent).squad(), squad))
+        .forEach(agent -> requireAgent(mission, agent));
+  }
+
+  private void requireMission(Mission before, Mission after) {
+    if (before.version() == after.version()) {
+      return;
+    }
+    for (int agent = 0; agent < after.agents().size(); agent++) {
+      if (!after.isGuest(agent)
+          && (agent >= before.agents().size()
+              || !before.service(agent).equals(after.service(agent)))) {
+        requireAgent(after, agent);
+      }
+    }
+    requireItems(StatedMission.latest(before), StatedMission.latest(after));
+  }
+
+  /** Those that the other configuration lacks. */
+  private void requirePlans(Configuration holder, Configuration other) {
+    for (Plan plan : holder.plans()) {
+      if (other.plans().stream().noneMatch(one -> one.id() == plan.id())) {
+        requireItems(
+            StatedMission.latest(holder.mission()), plan.edit().statedAfter(holder.mission()));
+        plan.joining().forEach(agent -> requireAgent(holder.mission(), agent));
+      }
+    }
+  }
+
+  private void requireItems(Mission stated, Mission otherwise) {
+    Set<MissionItem> changed =
+        Set.copyOf(MissionItems.of(stated).differingFrom(MissionItems.of(otherwise)));
+    if (changed.contains(MissionItem.ENDS)) {
+      throw refusal();
+    }
+    for (Mission side : List.of(stated, otherwise)) {
+      Owners owners = new Owners(side);
+      IntStream.range(0, side.agents().size())
+          .filter(agent -> changed.contains(MissionItem.ofAgent(side.agents().get(agent).name())))
+          .forEach(agent -> requireAgent(side, agent));
+      for (RuleSpec rule : side.rules()) {
+        boolean hasNewTerms = changed.contains(MissionItem.ofRule(rule.name()));
+        rule.places().stream()
+            .filter(
+                place ->
+                    hasNewTerms || changed.contains(MissionItem.ofPlace(rule.name(), place.name())))
+            .forEach(place -> require(owners.of(place)));
+      }
+    }
+  }
+
+  /** Those that the other configuration lacks, or has from another order. */
+  private void requireRoutes(Configuration holder, Configuration other) {
+    List<AlertRoute> others = AlertRoute.in(other);
+    for (AlertRoute route : AlertRoute.in(holder)) {
+      if (others.stream()
+          .noneMatch(
+              one ->
+                  one.name().equals(route.name())
+                      && one.addedMs() == route.addedMs()
+                      && one.url().equals(route.url()))) {
+        require(RosterRegion.named(route.regions()));
+      }
+    }
+  }
+
+  private void requireAgent(Mission mission, int agent) {
+    require(Set.of(new RosterRegion(mission.agents().get(agent).region())));
+  }
+
+  /** What has no owner is the whole cluster's. */
+  private void require(Set<RosterRegion> owners) {
+    if (owners.isEmpty() || !regions.containsAll(owners)) {
+      throw refusal();
+    }
+  }
+
+  /** It does not say what it found, which would name it. */
+  private ApiException refusal() {
+    return new ApiException(
+        HttpStatus.FORBIDDEN,
+        "this name may change only what belongs to %s. Name your own agents, or ask somebody who is not confined"
+            .formatted(
+                regions.stream()
+                    .map(RosterRegion::name)
+                    .sorted()
+                    .collect(Collectors.joining(" or "))));
+  }
+}

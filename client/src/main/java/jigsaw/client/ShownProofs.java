@@ -75,7 +75,12 @@ public final class ShownProofs {
     boolean owedBefore = !place.owed.isEmpty();
     List<Verdict> shown =
         mission.isForeign(record.rule(), record.place())
-            ? ofProver(place, record)
+            ? ofProver(
+                place,
+                record,
+                Selector.provedPart(mission, record)
+                    .map(ShownProofs::timesOf)
+                    .orElseGet(RangeSet::new))
             : ofOwner(place, record);
     if (owedBefore || !place.owed.isEmpty()) {
       owing.compute(key, (_, _) -> place.owed.isEmpty() ? null : place);
@@ -155,13 +160,15 @@ public final class ShownProofs {
   }
 
   /** Where the owner has said Clear, the proof marks that, as the owner will once it arrives. */
-  private static List<Verdict> ofProver(Place place, Verdict proof) {
+  private static List<Verdict> ofProver(Place place, Verdict proof, RangeSet proved) {
     RangeSet times =
         proof.answer() == Answer.VIOLATION ? timesOf(proof).minus(place.violated) : new RangeSet();
-    RangeSet open = times.minus(place.cleared);
+    RangeSet open = times.sharedWith(proved).minus(place.cleared);
     place.owed.addAll(open);
     return Stream.concat(
-            parts(Verdict.contradictedClear(proof.subject(), proof.events()), times.minus(open))
+            parts(
+                Verdict.contradictedClear(proof.subject(), proof.events()),
+                times.sharedWith(place.cleared))
                 .stream(),
             parts(Selector.asProof(proof), open).stream())
         .toList();

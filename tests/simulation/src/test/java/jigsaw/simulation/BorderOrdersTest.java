@@ -36,6 +36,7 @@ import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.KeyChanges;
 import jigsaw.mission.control.MissionApplication;
 import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.StintOrders;
 import org.junit.jupiter.api.Test;
@@ -248,6 +249,35 @@ class BorderOrdersTest {
     expect(Answer.CLEAR, "west", "west", fromMs);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRegionThatIsCutOffJudgesByAPlanUnlessItWasCancelled(boolean cancelled) {
+    regions.order("east", row(Borderland.agent("e-3", "east", Borderland.BORDER_M, 50)));
+    regions.startRobot("east", "e-3");
+    long fromMs = World.START_MS + 6 * WINDOW_MS;
+    regions.order(
+        "west",
+        edit(
+            fromMs,
+            own ->
+                own.withRules(
+                    own.rules().stream()
+                        .map(
+                            rule -> rule.withEachPlace(place -> place.withLimit(place.limit() / 2)))
+                        .toList())));
+    world.runFor(2000);
+    if (cancelled) {
+      regions.order("west", Plans.cancel(regions.configuration("west").plans().getFirst().id()));
+    }
+    regions.cutOff("east");
+    world.runFor(fromMs + 2000 - world.wallMs());
+    regions.robot("e-3").emit(70);
+    world.runFor(2000);
+
+    assertThat(regions.verdict("east", "border", fromMs).map(Verdict::answer))
+        .isEqualTo(cancelled ? Optional.empty() : Optional.of(Answer.VIOLATION));
+  }
+
   @Test
   void aRestoredRegionResumesOnlyWhenEveryOtherHasRestatedItsGuests() {
     List<Machine> far = ThreeRegions.machinesOf("far").stream().map(world::machine).toList();
@@ -259,7 +289,7 @@ class BorderOrdersTest {
       machine.disk().restore(backups.get(far.indexOf(machine)));
     }
     regions.restartAsRestored("far");
-    regions.await(() -> Restores.doubtSinceMs(regions.configuration("far")).isPresent());
+    regions.await(() -> Restores.doubtSinceMs(regions.any("far").control().current()).isPresent());
 
     assertThatThrownBy(() -> regions.order("far", Restores.resume()))
         .hasMessageContaining("west is away");

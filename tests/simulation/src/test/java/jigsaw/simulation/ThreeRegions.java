@@ -29,10 +29,12 @@ import jigsaw.agent.Member;
 import jigsaw.agent.Trouble;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Borderland;
+import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
@@ -51,6 +53,7 @@ import jigsaw.mission.control.ControlSettings;
 import jigsaw.mission.control.Founding;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.mission.control.RestoreMark;
 import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.VerdictScan;
@@ -109,29 +112,46 @@ final class ThreeRegions {
 
   /** A zone that would make more guests than that is summed. */
   ThreeRegions(long seed, Mission mission, int mostGuests) {
+    this(seed, Founding.of(withKeys(mission), nodesByRegion(), 1, mostGuests));
+    Borderland.REGIONS.forEach(this::awaitMirrored);
+  }
+
+  /** For comparison: the same mission on n1 to n3, with no regions. */
+  static ThreeRegions undivided(long seed, Mission mission) {
+    Mission whole = withKeys(mission);
+    Placement placement = PlacementPlanner.plan(whole, List.of(at(1), at(2), at(3)), 1);
+    return new ThreeRegions(
+        seed, new Founding(whole, List.of(new Configuration(whole, placement))));
+  }
+
+  private ThreeRegions(long seed, Founding founding) {
+    this.founding = founding;
     world = new World(seed);
     IntStream.range(0, MACHINES).forEach(_ -> world.addMachine());
-    List<AgentSpec> agents = mission.agents().stream().map(ThreeRegions::keyed).toList();
+    for (Configuration first : founding.regions()) {
+      first.placement().nodes().forEach(node -> boot(node.name(), first, first.placement()));
+    }
+    for (AgentSpec agent : founding.whole().agents()) {
+      founding.regions().stream()
+          .filter(
+              first ->
+                  !first.mission().homes().isSlice()
+                      || first.region().equals(founding.whole().homes().homeOfSquad(agent.squad())))
+          .forEach(home -> robots.put(agent.name(), new Robot(agent, home)));
+    }
+    Optional.ofNullable(robots.get(JAMMED)).ifPresent(robot -> robot.machine.radio().jam());
+  }
+
+  private static Mission withKeys(Mission mission) {
+    return mission.withAgents(mission.agents().stream().map(ThreeRegions::keyed).toList());
+  }
+
+  private static SequencedMap<String, List<Placement.Node>> nodesByRegion() {
     SequencedMap<String, List<Placement.Node>> nodes = new LinkedHashMap<>();
     for (String region : Borderland.REGIONS) {
-      nodes.put(
-          region,
-          IntStream.rangeClosed(3 * nodes.size() + 1, 3 * nodes.size() + 3)
-              .mapToObj(ThreeRegions::at)
-              .toList());
+      nodes.put(region, machinesOf(region).stream().map(machine -> at(machine + 1)).toList());
     }
-    founding = Founding.of(mission.withAgents(agents), nodes, 1, mostGuests);
-    nodes.forEach(
-        (region, own) ->
-            own.forEach(node -> boot(node.name(), region, founding.region(region).placement())));
-    agents.forEach(
-        agent ->
-            robots.put(
-                agent.name(),
-                new Robot(
-                    agent, founding.region(founding.whole().homes().homeOfSquad(agent.squad())))));
-    Optional.ofNullable(robots.get(JAMMED)).ifPresent(robot -> robot.machine.radio().jam());
-    Borderland.REGIONS.forEach(this::awaitMirrored);
+    return nodes;
   }
 
   static Placement.Node at(int number) {
@@ -139,6 +159,10 @@ final class ThreeRegions {
   }
 
   void boot(String name, String region, Placement known) {
+    boot(name, founding.region(region), known);
+  }
+
+  private void boot(String name, Configuration first, Placement known) {
     machine(name)
         .boot(
             host ->
@@ -146,7 +170,7 @@ final class ThreeRegions {
                     host.machine().node(),
                     new SimProcess(
                         markedIfRestored(host),
-                        founding.region(region),
+                        first,
                         known,
                         ControlSettings.DEFAULT,
                         new StoreSettings(8 << 10, 10_000_000))));
@@ -305,7 +329,7 @@ final class ThreeRegions {
     return scan(any(region), new Selection(Selection.EVERY_RULE, place, timeMs, timeMs + 1));
   }
 
-  private List<Verdict> scan(Node node, Selection selection) {
+  List<Verdict> scan(Node node, Selection selection) {
     VerdictScan scan = node.missionTier().queries().verdicts(selection);
     List<Verdict> all = new ArrayList<>();
     for (boolean last = false; !last; ) {
@@ -369,7 +393,7 @@ final class ThreeRegions {
     final RangeSet acknowledged = new RangeSet();
     final List<Event> recorded = new ArrayList<>();
     final int index;
-    private final Fix fix;
+    private Fix fix;
     private final Loop loop = machine.host().newLoop("agent");
     private final Agent agent;
 
@@ -404,6 +428,20 @@ final class ThreeRegions {
     void collect(String kind, String site) {
       loop.execute(
           () -> record(Event.collect(loop.wallMs(), fix.latE7(), fix.lonE7(), kind, site)));
+    }
+
+    /** It is there at once, whatever its limits. */
+    void jumpTo(double eastM) {
+      loop.execute(() -> fix = new Fix(0, Field.lat(0), Field.lon(eastM)));
+    }
+
+    void collectLate(String kind, long agoMs) {
+      loop.execute(
+          () -> {
+            Event at = Event.position(loop.wallMs(), fix.latE7(), fix.lonE7());
+            Event held = Event.collect(at.timeMs() - agoMs, fix.latE7(), fix.lonE7(), kind, "");
+            record(Objects.requireNonNull(LateRecord.holding(held, at)));
+          });
     }
 
     void emit(long amount) {

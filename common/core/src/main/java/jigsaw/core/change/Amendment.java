@@ -68,6 +68,7 @@ public record Amendment(Mission mission, List<String> changes) {
     }
     draft.endAt(stated.endsMs());
     new RuleChanges(draft, edgeMs).apply(stated.rules());
+    draft.turn(stated.homes().farSites(), edgeMs);
     new RosterChanges(draft, edgeMs, Math.max(edgeMs, current.edgeFrom(joinMs))).apply(stated);
     return draft;
   }

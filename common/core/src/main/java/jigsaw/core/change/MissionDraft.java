@@ -5,8 +5,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.FarSite;
 import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.spec.PlaceSpec;
@@ -25,11 +28,13 @@ final class MissionDraft {
   private final Map<Integer, Revocation> revocations;
   private final List<String> changes = new ArrayList<>();
 
+  private Homes homes;
   private long endsMs;
 
   MissionDraft(Mission current) {
     endsMs = current.endsMs();
     this.current = current;
+    homes = current.homes();
     agents = new ArrayList<>(current.agents());
     areas = new ArrayList<>(current.areas());
     rules = new ArrayList<>(current.rules());
@@ -73,6 +78,22 @@ final class MissionDraft {
     return area;
   }
 
+  /**
+   * Keeps the {@link FarSite.Turn}s of the same order in other regions, if it has added a site
+   * here.
+   */
+  void turn(List<FarSite> stated, long edgeMs) {
+    if (homes.isSlice()
+        && rules.stream()
+            .filter(rule -> !rule.kinds().isEmpty())
+            .flatMap(rule -> rule.places().stream())
+            .anyMatch(site -> site.span().changeNumber() > current.changeNumber())) {
+      Stream<FarSite> turns =
+          stated.stream().filter(FarSite::isTurn).map(one -> one.turnedAt(edgeMs));
+      homes = homes.withFarSites(Stream.concat(homes.farSites().stream(), turns).toList());
+    }
+  }
+
   void endAt(long newEndsMs) {
     if (newEndsMs != endsMs) {
       note("~ ends: " + endWord(endsMs) + " -> " + endWord(newEndsMs));
@@ -109,7 +130,7 @@ final class MissionDraft {
             List.copyOf(rules),
             new MissionHistory(List.copyOf(times), Map.copyOf(services), Map.copyOf(revocations)),
             current.tolerance(),
-            current.homes().withRegionsOf(agents));
+            homes.withRegionsOf(agents));
     String from = fromMs == Mission.NO_END ? "" : " from " + Instant.ofEpochMilli(fromMs);
     changes.addFirst("version " + next.version() + from);
     return new Amendment(next, List.copyOf(changes));

@@ -59,7 +59,9 @@ public record MissionEdit(List<MissionItem> items, Mission values) {
         rules.add(rule.withPlaces(rule.places().stream().map(fit).toList()));
       }
     }
-    return merged.withRules(rules);
+    return merged
+        .withRules(rules)
+        .withHomes(merged.homes().withFarSites(values.homes().farSites()));
   }
 
   private static Optional<RuleSpec> ruleNamedAs(RuleSpec rule, Mission among) {

@@ -439,8 +439,7 @@ public final class Decider {
         shown.add(
             record.answer() == Answer.VIOLATION
                 ? record
-                : Verdict.violation(
-                    record.subject(), Evidence.COMPLETE, record.events(), List.of()));
+                : Verdict.lateProof(record.subject(), record.events()));
         exports.noteShown(record);
       }
     }

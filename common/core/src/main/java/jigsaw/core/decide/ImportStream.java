@@ -3,7 +3,7 @@ package jigsaw.core.decide;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.LongPredicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
@@ -38,11 +38,11 @@ final class ImportStream {
   }
 
   /** Goes back to before the first of these names, and returns whether any was a stranger. */
-  boolean rewindFor(Set<Long> names) {
+  boolean rewindFor(LongPredicate names) {
     boolean found = false;
     for (var all = strangers.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Long, ExportPosition> stranger = all.next();
-      if (!found && names.contains(stranger.getKey())) {
+      if (!found && names.test(stranger.getKey())) {
         found = true;
         held = stranger.getValue();
       }

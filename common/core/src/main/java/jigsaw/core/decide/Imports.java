@@ -3,6 +3,7 @@ package jigsaw.core.decide;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -169,14 +170,14 @@ final class Imports {
   private void rewindFor(List<Stale> changes) {
     Set<Long> changed = new HashSet<>();
     boolean fromStart = false;
+    LongSummaryStatistics sinceMs = new LongSummaryStatistics();
     for (Stale stale : changes) {
       switch (stale) {
         case Stale.PlaceAdded(int rule, int place, long fromMs) -> {
           if (places.owns(rule, place) && !rulebook.mission().isForeign(rule, place)) {
             long name = rulebook.borderNames().ofPlace(rule, place);
             changed.add(name);
-            BorderNames.ofExcursionsSince(fromMs - rulebook.rules().get(rule).lookbackMs())
-                .forEach(changed::add);
+            sinceMs.accept(fromMs - rulebook.rules().get(rule).lookbackMs());
             // A place that comes back under the same terms was no stranger, yet has no facts.
             fromStart |= rulebook.borderNames().placesNamed(name).size() > 1;
           }
@@ -192,7 +193,13 @@ final class Imports {
       if (fromStart) {
         stream.getValue().rewindToStart();
       }
-      if (fromStart || stream.getValue().rewindFor(changed)) {
+      if (fromStart
+          || stream
+              .getValue()
+              .rewindFor(
+                  name ->
+                      changed.contains(name)
+                          || BorderNames.isOfExcursionsSince(name, sinceMs.getMin()))) {
         coverage.setFolded(stream.getKey(), Map.of());
       }
     }

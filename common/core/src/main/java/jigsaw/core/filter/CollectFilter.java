@@ -166,7 +166,9 @@ public final class CollectFilter extends Filter {
   /** It does unless it names another site, which the rule knew when it first also knew this one. */
   private boolean countsIfNear(EventView event, int site) {
     return Unicode.same(sites.get(site).name(), event.site())
-        || !names.isKnown(event.site(), Math.max(event.timeMs(), namedFromMs[site]));
+        || !(event.timeMs() < namedFromMs[site]
+            ? names.isKnownAfterOrder(event.site(), namedFromMs[site])
+            : names.isKnown(event.site(), event.timeMs()));
   }
 
   /** More than one if the site has since ended and begun again as it was, in another shard. */

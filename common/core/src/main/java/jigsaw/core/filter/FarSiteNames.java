@@ -1,5 +1,6 @@
 package jigsaw.core.filter;
 
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.FarSite;
 import jigsaw.core.spec.FarSiteList;
 import jigsaw.core.spec.Mission;
@@ -19,5 +20,26 @@ public final class FarSiteNames {
   /** Whether, as far as this region knew, another had a site of that name at that time. */
   public boolean has(String rule, String name, long timeMs) {
     return !sites.isEmpty() && !name.isEmpty() && sites.has(FarSite.hashOf(rule, name), timeMs);
+  }
+
+  /** When another region has had a place of that name. */
+  public RangeSet timesOf(String rule, String name) {
+    return sites.isEmpty() ? new RangeSet() : timesOf(FarSite.hashOf(rule, name));
+  }
+
+  private RangeSet timesOf(long hash) {
+    RangeSet times = new RangeSet();
+    sites.entriesOf(hash).forEach(site -> times.add(site.fromMs(), site.toMs() - 1));
+    return times;
+  }
+
+  boolean turns(FarSite.Turn turn, String rule, String name, long timeMs) {
+    return !sites.isEmpty() && sites.has(turn.hashOf(FarSite.hashOf(rule, name)), timeMs);
+  }
+
+  /** When another region began a rule of that name between regions, or {@link Mission#NO_END}. */
+  public long ruleFromMs(long borderName) {
+    RangeSet times = timesOf(FarSite.Turn.BEGINS.hashOf(borderName));
+    return times.isEmpty() ? Mission.NO_END : times.first(0);
   }
 }

@@ -1,17 +1,19 @@
 package jigsaw.core.filter;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.FarSite;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Unicode;
 
-/** What each name has meant to a rule, in its earlier versions too. */
+/** What each name has meant to a rule, in its other versions too. */
 final class SiteNames {
-  /** Oldest first. */
+  /** Oldest first, which in a slice need not be the order of the versions. */
   private final Map<String, List<PlaceSpec>> byName;
 
   private final String ruleName;
@@ -22,10 +24,11 @@ final class SiteNames {
     ruleName = spec.name();
     far = new FarSiteNames(mission);
     byName =
-        mission.rules().subList(0, rule + 1).stream()
+        mission.rules().stream()
             .filter(
                 version -> version.name().equals(spec.name()) && version.type().equals(spec.type()))
             .flatMap(version -> version.places().stream())
+            .sorted(Comparator.comparingLong(site -> site.span().fromMs()))
             .collect(Collectors.groupingBy(site -> Unicode.composed(site.name())));
   }
 
@@ -35,20 +38,32 @@ final class SiteNames {
         || far.has(ruleName, name, timeMs);
   }
 
-  /** Since when there has been a site of this name, without a break. */
+  /**
+   * The same for the window at which a site was added, by all that the order which added it did.
+   */
+  boolean isKnownAfterOrder(String name, long edgeMs) {
+    return far.turns(FarSite.Turn.BEGINS, ruleName, name, edgeMs)
+        || (isKnown(name, edgeMs) && !far.turns(FarSite.Turn.ENDS, ruleName, name, edgeMs));
+  }
+
+  /** Since when there has been a site of this name, without a break. A copy may begin later. */
   long namedFromMs(PlaceSpec site) {
-    return unbrokenFromMs(site, _ -> true);
+    long fromMs = site.span().fromMs();
+    if (fromMs == 0) {
+      return 0;
+    }
+    RangeSet unnamed = RangeSet.of(0, fromMs - 1).minus(far.timesOf(ruleName, site.name()));
+    namesakes(site.name())
+        .forEach(one -> unnamed.remove(one.span().fromMs(), one.span().toMs() - 1));
+    return unnamed.isEmpty() ? 0 : unnamed.max() + 1;
   }
 
   /** Since when its name has meant this very shape. */
   long shapedFromMs(PlaceSpec site) {
-    return unbrokenFromMs(site, before -> before.shape().equalsExact(site.shape()));
-  }
 
-  private long unbrokenFromMs(PlaceSpec site, Predicate<PlaceSpec> alike) {
     long fromMs = site.span().fromMs();
     for (PlaceSpec before : namesakes(site.name()).reversed()) {
-      if (before.span().toMs() == fromMs && alike.test(before)) {
+      if (before.span().toMs() == fromMs && before.shape().equalsExact(site.shape())) {
         fromMs = before.span().fromMs();
       }
     }

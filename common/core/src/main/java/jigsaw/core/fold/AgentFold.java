@@ -223,7 +223,7 @@ final class AgentFold {
    *
    * @throws MalformedException if it has folded what this version reads differently
    */
-  void followFrom(int changeNumber) {
+  void followFrom(int changeNumber, int ruleCount) {
     EventView tail = log.tail();
     long markedMs =
         Math.max(sealer.markedEndMs(), windows.isEmpty() ? 0 : mission.endOf(windows.max()));
@@ -240,6 +240,8 @@ final class AgentFold {
         isFarFromAllPlacesAfter(changeNumber)
             ? Mission.NO_END
             : rulebook.sinceMsOfPlacesAfter(changeNumber);
+    int firstNewRule = checks.mayHaveBeenAbroad() ? ruleCount : reducers.size();
+    sinceMs = Math.min(sinceMs, Excursions.sinceMs(rulebook, firstNewRule, agreedUntilMs));
     if (blind) {
       sinceMs = Math.min(sinceMs, agreedUntilMs);
     }
@@ -252,6 +254,7 @@ final class AgentFold {
               rulebook,
               agent,
               new Lookback.Task(changeNumber, mission.changeNumber(), sinceMs, blind),
+              firstNewRule,
               log.numbers().copy(),
               sealer.nextSeq() - 1,
               sink));
@@ -259,6 +262,7 @@ final class AgentFold {
     if (tail != null && (amended || sinceMs != Mission.NO_END)) {
       // An agent that is off sends nothing more that would tell a new cell of it.
       reportSealedStay();
+      checks.noteSealedStayAbroad();
     }
   }
 

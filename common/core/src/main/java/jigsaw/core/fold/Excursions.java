@@ -1,12 +1,14 @@
 package jigsaw.core.fold;
 
 import java.util.List;
+import jigsaw.core.filter.FarSiteNames;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
+import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
@@ -43,9 +45,13 @@ final class Excursions {
   /** By rule, the last notice. Forgetting one only costs a report. */
   private final @Nullable Doubt[] notices;
 
+  /** Those that it reports for. */
+  private final List<Rule> rules;
+
   private boolean anyReported;
 
-  private Excursions(Rulebook rulebook, int agent, FoldSink sink) {
+  private Excursions(Rulebook rulebook, int agent, int firstRule, FoldSink sink) {
+    rules = rulebook.rules().subList(firstRule, rulebook.rules().size());
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.agent = agent;
@@ -56,7 +62,43 @@ final class Excursions {
 
   /** Null for a whole mission, which has every place. */
   static @Nullable Excursions of(Rulebook rulebook, int agent, FoldSink sink) {
-    return rulebook.mission().homes().isSlice() ? new Excursions(rulebook, agent, sink) : null;
+    return of(rulebook, agent, 0, sink);
+  }
+
+  /** The same for the rules from that index on, if there are any. */
+  static @Nullable Excursions of(Rulebook rulebook, int agent, int firstRule, FoldSink sink) {
+    return rulebook.mission().homes().isSlice() && firstRule < rulebook.rules().size()
+        ? new Excursions(rulebook, agent, firstRule, sink)
+        : null;
+  }
+
+  /**
+   * The earliest piece that matters abroad to the rules from that index on, which this region has
+   * had since that time; or {@link Mission#NO_END}.
+   */
+  static long sinceMs(Rulebook rulebook, int firstRule, long heldFromMs) {
+    FarSiteNames far = new FarSiteNames(rulebook.mission());
+    return rulebook.rules().stream()
+        .skip(firstRule)
+        .filter(_ -> rulebook.mission().homes().isSlice())
+        .mapToLong(
+            rule ->
+                Math.max(
+                    0,
+                    Math.min(heldFromMs, far.ruleFromMs(BorderNames.nameOf(rule.spec())))
+                        - rule.lookbackMs()))
+        .reduce(Mission.NO_END, Math::min);
+  }
+
+  /** Takes an event that was folded before these rules came, and the last fix before it. */
+  void inspectAgain(@Nullable Event lastFix, Event event) {
+    if (event.timeMs() >= mission.countsFromMs(agent)) {
+      if (lastFix != null) {
+        note(lastFix, event.timeMs(), null);
+      }
+      note(event, event.timeMs(), null);
+      inspect(DecodedRun.of(agent, event));
+    }
   }
 
   boolean hasReportedAny() {
@@ -102,7 +144,7 @@ final class Excursions {
       EventView event, long stayedThroughMs, boolean beyond, @Nullable Breach origin) {
     StandDowns standDowns = mission.service(agent).standDowns();
     long throughMs = Math.min(stayedThroughMs, standDowns.nextFromMs(event.timeMs()) - 1);
-    for (Rule rule : rulebook.rules()) {
+    for (Rule rule : rules) {
       Filter filter = rule.filter();
       if (filter.takes(event)
           && !(standDowns.holds(event.timeMs()) && rule.filter().reads().position())) {

@@ -25,9 +25,9 @@ import jigsaw.core.verdict.Limit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one agent's past again after a change: for added places, for a blind that lasts into new
- * limits, and for events after an earlier end of service. It owes exactly the events that were
- * folded before the change; all later arrivals take the ordinary path.
+ * Reads one agent's past again after a change: for added places and rules, for a blind that lasts
+ * into new limits, and for events after an earlier end of service. It owes exactly the events that
+ * were folded before the change; all later arrivals take the ordinary path.
  *
  * <p>A place ignores a fix or a recovery that comes before the doubt that it lifts. So it ends by
  * repeating those that the ordinary path has taken meanwhile.
@@ -58,6 +58,7 @@ final class Lookback {
   private final PositionTracker positionTracker;
   private final FoldSink sink;
   private final @Nullable CopiedPlaces copies;
+  private final @Nullable Excursions excursions;
   private long firstSeq = UNLOCATED;
 
   // The search for that number goes on where a read was not at hand. A checkpoint begins it anew.
@@ -71,8 +72,15 @@ final class Lookback {
   /** The events whose lifts are still to be repeated, once all else is done. It is not saved. */
   private @Nullable RangeSet overtaken;
 
+  /** Other regions have had the agent's notices for the rules before {@code firstNewRule}. */
   Lookback(
-      Rulebook rulebook, int agent, Task task, RangeSet owed, long wholeThroughSeq, FoldSink sink) {
+      Rulebook rulebook,
+      int agent,
+      Task task,
+      int firstNewRule,
+      RangeSet owed,
+      long wholeThroughSeq,
+      FoldSink sink) {
     this.rulebook = rulebook;
     this.agent = agent;
     this.task = task;
@@ -80,7 +88,9 @@ final class Lookback {
     this.sink = sink;
     this.copies = CopiedPlaces.of(rulebook, agent, task, sink);
     this.wholeThroughSeq = wholeThroughSeq;
-    this.positionTracker = new PositionTracker(rulebook, agent, sink);
+    this.excursions = Excursions.of(rulebook, agent, firstNewRule, sink);
+    this.positionTracker =
+        new PositionTracker(rulebook, agent, excursions == null ? sink : excursions.watch);
   }
 
   Task task() {
@@ -166,6 +176,10 @@ final class Lookback {
       copies.fold(inOrder ? positionTracker.fixCarriedThrough(event.seq() - 1) : null, event, next);
     }
     if (inOrder) {
+      if (excursions != null) {
+        excursions.inspectAgain(
+            positionTracker.hasHadFix() ? positionTracker.lastFix() : null, event);
+      }
       positionTracker.accept(event);
     }
   }
@@ -264,7 +278,8 @@ final class Lookback {
   static Lookback read(Rulebook rulebook, int agent, FoldSink sink, ByteReader in) {
     Task task = new Task(in.index(), in.index(), in.varint(), in.bool());
     long skippedSeq = in.varint();
-    Lookback read = new Lookback(rulebook, agent, task, RangeSet.read(in), in.varint(), sink);
+    // A checkpoint does not say which rules were new, and a repeated notice does no harm.
+    Lookback read = new Lookback(rulebook, agent, task, 0, RangeSet.read(in), in.varint(), sink);
     read.skippedSeq = skippedSeq;
     read.firstSeq = in.varint();
     read.positionTracker.restore(null, in);

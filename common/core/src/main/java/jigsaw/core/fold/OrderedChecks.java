@@ -161,7 +161,7 @@ final class OrderedChecks {
     reportEarlyFix(marker.lastSeq());
     Sealer.Outcome outcome = sealer.seal(marker);
     fault = outcome == Sealer.Outcome.SEALED ? null : Missing.Cause.WRONG_DIGEST;
-    noteStayAbroad(Math.max(sealer.markedEndMs(), sealer.offUntilMs()) - 1);
+    noteSealedStayAbroad();
     if (outcome == Sealer.Outcome.EVENTS_BEHIND_IT) {
       reportTwoAccounts(marker.window(), marker.lastSeq() + 1);
     }
@@ -200,6 +200,10 @@ final class OrderedChecks {
       Event fix = positionTracker.lastFix();
       noteOrigin(Breach.ofEarlyFix(mission, agent, seq), fix, seq);
     }
+  }
+
+  void noteSealedStayAbroad() {
+    noteStayAbroad(Math.max(sealer.markedEndMs(), sealer.offUntilMs()) - 1);
   }
 
   /** The agent stayed at its last fix. No limit is checked for one from before it counts. */

@@ -306,7 +306,7 @@ public final class SquadFold {
   public void restore(ByteReader in) {
     Saved saved = read(in);
     if (saved.changeNumber < rulebook.mission().changeNumber()) {
-      saved.agents.forEach(agent -> agent.followFrom(saved.changeNumber));
+      saved.agents.forEach(agent -> agent.followFrom(saved.changeNumber, saved.reducers.size()));
       changedFromMs = rulebook.mission().history().agreesWithUntilMs(saved.changeNumber);
       saved.reducers.forEach(reducer -> reducer.changedFrom(changedFromMs));
     }

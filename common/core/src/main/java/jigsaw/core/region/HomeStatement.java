@@ -20,7 +20,8 @@ import jigsaw.core.spec.RuleSpec;
  *
  * @param revision of the region's configuration
  * @param inDoubt whether the region may have lost orders that its neighbours have heard of
- * @param settled what it has committed, with each item's history
+ * @param settled what it has committed, with each item's history, and what {@link FarNames#addedTo}
+ *     adds
  * @param intents what its plans, and the orders that it is preparing, would make of those items
  * @param sites the {@link FarSite#hash} of every site that it has. Only a whole statement need give
  *     them
@@ -54,12 +55,10 @@ public record HomeStatement(
         new PlaceCopies(slice, this, strays, changes).updated(heardChange.isPresent(), fromMs);
     Map<String, String> ofRegion = new HashMap<>(settled.homes().ofRegion());
     ofRegion.putAll(slice.homes().ofRegion());
-    List<FarSite> farSites = slice.homes().farSites();
-    if (heardChange.isPresent() && !inDoubt) {
-      farSites = FarSite.restated(farSites, home(), sites, fromMs);
-    }
+    List<FarSite> farSites =
+        new FarNames(slice, this).updated(slice.withRules(rules), heardChange.isPresent(), fromMs);
     if (!farSites.equals(slice.homes().farSites())) {
-      changes.add("~ the names of its sites");
+      changes.add("~ the names of its places");
     }
     Mission next =
         new Mission(

@@ -1,10 +1,12 @@
 package jigsaw.core.region;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.spec.AgentSpec;
@@ -15,6 +17,7 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.Span;
 import jigsaw.core.spec.StandDown;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an order or a plan would change that other regions must hear of beforehand: the logs whose
@@ -38,8 +41,22 @@ public record Intent(String id, long fromMs, Mission items) {
             after,
             agent -> counts.test(widerFromMs(before, after, agent)),
             (rule, place) -> counts.test(changedFromMs(before, after, rule, place)));
+    List<RuleSpec> rules = new ArrayList<>(items.rules());
+    // Other regions hold planned places, which must end unbegun if their plan goes or works out
+    // otherwise.
+    for (RuleSpec rule :
+        MissionParts.only(
+                before, _ -> false, (index, place) -> sameIn(after, before, index, place) == null)
+            .rules()) {
+      if (!rule.places().isEmpty()) {
+        rule.places().forEach(place -> times.accept(place.span().fromMs()));
+        rules.add(
+            rule.withEachPlace(
+                place -> place.during(new Span(0, place.span().fromMs(), place.span().fromMs()))));
+      }
+    }
     return times.getMin() < Mission.NO_END
-        ? Optional.of(new Intent(id, times.getMin(), items))
+        ? Optional.of(new Intent(id, times.getMin(), items.withRules(rules)))
         : Optional.empty();
   }
 
@@ -109,28 +126,36 @@ public record Intent(String id, long fromMs, Mission items) {
             .anyMatch(permit -> permit.covers(was) != permit.covers(is));
   }
 
-  /** Plans come after all else in a rule's list, so a later version may give them other indexes. */
   private static long changedFromMs(Mission before, Mission after, int rule, int place) {
-    PlaceSpec is = after.rules().get(rule).places().get(place);
-    List<PlaceSpec> known =
-        rule < before.rules().size() ? before.rules().get(rule).places() : List.of();
-    PlaceSpec was = place < known.size() ? known.get(place) : null;
-    if (was == null || !isOnePlace(was, is)) {
-      was =
-          before.rules().stream()
-              .filter(one -> one.name().equals(after.rules().get(rule).name()))
-              .flatMap(
-                  one ->
-                      one.places().reversed().stream()
-                          .takeWhile(late -> late.span().fromMs() >= is.span().fromMs()))
-              .filter(one -> isOnePlace(one, is))
-              .findFirst()
-              .orElse(null);
-    }
+    Span is = after.rules().get(rule).places().get(place).span();
+    PlaceSpec was = sameIn(before, after, rule, place);
     if (was == null) {
-      return is.span().fromMs();
+      return is.fromMs();
     }
-    return is.span().toMs() < was.span().toMs() ? is.span().toMs() : Mission.NO_END;
+    return is.toMs() == was.span().toMs() ? Mission.NO_END : Math.min(is.toMs(), was.span().toMs());
+  }
+
+  /** Plans come after all else in a rule's list, so another version may give them other indexes. */
+  private static @Nullable PlaceSpec sameIn(Mission other, Mission mission, int rule, int place) {
+    RuleSpec spec = mission.rules().get(rule);
+    PlaceSpec sought = spec.places().get(place);
+    Predicate<RuleSpec> hasItsTerms = one -> PlaceCopies.bare(one).equals(PlaceCopies.bare(spec));
+    List<PlaceSpec> known =
+        rule < other.rules().size() && hasItsTerms.test(other.rules().get(rule))
+            ? other.rules().get(rule).places()
+            : List.of();
+    if (place < known.size() && isOnePlace(known.get(place), sought)) {
+      return known.get(place);
+    }
+    return other.rules().stream()
+        .filter(hasItsTerms)
+        .flatMap(
+            one ->
+                one.places().reversed().stream()
+                    .takeWhile(late -> late.span().fromMs() >= sought.span().fromMs()))
+        .filter(one -> isOnePlace(one, sought))
+        .findFirst()
+        .orElse(null);
   }
 
   private static boolean isOnePlace(PlaceSpec one, PlaceSpec other) {

@@ -62,6 +62,7 @@ final class PlaceCopies {
    * there.
    */
   List<RuleSpec> updated(boolean whole, long fromMs) {
+    statement.settled().rules().forEach(rule -> indexOf(bare(rule)));
     Map<Terms, List<PlaceSpec>> wanted = new LinkedHashMap<>();
     collect(statement.settled(), wanted);
     Stream.concat(wanted.entrySet().stream(), intended.entrySet().stream())
@@ -189,15 +190,22 @@ final class PlaceCopies {
     if (fromMs >= toMs) {
       return;
     }
-    int rule = rules.stream().map(PlaceCopies::bare).toList().lastIndexOf(terms.rule);
-    if (rule < 0) {
-      rule = rules.size();
-      rules.add(terms.rule);
-      places.add(new ArrayList<>());
-    }
+    int rule = indexOf(terms.rule);
     PlaceSpec homed = told.region().isEmpty() ? told.inRegion(statement.home()) : told;
     places.get(rule).add(homed.during(new Span(slice.changeNumber() + 1, fromMs, toMs)));
     changes.add("+ foreign " + terms.name());
+  }
+
+  /** A slice holds the terms of every rule, since a stray may make a piece for any. */
+  private int indexOf(RuleSpec terms) {
+    int rule = rules.stream().map(PlaceCopies::bare).toList().lastIndexOf(terms);
+    if (rule >= 0) {
+      return rule;
+    }
+    rules.add(terms);
+    places.add(new ArrayList<>());
+    changes.add("+ the terms of rule " + terms.name());
+    return rules.size() - 1;
   }
 
   private long reachedFromMs(Terms terms) {
@@ -230,7 +238,7 @@ final class PlaceCopies {
     }
   }
 
-  private static RuleSpec bare(RuleSpec rule) {
+  static RuleSpec bare(RuleSpec rule) {
     return rule.withPlaces(List.of()).withDefaultLimit(RuleSpec.NO_LIMIT);
   }
 }

@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Sha256;
+import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
@@ -85,9 +85,9 @@ public final class BorderNames {
     return timeMs / 3_600_000;
   }
 
-  /** The same for each hour of the month from that time on. */
-  public static LongStream ofExcursionsSince(long timeMs) {
-    return LongStream.range(0, 31 * 24).map(hours -> ofExcursionsAt(timeMs) + hours);
+  /** Whether a name stands for those of that time's hour, or of any later one. */
+  public static boolean isOfExcursionsSince(long name, long timeMs) {
+    return ofExcursionsAt(timeMs) <= name && name <= ofExcursionsAt(Event.MAX_TIME_MS);
   }
 
   public List<Integer> rulesNamed(long name) {
@@ -111,7 +111,7 @@ public final class BorderNames {
 
   // These two take their records apart, so that a new term cannot be left out of a name unnoticed.
 
-  private static long nameOf(RuleSpec rule) {
+  public static long nameOf(RuleSpec rule) {
     return switch (rule) {
       case RuleSpec(String name, String type, var scope, List<PlaceSpec> _, var settings, long _) ->
           hashOf(

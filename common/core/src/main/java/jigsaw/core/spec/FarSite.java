@@ -1,11 +1,6 @@
 package jigsaw.core.spec;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -13,13 +8,42 @@ import jigsaw.core.bytes.Sha256;
 
 /**
  * That another region has a site of some name. A collect which names a site counts only there, so
- * every region must know every name, though not where the site is.
+ * every region must know every name, though not where the site is. Any other place has an entry if
+ * its copy here ends before it does, so that this is not taken for its removal. An entry may also
+ * be a {@link Turn}.
  *
  * @param hash of the rule's name and the site's
- * @param fromMs the window from which this region has known it
- * @param toMs the window from which this region has known it to be gone, or {@link Mission#NO_END}
+ * @param toMs the window from which it is gone, or {@link Mission#NO_END}
  */
 public record FarSite(String home, long hash, long fromMs, long toMs) {
+  /**
+   * The word of {@code home} that a name begins or ends at a window. One order may turn sites of
+   * several regions, which commit their shares at different moments. So each share, and each copy
+   * of a site that it adds, comes with the turns of the others.
+   */
+  public enum Turn {
+    BEGINS,
+    ENDS;
+
+    /** What its entries have in place of the name's own hash. */
+    public long hashOf(long name) {
+      return this == BEGINS ? name + 1 : name - 1;
+    }
+
+    public FarSite of(String home, long name, long edgeMs) {
+      return new FarSite(home, hashOf(name), edgeMs, edgeMs + 1);
+    }
+  }
+
+  /** Any other entry lasts for whole windows. */
+  public boolean isTurn() {
+    return toMs - fromMs == 1;
+  }
+
+  public FarSite turnedAt(long edgeMs) {
+    return new FarSite(home, hash, edgeMs, edgeMs + 1);
+  }
+
   public static long hashOf(String rule, String site) {
     byte[] names =
         new ByteWriter().text(Unicode.composed(rule)).text(Unicode.composed(site)).toBytes();
@@ -41,20 +65,6 @@ public record FarSite(String home, long hash, long fromMs, long toMs) {
                                 hashOf(rule.name(), site.name()),
                                 0,
                                 Mission.NO_END)));
-  }
-
-  /** The same entries, but that from the given time the region has just these sites. */
-  public static List<FarSite> restated(
-      List<FarSite> known, String home, Collection<Long> hashes, long fromMs) {
-    Set<Long> unknown = new LinkedHashSet<>(hashes);
-    List<FarSite> all = new ArrayList<>(known);
-    all.replaceAll(
-        site ->
-            site.toMs == Mission.NO_END && site.home.equals(home) && !unknown.remove(site.hash)
-                ? new FarSite(home, site.hash, site.fromMs, fromMs)
-                : site);
-    unknown.forEach(hash -> all.add(new FarSite(home, hash, fromMs, Mission.NO_END)));
-    return List.copyOf(all);
   }
 
   void write(ByteWriter out) {

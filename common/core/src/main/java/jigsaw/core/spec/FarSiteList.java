@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,10 @@ public final class FarSiteList extends AbstractList<FarSite> implements RandomAc
 
   /** Whether an entry has that hash at that time. */
   public boolean has(long hash, long timeMs) {
+    return entriesOf(hash).anyMatch(site -> site.fromMs() <= timeMs && timeMs < site.toMs());
+  }
+
+  public Stream<FarSite> entriesOf(long hash) {
     int[] order = order();
     int low = 0;
     for (int high = order.length; low < high; ) {
@@ -77,8 +82,7 @@ public final class FarSiteList extends AbstractList<FarSite> implements RandomAc
     }
     return Arrays.stream(order, low, order.length)
         .takeWhile(index -> hashes[index] == hash)
-        .mapToObj(this::get)
-        .anyMatch(site -> site.fromMs() <= timeMs && timeMs < site.toMs());
+        .mapToObj(this::get);
   }
 
   private int[] order() {

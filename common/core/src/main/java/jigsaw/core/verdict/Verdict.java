@@ -94,6 +94,18 @@ public record Verdict(
     return of(about, Answer.VIOLATION, evidence, events, missing, false, false);
   }
 
+  /**
+   * A Violation at a foreign place, of windows that this region's evidence had left Clear. Their
+   * owner may have said Clear too, and will then only mark them.
+   */
+  public static Verdict lateProof(Subject about, List<EventRange> events) {
+    return of(about, Answer.VIOLATION, Evidence.COMPLETE, events, List.of(), true, false);
+  }
+
+  public boolean isLateProof() {
+    return answer == Answer.VIOLATION && atRisk;
+  }
+
   public static Verdict limits(
       int agent,
       long fromMs,

@@ -30,9 +30,11 @@ import jigsaw.core.report.Outline;
 import jigsaw.core.report.ProvedViolation;
 import jigsaw.core.report.Renumbering;
 import jigsaw.core.report.Report;
+import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Revocation;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.schema.border.BorderCargo;
 import jigsaw.schema.border.BorderLog;
 import jigsaw.schema.border.BorderParcel;
@@ -90,6 +92,9 @@ final class CargoUnpacker {
         names
             .rulesNamed(parcel.getRule())
             .forEach(rule -> open(parcel, new To(rule, Doubt.ANY_PLACE)));
+        if (names.rulesNamed(parcel.getRule()).isEmpty()) {
+          noteExcursions(parcel);
+        }
         continue;
       }
       List<Long> places = names.placesNamed(parcel.getPlace());
@@ -104,6 +109,22 @@ final class CargoUnpacker {
     }
   }
 
+  /** This region has yet to hear of the parcel's rule, and comes back if it gets a place of it. */
+  private void noteExcursions(BorderParcel parcel) {
+    Report.read(new To(0, Doubt.ANY_PLACE), readerOf(parcel.getReport())).doubts().stream()
+        .filter(doubt -> doubt.terms().isOnlyForOtherRegions())
+        .forEach(notice -> strangers.add(BorderNames.ofExcursionsAt(notice.throughMs())));
+  }
+
+  /** A piece counts under later terms too, whose first window must not overtake its new notice. */
+  private List<Rule> versionsOf(int rule) {
+    RuleSpec spec = mission.rules().get(rule);
+    return rules.rules().stream()
+        .filter(
+            one -> one.spec().name().equals(spec.name()) && one.spec().type().equals(spec.type()))
+        .toList();
+  }
+
   private void open(BorderParcel parcel, To to) {
     switch (Report.read(to, readerOf(parcel.getReport()))) {
       case Report(
@@ -115,9 +136,9 @@ final class CargoUnpacker {
         itsFacts.forEach(fact -> add(facts, () -> fact.renumbered(to)));
         for (Doubt doubt : itsDoubts) {
           if (doubt.terms() instanceof DoubtTerms.Abroad terms) {
-            take(new Trespass(rules.rules().get(to.rule), doubt, terms));
+            versionsOf(to.rule).forEach(rule -> take(new Trespass(rule, doubt, terms)));
           } else if (doubt.terms() instanceof DoubtTerms.AtLarge(int radiusM)) {
-            watch(to.rule, doubt, radiusM);
+            versionsOf(to.rule).forEach(rule -> watch(rule.index(), doubt, radiusM));
           } else {
             add(doubts, () -> to.of(doubt));
           }

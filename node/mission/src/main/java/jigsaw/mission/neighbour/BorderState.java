@@ -14,13 +14,17 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.MissionItem;
+import jigsaw.core.region.FarNames;
 import jigsaw.core.region.Holders;
 import jigsaw.core.region.HomeStatement;
 import jigsaw.core.region.Intent;
 import jigsaw.core.region.MissionParts;
+import jigsaw.core.region.PlannedPlaces;
 import jigsaw.core.region.StrayCopies;
+import jigsaw.core.report.BorderNames;
 import jigsaw.core.spec.FarSite;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
@@ -230,31 +234,56 @@ record BorderState(Configuration configuration) {
     return heardOf(region).getPrepared();
   }
 
+  /** Its mission, with what its plans will make of the places once no node cancels one unasked. */
+  private Mission foreseen() {
+    return configuration.plans().isEmpty() || !FormatChange.PLANNED_COPIES.isInUse()
+        ? configuration.mission()
+        : PlannedPlaces.in(configuration.mission(), Plans.eventual(configuration));
+  }
+
   HomeStatement statementOf(Set<MissionItem> names) {
     return new HomeStatement(
         configuration.revision(),
         isInDoubt(),
-        MissionParts.named(configuration.mission(), names),
+        FarNames.addedTo(MissionParts.named(foreseen(), names), configuration.mission()),
         ownIntents().map(intent -> intent.about(names)).toList(),
-        ownSites());
+        ownSites(configuration.mission()));
   }
 
   /** See {@link FarSite#hash}. */
-  List<Long> ownSites() {
-    return FarSite.allOf(configuration.mission())
-        .filter(site -> site.home().equals(configuration.region()))
+  static List<Long> ownSites(Mission slice) {
+    return FarSite.allOf(slice)
+        .filter(site -> site.home().equals(slice.homes().own()))
         .map(FarSite::hash)
         .sorted()
         .toList();
   }
 
-  /** Whether an order has added or ended any of its sites. */
-  boolean hasChangedSites() {
+  /**
+   * Differs whenever what every region must know does: the rules' terms, and the names of its
+   * sites.
+   */
+  List<Long> newsForAll() {
     Mission mission = configuration.mission();
-    return mission.rules().stream()
-        .filter(rule -> !rule.kinds().isEmpty())
-        .flatMap(rule -> rule.places().stream())
-        .anyMatch(site -> !site.span().equals(Span.ALWAYS) && !mission.homes().isForeign(site));
+    Mission dates = FarNames.addedTo(MissionParts.named(mission, Set.of()), mission);
+    return Stream.of(
+            ownSites(mission).stream(),
+            dates.homes().farSites().stream().filter(one -> !one.isTurn()).map(FarSite::toMs),
+            foreseen().rules().stream()
+                .filter(rule -> !rule.places().isEmpty() || !configuration.plans().isEmpty())
+                .map(BorderNames::nameOf))
+        .flatMap(some -> some)
+        .toList();
+  }
+
+  /** Whether an order has added or ended any of its places, or a plan may. */
+  boolean hasChangedPlaces() {
+    Mission mission = configuration.mission();
+    return !configuration.plans().isEmpty()
+        || mission.rules().stream()
+            .flatMap(rule -> rule.places().stream())
+            .anyMatch(
+                place -> !place.span().equals(Span.ALWAYS) && !mission.homes().isForeign(place));
   }
 
   /**

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionItems;
@@ -15,6 +17,7 @@ import jigsaw.core.change.MissionPatch;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.region.RosterPositions;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.FarSite;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
@@ -24,7 +27,9 @@ import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.MissionApplication;
+import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.schema.orders.SiteTurnover;
 import jigsaw.schema.orders.StoredShare;
 import jigsaw.schema.orders.SurveyAnswer;
 import org.locationtech.jts.geom.Coordinate;
@@ -139,13 +144,42 @@ public final class MissionDivision {
     return (current, nowMs) ->
         new MissionApplication(
                 slice ->
-                    share.getWhole() ? patch.values() : patch.applyTo(StatedMission.latest(slice)),
+                    withTurns(
+                        share.getWhole()
+                            ? patch.values()
+                            : patch.applyTo(StatedMission.latest(slice)),
+                        slice.homes().own(),
+                        share.getTurnover()),
                 basis instanceof FilesBasis.Version
                     ? before(share.getUnseenOrders(), current.mission())
                     : basis,
                 mayRetire,
                 fromMs)
             .applyTo(current, Math.max(nowMs, share.getAsOfMs()));
+  }
+
+  /** What a rehearsed share does to its region's sites. Each share must be given those of all. */
+  public static SiteTurnover turnoverOf(Configuration before, Configuration after) {
+    Set<Long> had = new TreeSet<>(BorderState.ownSites(Plans.eventual(before)));
+    Set<Long> has = new TreeSet<>(BorderState.ownSites(Plans.eventual(after)));
+    return SiteTurnover.newBuilder()
+        .addAllBegun(has.stream().filter(site -> !had.contains(site)).toList())
+        .addAllEnded(had.stream().filter(site -> !has.contains(site)).toList())
+        .build();
+  }
+
+  /** They get their time from the change that they go into. */
+  private static Mission withTurns(Mission stated, String region, SiteTurnover turnover) {
+    return stated.withHomes(
+        stated
+            .homes()
+            .withFarSites(
+                Stream.concat(
+                        turnover.getBegunList().stream()
+                            .map(site -> FarSite.Turn.BEGINS.of(region, site, 0)),
+                        turnover.getEndedList().stream()
+                            .map(site -> FarSite.Turn.ENDS.of(region, site, 0)))
+                    .toList()));
   }
 
   /**

@@ -54,11 +54,11 @@ public final class Neighbours implements Administration {
   private final Set<String> asking = new HashSet<>();
   private final Map<String, Integer> watchesPending = new HashMap<>();
 
-  /** By region, the sites of this one that it has heard of, or is being told. */
+  /** By region, the news of this one that it has heard of, or is being told. */
   private final Map<String, List<Long>> told = new HashMap<>();
 
-  /** This region's sites, unless they are those that all were made with. */
-  private Optional<List<Long>> sites = Optional.empty();
+  /** See {@link BorderState#newsForAll}. Empty while that is what all were made with. */
+  private Optional<List<Long>> news = Optional.empty();
 
   private Set<String> regions = Set.of();
   private long regionsRevision;
@@ -126,8 +126,8 @@ public final class Neighbours implements Administration {
     if (state.configuration().revision() != regionsRevision) {
       regionsRevision = state.configuration().revision();
       regions = state.neighbours();
-      boolean mayDiffer = state.hasChangedSites() || Restores.history(state.configuration()) > 0;
-      sites = mayDiffer && !state.isInDoubt() ? Optional.of(state.ownSites()) : Optional.empty();
+      boolean mayDiffer = state.hasChangedPlaces() || Restores.history(state.configuration()) > 0;
+      news = mayDiffer && !state.isInDoubt() ? Optional.of(state.newsForAll()) : Optional.empty();
     }
     boolean leads = control.confirmed() && control.member().filter(Group::leading).isPresent();
     if (!leads || history != Restores.history(state.configuration())) {
@@ -139,7 +139,7 @@ public final class Neighbours implements Administration {
     List.copyOf(wanted.keySet()).forEach(this::ask);
     if (leads) {
       regions.forEach(this::ask);
-      sites.ifPresent(own -> calls.links().others().forEach(region -> tell(region, own)));
+      news.ifPresent(own -> calls.links().others().forEach(region -> tell(region, own)));
       talks.endLeases();
       watchesPending.keySet().retainAll(state.pendingIds());
       for (String id : state.pendingIds()) {
@@ -151,7 +151,10 @@ public final class Neighbours implements Administration {
     loop.schedule(WATCH_MICROS, this::watch);
   }
 
-  /** A region that is no neighbour asks nothing by itself, yet must know the names of all sites. */
+  /**
+   * A region that is no neighbour asks nothing by itself, yet must know all rules, and the names of
+   * all sites.
+   */
   private void tell(String region, List<Long> own) {
     if (!own.equals(told.put(region, own))) {
       var _ =

@@ -68,7 +68,8 @@ final class Rollups implements ScanReducer<List<Rollup>> {
         continue;
       }
       if (Selector.isForeign(mission, verdict.rule(), verdict.place())) {
-        sweepOf(verdict.rule(), verdict.place(), verdict.fromMs()).addProof(verdict);
+        Selector.provedPart(mission, verdict)
+            .ifPresent(sweepOf(verdict.rule(), verdict.place(), verdict.fromMs())::addProof);
       } else if (!RollupSweep.isOfFormerMember(verdict)) {
         split(
             verdict.subject(),

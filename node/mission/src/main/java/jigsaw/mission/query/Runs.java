@@ -39,10 +39,17 @@ final class Runs {
 
   /**
    * The Violations that a region has proved at another's place. It says nothing of other windows.
+   * Readers get only their {@link Selector#provedPart}s.
    */
   static List<Verdict> ofProofs(Verdict.Subject span, List<Verdict> records) {
     Predicate<Verdict> isProof = record -> record.answer() == Answer.VIOLATION;
-    return covering(span, records.stream().filter(isProof).map(Selector::asProof).toList()).stream()
+    return covering(
+            span,
+            records.stream()
+                .filter(isProof)
+                .map(proof -> Selector.asProof(proof).withRisk(proof.isLateProof()))
+                .toList())
+        .stream()
         .filter(isProof)
         .toList();
   }

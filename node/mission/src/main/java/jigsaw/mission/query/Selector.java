@@ -2,8 +2,10 @@ package jigsaw.mission.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Span;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.wire.Placement;
@@ -63,6 +65,26 @@ public record Selector(Mission mission, Placement placement) {
   public static Verdict asProof(Verdict record) {
     return Verdict.violation(
         record.subject(), Evidence.INCOMPLETE, record.events(), record.missing());
+  }
+
+  /**
+   * The part of a foreign place's record at which its owner cannot have said Clear, so that readers
+   * may be shown a Violation. Nor can that be known of windows that had ended when the place was
+   * copied.
+   */
+  public static Optional<Verdict> provedPart(Mission slice, Verdict record) {
+    if (record.answer() != Answer.VIOLATION || record.isLateProof()) {
+      return Optional.empty();
+    }
+    int copiedIn =
+        slice.rules().get(record.rule()).places().get(record.place()).span().changeNumber();
+    long heldFromMs =
+        slice.homes().isOwnChange(copiedIn)
+            ? 0
+            : slice.history().changesFromMs().get(copiedIn - 1) - slice.windowMs();
+    return Optional.of(
+            record.over(Math.max(heldFromMs, record.fromMs()), record.toMs(), record.events()))
+        .filter(part -> part.fromMs() < part.toMs());
   }
 
   /** The chosen windows of a place from that time on, for a shard that cannot be asked for them. */

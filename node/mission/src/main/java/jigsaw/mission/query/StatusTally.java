@@ -76,10 +76,11 @@ final class StatusTally implements ScanReducer<MissionStatus> {
   public void add(VerdictScan.Page page) {
     blockers.add(page);
     for (Verdict run : page.within(focus).verdicts()) {
-      noteIfBroken(run);
       if (Selector.isForeign(mission, run.rule(), run.place())) {
+        Selector.provedPart(mission, run).ifPresent(this::noteIfBroken);
         continue;
       }
+      noteIfBroken(run);
       if (focus.holds(run.subject())) {
         add(run);
       }

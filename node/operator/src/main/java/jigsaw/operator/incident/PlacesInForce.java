@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import jigsaw.core.filter.FarSiteNames;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -25,13 +26,15 @@ final class PlacesInForce {
     known = mission;
     times.clear();
     foreign.clear();
+    FarSiteNames atHome = new FarSiteNames(mission);
     for (RuleSpec rule : mission.rules()) {
       for (PlaceSpec place : rule.places()) {
-        times
-            .computeIfAbsent(List.of(rule.name(), place.name()), _ -> new RangeSet())
-            .add(place.span().fromMs(), place.span().toMs() - 1);
-        if (mission.homes().isForeign(place)) {
-          foreign.add(List.of(rule.name(), place.name()));
+        List<String> name = List.of(rule.name(), place.name());
+        RangeSet inForce = times.computeIfAbsent(name, _ -> new RangeSet());
+        inForce.add(place.span().fromMs(), place.span().toMs() - 1);
+        if (mission.homes().isForeign(place) && foreign.add(name)) {
+          // A copy also ends with its lease, and where an order may change the place.
+          inForce.addAll(atHome.timesOf(rule.name(), place.name()));
         }
       }
     }

@@ -6,10 +6,20 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.change.MissionItem;
+import jigsaw.core.change.StatedMission;
+import jigsaw.core.region.HomeStatement;
+import jigsaw.core.region.Intent;
+import jigsaw.core.region.MissionParts;
+import jigsaw.core.region.MissionSplit;
+import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
@@ -23,6 +33,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -176,6 +187,45 @@ class IncidentBookTest {
         .extracting(Incident::kind, Incident::resolvedMs)
         .containsExactlyInAnyOrder(
             tuple(Incident.Kind.LOST, 0L), tuple(Incident.Kind.CONTRADICTION, 0L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void aBreachAtAForeignPlaceEndsWithThePlaceAndNotWithItsCopy(boolean removes, boolean commits) {
+    MissionSplit split = new MissionSplit(Borderland.mission(), Borderland.REGIONS);
+    Mission west = split.slice("west");
+    Mission own = StatedMission.latest(west);
+    long orderMs = west.startsMs() + west.windowMs();
+    List<RuleSpec> rules = new ArrayList<>(own.rules());
+    RuleSpec cells = rules.removeLast();
+    if (!removes) {
+      rules.add(cells.withEachPlace(cell -> cell.withLimit(0)));
+    }
+    Mission ordered = Amendment.apply(west, own.withRules(rules), orderMs).mission();
+    Set<MissionItem> held = MissionParts.namesOf(split.slice("east"), "west");
+    List<Intent> pending =
+        commits
+            ? List.of()
+            : List.of(Intent.between("order", west, ordered).orElseThrow().about(held));
+    Mission east =
+        new HomeStatement(
+                2, false, MissionParts.named(commits ? ordered : west, held), pending, List.of())
+            .copyInto(split.slice("east"), OptionalInt.empty(), orderMs)
+            .mission();
+    Names names = new Names(east);
+    Verdict.Subject before =
+        new Verdict.Subject(2, names.placeNamed(2, "border"), west.startsMs(), orderMs);
+
+    book.accept(
+        east,
+        names,
+        0,
+        Verdict.violation(before, Evidence.INCOMPLETE, List.of(new EventRange(1, 1, 1)), List.of()),
+        orderMs);
+
+    assertThat(book.incidents(orderMs + 60_000))
+        .extracting(Incident::resolvedMs)
+        .containsExactly(commits ? orderMs : 0);
   }
 
   /** Restarts the book after every record, so that each test also covers its saved form. */

@@ -22,6 +22,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.query.Selection;
+import jigsaw.mission.query.Selector;
 import jigsaw.mission.query.Situation;
 import jigsaw.mission.query.VerdictScan;
 import jigsaw.operator.access.Person;
@@ -131,7 +132,13 @@ final class ExplainEndpoint {
       if (!page.unavailable().isEmpty() || page.unconfirmed()) {
         return Json.MAPPER.createObjectNode();
       }
-      found.addAll(page.within(view).verdicts());
+      for (Verdict run : page.within(view).verdicts()) {
+        if (Selector.isForeign(view.mission(), run.rule(), run.place())) {
+          Selector.provedPart(view.mission(), run).ifPresent(found::add);
+        } else {
+          found.add(run);
+        }
+      }
     } while (!page.last());
     Verdict verdict =
         found.stream()

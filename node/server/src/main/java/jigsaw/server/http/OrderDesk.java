@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import jigsaw.client.OperatorTokens;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.files.text.Json;
@@ -14,10 +15,13 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.NothingToChangeException;
 import jigsaw.mission.control.Order;
+import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.mission.neighbour.MissionDivision;
 import jigsaw.mission.neighbour.MissionSurvey;
 import jigsaw.schema.orders.RoutedAnswer;
 import jigsaw.schema.orders.RoutedOrder;
+import jigsaw.schema.orders.SiteTurnover;
 import jigsaw.schema.orders.StoredPatch;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -69,7 +73,7 @@ final class OrderDesk {
     try {
       return answer
           .setStatus(HttpStatus.OK.getCode())
-          .setText(carryOut(routed, action, latest).toString())
+          .setText(carryOut(routed, action, latest, answer::setTurnover).toString())
           .build();
     } catch (IllegalArgumentException | MalformedException | JacksonException e) {
       return answer
@@ -86,7 +90,10 @@ final class OrderDesk {
   }
 
   private ObjectNode carryOut(
-      RoutedOrder routed, AdminEndpoints.Action action, Configuration latest) {
+      RoutedOrder routed,
+      AdminEndpoints.Action action,
+      Configuration latest,
+      Consumer<SiteTurnover> rehearsed) {
     JsonNode body = Json.STRICT.readTree(routed.getFields());
     Administration.Change asked =
         routed.hasShare() ? MissionActions.apply(body, routed.getShare()) : action.read(body);
@@ -103,7 +110,14 @@ final class OrderDesk {
     Order told = AdminEndpoints.orderIn(body, routed.getAction());
     Order order = new Order(told.id(), told.who(), told.action(), told.reason(), routed.getTerms());
     return routed.getRehearse() && latest.entryOf(order).isEmpty()
-        ? local.rehearse(change)
+        ? local.rehearse(
+            (current, nowMs) -> {
+              Outcome outcome = change.applyTo(current, nowMs);
+              if (routed.hasShare()) {
+                rehearsed.accept(MissionDivision.turnoverOf(current, outcome.next()));
+              }
+              return outcome;
+            })
         : local.stamped(Reply.awaitSilently(local.commit(order, change), PATIENCE_MS));
   }
 }

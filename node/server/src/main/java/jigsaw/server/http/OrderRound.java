@@ -61,7 +61,7 @@ final class OrderRound {
   ObjectNode whereItIsNews(Map<String, ObjectNode> fields) {
     Map<String, RoutedOrder> orders = ordersWith(fields);
     if (orders.size() > 1) {
-      orders.keySet().retainAll(fitting(orders, RoutedAnswer::getIdle));
+      orders.keySet().retainAll(fitting(orders, RoutedAnswer::getIdle).keySet());
     }
     return merged(send(orders, false));
   }
@@ -76,7 +76,9 @@ final class OrderRound {
    */
   ObjectNode whereItFits(List<String> regions, boolean onlyOne) {
     List<String> fitting =
-        fitting(forEach(regions), answer -> answer.getStatus() == HttpStatus.CONFLICT.getCode());
+        List.copyOf(
+            fitting(forEach(regions), answer -> answer.getStatus() == HttpStatus.CONFLICT.getCode())
+                .keySet());
     if (onlyOne && fitting.size() > 1) {
       throw new RefusedChangeException(
           "that number is in use in " + String.join(" and ", fitting) + "; give --region");
@@ -89,11 +91,14 @@ final class OrderRound {
     Map<String, RoutedOrder> orders = new HashMap<>();
     shares.forEach(
         (region, share) -> orders.put(region, common.toBuilder().setShare(share).build()));
-    orders.keySet().retainAll(fitting(orders, RoutedAnswer::getIdle));
-    long asOfMs = orders.size() > 1 ? clockMs.getAsLong() + MissionChanges.REGIONS_LEAD_MS : 0;
-    orders.replaceAll(
-        (_, order) ->
-            order.toBuilder().setShare(order.getShare().toBuilder().setAsOfMs(asOfMs)).build());
+    Map<String, RoutedAnswer> rehearsed = fitting(orders, RoutedAnswer::getIdle);
+    orders.keySet().retainAll(rehearsed.keySet());
+    if (orders.size() > 1) {
+      StoredShare.Builder ofAll =
+          StoredShare.newBuilder().setAsOfMs(clockMs.getAsLong() + MissionChanges.REGIONS_LEAD_MS);
+      rehearsed.values().forEach(answer -> ofAll.mergeTurnover(answer.getTurnover()));
+      orders.replaceAll((_, order) -> order.toBuilder().mergeShare(ofAll.build()).build());
+    }
     return merged(send(orders, false));
   }
 
@@ -101,7 +106,8 @@ final class OrderRound {
    * The regions in which a rehearsal succeeds. There must be one, and the others' refusals be
    * harmless.
    */
-  private List<String> fitting(Map<String, RoutedOrder> orders, Predicate<RoutedAnswer> harmless) {
+  private SequencedMap<String, RoutedAnswer> fitting(
+      Map<String, RoutedOrder> orders, Predicate<RoutedAnswer> harmless) {
     SequencedMap<String, RoutedAnswer> answers = send(orders, true);
     if (answers.values().stream().allMatch(harmless)) {
       throw new RefusedChangeException(
@@ -111,7 +117,7 @@ final class OrderRound {
     }
     answers.values().removeIf(harmless);
     answers.forEach(OrderRound::requireDone);
-    return List.copyOf(answers.keySet());
+    return answers;
   }
 
   private Map<String, RoutedOrder> forEach(List<String> regions) {

@@ -48,6 +48,9 @@ final class ProofOverlay {
     /** The proofs' windows, less those that the owner has spoken of. */
     final RangeSet proved = new RangeSet();
 
+    /** The windows of all proofs, with those that can only mark a Clear. */
+    final RangeSet marking = new RangeSet();
+
     /** Windows that the reader may have seen as Violations, of which no proof is at hand. */
     final RangeSet mayBeProved = new RangeSet();
   }
@@ -75,8 +78,12 @@ final class ProofOverlay {
         Place place = placeOf(names, proof.subject());
         RangeSet news = RangeSet.of(proof.fromMs(), proof.toMs() - 1).minus(place.proved);
         if (proof.answer() == Answer.VIOLATION) {
-          new Piece(names, proof, false).within(news).forEach(place.proofs::add);
-          place.proved.addAll(news);
+          new Piece(names, proof, false)
+              .within(news.minus(place.marking))
+              .forEach(place.proofs::add);
+          place.marking.addAll(news);
+          Selector.provedPart(names.mission(), proof)
+              .ifPresent(part -> place.proved.addAll(news.within(part.fromMs(), part.toMs() - 1)));
         } else {
           place.mayBeProved.addAll(news);
         }
@@ -134,7 +141,8 @@ final class ProofOverlay {
     }
     Place place = placeOf(piece.names, record.subject());
     RangeSet times = RangeSet.of(record.fromMs(), record.toMs() - 1);
-    RangeSet proved = place.proved.sharedWith(times);
+    RangeSet proved =
+        (record.answer() == Answer.CLEAR ? place.marking : place.proved).sharedWith(times);
     place.proved.removeAll(times);
     if (record.answer() == Answer.VIOLATION || record.contradicted()) {
       give(Stream.of(piece));

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
@@ -182,7 +184,7 @@ public record Amendment(Mission mission, List<String> changes) {
 
   static long changeEdge(Mission mission, long fromMs) {
     long edgeMs = mission.edgeFrom(fromMs);
-    long latestMs = mission.latestOrderedFromMs();
+    long latestMs = edgeMs < mission.latestOrderedFromMs() ? latestEditMs(mission) : edgeMs;
     if (edgeMs < latestMs) {
       throw new IllegalArgumentException(
           "an earlier change applies from %s, and no later one can apply before it; give that time as --from"
@@ -193,6 +195,24 @@ public record Amendment(Mission mission, List<String> changes) {
           "the mission has ended by " + Instant.ofEpochMilli(edgeMs));
     }
     return edgeMs;
+  }
+
+  /**
+   * From when the region's own places and rows were last changed. Stand-downs, resumes and new logs
+   * can be given for later, so they hold up no other change.
+   */
+  private static long latestEditMs(Mission mission) {
+    LongStream places =
+        mission.rules().stream()
+            .flatMap(rule -> rule.places().stream())
+            .filter(place -> !mission.homes().isForeign(place))
+            .map(PlaceSpec::span)
+            .mapToLong(span -> span.open() ? span.fromMs() : span.toMs());
+    LongStream rows =
+        IntStream.range(0, mission.agents().size())
+            .filter(agent -> !mission.isGuest(agent))
+            .mapToLong(agent -> mission.rosterHistory(agent).amendedMs());
+    return Math.min(mission.latestOrderedFromMs(), LongStream.concat(places, rows).max().orElse(0));
   }
 
   static String laterThan(long changeMs, long joinMs) {

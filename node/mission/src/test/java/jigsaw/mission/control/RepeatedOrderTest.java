@@ -1,0 +1,70 @@
+package jigsaw.mission.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import org.junit.jupiter.api.Test;
+
+/** Orders that a restore has lost mean the same when they are given again. */
+class RepeatedOrderTest {
+  private static final long FIRST_MS = 100_000;
+  private static final long AGAIN_MS = 900_000;
+
+  private final Mission first = Fleets.mission(2).withStored(agent -> agent == 3);
+  private final Configuration backedUp =
+      new Configuration(first, PlacementPlanner.plan(first, Fleets.nodes(3, 1), 1));
+  private final Configuration restored = Restores.doubting(backedUp, 0);
+
+  @Test
+  void oneThatWasForLaterHoldsUpNoOther() {
+    RuleSpec rule = first.rules().getFirst();
+    Mission fewer = first.withRules(List.of(rule.withPlaces(rule.places().subList(0, 9))));
+    Administration.Change[] orders = {
+      stint("a0", 500_000).standDown(true, 0),
+      stint("a3", 400_000).resume(new Fix(0, 5, 5), 500),
+      MissionChanges.enrolAgain("a1", "key", null, 300_000),
+      MissionChanges.apply(fewer, 110_000)
+    };
+
+    Mission once = after(backedUp, FIRST_MS, orders);
+    Mission again = after(restored, AGAIN_MS, orders);
+
+    assertThat(again.rules()).isEqualTo(once.rules());
+    assertThat(again.agents()).isEqualTo(once.agents());
+    assertThat(again.history().services()).isEqualTo(once.history().services());
+  }
+
+  @Test
+  void aResumeNeedsTheBaseThatItFirstHad() {
+    assertThatThrownBy(() -> after(restored, AGAIN_MS, stint("a3", 400_000).resume(null, 500)))
+        .isInstanceOf(RefusedChangeException.class)
+        .hasMessageContaining("--at");
+  }
+
+  @Test
+  void aStandDownAwaitsNoMarkerFromAfterItsTime() {
+    Mission again = after(restored, AGAIN_MS, stint("a0", 0).standDown(false, AGAIN_MS));
+
+    assertThat(again.service(0).standDowns().holds(AGAIN_MS)).isTrue();
+    assertThatThrownBy(
+            () -> after(restored, AGAIN_MS, stint("a0", 50_000).standDown(false, AGAIN_MS)))
+        .hasMessageContaining("--unheard");
+  }
+
+  private StintOrders stint(String agent, long fromMs) {
+    return new StintOrders(List.of(agent), "", fromMs, index -> Coverage.initial(first, index));
+  }
+
+  private static Mission after(Configuration known, long nowMs, Administration.Change... orders) {
+    Configuration next = known;
+    for (Administration.Change order : orders) {
+      next = order.applyTo(next, nowMs).next();
+    }
+    return next.mission();
+  }
+}

@@ -117,6 +117,17 @@ class ShownProofsTest {
         .matches(marked -> marked.answer() == Answer.CLEAR && marked.contradicted());
   }
 
+  @Test
+  void aLateProofIsNoViolationToAReaderThatMayHaveHadTheClear() {
+    Verdict proof = record(EAST, 1, Answer.VIOLATION);
+    Verdict late = Verdict.lateProof(proof.subject(), proof.events());
+    ShownProofs reader = new ShownProofs(START);
+
+    assertThat(reader.pass(EAST, late)).isEmpty();
+    assertThat(reader.pass(WEST, record(WEST, 1, Answer.CLEAR))).hasSize(1);
+    assertThat(reader.pass(EAST, late)).singleElement().matches(Verdict::contradicted);
+  }
+
   private static Verdict record(VerdictJson region, int window, Answer answer) {
     Verdict.Subject about =
         new Names(region.mission())

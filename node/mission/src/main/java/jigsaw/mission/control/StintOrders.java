@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record StintOrders(
     List<String> names, String squad, long fromMs, IntFunction<Coverage> heard) {
+  /** How the refusal begins in a region that is the home of none of the squad. */
+  public static final String NO_SQUAD = "no squad is named ";
+
   /** A marker is overdue this long after its window's end. */
   private static final long OVERDUE_MS = 2000;
 
@@ -108,7 +111,7 @@ public record StintOrders(
             .boxed()
             .toList();
     if (members.isEmpty()) {
-      throw new RefusedChangeException("no squad is named " + squad);
+      throw new RefusedChangeException(NO_SQUAD + squad);
     }
     return members;
   }

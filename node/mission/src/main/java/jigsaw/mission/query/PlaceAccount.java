@@ -61,6 +61,17 @@ final class PlaceAccount {
         .sum();
   }
 
+  /** The rules that have a place in it, each by its first version. */
+  IntStream rules() {
+    return places()
+        .mapToInt(Selector.Place::rule)
+        .filter(rule -> rule != Verdict.LIMITS)
+        .distinct()
+        .map(selector.mission()::firstRuleNamedAs)
+        .distinct()
+        .sorted();
+  }
+
   private Stream<Selector.Place> places() {
     return IntStream.range(0, selector.placement().shardCount())
         .boxed()

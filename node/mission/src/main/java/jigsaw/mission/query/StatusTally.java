@@ -163,11 +163,7 @@ final class StatusTally implements ScanReducer<MissionStatus> {
               .formatted(counted, account.owedByRules()));
     }
     List<MissionStatus.Rule> rules = new ArrayList<>();
-    for (int rule = 0; rule < mission.rules().size(); rule++) {
-      if (mission.firstRuleNamedAs(rule) == rule) {
-        rules.add(countsOf(rule).toRule(rule));
-      }
-    }
+    account.rules().forEach(rule -> rules.add(countsOf(rule).toRule(rule)));
     rules.add(countsOf(Verdict.LIMITS).toRule(Verdict.LIMITS));
     AwaitedAgents awaited = blockers.finish();
     List<MissionStatus.Shard> shards =

@@ -30,7 +30,8 @@ record ClearsEndpoint(Gateway gateway, LongSupplier clockMs, Supplier<NodeIdenti
                 ROUTE,
                 parameters));
     if (parts.size() > 1) {
-      throw ApiException.badRequest("several regions have a place of that name, so name one");
+      throw ApiException.badRequest(
+          "several regions have had a place of that name in that time, so name one, or ask about a shorter time");
     }
     reply.document(parts.getFirst().document());
   }
@@ -46,7 +47,8 @@ record ClearsEndpoint(Gateway gateway, LongSupplier clockMs, Supplier<NodeIdenti
       throw ApiException.badRequest("a rule, a place and the mission's fingerprint are needed");
     }
     NamedHomes homes = view.slice().get(NamedHomes.class, NamedHomes::new);
-    if (!homes.of(selections.rule(parameters), selection.place()).equals(view.region())) {
+    if (!homes.owns(
+        selections.rule(parameters), selection.place(), selection.fromMs(), selection.toMs())) {
       throw ApiException.notFound(selection.place() + " belongs to another region");
     }
     long atMs = clockMs.getAsLong();

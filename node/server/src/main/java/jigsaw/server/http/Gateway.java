@@ -307,14 +307,14 @@ final class Gateway {
   }
 
   private Viewpoint absent(String region, ReaderScope.Outlook outlook) {
-    KnownSlice slice = known.slice(region);
+    KnownSlice slice = known.whileAway(region);
     return new Viewpoint(
         region,
         true,
         outlook,
         new AbsentShards(
             new Selector(slice.mission(), slice.placement()), services.clock().nowMs()),
-        known::slice,
+        name -> name.equals(region) ? slice : known.slice(name),
         known::homeOf);
   }
 

@@ -12,17 +12,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.region.MissionFork;
 import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Spelling;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.mission.control.ShelvedSlices;
 import jigsaw.operator.incident.NamedHomes;
 import jigsaw.operator.status.Regions;
@@ -96,6 +99,26 @@ final class KnownRegions {
     return region.equals(own())
         ? ownSlice.get()
         : shelf.lastKnown(region).or(() -> asSplitOff(region)).orElseGet(() -> emptySlice(region));
+  }
+
+  /**
+   * The same, with the later rules that this region knows. That one may have added places to any.
+   */
+  KnownSlice whileAway(String region) {
+    KnownSlice last = slice(region);
+    List<RuleSpec> rules = new ArrayList<>(last.mission().rules());
+    Set<String> names =
+        rules.stream().map(RuleSpec::name).collect(Collectors.toCollection(HashSet::new));
+    for (RuleSpec rule : current.get().mission().rules()) {
+      if (names.add(rule.name())) {
+        rules.add(rule.withPlaces(List.of()));
+      }
+    }
+    if (rules.size() == last.mission().rules().size()) {
+      return last;
+    }
+    Mission mission = last.mission().withRules(rules);
+    return new KnownSlice(mission, PlacementPlanner.extend(mission, last.placement()), last.keys());
   }
 
   /** The region's homes, as far as that name goes. A slice that lacks it is not read. */

@@ -18,6 +18,7 @@ import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.mission.control.StintOrders;
 import jigsaw.schema.orders.RoutedAnswer;
 import jigsaw.schema.orders.RoutedOrder;
 import jigsaw.schema.orders.StoredShare;
@@ -63,6 +64,19 @@ final class OrderRound {
     if (orders.size() > 1) {
       orders.keySet().retainAll(fitting(orders, RoutedAnswer::getIdle).keySet());
     }
+    return merged(send(orders, false));
+  }
+
+  /** Passes over the regions that have no member, or none that needs the change, and no others. */
+  ObjectNode whereTheSquadIs(List<String> regions) {
+    Map<String, RoutedOrder> orders = new HashMap<>(forEach(regions));
+    orders
+        .keySet()
+        .retainAll(
+            fitting(
+                    orders,
+                    answer -> answer.getIdle() || answer.getText().startsWith(StintOrders.NO_SQUAD))
+                .keySet());
     return merged(send(orders, false));
   }
 

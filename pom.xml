@@ -91,6 +91,12 @@
         <version>1.87</version>
       </dependency>
       <dependency>
+        <!-- For its time-zone data, 2026f. Take the newest for each release. -->
+        <groupId>joda-time</groupId>
+        <artifactId>joda-time</artifactId>
+        <version>2.15.1</version>
+      </dependency>
+      <dependency>
         <groupId>org.agrona</groupId>
         <artifactId>agrona</artifactId>
         <version>2.6.0</version>

@@ -310,10 +310,16 @@ class MisreadInputTest {
   }
 
   @Test
+  void aRadiusMayBeInFeet() throws IOException {
+    mission(COLLECTION, "{\"id\":\"p\"," + POINT + "},\"properties\":{\"radius_ft\":1250}}");
+    assertThat(notes).anyMatch(note -> note.contains("radius of 381 m"));
+  }
+
+  @Test
   void aRadiusThatIsNotUnderstoodIsNamed() throws IOException {
     String site = "{\"id\":\"p\"," + POINT + "},\"properties\":{%s}}";
-    assertThatThrownBy(() -> mission(COLLECTION, site.formatted("\"radius_ft\":5")))
-        .hasMessageContaining("'radius_ft'. Is that its size?");
+    assertThatThrownBy(() -> mission(COLLECTION, site.formatted("\"radius_yd\":5")))
+        .hasMessageContaining("'radius_yd'. Is that its size?");
     assertThatThrownBy(() -> mission(COLLECTION, site.formatted("\"radius\":5,\"unit\":\"nm\"")))
         .hasMessageContaining("radius is in 'nm'");
   }

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.rule.RuleTypes;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.files.places.PlaceChoices;
 import jigsaw.files.places.PlacesReader;
@@ -268,7 +269,7 @@ class PlacesReaderTest {
   private List<PlaceSpec> read(Path places) {
     FileProblems findings = new FileProblems(notes::add);
     List<PlaceSpec> read =
-        new PlacesReader(findings)
+        new PlacesReader(findings, 1_799_128_800_000L, Mission.NO_END)
             .read(places, RuleTypes.named("occupancy").syntax(), 3, choices(findings));
     findings.throwIfAny();
     return read;

@@ -39,7 +39,8 @@ class RuleTermsFilesTest {
       """)
   void publishedZonesKeepTheirTermsThroughStorageAndExport(String file, int place, String words)
       throws IOException {
-    Mission mission = read(Samples.realData("zones").resolve(file).toAbsolutePath(), "");
+    Mission mission =
+        read(Samples.realData("zones").resolve(file).toAbsolutePath(), "ignore: [validFrom]");
     RuleSpec rule = mission.rules().getFirst();
     assertThat(Narrowing.inWords(rule, rule.places().get(place))).isEqualTo(words);
     assertSurvives(mission);

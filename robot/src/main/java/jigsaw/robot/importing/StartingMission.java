@@ -134,11 +134,15 @@ public record StartingMission(
             places,
             atMost,
             answers.entrySet().stream()
-                .map(
-                    key ->
-                        "    %s: %s\n"
-                            .formatted(
-                                key.getKey(), Json.MAPPER.writeValueAsString(key.getValue())))
+                .map(key -> "    %s: %s\n".formatted(key.getKey(), valueOf(key)))
                 .collect(Collectors.joining()));
+  }
+
+  /** Of the answers, only {@code ignore} is a list. It may be given with or without brackets. */
+  private static String valueOf(Map.Entry<String, String> answer) {
+    return Json.MAPPER.writeValueAsString(
+        answer.getKey().equals("ignore")
+            ? List.of(answer.getValue().replaceAll("^\\[|]$", "").split(" *, *", -1))
+            : answer.getValue());
   }
 }

@@ -119,6 +119,7 @@ public final class Tlog implements AutoCloseable {
    */
   public @Nullable Entry next() throws IOException {
     long damagedAt = NO_DAMAGE;
+    boolean aligned = true;
     while (true) {
       in.mark(LONGEST_ENTRY_BYTES);
       byte[] head = read(HEAD_BYTES);
@@ -129,7 +130,6 @@ public final class Tlog implements AutoCloseable {
         return null;
       }
       long timeMs = ByteBuffer.wrap(head).getLong() / 1000;
-      boolean aligned = damagedAt == NO_DAMAGE;
       boolean timely = aligned || Math.abs(timeMs - latestMs) <= LONGEST_GAP_MS;
       byte[] packet = timely && timeMs >= 0 && timeMs <= Event.MAX_TIME_MS ? packet(head) : null;
       if (packet == null && offset == 0) {
@@ -139,14 +139,19 @@ public final class Tlog implements AutoCloseable {
       Optional<Frame> frame =
           packet == null ? Optional.empty() : Frame.decode(packet, aligned, signing::accepts);
       if (packet == null || (frame.isEmpty() && !aligned)) {
-        damagedAt = aligned ? offset : damagedAt;
+        damagedAt = damagedAt == NO_DAMAGE ? offset : damagedAt;
+        aligned = false;
         in.reset();
         in.skipNBytes(1);
         offset++;
       } else if (frame.isEmpty()) {
+        // One that is only not signed has a note of its own.
+        if (damagedAt == NO_DAMAGE && Frame.decode(packet, true, _ -> true).isEmpty()) {
+          damagedAt = offset;
+        }
         offset += Long.BYTES + packet.length;
       } else {
-        if (!aligned) {
+        if (damagedAt != NO_DAMAGE) {
           note("bytes " + damagedAt + " to " + offset + " are");
         }
         requireOrder(timeMs);

@@ -54,6 +54,14 @@ class TlogTest {
   }
 
   @Test
+  void oneDamagedByteOfAPacketIsReported() throws IOException {
+    byte[] log = bytes(flight, 0);
+    log[log.length - 3] ^= 0x10;
+    assertThat(read(log, "1:stills")).isNotEmpty();
+    assertThat(notes).singleElement().asString().contains("damaged");
+  }
+
+  @Test
   void aStationsClockThatGoesBackIsRefused() {
     assertThatThrownBy(() -> read(bytes(flight, 40_000))).hasMessageContaining("clock goes back");
   }

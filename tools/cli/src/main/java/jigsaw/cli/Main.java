@@ -43,7 +43,6 @@ import jigsaw.files.text.InputException;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code jigsaw} command. Data goes to standard output, all else to standard error. */
@@ -114,7 +113,11 @@ public final class Main {
     if (Stream.of(args).anyMatch(arg -> arg.startsWith("--cluster"))) {
       Preloading.start();
     }
-    System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
+    CommandLine command = commandLine(args.length == 0 ? "" : args[0]);
+    // Left to Java, an Error such as a full heap would end it with 1, which means Violation.
+    Thread.currentThread()
+        .setUncaughtExceptionHandler((_, failure) -> System.exit(report(failure, command)));
+    System.exit(command.execute(args));
   }
 
   /** Building every command is slow, so one that is named is built alone. */
@@ -134,10 +137,10 @@ public final class Main {
     return command
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
-        .setExecutionExceptionHandler(Main::report);
+        .setExecutionExceptionHandler((failure, failed, _) -> report(failure, failed));
   }
 
-  private static int report(Exception failure, CommandLine command, ParseResult parsed) {
+  private static int report(Throwable failure, CommandLine command) {
     return switch (failure) {
       case Output.ClosedException _ -> 0;
       case InputException _, RefusedException _ -> {

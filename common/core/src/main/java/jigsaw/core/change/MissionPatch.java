@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Unicode;
 
@@ -43,12 +43,16 @@ public record MissionPatch(List<MissionItem> items, Mission values) {
       items.addAll(edited);
     }
     // An order refuses these edits, so it must see them.
-    Map<String, String> keys =
-        held.agents().stream()
-            .collect(Collectors.toMap(AgentSpec::name, AgentSpec::key, (one, _) -> one));
-    files.agents().stream()
-        .filter(row -> !row.key().isEmpty() && !row.key().equals(keys.get(row.name())))
-        .forEach(row -> items.add(MissionItem.ofAgent(row.name())));
+    Roster roster = new Roster(held);
+    for (int index = 0; index < files.agents().size(); index++) {
+      AgentSpec row = files.agents().get(index);
+      int agent = roster.agentNamed(row.name());
+      if (agent >= 0
+          && (files.isStored(index) != held.isStored(agent)
+              || (!row.key().isEmpty() && !row.key().equals(held.agents().get(agent).key())))) {
+        items.add(MissionItem.ofAgent(row.name()));
+      }
+    }
     if (!held.homes().equals(Homes.NONE)) {
       Map<MissionItem, String> regions = regionsOfPlaces(held);
       regionsOfPlaces(files).entrySet().stream()

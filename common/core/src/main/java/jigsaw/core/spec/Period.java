@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.Set;
@@ -36,12 +37,12 @@ public record Period(long fromMs, long toMs, @Nullable Weekly weekly) {
 
     /** A local time that the clocks skip moves forward, and a repeated one makes it longer. */
     private long startMs(LocalDate day) {
-      return day.atTime(from).atZone(zone).withEarlierOffsetAtOverlap().toInstant().toEpochMilli();
+      return TimeZones.momentsOrLaterMs(day.atTime(from), zone).getFirst();
     }
 
     private long endMs(LocalDate day) {
       LocalDate last = to.isAfter(from) ? day : day.plusDays(1);
-      return last.atTime(to).atZone(zone).withLaterOffsetAtOverlap().toInstant().toEpochMilli();
+      return TimeZones.momentsOrLaterMs(last.atTime(to), zone).getLast();
     }
   }
 
@@ -59,7 +60,7 @@ public record Period(long fromMs, long toMs, @Nullable Weekly weekly) {
     if (weekly == null) {
       return new Occurrence(fromMs, toMs);
     }
-    LocalDate day = LocalDate.ofInstant(Instant.ofEpochMilli(sinceMs), weekly.zone).minusDays(2);
+    LocalDate day = LocalDate.ofInstant(Instant.ofEpochMilli(sinceMs), ZoneOffset.UTC).minusDays(2);
     for (; ; day = day.plusDays(1)) {
       if (weekly.days.contains(day.getDayOfWeek())) {
         long startMs = Math.max(fromMs, weekly.startMs(day));

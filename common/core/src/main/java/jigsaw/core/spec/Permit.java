@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -14,9 +15,13 @@ import jigsaw.core.bytes.ByteWriter;
  * Leave for some agents at one place: what they do there in {@code [fromMs, toMs)} never counts
  * against its rule.
  *
- * @param agents names of agents or squads, sorted
+ * @param agents names of agents or squads, sorted. {@code agent:} or {@code squad:} before one says
+ *     which it is
  */
 public record Permit(String name, List<String> agents, long fromMs, long toMs) {
+  static final String AGENT = "agent:";
+  static final String SQUAD = "squad:";
+
   public Permit {
     agents = List.copyOf(Unicode.composed(agents));
   }
@@ -27,12 +32,26 @@ public record Permit(String name, List<String> agents, long fromMs, long toMs) {
         roster.stream().flatMap(row -> Stream.of(row.name(), row.squad())).toList());
   }
 
+  /** Whether release 0.6.0 reads that name as this one does. */
+  public static boolean isPlain(String name) {
+    return !name.startsWith(AGENT) && !name.startsWith(SQUAD) && !name.contains(" ");
+  }
+
+  static String without(String prefix, String name) {
+    return name.startsWith(prefix) ? name.substring(prefix.length()) : name;
+  }
+
   public Permit onlyFor(Set<String> names) {
-    return new Permit(name, agents.stream().filter(names::contains).toList(), fromMs, toMs);
+    Predicate<String> isAmong =
+        one -> Stream.of(one, without(AGENT, one), without(SQUAD, one)).anyMatch(names::contains);
+    return new Permit(name, agents.stream().filter(isAmong).toList(), fromMs, toMs);
   }
 
   public boolean covers(AgentSpec row) {
-    return names(row.name()) || names(row.squad());
+    return names(row.name())
+        || names(row.squad())
+        || names(AGENT + row.name())
+        || names(SQUAD + row.squad());
   }
 
   public boolean names(String agentOrSquad) {

@@ -38,6 +38,20 @@ class MissionPatchTest {
   }
 
   @Test
+  void anEditOfAStateTravelsSoThatTheOrderCanRefuseIt() {
+    Mission stored = HELD.withStored(agent -> agent == 7);
+    assertThat(
+            MissionPatch.between(stored, HELD, Set.of(), 100)
+                .getFirst()
+                .applyTo(stored)
+                .isStored(7))
+        .isFalse();
+    assertThat(
+            MissionPatch.between(HELD, stored, Set.of(), 100).getFirst().applyTo(HELD).isStored(7))
+        .isTrue();
+  }
+
+  @Test
   void aLargeEditGoesInPagesThatAddUpToIt() {
     Mission files = fleetOf(1250).withRules(HELD.rules().subList(0, 2));
     List<MissionPatch> pages = MissionPatch.between(HELD, files, Set.of(), 100);

@@ -70,12 +70,10 @@ final class MissionReader {
   private final Map<String, YamlSection> ruleOfKind = new LinkedHashMap<>();
   private final Map<String, YamlSection> ruleOfTag = new LinkedHashMap<>();
   private final Set<String> ruleNames = new HashSet<>();
-  private final PlacesReader places;
 
   MissionReader(Path file, Consumer<FileProblem> notes) {
     findings = new FileProblems(notes);
     top = YamlSection.parse(file, findings);
-    places = new PlacesReader(findings);
   }
 
   /** Refuses any file that does not lie beside the mission's. */
@@ -97,8 +95,9 @@ final class MissionReader {
     double errorM = top.optional("position_error", Values::metres, DEFAULT_POSITION_ERROR_M);
     Tolerance tolerance = ToleranceYaml.read(top);
 
+    PlacesReader places = new PlacesReader(findings, startsMs, endsMs);
     List<RuleSpec> rules = new ArrayList<>();
-    top.sections("rules").forEach(section -> rule(section, windowMs).ifPresent(rules::add));
+    top.sections("rules").forEach(section -> rule(section, windowMs, places).ifPresent(rules::add));
     YamlSection ofAreas = top.section("areas");
     PlaceChoices choices = PlaceChoices.NONE;
     if (ofAreas != null) {
@@ -160,7 +159,7 @@ final class MissionReader {
         Spelling.unknown("rule type", type, RULE_TYPES.stream().map(RuleSyntax::type).toList()));
   }
 
-  private Optional<RuleSpec> rule(YamlSection rule, long windowMs) {
+  private Optional<RuleSpec> rule(YamlSection rule, long windowMs, PlacesReader places) {
     RuleSyntax syntax = rule.optional("type", MissionReader::syntaxOf, AREAS);
     boolean typed = RULE_TYPES.contains(syntax);
     if (typed) {

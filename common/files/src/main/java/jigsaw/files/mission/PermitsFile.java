@@ -3,22 +3,23 @@ package jigsaw.files.mission;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
+import jigsaw.core.spec.PermitHolders;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Unicode;
-import jigsaw.files.places.HoursJson;
 import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.FileProblems;
+import jigsaw.files.text.InputException;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
 import jigsaw.files.text.Values;
@@ -30,7 +31,7 @@ public final class PermitsFile {
   private static final List<String> COLUMNS =
       List.of("permit", "rule", "place", "agents", "from", "to");
 
-  /** Further names that the roster lacks: those of retired agents, and of other regions'. */
+  /** Names that are not checked against the roster, such as retired agents' and other regions'. */
   private static final String ELSEWHERE = "unlisted";
 
   /** A permit, with the names of its rule and its place. */
@@ -68,22 +69,48 @@ public final class PermitsFile {
         return rules;
       }
     }
-    Map<String, Map<String, List<Permit>>> byRule = new LinkedHashMap<>();
-    for (RuleSpec rule : rules) {
-      Map<String, List<Permit>> byPlace = new LinkedHashMap<>();
-      rule.places()
-          .forEach(place -> byPlace.put(Unicode.composed(place.name()), new ArrayList<>()));
-      byRule.put(Unicode.composed(rule.name()), byPlace);
-    }
+    accountForTheRest(file, table, header, findings);
+    PermitHolders holders = new PermitHolders(roster);
     Set<String> known = Permit.namesIn(roster);
+    Map<String, Map<String, List<Permit>>> byRule = new LinkedHashMap<>();
+    Set<List<String>> shared = new HashSet<>();
+    for (RuleSpec rule : rules) {
+      Map<String, List<Permit>> byPlace =
+          byRule.computeIfAbsent(inCell(rule.name()), _ -> new LinkedHashMap<>());
+      for (PlaceSpec place : rule.places()) {
+        if (byPlace.put(inCell(place.name()), new ArrayList<>()) != null) {
+          shared.add(List.of(inCell(rule.name()), inCell(place.name())));
+        }
+      }
+    }
+    int refused = 0;
     for (CsvTable.Row row : table.rows()) {
       UnaryOperator<String> cell =
           column -> header.contains(column) ? row.cell(header.indexOf(column)) : "";
+      // To seek the nearest name takes long, and only the first errors are shown.
+      boolean hints = refused < InputException.MAX_SHOWN;
       try {
         table.requireWidth(row);
-        named("place", cell.apply("place"), named("rule", cell.apply("rule"), byRule))
-            .add(permit(cell, known));
+        String rule = inCell(cell.apply("rule"));
+        String place = inCell(cell.apply("place"));
+        List<Permit> permits = named("place", place, named("rule", rule, byRule, hints), hints);
+        if (shared.contains(List.of(rule, place))) {
+          throw new IllegalArgumentException(
+              "two places are called '" + place + "' but for spaces at their ends; rename one");
+        }
+        List<String> elsewhere = PermitNames.split(cell.apply(ELSEWHERE));
+        List<String> listed = new ArrayList<>(PermitNames.read(cell.apply("agents"), holders));
+        listed.removeAll(Set.copyOf(elsewhere));
+        requireKnown(listed, holders, hints ? known : Set.of());
+        listed.addAll(elsewhere);
+        permits.add(
+            checked(
+                cell.apply("permit"),
+                listed,
+                Times.parseRecent(cell.apply("from")),
+                Times.parseRecent(cell.apply("to"))));
       } catch (IllegalArgumentException e) {
+        refused++;
         findings.error(file, row.line(), String.valueOf(e.getMessage()));
       }
     }
@@ -93,42 +120,66 @@ public final class PermitsFile {
                 rule.withEachPlace(
                     place ->
                         place.withPermits(
-                            named("place", place.name(), named("rule", rule.name(), byRule)))))
+                            byRule
+                                .getOrDefault(inCell(rule.name()), Map.of())
+                                .getOrDefault(inCell(place.name()), List.of()))))
         .toList();
   }
 
-  private static <T> T named(String what, String name, Map<String, T> byName) {
-    T found = byName.get(Unicode.composed(name));
+  /** Any further column may narrow or end a permit, unless it says that it is a remark. */
+  private static void accountForTheRest(
+      Path file, CsvTable table, List<String> header, FileProblems findings) {
+    long line = table.header().line();
+    if (table.hasTitle()) {
+      findings.note(file, line, CsvTable.TITLE_NOTE);
+    }
+    for (int column :
+        table.leftOver(
+            Stream.concat(COLUMNS.stream(), Stream.of(ELSEWHERE)).map(header::indexOf).toList())) {
+      if (table.isRemark(column) || table.column(column).allMatch(String::isEmpty)) {
+        findings.note(file, line, "the " + table.nameOf(column) + " is ignored");
+      } else {
+        findings.error(
+            file,
+            line,
+            "every row would be a whole permit, whatever the %s says. Keep only such rows, and begin that column's heading with 'note:'"
+                .formatted(table.nameOf(column)));
+      }
+    }
+  }
+
+  /** A cell has lost the spaces at its ends. */
+  private static String inCell(String name) {
+    return Unicode.composed(name).strip();
+  }
+
+  private static <T> T named(String what, String name, Map<String, T> byName, boolean hints) {
+    T found = byName.get(name);
     if (found == null) {
-      throw new IllegalArgumentException(Spelling.unknown(what, name, byName.keySet()));
+      throw new IllegalArgumentException(
+          Spelling.unknown(what, name, hints ? byName.keySet() : Set.of()));
     }
     return found;
   }
 
-  private static Permit permit(UnaryOperator<String> cell, Set<String> known) {
-    List<String> listed = words(cell.apply("agents"));
-    requireKnown(listed, known);
-    return checked(
-        cell.apply("permit"),
-        Stream.concat(listed.stream(), words(cell.apply(ELSEWHERE)).stream()).toList(),
-        Times.parse(cell.apply("from")),
-        HoursJson.instant(cell.apply("to")));
-  }
-
   /** A misspelt name would make lawful work a Violation. Throws IllegalArgumentException. */
-  public static void requireKnown(List<String> agents, Set<String> known) {
+  public static void requireKnown(List<String> agents, PermitHolders holders, Set<String> hints) {
     for (String name : agents) {
-      if (!known.contains(Unicode.composed(name))) {
-        throw new IllegalArgumentException(Spelling.unknown("agent or squad", name, known));
+      if (!holders.isKnown(name)) {
+        throw new IllegalArgumentException(
+            Spelling.unknown("agent or squad", name, hints)
+                + (hints.stream().anyMatch(each -> each.startsWith(name + " "))
+                    ? " (in a list, put a name with spaces in single quotes)"
+                    : ""));
       }
+      holders.refuseTwoMeanings(name);
     }
   }
 
   /** A permit that the table can hold. Throws IllegalArgumentException. */
   public static Permit checked(String name, List<String> agents, long fromMs, long toMs) {
-    if (agents.isEmpty() || !words(String.join(" ", agents)).equals(agents)) {
-      throw new IllegalArgumentException(
-          "a permit needs names of agents or squads, each of one word");
+    if (agents.isEmpty()) {
+      throw new IllegalArgumentException("a permit needs names of agents or squads");
     }
     if (toMs <= fromMs) {
       throw new IllegalArgumentException("a permit must end after it starts");
@@ -136,27 +187,27 @@ public final class PermitsFile {
     return new Permit(Values.name(name), agents, fromMs, toMs);
   }
 
-  private static List<String> words(String cell) {
-    return Stream.of(cell.split("[\\s\\p{Zs}]+", -1)).filter(word -> !word.isEmpty()).toList();
-  }
-
   static String write(Mission mission) {
-    Set<String> known = Permit.namesIn(mission.agents());
+    PermitHolders holders = new PermitHolders(mission.agents());
     List<List<String>> table = new ArrayList<>();
     for (Row row : rowsOf(mission.rules())) {
       Permit permit = row.permit;
-      Map<Boolean, String> names =
+      // A node of 0.6.0 would misread a name that is not plain. Under 'agents' it refuses it.
+      List<String> listed =
           permit.agents().stream()
-              .collect(Collectors.partitioningBy(known::contains, Collectors.joining(" ")));
+              .filter(name -> holders.hasOneMeaning(name) || !Permit.isPlain(name))
+              .toList();
+      List<String> elsewhere =
+          permit.agents().stream().filter(name -> !holders.hasOneMeaning(name)).toList();
       table.add(
           List.of(
               permit.name(),
               row.rule,
               row.place,
-              names.getOrDefault(true, ""),
+              PermitNames.write(listed, holders),
               Times.format(permit.fromMs()),
               Times.format(permit.toMs()),
-              names.getOrDefault(false, "")));
+              PermitNames.write(elsewhere, holders)));
     }
     boolean allListed = table.stream().allMatch(row -> row.getLast().isEmpty());
     table.addFirst(Stream.concat(COLUMNS.stream(), Stream.of(ELSEWHERE)).toList());

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
@@ -23,6 +25,8 @@ import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.Degrees;
 import jigsaw.files.text.FileProblems;
 import jigsaw.files.text.InputException;
+import jigsaw.files.text.Leftovers;
+import jigsaw.files.text.Lengths;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.TableNumbers;
 import jigsaw.files.text.Values;
@@ -56,6 +60,8 @@ final class RosterReader {
   private static final List<String> REQUIRED = List.of("agent", "squad", "region", "max_speed");
   private static final Map<String, String> SYNONYMS =
       Map.of("latitude", "lat", "longitude", "lon", "long", "lon", "lng", "lon");
+  private static final String OTHER_UNIT =
+      " names another unit, but a roster is in metres and m/s; convert its numbers, and remove that";
   private static final int KEY_BYTES = 32;
 
   /** What comes before the key itself in the X.509 form that OpenSSL and the JDK write. */
@@ -93,12 +99,15 @@ final class RosterReader {
       findings.errors(e);
       return List.of();
     }
-    if (table.above().stream()
-        .anyMatch(line -> line.chars().anyMatch(Character::isLetterOrDigit))) {
-      findings.note(
-          file, table.header().line(), "the header is here, and the lines above it are ignored");
+    for (int i = 0; i < table.above().size(); i++) {
+      if (Leftovers.namesOtherUnit(table.above().get(i))) {
+        findings.error(file, i + 1, "'" + table.above().get(i) + "'" + OTHER_UNIT);
+      }
     }
-    if (!readHeader(table.header())) {
+    if (table.hasTitle()) {
+      findings.note(file, table.header().line(), CsvTable.TITLE_NOTE);
+    }
+    if (!readHeader(table)) {
       return List.of();
     }
     if (!table.rows().iterator().hasNext()) {
@@ -163,31 +172,50 @@ final class RosterReader {
         });
   }
 
-  private boolean readHeader(CsvTable.Row header) {
+  private boolean readHeader(CsvTable table) {
+    CsvTable.Row header = table.header();
     List<String> absent = new ArrayList<>(COLUMNS);
     header.cells().stream().map(RosterReader::columnOf).forEach(absent::remove);
     List<String> missing = new ArrayList<>(REQUIRED);
     missing.retainAll(absent);
     boolean usable = missing.isEmpty();
     for (int i = 0; i < header.cells().size(); i++) {
-      String cell = header.cells().get(i);
-      String column = columnOf(cell);
-      String meant = Spelling.suggestion(cell, absent);
-      if (column != null) {
-        if (columns.put(column, i) != null) {
-          findings.error(file, header.line(), "the column '" + column + "' is given twice");
-        }
-      } else if (meant != null) {
-        findings.error(file, header.line(), Spelling.unknown("column", cell, absent));
+      String column = columnOf(header.cell(i));
+      if (column != null && columns.put(column, i) != null) {
+        findings.error(file, header.line(), "the column '" + column + "' is given twice");
+      }
+    }
+    for (int i : table.leftOver(columns.values())) {
+      String meant = table.isRemark(i) ? null : meantBy(header.cell(i), absent);
+      if (meant != null) {
+        findings.error(
+            file,
+            header.line(),
+            "unknown column '%s'; did you mean '%s'?".formatted(header.cell(i), meant)
+                + (Spelling.misspelt(header.cell(i), absent) != null
+                    ? ""
+                    : " Lengths are in metres. If not, begin its heading with 'note:'"));
         missing.remove(meant);
         usable = false;
-      } else if (!cell.isEmpty()) {
-        findings.note(file, header.line(), "the column '" + cell + "' is ignored");
+      } else if (!table.isRemark(i)
+          && Leftovers.holdsUnits(header.cell(i))
+          && table.column(i).anyMatch(Leftovers::namesOtherUnit)) {
+        findings.error(file, header.line(), "the " + table.nameOf(i) + OTHER_UNIT);
+      } else {
+        findings.note(file, header.line(), "the " + table.nameOf(i) + " is ignored");
       }
     }
     missing.forEach(
         column -> findings.error(file, header.line(), "the column '" + column + "' is missing"));
     return usable;
+  }
+
+  private static @Nullable String meantBy(String heading, List<String> absent) {
+    // Without these an agent would count for less, so even a part of a heading is asked about.
+    Matcher part =
+        Pattern.compile("\\b(kinds|tags|max emit|max height)\\b").matcher(Spelling.words(heading));
+    String meant = part.find() ? part.group().replace(' ', '_') : Leftovers.meant(heading, absent);
+    return meant != null || heading.isEmpty() ? meant : Spelling.suggestion(heading, absent);
   }
 
   private AgentSpec agent(CsvTable.Row row) {
@@ -313,7 +341,10 @@ final class RosterReader {
   }
 
   private static @Nullable String columnOf(String heading) {
-    String plain = Spelling.plain(heading);
+    boolean inMetres = Lengths.unitsIn(heading).equals(List.of(Lengths.Unit.M));
+    String bare = Lengths.withoutUnit(heading);
+    String plain =
+        inMetres && bare.matches("(sensor)?range|maxheight") ? bare : Spelling.plain(heading);
     return COLUMNS.stream()
         .filter(column -> Spelling.plain(column).equals(plain))
         .findFirst()

@@ -15,8 +15,12 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Finds the features of a GeoJSON file, each with the line on which it starts. */
-final class FeatureFile {
+/**
+ * The features of a GeoJSON file, each with the line on which it starts.
+ *
+ * @param rest the collection's other members
+ */
+record FeatureFile(List<Feature> features, ObjectNode rest) {
   /**
    * A feature, not yet checked.
    *
@@ -27,10 +31,8 @@ final class FeatureFile {
   private static final List<String> TOTALS =
       List.of("numberMatched", "totalFeatures", "context/matched");
 
-  private FeatureFile() {}
-
   /** The features of a FeatureCollection, or the file's one Feature. Throws InputException. */
-  static List<Feature> read(Path file, Consumer<String> notes) {
+  static FeatureFile read(Path file, Consumer<String> notes) {
     List<Feature> features = new ArrayList<>();
     ObjectNode top = Json.MAPPER.createObjectNode();
     try (JsonParser in = Json.STRICT.createParser(TextFile.read(file))) {
@@ -72,7 +74,9 @@ final class FeatureFile {
       double errorM =
           StatedDatum.errorM(
               Stream.concat(Stream.of(top), features.stream().map(Feature::json)).toList(), notes);
-      return features.stream().map(each -> new Feature(each.line, each.json, errorM)).toList();
+      return new FeatureFile(
+          features.stream().map(each -> new Feature(each.line, each.json, errorM)).toList(),
+          top.has("geometry") ? top.objectNode() : top);
     } catch (IllegalArgumentException e) {
       throw new InputException(file.toString(), 1, String.valueOf(e.getMessage()));
     }

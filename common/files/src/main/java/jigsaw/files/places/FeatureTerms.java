@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.spec.HeightBand;
 import jigsaw.core.spec.Hours;
 import jigsaw.core.spec.PlaceSpec;
@@ -29,12 +30,32 @@ public final class FeatureTerms {
 
   private FeatureTerms() {}
 
-  /** Whether it is a property that {@link #read} goes by. */
-  static boolean reads(String property, PlaceChoices choices) {
-    return property.equals(Settings.HEIGHTS)
-        ? !choices.atAllHeights()
-        : !choices.always()
-            && (property.equals(Settings.DURING) || APPLICABILITY.contains(property));
+  /** The properties that {@link #read} goes by. */
+  static List<String> keys(PlaceChoices choices) {
+    List<String> keys = new ArrayList<>();
+    if (!choices.atAllHeights()) {
+      keys.add(Settings.HEIGHTS);
+    }
+    if (!choices.always()) {
+      keys.add(Settings.DURING);
+      keys.addAll(APPLICABILITY);
+    }
+    return keys;
+  }
+
+  /** What a geozone states in vain, since the feature's own properties restate it. */
+  static Stream<String> overridden(JsonNode feature) {
+    JsonNode properties = feature.path("properties");
+    return Stream.concat(
+        APPLICABILITY.stream()
+            .filter(
+                key ->
+                    properties.has(key) && StatedBounds.isStated(properties.path(Settings.DURING))),
+        Stream.of(LAYER)
+            .filter(
+                key ->
+                    StatedBounds.isStated(properties.path(Settings.HEIGHTS))
+                        && feature.path("geometry").findValue(key) != null));
   }
 
   /** {@code outlines} gives the shape of one part of its geometry. */
@@ -48,7 +69,7 @@ public final class FeatureTerms {
       throw refusal("heights", e, "'heights: ignore'", "at any height");
     }
     try {
-      hours = choices.always() ? hours : hours(feature.path("properties"), choices);
+      hours = choices.always() ? hours : hours(feature, choices);
     } catch (IllegalArgumentException e) {
       throw refusal("times", e, "'during: always'", "at any time");
     }
@@ -77,11 +98,13 @@ public final class FeatureTerms {
     StatedBounds.refuseOtherHeights(feature, choices.ignored());
     List<Map.Entry<JsonNode, JsonNode>> parts = new ArrayList<>();
     addParts(feature.path("geometry"), feature.path("geometry").path(LAYER), parts);
-    if (parts.stream().noneMatch(part -> part.getValue().isObject())) {
+    if (parts.stream().noneMatch(part -> StatedBounds.isStated(part.getValue()))) {
       return List.of();
     }
     List<HeightBand> bands =
-        parts.stream().map(part -> HeightsJson.readLayer(part.getValue())).toList();
+        parts.stream()
+            .map(part -> HeightsJson.readLayer(part.getValue(), choices.ignored()))
+            .toList();
     return Set.copyOf(bands).size() == 1
         ? List.of(new PlaceTerms.Layer(bands.getFirst(), null))
         : IntStream.range(0, parts.size())
@@ -93,7 +116,7 @@ public final class FeatureTerms {
   /** Adds each part with its layer, which is its collection's if it has none. */
   private static void addParts(
       JsonNode geometry, JsonNode outer, List<Map.Entry<JsonNode, JsonNode>> parts) {
-    JsonNode layer = geometry.path(LAYER).isObject() ? geometry.get(LAYER) : outer;
+    JsonNode layer = StatedBounds.isStated(geometry.path(LAYER)) ? geometry.get(LAYER) : outer;
     if (geometry.path("geometries").isArray()) {
       geometry.get("geometries").forEach(part -> addParts(part, layer, parts));
     } else {
@@ -101,18 +124,27 @@ public final class FeatureTerms {
     }
   }
 
-  private static @Nullable Hours hours(JsonNode properties, PlaceChoices choices) {
+  private static @Nullable Hours hours(JsonNode feature, PlaceChoices choices) {
+    JsonNode properties = feature.path("properties");
     if (StatedBounds.isStated(properties.path(Settings.DURING))) {
       return HoursJson.read(properties.get(Settings.DURING));
     }
-    StatedBounds.refuseOtherHours(properties, choices.ignored());
-    return APPLICABILITY.stream()
-        .filter(key -> key.equals(APPLICABILITY.getFirst()) || properties.path(key).isArray())
-        .map(properties::path)
-        .filter(StatedBounds::isStated)
-        .findFirst()
-        .map(HoursJson::readApplicability)
-        .orElse(null);
+    List<String> ignored = choices.ignored();
+    StatedBounds.refuseOtherHours(
+        feature, Stream.concat(ignored.stream(), Stream.of("properties")).toList());
+    StatedBounds.refuseOtherHours(
+        properties, Stream.concat(ignored.stream(), APPLICABILITY.stream()).toList());
+    List<Hours> stated =
+        APPLICABILITY.stream()
+            .map(properties::path)
+            .filter(StatedBounds::isStated)
+            .map(json -> HoursJson.readApplicability(json, ignored))
+            .distinct()
+            .toList();
+    if (stated.size() > 1) {
+      throw new IllegalArgumentException(String.join(" and ", APPLICABILITY) + " differ");
+    }
+    return stated.isEmpty() ? null : stated.getFirst();
   }
 
   /** Gives a feature, which has its properties, the place's geometry, heights and hours. */

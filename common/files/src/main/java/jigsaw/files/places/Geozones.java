@@ -1,5 +1,6 @@
 package jigsaw.files.places;
 
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import jigsaw.files.text.Degrees;
@@ -67,29 +68,42 @@ final class Geozones {
     for (JsonNode volume : zone.path("geometry")) {
       JsonNode outline = volume.path("horizontalProjection");
       if (outline.path("type").stringValue("").equalsIgnoreCase("circle")) {
-        boolean feet = volume.path("uomDimensions").stringValue("").equalsIgnoreCase("ft");
+        boolean feet =
+            Stream.of("uom", "uomDimensions")
+                .anyMatch(key -> volume.path(key).stringValue("").matches("(?i)ft|feet|foot"));
         ObjectNode centre =
             layers.addObject().put("type", "Point").set("coordinates", outline.path("center"));
         centre
             .putObject("extent")
-            .put("radius", outline.path("radius").asDouble(0))
-            .put(BESIDE_FEET, feet);
+            .setAll((ObjectNode) outline)
+            .put(BESIDE_FEET, feet)
+            .remove(List.of("type", "center"));
       } else {
         layers.add(outline);
       }
       if (layers.get(layers.size() - 1) instanceof ObjectNode added) {
-        added.set(FeatureTerms.LAYER, layerOf(volume));
+        added
+            .putObject(FeatureTerms.LAYER)
+            .setAll((ObjectNode) volume)
+            .remove("horizontalProjection");
       }
     }
     return feature;
   }
 
-  private static ObjectNode layerOf(JsonNode volume) {
-    ObjectNode layer = Json.MAPPER.createObjectNode();
+  /** The layer with ED-318's keys. Throws IllegalArgumentException if it gives two values. */
+  static JsonNode withCurrentKeys(JsonNode stated) {
+    if (!(stated.deepCopy() instanceof ObjectNode layer)) {
+      return stated;
+    }
     LAYER_KEYS.forEach(
         (key, former) -> {
-          if (volume.hasNonNull(former)) {
-            layer.set(key, volume.get(former));
+          JsonNode value = layer.remove(former);
+          if (value != null && !value.isNull()) {
+            if (layer.hasNonNull(key) && !layer.get(key).equals(value)) {
+              throw new IllegalArgumentException("'%s' and '%s' differ".formatted(key, former));
+            }
+            layer.set(key, value);
           }
         });
     return layer;

@@ -1,15 +1,13 @@
 package jigsaw.files.places;
 
-import java.math.BigDecimal;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import jigsaw.core.spec.HeightBand;
 import jigsaw.core.spec.HeightBand.Above;
 import jigsaw.files.text.Json;
+import jigsaw.files.text.Leftovers;
+import jigsaw.files.text.Lengths;
+import jigsaw.files.text.Lengths.Unit;
 import jigsaw.files.text.Values;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -20,7 +18,6 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class HeightsJson {
   private static final String EXAMPLE = "{from: 60m, to: 120m, above: ground}";
-  private static final Pattern LENGTH = Pattern.compile("(?i)(-?\\d+(?:\\.\\d+)?)\\s*(m|km|ft)?");
 
   private HeightsJson() {}
 
@@ -31,13 +28,13 @@ public final class HeightsJson {
     if (!json.isObject()) {
       throw new IllegalArgumentException("expected 'ignore', or keys as in " + EXAMPLE);
     }
-    HoursJson.allowOnly(json, List.of("from", "to", "above"));
+    new Leftovers(json.propertyNames()).allowOnly(List.of("from", "to", "above"));
     if (!json.hasNonNull("above")) {
       throw new IllegalArgumentException("'above' is missing; it is 'ground' or 'sea'");
     }
     return HeightBand.of(
-        json.hasNonNull("from") ? metres(json.get("from"), "m") : HeightBand.NO_FLOOR,
-        json.hasNonNull("to") ? metres(json.get("to"), "m") : HeightBand.NO_CEILING,
+        json.hasNonNull("from") ? metres(json.get("from"), Unit.M) : HeightBand.NO_FLOOR,
+        json.hasNonNull("to") ? metres(json.get("to"), Unit.M) : HeightBand.NO_CEILING,
         Json.constant(Above.values(), json.get("above").asString(""), "value of 'above'"));
   }
 
@@ -54,18 +51,27 @@ public final class HeightsJson {
   }
 
   /** Reads the {@code layer} of an ED-318 geometry. */
-  static HeightBand readLayer(JsonNode layer) {
-    String unit = layer.path("uom").stringValue("m").toLowerCase(Locale.ROOT);
-    if (!unit.matches("m|ft")) {
-      throw new IllegalArgumentException("its layer's unit is '" + unit + "', not m or ft");
+  static HeightBand readLayer(JsonNode stated, List<String> ignored) {
+    JsonNode layer = Geozones.withCurrentKeys(stated);
+    if (StatedBounds.isStated(layer) && !layer.isObject()) {
+      throw new IllegalArgumentException("its 'layer' must be one object");
     }
+    StatedBounds.allowOnly(
+        layer, ignored, List.of("uom", "lower", "lowerReference", "upper", "upperReference"));
+    String word = layer.hasNonNull("uom") ? layer.get("uom").asString("") : "m";
+    Unit unit =
+        Unit.named(word)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "its layer's unit is '" + word + "', not m or ft"));
     double floorM =
         StatedBounds.isStated(layer.path("lower"))
             ? metres(layer.get("lower"), unit)
             : HeightBand.NO_FLOOR;
     double ceilingM =
         StatedBounds.isStated(layer.path("upper"))
-                && metres(layer.get("upper"), "m") < HeightBand.STATED_NO_CEILING
+                && metres(layer.get("upper"), Unit.M) < HeightBand.STATED_NO_CEILING
             ? metres(layer.get("upper"), unit)
             : HeightBand.NO_CEILING;
     boolean grounded =
@@ -104,18 +110,7 @@ public final class HeightsJson {
                         .formatted(bound, code)));
   }
 
-  private static double metres(JsonNode value, String usualUnit) {
-    String text = value.isNumber() ? Values.format(value.asDouble()) : value.asString("").strip();
-    Matcher length = LENGTH.matcher(text);
-    if (!length.matches()) {
-      throw new IllegalArgumentException("'" + text + "' is not a height such as 120m or 400ft");
-    }
-    String perUnit =
-        switch (Objects.requireNonNullElse(length.group(2), usualUnit).toLowerCase(Locale.ROOT)) {
-          case "ft" -> "0.3048";
-          case "km" -> "1000";
-          default -> "1";
-        };
-    return new BigDecimal(length.group(1)).multiply(new BigDecimal(perUnit)).doubleValue();
+  private static double metres(JsonNode value, Unit ofBareNumber) {
+    return Lengths.metres(value.asString(""), ofBareNumber);
   }
 }

@@ -2,6 +2,7 @@ package jigsaw.files.places;
 
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
+import java.time.Duration;
 import java.time.LocalTime;
 import java.time.OffsetTime;
 import java.time.ZoneId;
@@ -11,12 +12,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Hours;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Period;
 import jigsaw.files.text.Json;
+import jigsaw.files.text.Leftovers;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,9 @@ public final class HoursJson {
       "[{days: [sat], from: \"20:00\", to: \"23:00\", zone: Europe/London}]";
   private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d?:\\d\\d(:[\\d.]+)?");
 
+  /** The year 2099, from which an end is a way to write "never". */
+  private static final long FAR_OFF_MS = 4_070_908_800_000L;
+
   private HoursJson() {}
 
   public static Hours read(JsonNode json) {
@@ -47,21 +53,25 @@ public final class HoursJson {
   }
 
   private static Period period(JsonNode entry) {
-    allowOnly(entry, List.of("days", "from", "to", "zone", "starts", "ends"));
+    new Leftovers(entry.propertyNames())
+        .allowOnly(List.of("days", "from", "to", "zone", "starts", "ends"));
     String from = required(entry, "from");
     String to = required(entry, "to");
     if (!TIME_OF_DAY.matcher(from).matches()) {
-      if (Stream.of("days", "starts", "ends").anyMatch(entry::has)) {
+      if (Stream.of("days", "zone", "starts", "ends").anyMatch(entry::has)) {
         throw new IllegalArgumentException(
-            "with 'days', 'starts' or 'ends', 'from' is a time of day such as \"20:00\"");
+            "with 'days', 'zone', 'starts' or 'ends', 'from' is a time of day such as \"20:00\"");
       }
-      return dated(instant(from), endOf(to), null);
+      return dated(Times.parseRecent(from), endOf(to), null);
     }
+    Set<DayOfWeek> days =
+        entry.has("days") ? days(entry.get("days")) : EnumSet.allOf(DayOfWeek.class);
+    int daysLater = from.startsWith("24:") ? 1 : 0;
     return dated(
-        entry.hasNonNull("starts") ? instant(required(entry, "starts")) : 0,
+        entry.hasNonNull("starts") ? Times.parseRecent(required(entry, "starts")) : 0,
         entry.hasNonNull("ends") ? endOf(required(entry, "ends")) : Mission.NO_END,
         new Period.Weekly(
-            entry.has("days") ? days(entry.get("days")) : EnumSet.allOf(DayOfWeek.class),
+            days.stream().map(day -> day.plus(daysLater)).collect(Collectors.toSet()),
             timeOfDay(from),
             timeOfDay(to),
             zone(required(entry, "zone"))));
@@ -90,15 +100,15 @@ public final class HoursJson {
   }
 
   /** Reads ED-318's {@code limitedApplicability}, or ED-269's {@code applicability}. */
-  static Hours readApplicability(JsonNode json) {
+  static Hours readApplicability(JsonNode json, List<String> ignored) {
     List<Period> periods = new ArrayList<>();
     for (JsonNode entry : itemsOf(json)) {
-      if (entry.path("permanent").asString("").matches("(?i)yes|true")) {
-        return Hours.ALWAYS;
-      }
-      allowOnly(
-          entry, List.of("permanent", "startDateTime", "endDateTime", "schedule", "dailyPeriod"));
-      long fromMs = isGiven(entry, "startDateTime") ? instant(required(entry, "startDateTime")) : 0;
+      StatedBounds.allowOnly(
+          entry,
+          ignored,
+          List.of("permanent", "startDateTime", "endDateTime", "schedule", "dailyPeriod"));
+      long fromMs =
+          isGiven(entry, "startDateTime") ? Times.parseRecent(required(entry, "startDateTime")) : 0;
       long toMs =
           isGiven(entry, "endDateTime") ? endOf(required(entry, "endDateTime")) : Mission.NO_END;
       List<JsonNode> schedule =
@@ -108,18 +118,37 @@ public final class HoursJson {
                   daily ->
                       !daily.isObject() || daily.valueStream().anyMatch(StatedBounds::isStated))
               .toList();
+      if (entry.path("permanent").asString("").matches("(?i)yes|true")) {
+        if (toMs < FAR_OFF_MS
+            || !schedule.stream().allMatch(daily -> isAllWeek(weekly(daily, ignored)))) {
+          throw new IllegalArgumentException("it is 'permanent', and yet has an end or a schedule");
+        }
+        if (fromMs == 0) {
+          return Hours.ALWAYS;
+        }
+        periods.add(dated(fromMs, Mission.NO_END, null));
+        continue;
+      }
       if (schedule.isEmpty() && fromMs == 0 && toMs == Mission.NO_END) {
         throw new IllegalArgumentException("it is not permanent, and gives no dates or schedule");
       }
       if (schedule.isEmpty()) {
         periods.add(dated(fromMs, toMs, null));
       }
-      schedule.forEach(daily -> periods.add(dated(fromMs, toMs, weekly(daily))));
+      schedule.forEach(daily -> periods.add(dated(fromMs, toMs, weekly(daily, ignored))));
     }
     return new Hours(List.copyOf(periods));
   }
 
-  private static Period.Weekly weekly(JsonNode daily) {
+  private static boolean isAllWeek(Period.Weekly weekly) {
+    return weekly.days().size() == DayOfWeek.values().length
+        && (weekly.to().equals(weekly.from())
+            || Duration.between(weekly.from(), weekly.to()).plusMinutes(1).toDays() == 1);
+  }
+
+  private static Period.Weekly weekly(JsonNode daily, List<String> ignored) {
+    StatedBounds.allowOnly(
+        daily, ignored, List.of("day", "startTime", "endTime", "startEvent", "endEvent"));
     if (isGiven(daily, "startEvent") || isGiven(daily, "endEvent")) {
       throw new IllegalArgumentException(
           "its schedule goes by daylight, whose times only its authority's tables give");
@@ -145,18 +174,9 @@ public final class HoursJson {
     return new Period(fromMs, toMs, weekly);
   }
 
-  /** A year, or a date such as 20270105, would pass for epoch milliseconds before 1973. */
-  public static long instant(String text) {
-    if (text.matches("\\d{1,11}")) {
-      throw new IllegalArgumentException(
-          "'" + text + "' is not a time; write 2027-01-05T06:00:00Z");
-    }
-    return Times.parse(text);
-  }
-
   /** The last time that can be written stands for none. */
   private static long endOf(String text) {
-    long timeMs = instant(text);
+    long timeMs = Times.parseRecent(text);
     return timeMs == Event.MAX_TIME_MS ? Mission.NO_END : timeMs;
   }
 
@@ -220,13 +240,5 @@ public final class HoursJson {
       throw new IllegalArgumentException("'" + key + "' is missing");
     }
     return entry.get(key).asString("").strip();
-  }
-
-  static void allowOnly(JsonNode json, List<String> keys) {
-    for (String key : json.propertyNames()) {
-      if (!keys.contains(key)) {
-        throw new IllegalArgumentException(Spelling.unknown("key", key, keys));
-      }
-    }
   }
 }

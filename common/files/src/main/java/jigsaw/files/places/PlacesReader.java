@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import jigsaw.core.rule.RuleSyntax;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.PlaceSpec;
@@ -31,23 +30,33 @@ public final class PlacesReader {
   private record Unplaced(Path file, long line, String label, Envelope extent) {}
 
   private final FileProblems findings;
+  private final long startsMs;
+  private final long endsMs;
   private final List<Unplaced> unplaced = new ArrayList<>();
 
-  public PlacesReader(FileProblems findings) {
+  /** For a mission of those times. */
+  public PlacesReader(FileProblems findings, long startsMs, long endsMs) {
+    this.startsMs = startsMs;
+    this.endsMs = endsMs;
     this.findings = findings;
   }
 
   public List<PlaceSpec> read(Path file, RuleSyntax rule, long ruleLimit, PlaceChoices choices) {
-    List<FeatureFile.Feature> features;
+    FeatureFile whole;
     try {
-      features = FeatureFile.read(file, remark -> findings.note(file, 1, remark));
+      whole = FeatureFile.read(file, remark -> findings.note(file, 1, remark));
     } catch (InputException e) {
       findings.errors(e);
       return List.of();
     }
     List<PlaceSpec> places = new ArrayList<>();
     PlaceNames names = new PlaceNames(choices.namedBy());
-    Set<String> leftOut = new TreeSet<>();
+    List<FeatureFile.Feature> features = whole.features();
+    ForeignMembers foreign = new ForeignMembers(choices);
+    List<String> wanted = new ArrayList<>(FeatureTerms.keys(choices));
+    if (rule.hasLimit()) {
+      wanted.add(rule.limitKey());
+    }
     Set<String> asked = new HashSet<>();
     for (int i = 0; i < features.size(); i++) {
       FeatureFile.Feature feature = features.get(i);
@@ -101,12 +110,13 @@ public final class PlacesReader {
             new PlaceSpec(name.text(), shape, limit)
                 .withTerms(terms)
                 .inRegion(regionOf(properties)));
-        properties.propertyNames().stream()
-            .filter(key -> !key.equals(name.property()) && !key.equals(rule.limitKey()))
-            .filter(key -> !key.equals(REGION) || regionOf(properties).isEmpty())
-            .filter(key -> !shapes.used(key) && !choices.ignored().contains(key))
-            .filter(key -> !FeatureTerms.reads(key, choices))
-            .forEach(leftOut::add);
+        Set<String> used = new HashSet<>(wanted);
+        used.addAll(shapes.used());
+        used.add(name.property());
+        if (!regionOf(properties).isEmpty()) {
+          used.add(REGION);
+        }
+        foreign.ofFeature(feature.json(), used, wanted, !terms.layers().isEmpty());
         if (!choices.axesAsWritten()) {
           unplaced.add(new Unplaced(file, feature.line(), label, shape.getEnvelopeInternal()));
         }
@@ -119,6 +129,12 @@ public final class PlacesReader {
         }
       }
     }
+    try {
+      foreign.ofCollection(whole.rest(), wanted, startsMs, endsMs);
+    } catch (IllegalArgumentException e) {
+      findings.error(file, 1, String.valueOf(e.getMessage()));
+    }
+    Set<String> leftOut = foreign.leftOut();
     if (!leftOut.isEmpty()) {
       findings.note(file, 0, "properties that are left out: " + String.join(", ", leftOut));
     }

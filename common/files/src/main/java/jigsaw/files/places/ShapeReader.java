@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import jigsaw.files.places.PlaceChoices.LongEdges;
 import jigsaw.files.text.Degrees;
+import jigsaw.files.text.Lengths;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LinearRing;
@@ -18,7 +19,6 @@ import tools.jackson.databind.JsonNode;
  * for one that it cannot use, and reports what it repairs.
  */
 final class ShapeReader {
-  private static final double METRES_PER_FOOT = 0.3048;
 
   private final PlaceChoices choices;
   private final Consumer<String> notes;
@@ -29,9 +29,9 @@ final class ShapeReader {
     this.notes = notes;
   }
 
-  /** Whether the shape that was read rests on this property. */
-  boolean used(String property) {
-    return used.contains(property);
+  /** The properties on which the shape that was read rests. */
+  Set<String> used() {
+    return used;
   }
 
   Geometry read(JsonNode feature) {
@@ -75,12 +75,14 @@ final class ShapeReader {
   }
 
   private Geometry circle(Coordinate centre, JsonNode extent) {
+    StatedBounds.allowOnly(
+        extent, choices.ignored(), List.of("subType", "radius", Geozones.BESIDE_FEET));
     double radiusM = extent.path("radius").asDouble(0);
     if (extent.path(Geozones.BESIDE_FEET).booleanValue(false)) {
       radiusM *=
           switch (choices.radiusUnit()) {
             case M -> 1;
-            case FT -> METRES_PER_FOOT;
+            case FT -> Lengths.Unit.FT.toMetres(1);
             case ASK ->
                 throw new IllegalArgumentException(
                     "its 'uomDimensions' is FT, which some publishers mean only for heights. Is its radius"

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import jigsaw.core.spec.HeightBand;
+import jigsaw.files.text.Leftovers;
 import jigsaw.files.text.Spelling;
 import tools.jackson.databind.JsonNode;
 
@@ -21,7 +22,7 @@ final class StatedBounds {
           "(heights|ceiling|upper(limit)?|(max|maximum|upper)(alt|altitude|height)|altmax)" + UNIT);
   private static final Pattern HOURS =
       Pattern.compile(
-          "during|(active|opening)?(hours|times)|schedule|(valid|active)(from|to|until)|(start|end)(date|time|datetime)?");
+          "during|(active|opening)?(hours|times)|schedule|(valid|active|effective)(from|to|until)|expir(es|y|ation)(at|on|date)?|(start|end)(date|time|datetime)?");
 
   private StatedBounds() {}
 
@@ -51,17 +52,31 @@ final class StatedBounds {
   }
 
   /** The same for hours. */
-  static void refuseOtherHours(JsonNode properties, List<String> ignored) {
-    for (Map.Entry<String, JsonNode> field : properties.properties()) {
+  static void refuseOtherHours(JsonNode json, List<String> ignored) {
+    if (json.isArray()) {
+      json.forEach(item -> refuseOtherHours(item, ignored));
+    }
+    for (Map.Entry<String, JsonNode> field : json.properties()) {
+      if (ignored.contains(field.getKey()) || field.getKey().equals("coordinates")) {
+        continue;
+      }
       boolean hours =
           HOURS.matcher(Spelling.plain(field.getKey())).matches()
               || (field.getKey().equals("active")
                   && field.getValue().asString("").matches(".*\\d:\\d.*"));
-      if (hours && isStated(field.getValue()) && !ignored.contains(field.getKey())) {
+      if (hours && isStated(field.getValue())) {
         throw new IllegalArgumentException(
             "'%s' must be restated as a 'during' property".formatted(field.getKey()));
       }
+      refuseOtherHours(field.getValue(), ignored);
     }
+  }
+
+  /** For a geozone's layer, circle or period, where any further key may change its meaning. */
+  static void allowOnly(JsonNode json, List<String> ignored, List<String> keys) {
+    new Leftovers(json.propertyNames().stream().filter(key -> isStated(json.get(key))).toList())
+        .but(ignored)
+        .allowOnly(keys);
   }
 
   static boolean isStated(JsonNode value) {

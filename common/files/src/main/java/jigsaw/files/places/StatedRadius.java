@@ -3,18 +3,16 @@ package jigsaw.files.places;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import jigsaw.files.text.Lengths;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Values;
 import tools.jackson.databind.JsonNode;
 
 /** GeoJSON has no circles, so map editors save one as a Point with a radius somewhere beside it. */
 final class StatedRadius {
-  private static final Pattern METRES = Pattern.compile("(in)?(m|meters?|metres?)?");
-  private static final Pattern KILOMETRES = Pattern.compile("(in)?(km|kilometers?|kilometres?)");
   private static final Pattern UNIT_KEY = Pattern.compile("(radius)?(units?|uom)");
   private static final Pattern SIZE_KEY =
       Pattern.compile(
@@ -52,7 +50,7 @@ final class StatedRadius {
             radiusM =
                 Math.max(
                     radiusM,
-                    length(value, key.equals("radius") ? unitBeside(object) : metresPerUnit));
+                    length(value, key.equals("radius") ? unitBeside(object, used) : metresPerUnit));
           }
         } else if (value.isObject()) {
           objects.add(value);
@@ -66,8 +64,7 @@ final class StatedRadius {
   }
 
   private static boolean mayBeSize(String key, JsonNode value) {
-    String words =
-        key.replaceAll("(?<=[a-z])(?=[A-Z])|[^A-Za-z]+", " ").toLowerCase(Locale.ROOT).strip();
+    String words = Spelling.words(key);
     String text = value.isString() ? value.asString() : value.toString();
     return SIZE_KEY.matcher(words).find()
         && !words.matches(".*\\b(alt|altitude|height|elev|elevation|floor|ceiling)\\b.*")
@@ -79,7 +76,7 @@ final class StatedRadius {
   private static double length(JsonNode value, double metresPerUnit) {
     try {
       String text = value.isString() ? Values.withOneReading(value.asString()) : value.toString();
-      return text.matches("(?i).*m")
+      return text.matches(".*\\p{L}")
           ? Values.metres(text)
           : Values.atMost(Values.number(text) * metresPerUnit, 40_000_000);
     } catch (IllegalArgumentException e) {
@@ -87,9 +84,10 @@ final class StatedRadius {
     }
   }
 
-  private static double unitBeside(JsonNode object) {
+  private static double unitBeside(JsonNode object, Consumer<String> used) {
     for (String key : object.propertyNames()) {
       if (UNIT_KEY.matcher(Spelling.plain(key)).matches()) {
+        used.accept(key);
         String unit = object.path(key).asString("");
         double metresPerUnit = metresPer(Spelling.plain(unit));
         if (metresPerUnit == 0) {
@@ -103,9 +101,9 @@ final class StatedRadius {
 
   /** Zero for an unknown unit. */
   private static double metresPer(String unit) {
-    if (METRES.matcher(unit).matches()) {
-      return 1;
-    }
-    return KILOMETRES.matcher(unit).matches() ? 1000 : 0;
+    String word = unit.replaceFirst("^in(?=.)", "");
+    return word.isEmpty()
+        ? 1
+        : Lengths.Unit.named(word).map(known -> known.toMetres(1)).orElse(0.0);
   }
 }

@@ -2,9 +2,12 @@ package jigsaw.files.text;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import tools.jackson.core.JacksonException;
@@ -24,6 +27,10 @@ import tools.jackson.dataformat.csv.CsvSchema;
 public record CsvTable(
     char separator, List<String> above, Row header, Iterable<Row> rows, boolean ended) {
   public static final CsvMapper MAPPER = new CsvMapper();
+  public static final String TITLE_NOTE = "the header is here, and the lines above it are ignored";
+
+  private static final Pattern REMARK =
+      Pattern.compile("(note|comment|remark|reason|description|purpose)s?\\b");
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_LINES = 50;
   private static final Pattern NUMBER = Pattern.compile("[^\\p{L}]*\\d[^\\p{L}]*[NSEW]?\\s*");
@@ -61,20 +68,105 @@ public record CsvTable(
     int offset = 0;
     for (int i = 0; i < top.size(); i++) {
       for (char separator : SEPARATORS) {
-        String[] cells = top.get(i).replace("\"", "").split("[" + separator + "]", -1);
-        if (Stream.of(cells).filter(isColumn).count() >= 2) {
+        if (cellsOf(top.get(i), separator).stream().filter(isColumn).count() >= 2) {
           Body body = new Body(file, text.substring(offset), separator, i + 1);
-          return new CsvTable(
-              separator,
-              top.subList(0, i),
-              body.rows().findFirst().orElseThrow(),
-              () -> body.rows().skip(1).iterator(),
-              text.endsWith("\n"));
+          CsvTable table =
+              new CsvTable(
+                  separator,
+                  top.subList(0, i),
+                  body.rows().findFirst().orElseThrow(),
+                  () -> body.rows().skip(1).iterator(),
+                  text.endsWith("\n"));
+          table.refuseRowsAbove(file);
+          return table;
         }
       }
       offset += top.get(i).length() + 1;
     }
     throw new InputException(file.toString(), 1, "there is no header row; expected " + expected);
+  }
+
+  private static List<String> cellsOf(String line, char separator) {
+    return List.of(line.replace("\"", "").split("[" + separator + "]", -1));
+  }
+
+  /** Sorting a sheet can move its header down. A row has its numbers where the first below has. */
+  private void refuseRowsAbove(Path file) {
+    for (int i = 0; i < above.size(); i++) {
+      List<String> cells = cellsOf(above.get(i), separator);
+      List<Integer> numeric = numericAmong(cells);
+      if (!numeric.isEmpty()
+          && stream()
+              .limit(MAX_TITLE_LINES)
+              .anyMatch(
+                  row ->
+                      2 * filled(cells) > filled(row.cells)
+                          && cells.size() == row.cells.size()
+                          && 2 * numericAmong(row.cells).stream().filter(numeric::contains).count()
+                              > numericAmong(row.cells).size())) {
+        throw new InputException(
+            file.toString(),
+            i + 1,
+            "this row stands above the header; move it below, or remove it");
+      }
+    }
+  }
+
+  private static long filled(List<String> cells) {
+    return cells.stream().filter(cell -> !cell.isBlank()).count();
+  }
+
+  private static List<Integer> numericAmong(List<String> cells) {
+    return IntStream.range(0, cells.size())
+        .filter(i -> cells.get(i).matches("\\s*[-+]?\\d.*"))
+        .boxed()
+        .toList();
+  }
+
+  /** What stands over a column in the lines above the header that are as wide, as its unit may. */
+  public List<String> cellsAbove(int column) {
+    return above.stream()
+        .map(line -> cellsOf(line, separator))
+        .filter(cells -> cells.size() == header.cells.size())
+        .map(cells -> cells.get(column))
+        .toList();
+  }
+
+  /** Whether anything is written above the header, which {@link #TITLE_NOTE} then reports. */
+  public boolean hasTitle() {
+    return above.stream().anyMatch(line -> line.chars().anyMatch(Character::isLetterOrDigit));
+  }
+
+  /** The other columns than these, but for those that have neither a heading nor a value. */
+  public List<Integer> leftOver(Collection<Integer> used) {
+    List<Integer> rest =
+        IntStream.range(0, header.cells.size()).boxed().filter(i -> !used.contains(i)).toList();
+    if (rest.stream().noneMatch(i -> header.cell(i).isEmpty())) {
+      return rest;
+    }
+    BitSet filled = new BitSet();
+    Stream.concat(Stream.of(header), stream())
+        .forEach(
+            row ->
+                IntStream.range(0, row.cells.size())
+                    .filter(i -> !row.cell(i).isEmpty())
+                    .forEach(filled::set));
+    return rest.stream().filter(filled::get).toList();
+  }
+
+  /** For a message: "column 'lat'", or "column 7" if it has no heading. */
+  public String nameOf(int column) {
+    return "column "
+        + (header.cell(column).isEmpty() ? column + 1 : "'" + header.cell(column) + "'");
+  }
+
+  /** Whether its heading says that the column is only for people. */
+  public boolean isRemark(int column) {
+    return REMARK.matcher(Spelling.words(header.cell(column))).lookingAt();
+  }
+
+  public Stream<String> column(int column) {
+    return stream().map(row -> row.cell(column));
   }
 
   public Stream<Row> stream() {

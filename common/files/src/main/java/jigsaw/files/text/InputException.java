@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 /** Bad input. Its message has one line for each problem, with the file, the line and the cause. */
 public final class InputException extends RuntimeException {
   private static final long serialVersionUID = 1;
-  private static final int MAX_SHOWN = 50;
+  public static final int MAX_SHOWN = 50;
 
   private final transient List<FileProblem> problems;
 

@@ -1,6 +1,8 @@
 package jigsaw.files.text;
 
 import java.util.Collection;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import jigsaw.core.spec.Typos;
 import jigsaw.files.mission.Names;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Suggests what a mistyped name was meant to be. */
 public final class Spelling {
   private static final int MAX_LISTED = 12;
+  private static final Pattern WORD_BREAK = Pattern.compile("(?<=[a-z])(?=[A-Z])|[^A-Za-z]+");
 
   private Spelling() {}
 
@@ -58,6 +61,11 @@ public final class Spelling {
   /** The name without letter case, separators, invisible characters and variant forms. */
   public static String plain(String name) {
     return Typos.plain(name);
+  }
+
+  /** The words of a heading such as {@code gpsAlt_ft}, in small letters and with spaces between. */
+  public static String words(String heading) {
+    return WORD_BREAK.matcher(heading).replaceAll(" ").toLowerCase(Locale.ROOT).strip();
   }
 
   public static @Nullable String nearest(String name, Collection<String> known, int maxEdits) {

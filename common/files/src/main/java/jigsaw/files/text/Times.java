@@ -12,15 +12,29 @@ import jigsaw.core.log.Event;
 public final class Times {
   private static final Pattern RELATIVE = Pattern.compile("(?i)(?:now)?([+-])(.+)");
 
+  /** A day of 2000 to 2099 with no marks, and perhaps its hour, minute and second. */
+  private static final Pattern COMPACT_DATE =
+      Pattern.compile(
+          "20\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(([01]\\d|2[0-4])([0-5]\\d){0,2})?");
+
+  /** Epoch seconds of 2017 to 2065. */
+  private static final Pattern SECONDS = Pattern.compile("(1[5-9]|2\\d)\\d{8}");
+
+  private static final Pattern BEFORE_2001 = Pattern.compile("(?!0$)\\d{1,12}");
+
   private Times() {}
 
   /**
-   * Epoch milliseconds from RFC 3339 or from an integer. Finer digits are cut.
+   * Epoch milliseconds from RFC 3339 or from an integer. Finer digits are cut. Digits that read as
+   * a date, or as epoch seconds, are refused.
    *
    * @throws IllegalArgumentException with the cause
    */
   public static long parse(String text) {
     String time = text.strip();
+    if (isCompactDate(time) || SECONDS.matcher(time).matches()) {
+      throw notACount(time);
+    }
     try {
       boolean integer = time.chars().allMatch(Character::isDigit);
       return inRange(
@@ -35,6 +49,42 @@ public final class Times {
               : "'" + time + "' is not a time; write 2027-01-05T06:00:00Z or epoch milliseconds",
           e);
     }
+  }
+
+  /**
+   * The same for the time of an order, a permit or hours. These never lie near 1970, as a trial's
+   * events may, so a short number such as 1430 is refused too. 0 stands for the start.
+   */
+  public static long parseRecent(String text) {
+    return parse(requireRecent(text));
+  }
+
+  public static long parseRecent(String text, LongSupplier clockMs) {
+    return parse(requireRecent(text), clockMs);
+  }
+
+  private static String requireRecent(String text) {
+    if (BEFORE_2001.matcher(text.strip()).matches()) {
+      throw notACount(text.strip());
+    }
+    return text;
+  }
+
+  public static boolean isCompactDate(String digits) {
+    return COMPACT_DATE.matcher(digits).matches();
+  }
+
+  /** A time that JSON gives as a number. A trial's may count from 0, and so pass any short date. */
+  public static long ofNumber(long timeMs) {
+    boolean twelveOrFourteenDigits =
+        timeMs / 10_000_000_000L == 20 || timeMs / 1_000_000_000_000L == 20;
+    return twelveOrFourteenDigits ? parse(Long.toString(timeMs)) : inRange(timeMs);
+  }
+
+  private static IllegalArgumentException notACount(String digits) {
+    return new IllegalArgumentException(
+        "'%s' is not a time, since as epoch milliseconds it would be %s; write it as in 2027-01-05T06:00:00Z"
+            .formatted(digits, format(Long.parseLong(digits))));
   }
 
   /** As {@link #parse(String)}, and also {@code now}, {@code -1h} or {@code +5m} by the clock. */

@@ -1,7 +1,6 @@
 package jigsaw.files.text;
 
 import java.math.BigDecimal;
-import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Parses the small values of a mission's files. Each throws IllegalArgumentException. */
@@ -58,12 +57,7 @@ public final class Values {
 
   /** A distance such as 30m or 1.5km; a bare number is in metres. */
   public static double metres(String text) {
-    String lower = text.toLowerCase(Locale.ROOT);
-    if (!lower.matches("-?\\d[\\d_]*(\\.\\d+)?\\s*(k?m)?")) {
-      throw new IllegalArgumentException("'" + text + "' is not a distance such as 30m or 1.5km");
-    }
-    double number = number(lower.replaceAll("k?m$", ""));
-    return atMost(lower.endsWith("km") ? 1000 * number : number, 40_000_000);
+    return atMost(Lengths.metres(text, Lengths.Unit.M), 40_000_000);
   }
 
   /** A duration of at least one second, and a whole number of them. */

@@ -14,6 +14,10 @@ import jigsaw.files.mission.MissionBundle;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.api.lowlevel.Parse;
+import org.snakeyaml.engine.v2.events.CollectionEndEvent;
+import org.snakeyaml.engine.v2.events.CollectionStartEvent;
+import org.snakeyaml.engine.v2.events.Event;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
@@ -31,6 +35,7 @@ public final class YamlSection {
   private static final Set<String> NULLS = Set.of("", "~", "null");
 
   private static final int MOST_NESTING = 3;
+  private static final int MOST_NESTING_OF_FILE = 50;
 
   private final Path file;
   private final FileProblems findings;
@@ -54,7 +59,10 @@ public final class YamlSection {
   public static YamlSection parse(Path file, FileProblems findings) {
     Optional<Node> root;
     try {
-      root = new Compose(LoadSettings.builder().build()).composeString(TextFile.read(file));
+      String text = TextFile.read(file);
+      LoadSettings settings = LoadSettings.builder().build();
+      refuseDeepNesting(file, new Parse(settings).parseString(text));
+      root = new Compose(settings).composeString(text);
     } catch (MarkedYamlEngineException e) {
       throw new InputException(
           file.toString(), lineOf(e.getProblemMark()), "not valid YAML: " + e.getProblem());
@@ -68,14 +76,25 @@ public final class YamlSection {
         file.toString(), 1, "expected a mission, with the keys name, starts, roster and rules");
   }
 
+  /** The library composes by recursion, and has no limit of its own. */
+  private static void refuseDeepNesting(Path file, Iterable<Event> events) {
+    int depth = 0;
+    for (Event event : events) {
+      if (event instanceof CollectionEndEvent) {
+        depth--;
+      } else if (event instanceof CollectionStartEvent && ++depth > MOST_NESTING_OF_FILE) {
+        throw new InputException(
+            file.toString(), lineOf(event.getStartMark()), "it is nested too deeply");
+      }
+    }
+  }
+
   public void allowOnly(List<String> keys, String what) {
-    for (String key : entries.keySet()) {
-      if (!keys.contains(key)) {
-        error(key, Spelling.unknown(what, key, keys));
-        String meant = Spelling.suggestion(key, keys);
-        if (meant != null) {
-          misspelt.add(meant);
-        }
+    for (String key : new Leftovers(entries.keySet()).but(keys).names()) {
+      error(key, Spelling.unknown(what, key, keys));
+      String meant = Spelling.suggestion(key, keys);
+      if (meant != null) {
+        misspelt.add(meant);
       }
     }
   }

@@ -108,6 +108,15 @@ record FixColumn(int index, String heading, Scale scale) {
             .formatted(cell, heading));
   }
 
+  /** Whether the row's fix is 2D. Receivers then write 0 or an old value for its height. */
+  boolean deniesHeight(CsvTable.Row row) {
+    String cell = row.cell(index);
+    return NUMBER.matcher(cell).matches()
+        ? (scale == Scale.TYPE && number(cell) < 3)
+            || (scale == Scale.SATELLITES && number(cell) < 4)
+        : plain(cell).contains("2d");
+  }
+
   private boolean deniesFix(double value) {
     return switch (scale) {
       case FAULT -> value != 0;

@@ -126,7 +126,7 @@ final class LineFields {
   long timeMs(Field field) {
     return token(field) == JsonToken.VALUE_STRING
         ? Times.parse(texts[field.ordinal()])
-        : Times.inRange(count(field));
+        : Times.ofNumber(count(field));
   }
 
   /** The fields that nobody has asked for, or null if there are none. */

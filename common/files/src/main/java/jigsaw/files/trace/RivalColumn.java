@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -68,7 +67,8 @@ final class RivalColumn {
     this.times = times;
     namesTime = TIME_WORD.matcher(Spelling.plain(columns.heading(column))).matches();
     holdsTimes = !columns.isChosen("time");
-    correctsTime = holdsTimes && CORRECTS_TIME.matcher(wordsOf(columns.heading(column))).find();
+    correctsTime =
+        holdsTimes && CORRECTS_TIME.matcher(Spelling.words(columns.heading(column))).find();
     coordinates =
         List.of("lat", "lon").stream()
             .filter(
@@ -207,7 +207,7 @@ final class RivalColumn {
    * together for their places to show it, so only the heading of a measurement rules that out.
    */
   private boolean interleaves(char[] all, Collection<List<Numbered>> tracks) {
-    if (MEASUREMENT.matcher(wordsOf(columns.heading(column))).find()
+    if (MEASUREMENT.matcher(Spelling.words(columns.heading(column))).find()
         || codeOfValue.keySet().stream().anyMatch(FRACTION.asMatchPredicate())) {
       return false;
     }
@@ -230,16 +230,9 @@ final class RivalColumn {
     return false;
   }
 
-  private static String wordsOf(String heading) {
-    return heading
-        .replaceAll("(?<=[a-z])(?=[A-Z])|[^A-Za-z]+", " ")
-        .toLowerCase(Locale.ROOT)
-        .strip();
-  }
-
   /** As in {@code latitude} or {@code drone_lat}, and not in {@code lat_error}. */
   private static boolean namesCoordinate(String role, String heading) {
-    return wordsOf(heading)
+    return Spelling.words(heading)
         .matches(
             "(.* |gps)?("
                 + (role.equals("lat") ? "lat|latitude" : "lon|lng|long|longitude")

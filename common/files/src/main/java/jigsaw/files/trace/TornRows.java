@@ -1,97 +1,76 @@
 package jigsaw.files.trace;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
-import java.util.regex.Pattern;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.Height;
 import jigsaw.files.text.CsvTable;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the rows in which a logger lost power. A number that is cut short is still a number. */
+/**
+ * Tells where a logger may have lost power. A number that is cut short is still a number, so a last
+ * cell is compared with the one in its agent's row before. Every row becomes that next, torn or
+ * not, so a mistake costs no second row.
+ */
 final class TornRows {
-  private static final int REMEMBERED_ROWS = 50;
+  /** A leg is beyond reach if it is faster than this, plus some times the leg before. */
+  private static final double SLOWEST_JUMP_MPS = 30;
 
-  private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+[.,]?\\d*");
-  private static final double LEAP = 5;
+  private static final double SPEED_UP = 3;
 
-  /** In degrees, about 5 m. */
-  private static final double LEAST_LEAP = 5e-5;
+  private record Before(CsvTable.Row row, Event event, double speedMps) {}
 
-  private final int width;
-  private final Deque<CsvTable.Row> recent = new ArrayDeque<>();
+  private final NavigableMap<String, Before> ofAgent = new TreeMap<>();
+  private CsvTable.@Nullable Row latest;
 
-  TornRows(CsvTable table) {
-    width = table.header().cells().size();
+  /** Whether the row lacks its line break, or cells that the row before it had. */
+  boolean isUnfinished(CsvTable.Row row, boolean ended) {
+    return !ended || (latest != null && row.cells().size() < latest.cells().size());
   }
 
-  /**
-   * The first column of which the row may hold only a part, or else {@link Integer#MAX_VALUE}.
-   *
-   * @param ended whether a line break follows the row
-   */
-  int firstTorn(CsvTable.Row row, boolean ended) {
+  /** Whether it stops short of that agent's row before, or else of the table's. */
+  boolean isShorter(String agent, CsvTable.Row row, boolean ended) {
+    Before own = ofAgent.get(agent);
+    CsvTable.Row before = own == null ? latest : own.row;
     int last = row.cells().size() - 1;
-    if (isCutShort(row, last, ended)) {
-      return last;
-    }
-    recent.addLast(row);
-    if (recent.size() > REMEMBERED_ROWS) {
-      recent.removeFirst();
-    }
-    return Integer.MAX_VALUE;
+    // Some writers leave out the empty cells at a row's end.
+    return before != null
+        && (row.cell(last).length() < before.cell(last).length()
+            || (!ended && row.cells().size() < before.cells().size()));
   }
 
-  /**
-   * Some writers leave out empty cells, last zeros or the last line break, so the rows before
-   * decide.
-   */
-  private boolean isCutShort(CsvTable.Row row, int last, boolean ended) {
-    String cell = row.cell(last);
-    boolean looksWhole = ended && last >= width - 1;
-    if (recent.isEmpty() || (looksWhole && cell.length() >= recent.getLast().cell(last).length())) {
-      return false;
-    }
-    if (!ended && recent.stream().allMatch(each -> each.cells().size() > last + 1)) {
-      return true;
-    }
-    String form = form(cell);
-    List<String> before = recent.stream().map(each -> each.cell(last)).toList();
-    long longer =
-        before.stream()
-            .filter(each -> each.length() > cell.length() && form(each).startsWith(form))
-            .count();
-    if (looksWhole) {
-      return 2 * longer > before.size() && leaps(cell, before);
-    }
-    return ended
-        ? longer > 0 && before.stream().noneMatch(each -> form(each).equals(form))
-        : 2 * longer > before.size();
+  boolean isKnown(String agent) {
+    return ofAgent.containsKey(agent);
   }
 
-  /**
-   * Whether it is a number that lies much further from those before than any of them does from the
-   * rest.
-   */
-  private static boolean leaps(String cell, List<String> before) {
-    double[] sorted =
-        before.stream().mapToDouble(TornRows::number).filter(Double::isFinite).sorted().toArray();
-    double widest = 0;
-    double nearest = Double.POSITIVE_INFINITY;
-    for (int i = 0; i < sorted.length; i++) {
-      double below = i == 0 ? Double.POSITIVE_INFINITY : sorted[i] - sorted[i - 1];
-      double above = i + 1 == sorted.length ? Double.POSITIVE_INFINITY : sorted[i + 1] - sorted[i];
-      widest = Math.max(widest, Math.min(below, above));
-      nearest = Math.min(nearest, Math.abs(number(cell) - sorted[i]));
+  boolean beginsAnotherName(String agent) {
+    String next = ofAgent.higherKey(agent);
+    return next != null && next.startsWith(agent);
+  }
+
+  boolean isBeyondReach(String agent, Event event) {
+    Before own = ofAgent.get(agent);
+    return own != null && speedMps(own.event, event) > SLOWEST_JUMP_MPS + SPEED_UP * own.speedMps;
+  }
+
+  void remember(String agent, CsvTable.Row row, Event event) {
+    latest = row;
+    ofAgent.compute(
+        agent, (_, own) -> new Before(row, event, own == null ? 0 : speedMps(own.event, event)));
+  }
+
+  private static double speedMps(Event from, Event to) {
+    if (!from.hasFix() || !to.hasFix()) {
+      return 0;
     }
-    return sorted.length > 1 && nearest > Math.max(LEAP * widest, LEAST_LEAP);
-  }
-
-  private static double number(String cell) {
-    return NUMBER.matcher(cell).matches() ? Double.parseDouble(cell.replace(',', '.')) : Double.NaN;
-  }
-
-  private static String form(String cell) {
-    StringBuilder form = new StringBuilder();
-    cell.chars().forEach(c -> form.append(Character.isDigit(c) ? '9' : (char) c));
-    return form.toString();
+    double metres = Geo.distanceM(from.latE7(), from.lonE7(), to.latE7(), to.lonE7());
+    Height was = from.height();
+    Height is = to.height();
+    for (double climbM : new double[] {is.aglM() - was.aglM(), is.amslM() - was.amslM()}) {
+      metres = Double.isNaN(climbM) ? metres : Math.max(metres, Math.abs(climbM));
+    }
+    // Times may be rounded to seconds.
+    return 1000 * metres / Math.max(1000, Math.abs(to.timeMs() - from.timeMs()));
   }
 }

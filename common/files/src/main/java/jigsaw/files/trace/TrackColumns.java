@@ -1,11 +1,13 @@
 package jigsaw.files.trace;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,8 +17,9 @@ import jigsaw.core.log.Height;
 import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.Degrees;
 import jigsaw.files.text.InputException;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Lengths;
 import jigsaw.files.text.Spelling;
-import jigsaw.files.text.Values;
 import org.jspecify.annotations.Nullable;
 
 /** Which column of a table of positions holds what, by its heading or by the user's choice. */
@@ -50,14 +53,18 @@ final class TrackColumns {
 
   private static final Pattern DEGREES = Pattern.compile("[-+]?\\d*[.,]?\\d+([eE][-+]?\\d+)?");
 
+  /** A chosen heading may end with its column's unit, as in altitude:ft. */
+  private static final Pattern WITH_UNIT = Pattern.compile("(.+):(ft|[kcm]?m|[mun]?s)");
+
   private final Path file;
   private final CsvTable table;
-  private final Map<String, String> chosen;
+  private final Map<String, String> chosen = new HashMap<>();
+  private final Map<String, String> chosenUnits = new HashMap<>();
   private final int agent;
   private final int time;
   private final int date;
-  private final int agl;
-  private final int amsl;
+  private final @Nullable HeightColumn agl;
+  private final @Nullable HeightColumn amsl;
   private final Coordinate north;
   private final Coordinate east;
   private final List<FixColumn> fixes;
@@ -66,11 +73,18 @@ final class TrackColumns {
   TrackColumns(Path file, CsvTable table, Map<String, String> chosen) {
     this.file = file;
     this.table = table;
-    this.chosen = chosen;
+    chosen.forEach(
+        (role, heading) -> {
+          Matcher parts = WITH_UNIT.matcher(heading);
+          boolean hasUnit = parts.matches() && !table.header().cells().contains(heading);
+          this.chosen.put(role, hasUnit ? parts.group(1) : heading);
+          if (hasUnit) {
+            chosenUnits.put(role, parts.group(2));
+          }
+        });
     agent = column("agent", false);
     time = column("time", true);
-    agl = column("agl", false);
-    amsl = column("amsl", false);
+
     int day = column("date", false);
     boolean timeHasDate =
         table.stream().limit(1).allMatch(row -> TrackTimes.looksDated(row.cell(time)));
@@ -81,6 +95,8 @@ final class TrackColumns {
     north = coordinate(column("lat", true), HemisphereColumn.Axis.NS);
     east = coordinate(column("lon", true), HemisphereColumn.Axis.EW);
     fixes = optional("fix", heading -> FixColumn.allIn(table, heading));
+    agl = heights(Height.AGL);
+    amsl = heights(Height.AMSL);
   }
 
   static CsvTable readTable(Path file, Map<String, String> chosen) {
@@ -93,7 +109,11 @@ final class TrackColumns {
     List<String> known =
         Stream.concat(
                 USUAL.values().stream().flatMap(List::stream),
-                chosen.values().stream().map(Spelling::plain))
+                chosen.values().stream()
+                    .flatMap(
+                        heading ->
+                            Stream.of(heading, WITH_UNIT.matcher(heading).replaceFirst("$1")))
+                    .map(Spelling::plain))
             .toList();
     return CsvTable.readLog(
         file,
@@ -138,16 +158,38 @@ final class TrackColumns {
   }
 
   List<Integer> leftOut() {
-    List<Integer> used = used().boxed().toList();
-    return IntStream.range(0, table.header().cells().size())
-        .boxed()
-        .filter(i -> !used.contains(i))
-        .toList();
+    return table.leftOver(used().boxed().toList());
+  }
+
+  /** The last column of a row's position, without its height. */
+  int lastOfWhere() {
+    return Math.max(north.column, east.column);
+  }
+
+  /** What the user or the heading says of the unit of times that are numbers. */
+  String wordsOnTime() {
+    return chosenUnits.getOrDefault("time", heading(time));
+  }
+
+  private Stream<HeightColumn> heights() {
+    return Stream.concat(Stream.ofNullable(agl), Stream.ofNullable(amsl));
+  }
+
+  private @Nullable HeightColumn heights(String role) {
+    int column = column(role, false);
+    return column == ABSENT
+        ? null
+        : optional(
+            role,
+            _ ->
+                HeightColumn.of(
+                    table, role, column, chosenUnits.get(role), north.column, east.column));
   }
 
   private IntStream used() {
     return Stream.of(
-            IntStream.of(agent, time, date, agl, amsl),
+            IntStream.of(agent, time, date),
+            heights().mapToInt(HeightColumn::index),
             north.columns(),
             east.columns(),
             fixes.stream().mapToInt(FixColumn::index))
@@ -194,31 +236,29 @@ final class TrackColumns {
     double lat = north.degrees(row);
     double lon = east.degrees(row);
     Degrees.check(lat, lon);
-    return Event.position(timeMs, Degrees.toE7(lat), Degrees.toE7(lon))
-        .at(new Height(metres(agl, row), metres(amsl, row)));
+    Event fix = Event.position(timeMs, Degrees.toE7(lat), Degrees.toE7(lon));
+    return (agl == null && amsl == null)
+            || fixes.stream().anyMatch(column -> column.deniesHeight(row))
+        ? fix
+        : fix.at(
+            new Height(
+                agl == null ? Double.NaN : agl.metres(row),
+                amsl == null ? Double.NaN : amsl.metres(row)));
   }
 
-  /** A height is in metres, unless its heading says feet. */
-  private double metres(int column, CsvTable.Row row) {
-    if (column == ABSENT || row.cell(column).matches("(?i)|nan")) {
-      return Double.NaN;
-    }
-    double height =
-        Values.number(
-            row.cell(column).contains(",")
-                ? Values.withOneReading(row.cell(column)).replace(',', '.')
-                : row.cell(column));
-    return heading(column).matches("(?i).*[^a-z](ft|feet)\\W*")
-        ? Math.rint(30.48 * height) / 100
-        : height;
+  /** Whether the row has something under a height that its event lacks. */
+  boolean losesHeight(CsvTable.Row row, Event event) {
+    return (agl != null && !row.cell(agl.index()).isEmpty() && Double.isNaN(event.height().aglM()))
+        || (amsl != null
+            && !row.cell(amsl.index()).isEmpty()
+            && Double.isNaN(event.height().amslM()));
   }
 
   /** Accounts for every column. */
   String account() {
     String leftOut =
         leftOut().stream()
-            .map(this::heading)
-            .filter(each -> !each.isEmpty())
+            .map(column -> heading(column).isEmpty() ? table.nameOf(column) : heading(column))
             .collect(Collectors.joining(", "));
     return "%s; times from %s'%s'; positions from %s and %s%s%s%s"
         .formatted(
@@ -232,11 +272,12 @@ final class TrackColumns {
             fixes.stream()
                 .map(column -> ", if '" + column.heading() + "' allows")
                 .collect(Collectors.joining()),
-            IntStream.of(agl, amsl)
-                .filter(column -> column != ABSENT)
-                .mapToObj(
+            heights()
+                .map(
                     column ->
-                        "; " + (column == agl ? "agl" : "amsl") + " from '" + heading(column) + "'")
+                        "; %s from '%s' in %s"
+                            .formatted(
+                                column.role(), heading(column.index()), Json.word(column.unit())))
                 .collect(Collectors.joining()),
             leftOut.isEmpty() ? "" : "; left out: " + leftOut);
   }
@@ -252,6 +293,18 @@ final class TrackColumns {
     }
     List<String> cells = table.header().cells();
     List<String> plain = cells.stream().map(Spelling::plain).toList();
+    if (heading == null
+        && (role.equals(Height.AGL) || role.equals(Height.AMSL))
+        && cells.stream().noneMatch(cell -> isUsualFor(role, cell))) {
+      // Of one height in several units, any serves.
+      return IntStream.range(0, cells.size())
+          .filter(
+              i ->
+                  isUsualFor(role, Lengths.withoutUnit(cells.get(i)))
+                      && !Lengths.unitsIn(cells.get(i)).isEmpty())
+          .findFirst()
+          .orElse(ABSENT);
+    }
     List<String> candidates =
         heading != null ? List.of(Spelling.plain(heading)) : USUAL.getOrDefault(role, List.of());
     int found =

@@ -49,6 +49,20 @@ public record TrackCsv(
     CsvTable table = TrackColumns.readTable(file, headings);
     TrackColumns columns = new TrackColumns(file, table, headings);
     notes.accept(new FileProblem(file.toString(), table.header().line(), columns.account()));
+    if (table.hasTitle()) {
+      notes.accept(
+          new FileProblem(
+              file.toString(),
+              table.header().line(),
+              CsvTable.TITLE_NOTE + ", but for a unit of height"));
+    }
+    try {
+      TrackTimes.requireUnixTimes(columns.wordsOnTime(), table.stream().map(columns::timeText));
+    } catch (IllegalArgumentException e) {
+      throw columns.question(
+          "%s. If that is right, add --column time=%s:UNIT with s, ms, us or ns; if not, give the table a column of dates and times"
+              .formatted(e.getMessage(), columns.heading(columns.of("time"))));
+    }
     TrackTimes times = new TrackTimes(zone, dateOrder, table.stream().map(columns::timeText));
     return new Reading(file, table, columns, times, notes);
   }
@@ -67,6 +81,7 @@ public record TrackCsv(
     private final Map<String, Integer> denials = new TreeMap<>();
     private int rows;
     private int tornRows;
+    private int flatRows;
 
     Reading(
         Path file,
@@ -80,7 +95,7 @@ public record TrackCsv(
       this.times = times;
       this.notes = notes;
       rivals = columns.leftOut().stream().map(i -> new RivalColumn(columns, i, times)).toList();
-      torn = new TornRows(table);
+      torn = new TornRows();
       lastUsed = columns.lastUsed();
       stem = Compression.unpackedName(file).replaceFirst("\\.[^.]*$", "");
     }
@@ -115,6 +130,11 @@ public record TrackCsv(
       denials.forEach(
           (heading, count) ->
               note(table.header(), "rows with no fix, by the column '" + heading + "': " + count));
+      if (flatRows > 0) {
+        note(
+            table.header(),
+            "rows with no height, by a 2D fix or a mark such as -9999: " + flatRows);
+      }
       if (tornRows > MAX_PROBLEMS) {
         note(table.header(), "rows that seem cut short, in all: " + tornRows);
       }
@@ -127,33 +147,76 @@ public record TrackCsv(
 
     private void take(CsvTable.Row row, boolean ended, LongConsumer progress) {
       table.requireWidth(row);
-      int firstTorn = torn.firstTorn(row, ended);
-      boolean dated = firstTorn > columns.lastOfWhoAndWhen();
-      if (firstTorn <= lastUsed && ++tornRows <= MAX_PROBLEMS) {
-        note(
-            row,
-            "the row seems cut short, and %s. If it is whole, give it all its cells and a line break"
-                .formatted(dated ? "counts as no fix" : "is left out"));
-      }
-      if (!dated) {
+      int last = row.cells().size() - 1;
+      int agent = columns.of("agent");
+      String name = Unicode.composed(agent == TrackColumns.ABSENT ? stem : row.cell(agent));
+      boolean unfinished = torn.isUnfinished(row, ended);
+      boolean shorter = torn.isShorter(name, row, ended);
+      if (unfinished && lacksWhoOrWhen(name, row, ended)) {
+        noteTorn(row, "is left out");
         return;
       }
-      int agent = columns.of("agent");
-      String name =
-          Unicode.composed(Values.name(agent == TrackColumns.ABSENT ? stem : row.cell(agent)));
+      Values.name(name);
       long timeMs = columns.timeMs(row, times);
-      Event event =
-          firstTorn <= lastUsed || hasNoFix(row)
-              ? Event.position(timeMs, 0, 0)
-              : columns.position(timeMs, row);
+      boolean mayBeCut =
+          shorter && last <= lastUsed && (last > columns.lastOfWhoAndWhen() || last < lastUsed);
+      boolean cut = mayBeCut && unfinished;
+      Event noFix = Event.position(timeMs, 0, 0);
+      Event event = cut || hasNoFix(row) ? noFix : columns.position(timeMs, row);
+      if (cut || (mayBeCut && torn.isBeyondReach(name, event))) {
+        noteTorn(row, "counts as no fix");
+        event = noFix;
+      }
+      torn.remember(name, row, event);
+      flatRows += event.hasFix() && columns.losesHeight(row, event) ? 1 : 0;
       CsvTable.Row whole =
-          new CsvTable.Row(
-              row.line(), row.cells().subList(0, Math.min(firstTorn, row.cells().size())));
+          shorter && unfinished ? new CsvTable.Row(row.line(), row.cells().subList(0, last)) : row;
       rivals.forEach(rival -> rival.see(whole, timeMs));
       tracks
           .computeIfAbsent(name, _ -> new ArrayList<>())
           .add(new RivalColumn.Numbered(rows++, event));
       progress.accept(timeMs);
+    }
+
+    /**
+     * Whether an unfinished row stops before it has said whose it is, and of when. Throws
+     * IllegalArgumentException if it may have, and may as well be whole.
+     */
+    private boolean lacksWhoOrWhen(String name, CsvTable.Row row, boolean ended) {
+      int last = row.cells().size() - 1;
+      if (last != columns.lastOfWhoAndWhen()) {
+        // A position with no agent or time is an error, unless the file ends there.
+        return last < columns.lastOfWhoAndWhen() && (!ended || last < columns.lastOfWhere());
+      }
+      boolean isName = last == columns.of("agent");
+      if (!(isName ? torn.beginsAnotherName(name) : torn.isShorter(name, row, ended))) {
+        return false;
+      }
+      if (last > columns.lastOfWhere()
+          && (isName ? torn.isKnown(name) || name.matches(".*\\d") : isDated(row))) {
+        throw new IllegalArgumentException(
+            "the row may be cut short after '%s'. If it is whole, give it all its cells and a line break; if not, remove it"
+                .formatted(row.cell(last)));
+      }
+      return true;
+    }
+
+    private boolean isDated(CsvTable.Row row) {
+      try {
+        columns.timeMs(row, times);
+        return true;
+      } catch (IllegalArgumentException _) {
+        return false;
+      }
+    }
+
+    private void noteTorn(CsvTable.Row row, String fate) {
+      if (++tornRows <= MAX_PROBLEMS) {
+        note(
+            row,
+            "the row seems cut short, and %s. If it is whole, give it all its cells and digits, and a line break"
+                .formatted(fate));
+      }
     }
 
     private boolean hasNoFix(CsvTable.Row row) {

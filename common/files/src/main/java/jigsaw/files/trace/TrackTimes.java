@@ -13,9 +13,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.spec.TimeZones;
+import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +40,18 @@ public final class TrackTimes {
   private static final long EARLIEST_MS = 631_152_000_000L;
 
   private static final long LATEST_MS = 4_102_444_800_000L;
+
+  private static final Map<String, Integer> SHIFT_OF_UNIT =
+      Map.of(
+          "s", 3, "sec", 3, "seconds", 3, "ms", 0, "msec", 0, "us", -3, "usec", -3, "ns", -6,
+          "nsec", -6);
+
+  /**
+   * No track keeps to such steps. One of 250 rows a second does, if read a million times too slow.
+   */
+  private static final long LONG_STEP_MS = 3_900_000;
+
+  private static final int SAMPLED_ROWS = 1000;
 
   /** How to read a date that ends with its year. */
   public enum DateOrder {
@@ -93,7 +110,7 @@ public final class TrackTimes {
             .plusHours(12)
             .truncatedTo(ChronoUnit.DAYS)
             .plus(Duration.ofMillis(ofDayMs));
-    return local.toInstant(offset(timeOfDay, local, stated)).toEpochMilli();
+    return momentMs(timeOfDay, local, stated);
   }
 
   /** Epoch milliseconds, or an IllegalArgumentException with the cause or the question. */
@@ -114,7 +131,7 @@ public final class TrackTimes {
       LocalDateTime local =
           date(parts).atTime(LocalTime.parse((hour < 10 ? "0" : "") + hour + parts.group(5)));
       ZoneId stated = parts.group(7) == null ? zone : ZoneId.of(parts.group(7));
-      return Times.inRange(local.toInstant(offset(text, local, stated)).toEpochMilli());
+      return Times.inRange(momentMs(text, local, stated));
     } catch (DateTimeException e) {
       throw new IllegalArgumentException("'" + text + "' is not a time: " + e.getMessage(), e);
     }
@@ -142,15 +159,15 @@ public final class TrackTimes {
         : LocalDate.of(third, second, first);
   }
 
-  private static ZoneOffset offset(String text, LocalDateTime local, @Nullable ZoneId zone) {
+  private static long momentMs(String text, LocalDateTime local, @Nullable ZoneId zone) {
     if (zone == null) {
       throw new IllegalArgumentException(
           "in which time zone is '"
               + text
               + "'? Add --time-zone with a name such as UTC or Europe/London, or an offset such as +01:00");
     }
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
-    if (offsets.size() != 1) {
+    List<Long> moments = TimeZones.momentsMs(local, zone);
+    if (moments.size() != 1) {
       throw new IllegalArgumentException(
           "the clocks of "
               + zone
@@ -158,19 +175,71 @@ public final class TrackTimes {
               + text
               + "'. Which offset did the logger keep? Give it as --time-zone, such as +01:00");
     }
-    return offsets.getFirst();
+    return moments.getFirst();
+  }
+
+  /**
+   * A count from a boot, or a date with no marks, can have the size of a Unix time in another unit.
+   * Throws IllegalArgumentException with a question if the column's numbers may be either.
+   *
+   * @param heading or the unit that the user has given
+   */
+  static void requireUnixTimes(String heading, Stream<String> cells) {
+    List<String> numbers =
+        cells
+            .limit(SAMPLED_ROWS)
+            .filter(NUMBER.asMatchPredicate())
+            .filter(text -> shiftOf(text).isPresent())
+            .toList();
+    if (numbers.isEmpty()) {
+      return;
+    }
+    List<String> words = List.of(Spelling.words(heading.replaceAll("[µμ]", "u")).split(" ", -1));
+    List<Integer> stated =
+        words.stream().filter(SHIFT_OF_UNIT::containsKey).map(SHIFT_OF_UNIT::get).toList();
+    long[] timesMs =
+        numbers.stream().mapToLong(TrackTimes::sinceEpoch).sorted().distinct().toArray();
+    long longSteps =
+        IntStream.range(1, timesMs.length)
+            .filter(i -> timesMs[i] - timesMs[i - 1] > LONG_STEP_MS)
+            .count();
+    boolean doubtful =
+        stated.isEmpty()
+            ? (longSteps > 2 && 10 * longSteps >= 9L * (timesMs.length - 1))
+                || numbers.stream().allMatch(Times::isCompactDate)
+            : !stated.contains(shiftOf(numbers.getFirst()).orElseThrow());
+    if (doubtful || words.stream().anyMatch(word -> word.matches("boot|uptime|elapsed"))) {
+      throw new IllegalArgumentException(
+          "from when does the time %s count? As Unix times these would run from %s to %s"
+              .formatted(
+                  numbers.getFirst(),
+                  Times.format(timesMs[0]),
+                  Times.format(timesMs[timesMs.length - 1])));
+    }
+  }
+
+  /** By how many places the number's point must move to give epoch milliseconds. */
+  private static OptionalInt shiftOf(String text) {
+    double number = Double.parseDouble(text.replace(',', '.'));
+    for (int shift = 3; shift >= -6; shift -= 3) {
+      double ms = number * Math.pow(10, shift);
+      if (ms >= EARLIEST_MS && ms < LATEST_MS) {
+        return OptionalInt.of(shift);
+      }
+    }
+    return OptionalInt.empty();
   }
 
   private static long sinceEpoch(String text) {
-    BigDecimal number = new BigDecimal(text.replace(',', '.'));
-    for (int shift = 3; shift >= -6; shift -= 3) {
-      BigDecimal ms = number.movePointRight(shift);
-      if (ms.doubleValue() >= EARLIEST_MS && ms.doubleValue() < LATEST_MS) {
-        return ms.longValue();
-      }
-    }
-    throw new IllegalArgumentException(
-        "from when does the time " + text + " count? It is not a Unix time of 1990 to 2100");
+    int shift =
+        shiftOf(text)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "from when does the time "
+                            + text
+                            + " count? It is not a Unix time of 1990 to 2100"));
+    return new BigDecimal(text.replace(',', '.')).movePointRight(shift).longValue();
   }
 
   private static @Nullable DateOrder evidentOrder(Stream<String> samples) {

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.KeyTheft;
@@ -19,6 +20,8 @@ import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Permit;
+import jigsaw.core.spec.PermitHolders;
 import jigsaw.core.spec.Roster;
 
 /**
@@ -51,6 +54,7 @@ public record MissionApplication(
         Amendment.ifAny(mission, edit.statedAfter(mission), edgeMs)
             .orElseThrow(() -> nothingToDo(current.mission(), notes));
     requireLeaveToRetire(mission, amendment.mission());
+    requireSoundPermits(mission, amendment.mission(), edgeMs);
     long earliestMs = Backdating.earliestMs(current, nowMs);
     if (edgeMs < earliestMs
         && PermitHistory.differs(mission, amendment.mission(), edgeMs, earliestMs)) {
@@ -177,6 +181,20 @@ public record MissionApplication(
         throw new RefusedChangeException(
             "the roster has another state for %s; only 'jigsaw agent stand-down' and 'agent resume' change that"
                 .formatted(name));
+      }
+    }
+  }
+
+  private static void requireSoundPermits(Mission before, Mission after, long fromMs) {
+    PermitHolders.refuseNewTwoMeanings(before, after, fromMs);
+    if (FormatChange.PERMIT_NAMES.isInUse()) {
+      return;
+    }
+    Set<String> earlier = PermitHolders.namesFrom(before, fromMs);
+    for (String name : PermitHolders.namesFrom(after, fromMs)) {
+      if (!Permit.isPlain(name) && !earlier.contains(name)) {
+        throw new RefusedChangeException(
+            "a permit can name '" + name + "' only after 'jigsaw cluster finalize'");
       }
     }
   }

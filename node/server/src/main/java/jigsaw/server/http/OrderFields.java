@@ -8,7 +8,7 @@ import tools.jackson.databind.JsonNode;
  * IllegalArgumentException for a value that it would have to round or guess.
  */
 final class OrderFields {
-  /** Epoch seconds, or a date such as 20270105, read as milliseconds lie before 1973. */
+  /** A sender that took epoch seconds for milliseconds writes a time before 1973. */
   private static final long EARLIEST_MS = 100_000_000_000L;
 
   private OrderFields() {}
@@ -32,7 +32,7 @@ final class OrderFields {
 
   /** 0 stands for the mission's start. */
   static long timeMs(JsonNode body, String field) {
-    long timeMs = Times.parse(AdminEndpoints.text(body, field));
+    long timeMs = Times.parseRecent(AdminEndpoints.text(body, field));
     if (timeMs != 0 && timeMs < EARLIEST_MS) {
       throw new IllegalArgumentException(
           "'%s' is %s; write RFC 3339, or epoch milliseconds and not seconds"

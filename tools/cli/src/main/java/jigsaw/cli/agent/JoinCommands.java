@@ -1,7 +1,5 @@
 package jigsaw.cli.agent;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +19,7 @@ import jigsaw.core.spec.Unicode;
 import jigsaw.files.text.Durations;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
+import jigsaw.files.text.TextFile;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -132,9 +131,8 @@ final class JoinCommands {
       try {
         parsed =
             JoinToken.parse(
-                token.startsWith("@") ? Files.readString(Path.of(token.substring(1))) : token);
-      } catch (IOException e) {
-        throw InputException.of(token.substring(1), e);
+                token.startsWith("@") ? TextFile.read(Path.of(token.substring(1))) : token);
+
       } catch (IllegalArgumentException e) {
         throw new InputException("--join-token", 0, String.valueOf(e.getMessage()));
       }

@@ -91,8 +91,8 @@ final class SensorImport {
       SensorFiles all =
           new SensorFiles(
               kind,
-              from == null ? 0 : Times.parse(from),
-              until == null ? Event.MAX_TIME_MS : Times.parse(until));
+              from == null ? 0 : Times.parseRecent(from),
+              until == null ? Event.MAX_TIME_MS : Times.parseRecent(until));
       for (Path file : files) {
         if (Tlog.isNamedAsOne(file)) {
           all.addLog(track(file, notes));

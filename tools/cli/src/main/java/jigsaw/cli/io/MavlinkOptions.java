@@ -1,7 +1,5 @@
 package jigsaw.cli.io;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import jigsaw.files.text.InputException;
+import jigsaw.files.text.TextFile;
 import jigsaw.robot.mavlink.Camera;
 import jigsaw.robot.mavlink.Signing;
 import org.jspecify.annotations.Nullable;
@@ -52,14 +51,10 @@ public final class MavlinkOptions {
     if (keyFile == null) {
       return Signing.none();
     }
-    try {
-      String digits = Files.readString(keyFile).strip();
-      if (!digits.matches("\\p{XDigit}{64}") || digits.matches("0*")) {
-        throw new InputException(keyFile.toString(), 0, "a key is 64 hex digits, not all 0");
-      }
-      return new Signing(HexFormat.of().parseHex(digits), InstantSource.system(), notes);
-    } catch (IOException e) {
-      throw InputException.of(keyFile.toString(), e);
+    String digits = TextFile.read(keyFile).strip();
+    if (!digits.matches("\\p{XDigit}{64}") || digits.matches("0*")) {
+      throw new InputException(keyFile.toString(), 0, "a key is 64 hex digits, not all 0");
     }
+    return new Signing(HexFormat.of().parseHex(digits), InstantSource.system(), notes);
   }
 }

@@ -142,8 +142,12 @@ public final class OrderOptions {
 
   /** A time for an order, fixed now so that a second try means the same. */
   public String time(String option, String text) {
-    String time =
-        Times.format(TimeOption.parse(option, text, () -> ClusterClient.connect(folder()).nowMs()));
+    String time;
+    try {
+      time = Times.format(Times.parseRecent(text, () -> ClusterClient.connect(folder()).nowMs()));
+    } catch (IllegalArgumentException e) {
+      throw new InputException(option, 0, String.valueOf(e.getMessage()));
+    }
     repeat.fix(option, time);
     return time;
   }

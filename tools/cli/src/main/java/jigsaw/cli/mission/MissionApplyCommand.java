@@ -17,6 +17,7 @@ import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionPatch;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -82,6 +83,7 @@ final class MissionApplyCommand implements Callable<Integer> {
         regional
             ? WholeMission.toCompareWith(folder, stated, edited.map(Map::keySet).orElse(Set.of()))
             : ClusterClient.connect(folder).mission();
+    noteMovedStarts(stated, current);
     List<MissionPatch> pages =
         MissionPatch.between(
             StatedMission.latest(current),
@@ -117,6 +119,27 @@ final class MissionApplyCommand implements Callable<Integer> {
       (regional ? entries : List.of(entries.getLast())).forEach(folder::catchUp);
     }
     return 0;
+  }
+
+  /** With a range, a row's position is its base, which can change. */
+  private static void noteMovedStarts(Mission stated, Mission current) {
+    Roster roster = new Roster(current);
+    List<MissionItem> moved = new ArrayList<>();
+    for (AgentSpec row : stated.agents()) {
+      int agent = roster.agentNamed(row.name());
+      Fix is = row.start();
+      if (agent >= 0 && is != null && row.tether() == null) {
+        Fix was = current.agents().get(agent).start();
+        if (was == null || was.latE7() != is.latE7() || was.lonE7() != is.lonE7()) {
+          moved.add(MissionItem.ofAgent(row.name()));
+        }
+      }
+    }
+    if (!moved.isEmpty()) {
+      System.err.printf(
+          "'lat' and 'lon' are ignored for %s, as no change moves where an agent began.%n",
+          MissionItem.listed(moved));
+    }
   }
 
   private ObjectNode send(MissionPatch page, Mission current, ObjectNode fields) {

@@ -18,11 +18,13 @@ import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
+import jigsaw.core.spec.PermitHolders;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Unicode;
 import jigsaw.files.mission.ItemDigests;
 import jigsaw.files.mission.MissionBundle;
+import jigsaw.files.mission.PermitNames;
 import jigsaw.files.mission.PermitsFile;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
@@ -75,10 +77,9 @@ public final class PermitCommand {
         names = "--agents",
         paramLabel = "A",
         arity = "1..*",
-        split = "[ ,]+",
-        splitSynopsisLabel = ",",
+        split = ",",
         required = true,
-        description = "Agents or squads.")
+        description = "Agents or squads. Write agent:N or squad:N if one of each is called N.")
     private List<String> agents = new ArrayList<>();
 
     @Option(names = "--from", paramLabel = "T", required = true, description = "When it begins.")
@@ -117,8 +118,11 @@ public final class PermitCommand {
       long fromMs = Times.parse(order.time("--from", from));
       long toMs = Times.parse(order.time("--to", to));
       try {
-        PermitsFile.requireKnown(agents, Permit.namesIn(held.agents()));
-        return PermitsFile.checked(name, agents, fromMs, toMs);
+        PermitHolders holders = new PermitHolders(held.agents());
+        List<String> names =
+            agents.stream().flatMap(text -> PermitNames.read(text, holders).stream()).toList();
+        PermitsFile.requireKnown(names, holders, Permit.namesIn(held.agents()));
+        return PermitsFile.checked(name, names, fromMs, toMs);
       } catch (IllegalArgumentException e) {
         throw new RefusedException(String.valueOf(e.getMessage()));
       }

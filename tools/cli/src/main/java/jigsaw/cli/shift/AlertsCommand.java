@@ -1,7 +1,5 @@
 package jigsaw.cli.shift;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +9,7 @@ import jigsaw.cli.io.Output;
 import jigsaw.cli.io.RegionOption;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
+import jigsaw.files.text.TextFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -110,11 +109,7 @@ public final class AlertsCommand {
         byName.put(parts[0].strip(), parts[1].strip());
       }
       if (secretFile != null) {
-        try {
-          route.put("secret", Files.readString(secretFile).replace("\uFEFF", "").strip());
-        } catch (IOException e) {
-          throw InputException.of(secretFile.toString(), e);
-        }
+        route.put("secret", TextFile.read(secretFile).strip());
       }
     }
   }

@@ -17,8 +17,18 @@ public final class Invitations {
   /**
    * @param log the agent's log that it was made for
    * @param key the agent's key when it was made or, once it is used, the one that has joined
+   * @param history that of the configuration in which it was made
+   * @param warrant what gave its maker the right; empty for the folder's token
    */
-  private record Invitation(String digest, long untilMs, int log, String key, boolean used) {
+  private record Invitation(
+      String digest,
+      long untilMs,
+      int log,
+      String key,
+      boolean used,
+      long history,
+      String warrant) {
+    /** Release 0.6.0 writes only the first five fields, and passes over any more. */
     static Invitation parse(String text) {
       String[] fields = text.split(" ", -1);
       return new Invitation(
@@ -26,25 +36,44 @@ public final class Invitations {
           Long.parseLong(fields[1]),
           Integer.parseInt(fields[2]),
           fields[3],
-          Boolean.parseBoolean(fields[4]));
+          Boolean.parseBoolean(fields[4]),
+          fields.length > 5 ? Long.parseLong(fields[5]) : 0,
+          fields.length > 6 ? fields[6] : "");
     }
 
     String text() {
-      return digest + " " + untilMs + " " + log + " " + key + " " + used;
+      return digest + " " + untilMs + " " + log + " " + key + " " + used + " " + history + " "
+          + warrant;
+    }
+
+    Invitation endingAt(long timeMs) {
+      return new Invitation(digest, timeMs, log, key, used, history, warrant);
+    }
+
+    Invitation usedBy(String newKey) {
+      return new Invitation(digest, untilMs, log, newKey, true, history, warrant);
     }
   }
 
   private Invitations() {}
 
   /** The order that lets each of these agents join once, by the secret with this digest. */
-  public static Administration.Change invite(List<String> agents, String digest, long validMs) {
+  public static Administration.Change invite(
+      List<String> agents, String digest, long validMs, String warrant) {
     return (current, nowMs) -> {
       Roster roster = new Roster(current.mission());
       Configuration next = current;
       for (String name : agents) {
         int log = serving(current.mission(), roster, name);
         Invitation invitation =
-            new Invitation(digest, nowMs + validMs, log, newestKey(current, log), false);
+            new Invitation(
+                digest,
+                nowMs + validMs,
+                log,
+                newestKey(current, log),
+                false,
+                Restores.history(current),
+                warrant);
         next = next.withSetting(settingOf(name), invitation.text());
       }
       String until = " may join until " + Instant.ofEpochMilli(nowMs + validMs);
@@ -59,13 +88,15 @@ public final class Invitations {
       Invitation was =
           setting.getKey().startsWith(SETTING) ? Invitation.parse(setting.getValue()) : null;
       if (was != null && was.untilMs > nowMs) {
-        next =
-            next.withSetting(
-                setting.getKey(),
-                new Invitation(was.digest, nowMs, was.log, was.key, was.used).text());
+        next = next.withSetting(setting.getKey(), was.endingAt(nowMs).text());
       }
     }
     return next;
+  }
+
+  /** What {@link #invite} was given for that join token, or empty. */
+  public static String warrantOf(Configuration current, String agent, String digest) {
+    return find(current, agent, digest).map(Invitation::warrant).orElse("");
   }
 
   /** Whether the agent's latest join token is this one, though it may be used or expired. */
@@ -95,7 +126,7 @@ public final class Invitations {
     return (current, nowMs) -> {
       requireUsable(current, agent, digest, nowMs);
       Invitation invitation = find(current, agent, digest).orElseThrow();
-      Invitation used = new Invitation(digest, invitation.untilMs, invitation.log, key, true);
+      Invitation used = invitation.usedBy(key);
       return KeyChanges.rotate(Map.of(agent, key), graceMs)
           .applyTo(current.withSetting(settingOf(agent), used.text()), nowMs);
     };
@@ -116,6 +147,10 @@ public final class Invitations {
     } else if (invitation.log != serving(current.mission(), new Roster(current.mission()), agent)) {
       throw new RefusedChangeException(
           agent + " has been given a new log since this join token was made");
+    } else if (Restores.doubtSinceMs(current).isPresent()
+        && invitation.history != Restores.history(current)) {
+      throw new RefusedChangeException(
+          "a lost order may have ended this join token. Make a new one, or wait for 'jigsaw cluster resume'");
     } else if (isAnyRevoked(current, digest)) {
       throw new RefusedChangeException(
           "a robot that this join token names has had its key revoked since");

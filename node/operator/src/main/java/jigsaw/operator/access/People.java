@@ -33,7 +33,7 @@ public final class People {
   private static final String GROUP = "group ";
 
   private final Map<String, StoredPerson> byName = new TreeMap<>();
-  private final Map<String, Person> byDigest = new HashMap<>();
+  private final Map<String, StoredPerson> byDigest = new HashMap<>();
 
   public People(Map<String, String> settings) {
     settings.forEach(
@@ -43,14 +43,34 @@ public final class People {
                 RegionMessages.parse(StoredPerson.parser(), Base64.getDecoder().decode(text));
             byName.put(stored.getName(), stored);
             if (!stored.getTokenSha256().isEmpty()) {
-              byDigest.put(stored.getTokenSha256(), personOf(stored));
+              byDigest.put(stored.getTokenSha256(), stored);
             }
           }
         });
   }
 
-  public Optional<Person> withToken(String sha256) {
-    return Optional.ofNullable(byDigest.get(sha256));
+  public Optional<Grants> withToken(String sha256) {
+    return Optional.ofNullable(byDigest.get(sha256))
+        .map(one -> new Grants(one.getName(), List.of(personOf(one)), warrantOf(Stream.of(one))));
+  }
+
+  /** Whether a later word has replaced any of it. One that has not come here yet has not ended. */
+  public boolean hasEnded(Warrant warrant) {
+    return warrant.changedMs().entrySet().stream()
+        .anyMatch(word -> changedMsOf(word.getKey()) > word.getValue());
+  }
+
+  /** Whether a token has that name, or has had it. */
+  public boolean hasNamed(String name) {
+    return Stream.concat(
+            Stream.of(Person.ADMIN.name(), Person.READ.name()), byName.keySet().stream())
+        .anyMatch(one -> Unicode.same(one, name));
+  }
+
+  /** Whether the name is left from a token that {@link #endingTokens} has ended. */
+  public boolean lacksToken(String name) {
+    return !name.startsWith(GROUP)
+        && held(name).filter(one -> one.getTokenSha256().isEmpty()).isPresent();
   }
 
   public Optional<SignOnProvider> provider() {
@@ -63,26 +83,26 @@ public final class People {
     return GROUP + Unicode.composed(group);
   }
 
-  /** The highest role that any of the groups has, in the regions in which they have that role. */
-  public Optional<Person> inGroups(String name, List<String> groups) {
-    List<Person> grants =
-        groups.stream()
-            .flatMap(group -> held(nameOfGroup(group)).stream())
-            .map(People::personOf)
-            .toList();
-    return grants.stream()
-        .map(Person::role)
-        .max(Comparator.naturalOrder())
-        .map(
-            role -> {
-              List<Person> highest = grants.stream().filter(one -> one.role() == role).toList();
-              return new Person(
-                  name,
-                  role,
-                  highest.stream().allMatch(Person::isConfined)
-                      ? highest.stream().flatMap(one -> one.regions().stream()).distinct().toList()
-                      : List.of());
-            });
+  /** Empty if none of the groups has a role. */
+  public Optional<Grants> inGroups(String name, List<String> groups) {
+    List<StoredPerson> grants =
+        groups.stream().flatMap(group -> held(nameOfGroup(group)).stream()).distinct().toList();
+    return grants.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Grants(
+                name,
+                grants.stream().map(People::personOf).toList(),
+                warrantOf(Stream.concat(grants.stream(), held(PROVIDER).stream()))));
+  }
+
+  private static Warrant warrantOf(Stream<StoredPerson> words) {
+    return new Warrant(
+        words.collect(Collectors.toMap(StoredPerson::getName, StoredPerson::getChangedMs)));
+  }
+
+  private long changedMsOf(String name) {
+    return byName.getOrDefault(name, StoredPerson.getDefaultInstance()).getChangedMs();
   }
 
   private Optional<StoredPerson> held(String name) {
@@ -119,7 +139,10 @@ public final class People {
   public static Administration.Change adding(Person person, String tokenSha256) {
     return (current, nowMs) -> {
       People known = new People(current.settings());
-      if (known.all().anyMatch(one -> Unicode.same(one.name(), person.name()))) {
+      if (known
+          .all()
+          .anyMatch(
+              one -> Unicode.same(one.name(), person.name()) && !known.lacksToken(one.name()))) {
         throw new RefusedChangeException(
             "the name " + person.name() + " is in use; remove it first, or choose another");
       }
@@ -158,6 +181,27 @@ public final class People {
     };
   }
 
+  /** Ends every named token. The names stay listed with their roles, to be given new ones. */
+  public static Outcome endingTokens(Configuration current, long nowMs) {
+    People known = new People(current.settings());
+    Configuration next = current;
+    List<String> changes = new ArrayList<>();
+    for (StoredPerson one : known.byName.values()) {
+      if (!one.getTokenSha256().isEmpty()) {
+        next =
+            with(
+                next,
+                known
+                    .next(one.getName(), nowMs)
+                    .setRole(one.getRole())
+                    .addAllRegions(one.getRegionsList())
+                    .build());
+        changes.add("- the token of " + personOf(one).describe());
+      }
+    }
+    return new Outcome(next, changes);
+  }
+
   /** Whether the other has a later word of any name. */
   public boolean lacksNewsOf(People other) {
     return newsOf(other).findAny().isPresent();
@@ -191,7 +235,7 @@ public final class People {
 
   /** It is later than the last word of that name, whatever the regions' clocks say. */
   private StoredPerson.Builder next(String name, long nowMs) {
-    long lastMs = byName.getOrDefault(name, StoredPerson.getDefaultInstance()).getChangedMs();
+    long lastMs = changedMsOf(name);
     return StoredPerson.newBuilder().setName(name).setChangedMs(Math.max(nowMs, lastMs + 1));
   }
 
@@ -205,7 +249,10 @@ public final class People {
         : stored.getName().equals(PROVIDER)
             ? "+ single sign-on at %s, as the client %s"
                 .formatted(stored.getIssuer(), stored.getClientId())
-            : "+ access for " + personOf(stored).describe();
+            : (stored.getTokenSha256().isEmpty() && !stored.getName().startsWith(GROUP)
+                    ? "- the token of "
+                    : "+ access for ")
+                + personOf(stored).describe();
   }
 
   private static String textOf(StoredPerson stored) {

@@ -59,7 +59,7 @@ public final class NamedHomes {
 
   /** Whether this region is the place's home at any time in {@code [fromMs, toMs)}. */
   public boolean owns(String rule, String place, long fromMs, long toMs) {
-    return rule.equals(Names.LIMITS) || !homes.isSlice()
+    return (rule.equals(Names.LIMITS) || !homes.isSlice())
         ? of(rule, place).equals(homes.own())
         : tenures(rule, place)
             .anyMatch(

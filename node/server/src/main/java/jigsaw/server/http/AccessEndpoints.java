@@ -2,61 +2,38 @@ package jigsaw.server.http;
 
 import io.javalin.http.Context;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
-import jigsaw.client.OperatorTokens;
 import jigsaw.files.text.Json;
 import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.Order;
+import jigsaw.operator.access.Grants;
 import jigsaw.operator.access.People;
 import jigsaw.operator.access.Person;
 import jigsaw.operator.access.SignOnProvider;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Lists, adds and removes names, and tells the other regions of them. */
+/** Lists, adds and removes names. */
 final class AccessEndpoints {
-  private static final String SHARE = "people";
-  private static final Duration LOOK_EVERY = Duration.ofMillis(200);
-
-  /** A region that has been restored may have forgotten what it took. */
-  private static final int LOOKS_BETWEEN_REPEATS = 50;
+  /** Each is committed by one region, and its answer names those that have not heard of it. */
+  private static final List<String> ENDS =
+      List.of("access-oidc", "access-remove", "node-revoke", "tokens-renew");
 
   private final Gateway gateway;
-  private final NodeServices services;
-  private final Administration administration;
-  private final Supplier<People> people;
-  private final int self;
-  private volatile boolean confirmed;
+  private final SharedAccess shared;
 
-  AccessEndpoints(Gateway gateway, NodeServices services, int self) {
+  AccessEndpoints(Gateway gateway, SharedAccess shared) {
     this.gateway = gateway;
-    this.services = services;
-    this.self = self;
-    administration = services.administration();
-    people = new Derived<>(administration::current, now -> new People(now.settings()));
-    gateway.define(SHARE, (_, parameters) -> learn(new People(parameters.toMap())));
-    gateway.needNoShard(SHARE);
-  }
-
-  /** Whether the control group has confirmed this node's configuration since it started. */
-  boolean hasBeenConfirmed() {
-    if (!confirmed) {
-      confirmed = Reply.awaitSilently(new ConfirmedAnswers(administration).tryBriefly());
-    }
-    return confirmed;
+    this.shared = shared;
   }
 
   /** Those that hold no more than the caller. */
   void list(Context request, Reply reply) throws IOException {
-    Person caller = Tokens.callerOf(request);
-    ObjectNode document = Json.MAPPER.createObjectNode().set("you", caller.toJson());
-    people
-        .get()
+    Grants caller = Tokens.grantsOf(request);
+    ObjectNode document =
+        Json.MAPPER.createObjectNode().set("you", caller.as(Person.Role.ADMIN).toJson());
+    shared
+        .people()
         .provider()
         .ifPresent(
             one ->
@@ -66,8 +43,14 @@ final class AccessEndpoints {
                     .put("client_id", one.clientId()));
     document
         .putArray("people")
-        .addAll(people.get().all().filter(caller::holdsAllOf).map(Person::toJson).toList());
+        .addAll(shared.people().all().filter(caller::holdAllOf).map(this::describe).toList());
     reply.document(document);
+  }
+
+  private ObjectNode describe(Person person) {
+    return shared.people().lacksToken(person.name())
+        ? person.toJson().put("token_ended", true)
+        : person.toJson();
   }
 
   void addTo(Map<String, AdminEndpoints.Action> actions) {
@@ -96,53 +79,10 @@ final class AccessEndpoints {
         AdminActions.addressed(
             AdminActions.of(AccessEndpoints::remove, "name"),
             (body, request) -> body.set("giver", Tokens.callerOf(request).toJson())));
-  }
-
-  /**
-   * A region that is cut off must be able to remove a name, so each commits these orders alone, and
-   * offers its list to the others until they have it. It runs until the thread is interrupted.
-   */
-  void share() throws InterruptedException {
-    Map<String, Map<String, String>> offered = new ConcurrentHashMap<>();
-    for (long look = 0; ; look++) {
-      Thread.sleep(LOOK_EVERY);
-      if (!hasBeenConfirmed()
-          || gateway.known().own().isEmpty()
-          || services.groupStatuses().get().stream().noneMatch(group -> group.leader() == self)) {
-        continue;
-      }
-      if (look % LOOKS_BETWEEN_REPEATS == 0) {
-        offered.clear();
-      }
-      Map<String, String> own = people.get().settings();
-      ReaderScope all = gateway.known().scopeOf(List.of());
-      for (String region : all.regions().subList(1, all.regions().size())) {
-        if (!own.isEmpty() && !own.equals(offered.put(region, own))) {
-          var _ =
-              OperatorEndpoints.inBackground(
-                      () -> gateway.partOf(region, all, SHARE, new Parameters(own)))
-                  .whenComplete(
-                      (_, failure) -> {
-                        if (failure != null) {
-                          offered.remove(region, own);
-                        }
-                      });
-        }
-      }
-    }
-  }
-
-  private ObjectNode learn(People told) {
-    if (people.get().lacksNewsOf(told)) {
-      Order order =
-          new Order(
-              OperatorTokens.sha256(new TreeMap<>(told.settings()).toString()),
-              "the cluster",
-              "access-copy",
-              "another region has changed it");
-      var _ = Reply.awaitSilently(administration.commit(order, People.learning(told)));
-    }
-    return Json.MAPPER.createObjectNode();
+    ENDS.forEach(
+        name ->
+            actions.computeIfPresent(
+                name, (_, action) -> AdminActions.followedBy(action, shared::spread)));
   }
 
   private void requireGrant(ObjectNode body, Context request) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Outcome;
@@ -44,36 +45,39 @@ final class AdminActions {
   /** The same action, with this as its {@link AdminEndpoints.Action#address}. */
   static AdminEndpoints.Action addressed(
       AdminEndpoints.Action action, BiConsumer<ObjectNode, Context> address) {
-    return new AdminEndpoints.Action() {
-      @Override
-      public List<String> fields() {
-        return action.fields();
-      }
+    return new Steps(action.fields(), address, action::read, action::followUp);
+  }
 
-      @Override
-      public void address(ObjectNode body, Context request) {
-        address.accept(body, request);
-      }
+  /** The same action, with this as its {@link AdminEndpoints.Action#followUp}. */
+  static AdminEndpoints.Action followedBy(
+      AdminEndpoints.Action action, Consumer<ObjectNode> followUp) {
+    return new Steps(action.fields(), action::address, action::read, followUp);
+  }
 
-      @Override
-      public Administration.Change read(JsonNode body) {
-        return action.read(body);
-      }
-    };
+  private record Steps(
+      List<String> fields,
+      BiConsumer<ObjectNode, Context> addresser,
+      Function<JsonNode, Administration.Change> reader,
+      Consumer<ObjectNode> follower)
+      implements AdminEndpoints.Action {
+    @Override
+    public void address(ObjectNode body, Context request) {
+      addresser.accept(body, request);
+    }
+
+    @Override
+    public Administration.Change read(JsonNode body) {
+      return reader.apply(body);
+    }
+
+    @Override
+    public void followUp(ObjectNode entry) {
+      follower.accept(entry);
+    }
   }
 
   static AdminEndpoints.Action of(
       Function<JsonNode, Administration.Change> reader, String... fields) {
-    return new AdminEndpoints.Action() {
-      @Override
-      public List<String> fields() {
-        return List.of(fields);
-      }
-
-      @Override
-      public Administration.Change read(JsonNode body) {
-        return reader.apply(body);
-      }
-    };
+    return new Steps(List.of(fields), (_, _) -> {}, reader, _ -> {});
   }
 }

@@ -81,6 +81,9 @@ final class AdminEndpoints {
 
     /** Looks up what the body names, and may give it the region that keeps that. It may block. */
     default void address(ObjectNode body, Context request) {}
+
+    /** Runs in a region that has committed it, and may add to the answer. It may block. */
+    default void followUp(ObjectNode entry) {}
   }
 
   AdminEndpoints(
@@ -151,6 +154,7 @@ final class AdminEndpoints {
           requireSameClock(Times.parse(text(body, "now")));
         }
         Rights.admitOrder(Tokens.callerOf(request), name, (ObjectNode) body, gateway.known());
+        OrderWarrant.write(Tokens.grantsOf(request).warrant(), (ObjectNode) body);
         List<ObjectNode> parts = OrderParts.of(name, (ObjectNode) body);
         parts.forEach(part -> action.address(part, request));
         // All are read first, so that a mistake in one changes nothing.
@@ -176,7 +180,7 @@ final class AdminEndpoints {
     }
     OrderRouter.requireKnownRegion(body, administration.current().mission());
     Administration.Change change =
-        tokens.get().guard(request, Confinement.around(name, body, action.read(body)));
+        tokens.get().guard(request, OrderWarrant.around(name, body, action.read(body)));
     return OrderFields.flag(body, "dry_run")
         ? () -> CompletableFuture.completedFuture(local.rehearse(change))
         : () -> local.commit(orderIn(body, name), change).thenApply(local::stamped);
@@ -246,7 +250,10 @@ final class AdminEndpoints {
         Json.MAPPER
             .writer()
             .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
-            .writeValueAsString(terms.without(COMMON_FIELDS));
+            .writeValueAsString(
+                terms
+                    .without(COMMON_FIELDS)
+                    .without(List.of(OrderWarrant.FIELD, Confinement.FIELD)));
     return OperatorTokens.sha256(text).substring(0, TERMS_DIGEST_CHARS);
   }
 

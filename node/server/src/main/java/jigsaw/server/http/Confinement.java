@@ -29,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record Confinement(Set<RosterRegion> regions) {
   /** In an order as it is passed on. No caller can send this field. */
-  private static final String FIELD = "givers_regions";
+  static final String FIELD = "givers_regions";
 
   static void write(Person giver, ObjectNode body) {
     giver.regions().forEach(body.putArray(FIELD)::add);

@@ -16,7 +16,6 @@ import jigsaw.client.NodeFolder;
 import jigsaw.core.spec.Roster;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.Restores;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.net.NodeIdentity;
 import jigsaw.net.OwnCertificate;
@@ -36,6 +35,9 @@ public final class HttpApi implements AutoCloseable {
   /** How long a reader may leave its connection full, or idle, before it is closed. */
   private static final long IDLE_TIMEOUT_MS = 120_000;
 
+  /** A sign-on provider's token lists all of a person's groups. */
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+
   private static final long MAX_BODY_BYTES = 16 << 20;
   static final int MAX_FEED_READERS = 200;
   private static final int MAX_QUERY_READERS = 100;
@@ -47,20 +49,19 @@ public final class HttpApi implements AutoCloseable {
   private final Javalin javalin;
   private final Thread diskSampler;
   private final OperatorEndpoints operator;
+  private final SignOuts signOuts;
 
   /** Binds the node's HTTP port and starts to serve. */
   public HttpApi(NodeFolder node, NodeServices services, FarCalls far, FreezableHost data) {
     ownCertificate = node.ownCertificate();
     operator =
         new OperatorEndpoints(node, services, far, delays, services.disks().apply("operator"));
-    // A disk may come back old, and a restore loses removals that no other region can give back.
-    BooleanSupplier knowsRemovals =
-        () -> {
-          Configuration now = services.administration().current();
-          return operator.access().hasBeenConfirmed()
-              && (now.atlas().isRegional() || Restores.doubtSinceMs(now).isEmpty());
-        };
-    SingleSignOn signOn = new SingleSignOn(node, services.administration()::current);
+    BooleanSupplier knowsRemovals = operator.access()::knowsRemovals;
+    SignOnSessions sessions = new SignOnSessions(node.path(), services.clusterTimeMs());
+    SingleSignOn signOn =
+        new SingleSignOn(
+            node, services.administration()::current, sessions, services.clusterTimeMs());
+    signOuts = new SignOuts(node.index(), operator.client(), operator.gateway(), sessions);
     Supplier<Tokens> tokens =
         new Derived<>(
             services.administration()::current,
@@ -77,7 +78,7 @@ public final class HttpApi implements AutoCloseable {
               config.http.maxRequestSize = MAX_BODY_BYTES;
               config.http.compressionStrategy = CompressionStrategy.NONE;
               config.jetty.addConnector((server, http) -> connector(server, http, node));
-              SignOuts signOuts = new SignOuts(node.index(), operator.client(), operator.gateway());
+
               config.routes.before(
                   "/v1/*",
                   request -> {
@@ -173,8 +174,9 @@ public final class HttpApi implements AutoCloseable {
                       if (current.get().atlas().regions().size() != regions) {
                         throw ApiException.unavailable("a region has just been added; ask again");
                       }
+                      signOuts.admit(request);
                       Tokens now = tokens.get();
-                      if (!now.equals(admittedBy.getAndSet(now)) || Tokens.hasExpired(request)) {
+                      if (!now.equals(admittedBy.getAndSet(now)) || now.hasLapsed(request)) {
                         now.admit(request);
                       }
                     };
@@ -262,8 +264,9 @@ public final class HttpApi implements AutoCloseable {
     config.routes.get("/", operator::console);
     config.routes.get("/console/{file}", operator::console);
     Map<String, AdminEndpoints.Action> actions = AdminActions.all(services);
-    getPlain.accept("/v1/access", () -> operator.access()::list);
-    operator.access().addTo(actions);
+    AccessEndpoints access = new AccessEndpoints(gateway, operator.access());
+    getPlain.accept("/v1/access", () -> access::list);
+    access.addTo(actions);
     actions.put("acknowledge", incidents.acknowledge());
     actions.forEach(description::addOrder);
     getPlain.accept("/v1/openapi", () -> description::serve);
@@ -286,6 +289,7 @@ public final class HttpApi implements AutoCloseable {
   private ServerConnector connector(Server server, HttpConfiguration http, NodeFolder node) {
     tls.setSslContext(node.identity().sslContext(ownCertificate));
     tls.setIncludeProtocols("TLSv1.3");
+    http.setRequestHeaderSize(MAX_HEADER_BYTES);
     // A node has one certificate, and it is for the client to check the name in it.
     http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     ServerConnector connector =

@@ -20,6 +20,8 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Invitations;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.operator.access.People;
+import jigsaw.operator.access.Warrant;
 import jigsaw.wire.agent.ToAgent;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -58,7 +60,10 @@ final class JoinEndpoint {
                 "'agents' must list names, and 'sha256' be 64 hex digits");
           }
           return Invitations.invite(
-              agents, digest, 1000 * OrderFields.whole(body, "valid_s", 0, MAX_VALID_S));
+              agents,
+              digest,
+              1000 * OrderFields.whole(body, "valid_s", 0, MAX_VALID_S),
+              OrderWarrant.in(body).text());
         },
         "agents",
         "sha256",
@@ -89,6 +94,7 @@ final class JoinEndpoint {
       long nowMs = services.clusterTimeMs().getAsLong();
       if (!Invitations.hasJoined(administration.current(), agent, digest, key, nowMs)) {
         Invitations.requireUsable(administration.current(), agent, digest, nowMs);
+        requireMaker(administration.current(), agent, digest);
         boolean hasSpool = OrderFields.flag(body, "has_spool");
         if (!hasSpool) {
           requireUnusedLog(agent);
@@ -99,7 +105,12 @@ final class JoinEndpoint {
         var _ =
             reply.awaitOutcome(
                 administration.commit(
-                    order, Invitations.join(agent, digest, key, hasSpool ? GRACE_MS : 0)));
+                    order,
+                    (current, atMs) -> {
+                      requireMaker(current, agent, digest);
+                      return Invitations.join(agent, digest, key, hasSpool ? GRACE_MS : 0)
+                          .applyTo(current, atMs);
+                    }));
       }
     } catch (IllegalArgumentException | MalformedException | JacksonException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
@@ -138,6 +149,13 @@ final class JoinEndpoint {
       throw new RefusedChangeException(
           "%s already has a log, and this robot has no spool for it. Give 'jigsaw agent reenrol' first, and then a new join token"
               .formatted(name));
+    }
+  }
+
+  private static void requireMaker(Configuration current, String agent, String digest) {
+    if (new People(current.settings())
+        .hasEnded(Warrant.parse(Invitations.warrantOf(current, agent, digest)))) {
+      throw new RefusedChangeException("the access of whoever made this join token has ended");
     }
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import jigsaw.mission.control.Administration;
@@ -8,6 +9,7 @@ import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.Succession;
+import jigsaw.operator.access.People;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
 
@@ -31,7 +33,10 @@ final class NodeActions {
     actions.put("rebalance", AdminActions.of(_ -> NodeChanges.rebalance()));
   }
 
-  /** With new tokens, which then begin to count in the same revision. */
+  /**
+   * With new tokens, which then begin to count in the same revision. Named tokens end with the old
+   * ones, since the node has been sent those too.
+   */
   private static Administration.Change revoke(JsonNode body, NodeServices services) {
     boolean acceptLoss = OrderFields.flag(body, "accept_loss");
     String name = AdminEndpoints.text(body, "name");
@@ -47,9 +52,12 @@ final class NodeActions {
     Administration.Change renewal = SecretActions.renew(body);
     return (current, nowMs) -> {
       Outcome revoked = revocation.applyTo(current, nowMs);
+      Outcome ended = People.endingTokens(renewal.applyTo(revoked.next(), nowMs).next(), nowMs);
       return new Outcome(
-          renewal.applyTo(revoked.next(), nowMs).next(),
-          Stream.concat(revoked.changes().stream(), Stream.of("~ the admin token")).toList());
+          ended.next(),
+          Stream.of(revoked.changes(), List.of("~ the admin token"), ended.changes())
+              .flatMap(List::stream)
+              .toList());
     };
   }
 

@@ -11,6 +11,7 @@ import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
@@ -36,6 +37,8 @@ import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
+import java.time.Instant;
+import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's dealings with the sign-on provider. Each method may wait for that. */
 final class OidcClient {
   private static final int TIMEOUT_MS = 3000;
+  private static final long BETWEEN_FETCHES_MS = 2000;
   private static final int MOST_KEY_BYTES = 1 << 20;
   private static final Set<String> THIS_MACHINE = Set.of("localhost", "127.0.0.1", "[::1]");
 
@@ -100,8 +104,13 @@ final class OidcClient {
   /** Where to send the browser. */
   URI signInPage(Attempt attempt, URI back) {
     try {
-      return new AuthenticationRequest.Builder(
-              ResponseType.CODE, new Scope("openid", "profile", "email"), client, back)
+      Scope scope = new Scope("openid", "profile", "email");
+      // Some providers give the claim only under this scope, and others refuse one that they lack.
+      Scope offered = discover().addresses.getScopes();
+      if (offered != null && offered.contains(SignedOn.GROUPS)) {
+        scope.add(SignedOn.GROUPS);
+      }
+      return new AuthenticationRequest.Builder(ResponseType.CODE, scope, client, back)
           .endpointURI(discover().addresses.getAuthorizationEndpointURI())
           .state(attempt.state)
           .nonce(attempt.nonce)
@@ -114,7 +123,7 @@ final class OidcClient {
   }
 
   /** Whom the code that the browser has brought back stands for. */
-  Optional<SignedOn> redeem(String code, Attempt attempt, URI back) {
+  SignedOn redeem(String code, Attempt attempt, URI back) {
     try {
       Discovered known = discover();
       AuthorizationCodeGrant grant =
@@ -137,7 +146,8 @@ final class OidcClient {
           provider,
           new IDTokenValidator(issuer, client, known.keys, null)
               .validate(success.getOIDCTokens().getIDToken(), attempt.nonce)
-              .toJWTClaimsSet());
+              .toJWTClaimsSet(),
+          "");
     } catch (BadJOSEException e) {
       throw refused(String.valueOf(e.getMessage()));
     } catch (GeneralException | IOException | JOSEException e) {
@@ -146,20 +156,29 @@ final class OidcClient {
   }
 
   /** Whom a bearer token stands for, if the provider has signed it for this client. */
-  Optional<SignedOn> holderOf(String token) {
+  Optional<SignedOn> holderOf(String token, Instant now) {
+    DefaultJWTClaimsVerifier<SecurityContext> terms =
+        new DefaultJWTClaimsVerifier<>(
+            provider.clientId(),
+            new JWTClaimsSet.Builder().issuer(provider.issuer()).build(),
+            new HashSet<>(List.of("exp"))) {
+          @Override
+          protected Date currentTime() {
+            return Date.from(now);
+          }
+        };
     try {
+      // One that no key could make good is no reason to ask for keys.
+      terms.verify(SignedJWT.parse(token).getJWTClaimsSet(), null);
       DefaultJWTProcessor<SecurityContext> checks = new DefaultJWTProcessor<>();
       // Providers mark their access tokens in several ways. The audience says whom one is for.
       checks.setJWSTypeVerifier((_, _) -> {});
       checks.setJWSKeySelector(discover().keys);
-      checks.setJWTClaimsSetVerifier(
-          new DefaultJWTClaimsVerifier<>(
-              provider.clientId(),
-              new JWTClaimsSet.Builder().issuer(provider.issuer()).build(),
-              new HashSet<>(List.of("exp"))));
-      return SignedOn.of(provider, checks.process(token, null));
+      checks.setJWTClaimsSetVerifier(terms);
+      return Optional.of(SignedOn.of(provider, checks.process(token, null), ""));
     } catch (RateLimitReachedException keysWereJustFetched) {
-      return Optional.empty();
+      throw ApiException.unavailable(
+          "the sign-on provider did not have this token's key a moment ago; ask again");
     } catch (GeneralException | IOException | KeySourceException e) {
       throw away(e);
     } catch (ParseException | BadJOSEException | JOSEException notItsToken) {
@@ -184,6 +203,7 @@ final class OidcClient {
                           addresses.getJWKSetURI().toURL(),
                           new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MOST_KEY_BYTES))
                       .refreshAheadCache(false)
+                      .rateLimited(BETWEEN_FETCHES_MS)
                       .outageTolerantForever()
                       .build()));
       discovered = known;

@@ -36,7 +36,7 @@ final class OperatorEndpoints implements AutoCloseable {
 
   private final Supplier<Configuration> current;
   private final Gateway gateway;
-  private final AccessEndpoints access;
+  private final SharedAccess access;
   private final TwinFinder twins;
 
   private final Supplier<ClusterClient> cluster;
@@ -86,7 +86,7 @@ final class OperatorEndpoints implements AutoCloseable {
             node.index(), node.trust().clusterId(), tracker, current, cluster, clockMs, disk);
     gateway = new Gateway(services, far, known, tracker);
     twins = new TwinFinder(gateway, tracker);
-    access = new AccessEndpoints(gateway, services, node.index());
+    access = new SharedAccess(gateway, services.administration());
     threads =
         List.of(
             thread("people", access::share),
@@ -106,7 +106,7 @@ final class OperatorEndpoints implements AutoCloseable {
     return twins;
   }
 
-  AccessEndpoints access() {
+  SharedAccess access() {
     return access;
   }
 

@@ -102,7 +102,7 @@ final class OrderDesk {
           if (OperatorTokens.generationIn(current.settings()) > routed.getTokenGeneration()) {
             throw new ApiException(HttpStatus.UNAUTHORIZED, "the token has been renewed");
           }
-          return Confinement.around(routed.getAction(), body, asked).applyTo(current, nowMs);
+          return OrderWarrant.around(routed.getAction(), body, asked).applyTo(current, nowMs);
         };
     if (OrderFields.flag(body, "dry_run")) {
       return local.rehearse(change);
@@ -118,6 +118,13 @@ final class OrderDesk {
               }
               return outcome;
             })
-        : local.stamped(Reply.awaitSilently(local.commit(order, change), PATIENCE_MS));
+        : commit(order, change, action);
+  }
+
+  private ObjectNode commit(
+      Order order, Administration.Change change, AdminEndpoints.Action action) {
+    ObjectNode entry = Reply.awaitSilently(local.commit(order, change), PATIENCE_MS);
+    action.followUp(entry);
+    return local.stamped(entry);
   }
 }

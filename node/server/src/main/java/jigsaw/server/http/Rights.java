@@ -92,6 +92,19 @@ final class Rights {
 
   private Rights() {}
 
+  /** The least role that may make the request. */
+  static Person.Role roleFor(Context request) {
+    if (request.method().equals(HandlerType.GET)) {
+      return Person.Role.VIEWER;
+    }
+    return FOR_OPERATORS.contains(orderOf(request)) ? Person.Role.OPERATOR : Person.Role.ADMIN;
+  }
+
+  private static String orderOf(Context request) {
+    String path = request.path();
+    return path.startsWith(ORDERS) ? path.substring(ORDERS.length()) : path;
+  }
+
   static void requireRoute(Person caller, Context request) {
     String path = request.path();
     if (request.method().equals(HandlerType.GET)) {
@@ -102,14 +115,11 @@ final class Rights {
           "read that");
       return;
     }
-    String order = path.startsWith(ORDERS) ? path.substring(ORDERS.length()) : path;
+    String order = orderOf(request);
     if (caller.role() == Person.Role.VIEWER) {
       throw new ApiException(HttpStatus.FORBIDDEN, "this token is read-only");
     }
-    require(
-        caller.isAtLeast(Person.Role.ADMIN) || FOR_OPERATORS.contains(order),
-        caller,
-        "give an admin's orders");
+    require(caller.isAtLeast(roleFor(request)), caller, "give an admin's orders");
     require(
         !caller.isConfined()
             || Stream.of(ABOUT_AGENTS, ABOUT_A_REGION, AS_SEEN)

@@ -11,7 +11,6 @@ import io.javalin.http.Context;
 import io.javalin.http.Cookie;
 import io.javalin.http.SameSite;
 import java.text.ParseException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.Objects;
@@ -30,11 +29,10 @@ final class SealedCookies {
     this.secret = secret;
   }
 
-  void put(Context request, String kind, JWTClaimsSet.Builder claims, Duration life) {
+  void put(Context request, String kind, JWTClaimsSet.Builder claims, Instant until) {
     SignedJWT sealed =
         new SignedJWT(
-            new JWSHeader(JWSAlgorithm.HS256),
-            claims.expirationTime(Date.from(Instant.now().plus(life))).build());
+            new JWSHeader(JWSAlgorithm.HS256), claims.expirationTime(Date.from(until)).build());
     try {
       sealed.sign(new MACSigner(keyFor(kind)));
     } catch (JOSEException e) {
@@ -43,13 +41,13 @@ final class SealedCookies {
     set(request, kind, sealed.serialize(), WITH_THE_BROWSER);
   }
 
-  Optional<JWTClaimsSet> get(Context request, String kind) {
+  Optional<JWTClaimsSet> get(Context request, String kind, Instant now) {
     try {
       SignedJWT sealed =
           SignedJWT.parse(Objects.requireNonNullElse(request.cookie(nameOf(kind)), ""));
       return sealed.verify(new MACVerifier(keyFor(kind)))
           ? Optional.of(sealed.getJWTClaimsSet())
-              .filter(claims -> claims.getExpirationTime().toInstant().isAfter(Instant.now()))
+              .filter(claims -> claims.getExpirationTime().toInstant().isAfter(now))
           : Optional.empty();
     } catch (ParseException | JOSEException notThisNodes) {
       return Optional.empty();

@@ -5,9 +5,7 @@ import io.javalin.http.Cookie;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.SameSite;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,8 +21,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.client.ClusterClient;
+import jigsaw.client.OperatorTokens;
 import jigsaw.client.RefusedException;
-import jigsaw.core.bytes.Sha256;
 import jigsaw.files.text.Json;
 import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.wire.Placement;
@@ -51,6 +49,7 @@ final class SignOuts {
 
   private final int self;
   private final Gateway gateway;
+  private final SignOnSessions signedOn;
   private final Supplier<ClusterClient> cluster;
   private final SequencedSet<UUID> ended = new LinkedHashSet<>();
 
@@ -59,8 +58,9 @@ final class SignOuts {
 
   private final Semaphore telling = new Semaphore(MOST_BEING_TOLD);
 
-  SignOuts(int self, Supplier<ClusterClient> cluster, Gateway gateway) {
+  SignOuts(int self, Supplier<ClusterClient> cluster, Gateway gateway, SignOnSessions signedOn) {
     this.gateway = gateway;
+    this.signedOn = signedOn;
     gateway.needNoShard(ROUTE);
     gateway.define(
         ROUTE,
@@ -86,8 +86,12 @@ final class SignOuts {
   void admit(Context request) {
     String session = request.header(HEADER);
     if (session != null && !goesOn(parse(session), userOf(request, parse(session)))) {
-      throw new ApiException(HttpStatus.GONE, "you have signed out");
+      throw refusal();
     }
+  }
+
+  static ApiException refusal() {
+    return new ApiException(HttpStatus.GONE, "you have signed out");
   }
 
   /** The node that a page tells passes it on to all others. */
@@ -148,6 +152,7 @@ final class SignOuts {
     if (!ended.add(session)) {
       return false;
     }
+    signedOn.end(session, user);
     users.forEach(
         (other, its) -> {
           if (its.equals(user)) {
@@ -177,13 +182,15 @@ final class SignOuts {
    * address and a make of browser, but not an account. It does not give the token away.
    */
   private static String userOf(Context request, UUID session) {
-    String traits =
-        Tokens.isSignedOn(request)
-            ? String.join("\n", Tokens.callerOf(request).name(), request.ip(), request.userAgent())
-            : request.header("Authorization")
-                + Objects.requireNonNullElse(request.cookie(BROWSER), session);
-    return HexFormat.of()
-        .formatHex(Sha256.newDigest().digest(traits.getBytes(StandardCharsets.UTF_8)));
+    return Tokens.isSignedOn(request)
+        ? signedOnUser(Tokens.callerOf(request).name(), request)
+        : OperatorTokens.sha256(
+            request.header("Authorization")
+                + Objects.requireNonNullElse(request.cookie(BROWSER), session));
+  }
+
+  static String signedOnUser(String name, Context request) {
+    return OperatorTokens.sha256(String.join("\n", name, request.ip(), request.userAgent()));
   }
 
   static UUID parse(String session) {

@@ -7,14 +7,17 @@ import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.client.NodeFolder;
 import jigsaw.files.text.Json;
 import jigsaw.mission.control.Configuration;
+import jigsaw.operator.access.Grants;
 import jigsaw.operator.access.People;
 import jigsaw.operator.access.SignOnProvider;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +41,17 @@ final class SingleSignOn {
 
   private final Supplier<People> people;
   private final Supplier<SealedCookies> cookies;
+  private final SignOnSessions sessions;
+  private final LongSupplier clockMs;
   private @Nullable OidcClient client;
 
-  SingleSignOn(NodeFolder node, Supplier<Configuration> current) {
+  SingleSignOn(
+      NodeFolder node,
+      Supplier<Configuration> current,
+      SignOnSessions sessions,
+      LongSupplier clockMs) {
+    this.sessions = sessions;
+    this.clockMs = clockMs;
     people = new Derived<>(current, now -> new People(now.settings()));
     cookies =
         new Derived<>(
@@ -64,16 +75,36 @@ final class SingleSignOn {
   Optional<SignedOn> holderOf(String token, Context request) {
     if (token.equals(BY_COOKIE)) {
       // Signing out ends a session by the number in that header.
-      return cookies
-          .get()
-          .get(request, SESSION)
-          .filter(claims -> claims.getJWTID().equals(request.header(SignOuts.HEADER)))
-          .flatMap(claims -> client().flatMap(known -> SignedOn.of(known.provider(), claims)));
+      Optional<SignedOn> person =
+          inCookie(request).filter(one -> one.session().equals(request.header(SignOuts.HEADER)));
+      if (person.isPresent() && !goesOn(person.get())) {
+        throw SignOuts.refusal();
+      }
+      return person;
     }
     // A JSON Web Token begins with an opening brace, in base64.
     return token.startsWith("ey")
-        ? client().flatMap(known -> known.holderOf(token))
+        ? client().flatMap(known -> known.holderOf(token, now()))
         : Optional.empty();
+  }
+
+  /** By the cluster's time, since this machine's may be wrong. */
+  boolean goesOn(SignedOn person) {
+    return now().isBefore(person.until())
+        && (person.session().isEmpty() || sessions.goesOn(person.session(), person.until()));
+  }
+
+  private Instant now() {
+    return Instant.ofEpochMilli(clockMs.getAsLong());
+  }
+
+  private Optional<SignedOn> inCookie(Context request) {
+    return cookies
+        .get()
+        .get(request, SESSION, now())
+        .flatMap(
+            claims ->
+                client().map(known -> SignedOn.of(known.provider(), claims, claims.getJWTID())));
   }
 
   void forget(Context request) {
@@ -82,7 +113,7 @@ final class SingleSignOn {
 
   private void session(Context request, Reply reply) throws IOException {
     ObjectNode answer = Json.MAPPER.createObjectNode().put("offered", client().isPresent());
-    cookies.get().get(request, SESSION).ifPresent(claims -> answer.put("id", claims.getJWTID()));
+    inCookie(request).filter(this::goesOn).ifPresent(person -> answer.put("id", person.session()));
     reply.document(answer);
   }
 
@@ -98,7 +129,7 @@ final class SingleSignOn {
             new JWTClaimsSet.Builder()
                 .jwtID(session.toString())
                 .subject(String.join(" ", attempt.words())),
-            TIME_TO_SIGN_IN);
+            now().plus(TIME_TO_SIGN_IN));
     request.redirect(page.toString());
   }
 
@@ -106,7 +137,7 @@ final class SingleSignOn {
     JWTClaimsSet begun =
         cookies
             .get()
-            .get(request, ATTEMPT)
+            .get(request, ATTEMPT, now())
             .filter(
                 claims -> attemptIn(claims).state().getValue().equals(request.queryParam("state")))
             .orElseThrow(
@@ -118,10 +149,7 @@ final class SingleSignOn {
     if (code.isBlank()) {
       throw ApiException.badRequest("the sign-on provider says: " + request.queryParam("error"));
     }
-    SignedOn person =
-        requireClient()
-            .redeem(code, attemptIn(begun), returnAddress(request))
-            .orElseThrow(() -> ApiException.badRequest("the sign-on provider gave no usable name"));
+    SignedOn person = requireClient().redeem(code, attemptIn(begun), returnAddress(request));
     // A cookie has no room for all the groups of a large company.
     List<String> granted =
         person.groups().stream()
@@ -133,6 +161,9 @@ final class SingleSignOn {
           "%s is in the groups %s, and none has a role. An admin gives one with 'jigsaw access grant'"
               .formatted(person.name(), person.groups()));
     }
+    Instant until = now().plus(SESSION_LIFE);
+    String called = person.among(people.get()).map(Grants::name).orElse(person.name());
+    sessions.begin(begun.getJWTID(), until, SignOuts.signedOnUser(called, request));
     cookies
         .get()
         .put(
@@ -140,9 +171,10 @@ final class SingleSignOn {
             SESSION,
             new JWTClaimsSet.Builder()
                 .jwtID(begun.getJWTID())
-                .subject(person.name())
+                .subject(person.subject())
+                .claim(SignedOn.NAME, person.name())
                 .claim(SignedOn.GROUPS, granted),
-            SESSION_LIFE);
+            until);
     request.redirect("/");
   }
 

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import jigsaw.client.OperatorTokens;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
+import jigsaw.operator.access.Grants;
 import jigsaw.operator.access.People;
 import jigsaw.operator.access.Person;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Tokens {
   private static final String SCHEME = "Bearer ";
   private static final String CALLER = "caller";
+  private static final String GRANTS = "grants";
   private static final String SIGNED_ON = "signed-on";
 
   private final OperatorTokens ofFolder;
@@ -43,9 +45,21 @@ final class Tokens {
     return Objects.requireNonNull(request.attribute(CALLER), "the request has not been admitted");
   }
 
-  /** Fails unless the token is good now, and its holder may use the route. */
+  /** All that its caller holds, also beyond what this request needs. */
+  static Grants grantsOf(Context request) {
+    return Objects.requireNonNull(request.attribute(GRANTS), "the request has not been admitted");
+  }
+
+  /**
+   * Fails unless the token is good now, and its holder may use the route, and as when the answer
+   * began.
+   */
   void admit(Context request) {
+    Person before = request.attribute(CALLER);
     admitReader(request);
+    if (before != null && !before.equals(callerOf(request))) {
+      throw ApiException.unavailable("your rights have just changed; ask again");
+    }
     Rights.requireRoute(callerOf(request), request);
   }
 
@@ -54,13 +68,14 @@ final class Tokens {
     return request.attribute(SIGNED_ON) != null;
   }
 
-  static boolean hasExpired(Context request) {
-    return request.attribute(SIGNED_ON) instanceof SignedOn person && person.hasExpired();
+  /** Whether its sign-on has expired, or been signed out. */
+  boolean hasLapsed(Context request) {
+    return request.attribute(SIGNED_ON) instanceof SignedOn person && !signOn.goesOn(person);
   }
 
   /** For a request that changes nothing of the cluster, whatever its method. */
   void admitReader(Context request) {
-    Optional<Person> caller = holderOf(tokenIn(request), request.attribute(SIGNED_ON));
+    Optional<Grants> caller = holderOf(tokenIn(request), request.attribute(SIGNED_ON));
     if (caller.isEmpty()) {
       request.attribute(SIGNED_ON, signOn.holderOf(tokenIn(request), request).orElse(null));
       caller = holderOf(tokenIn(request), request.attribute(SIGNED_ON));
@@ -68,7 +83,8 @@ final class Tokens {
     if (caller.isEmpty()) {
       request.header("WWW-Authenticate", "Bearer");
     }
-    request.attribute(CALLER, caller.orElseThrow(Tokens::refusal));
+    request.attribute(GRANTS, caller.orElseThrow(Tokens::refusal));
+    request.attribute(CALLER, grantsOf(request).as(Rights.roleFor(request)));
   }
 
   /**
@@ -106,17 +122,17 @@ final class Tokens {
         : "";
   }
 
-  private Optional<Person> holderOf(String token, @Nullable SignedOn signedOn) {
+  private Optional<Grants> holderOf(String token, @Nullable SignedOn signedOn) {
     String digest = OperatorTokens.sha256(token);
     if (token.isEmpty()) {
       return Optional.empty();
     } else if (isEqual(digest, ofFolder.adminSha256())) {
-      return Optional.of(Person.ADMIN);
+      return Optional.of(Grants.of(Person.ADMIN));
     } else if (isEqual(token, ofFolder.read())) {
-      return Optional.of(Person.READ);
+      return Optional.of(Grants.of(Person.READ));
     }
-    Optional<Person> named =
-        signedOn == null || signedOn.hasExpired()
+    Optional<Grants> named =
+        signedOn == null || !signOn.goesOn(signedOn)
             ? people.withToken(digest)
             : signedOn.among(people);
     if (named.isPresent() && !knowsRemovals.getAsBoolean()) {

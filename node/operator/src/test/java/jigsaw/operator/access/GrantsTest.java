@@ -1,0 +1,70 @@
+package jigsaw.operator.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import jigsaw.client.Layout;
+import jigsaw.core.sample.Borderland;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import org.junit.jupiter.api.Test;
+
+class GrantsTest {
+  private Configuration now =
+      new Configuration(Borderland.mission(), Layout.local(Borderland.mission(), 3, 7400, 1));
+
+  @Test
+  void aGrantInOneRegionTakesNothingFromAnother() {
+    grant("staff", Person.Role.VIEWER);
+    grant("shift", Person.Role.OPERATOR, "east");
+    grant("leads", Person.Role.ADMIN, "west");
+    Grants sam = people().inGroups("sam", List.of("staff", "shift", "leads")).orElseThrow();
+    assertThat(sam.as(Person.Role.VIEWER).isConfined()).isFalse();
+    assertThat(sam.as(Person.Role.OPERATOR).regions()).containsOnly("east", "west");
+    assertThat(sam.as(Person.Role.ADMIN).regions()).containsOnly("west");
+    assertThat(
+            people().inGroups("val", List.of("staff")).orElseThrow().as(Person.Role.ADMIN).role())
+        .isEqualTo(Person.Role.VIEWER);
+  }
+
+  @Test
+  void aWarrantEndsWithAnyOfItsGrantsAndIsNotRevived() {
+    People unaware = people();
+    grant("a: b, c", Person.Role.ADMIN);
+    Warrant warrant =
+        Warrant.parse(people().inGroups("sam", List.of("a: b, c")).orElseThrow().warrant().text());
+    assertThat(unaware.hasEnded(warrant)).isFalse();
+    assertThat(people().hasEnded(warrant)).isFalse();
+    give(People.removing(People.nameOfGroup("a: b, c"), _ -> {}));
+    grant("a: b, c", Person.Role.ADMIN);
+    assertThat(people().hasEnded(warrant)).isTrue();
+  }
+
+  @Test
+  void endedTokensEndInOtherRegionsAndTheirNamesGetNewOnes() {
+    Person ada = new Person("ada", Person.Role.ADMIN, List.of());
+    grant("staff", Person.Role.VIEWER);
+    give(People.adding(ada, "first"));
+    Configuration other = now;
+    give(People::endingTokens);
+    now = People.learning(people()).applyTo(other, 1).next();
+    assertThat(people().withToken("first")).isEmpty();
+    assertThat(people().inGroups("sam", List.of("staff"))).isPresent();
+    give(People.adding(ada, "second"));
+    assertThat(people().withToken("second")).isPresent();
+    assertThatThrownBy(() -> give(People.adding(ada, "third"))).hasMessageContaining("in use");
+  }
+
+  private void grant(String group, Person.Role role, String... regions) {
+    give(People.adding(new Person(People.nameOfGroup(group), role, List.of(regions)), ""));
+  }
+
+  private void give(Administration.Change order) {
+    now = order.applyTo(now, 1).next();
+  }
+
+  private People people() {
+    return new People(now.settings());
+  }
+}

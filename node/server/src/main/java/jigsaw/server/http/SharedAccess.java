@@ -1,0 +1,168 @@
+package jigsaw.server.http;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import jigsaw.client.OperatorTokens;
+import jigsaw.files.text.Json;
+import jigsaw.mission.atlas.RegionCalls;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Order;
+import jigsaw.mission.control.Restores;
+import jigsaw.operator.access.People;
+import jigsaw.server.SharedTokens;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Keeps the list of people the same in all regions. One that is cut off must be able to remove a
+ * name, so each commits such orders alone. Every node then offers the list to the others, since any
+ * may be the only one whose link works.
+ */
+final class SharedAccess {
+  private static final String SHARE = "people";
+  private static final String SURE = "sure";
+  private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+  /** A region that has been restored may have forgotten what it took. */
+  private static final int LOOKS_BETWEEN_REPEATS = 50;
+
+  private final Gateway gateway;
+  private final Administration administration;
+  private final Supplier<People> people;
+  private final CompletableFuture<RegionCalls> calls = new CompletableFuture<>();
+  private volatile boolean confirmed;
+
+  /** The history in which this node last took the list of a region that has lost no order. */
+  private volatile OptionalLong assuredIn = OptionalLong.empty();
+
+  SharedAccess(Gateway gateway, Administration administration) {
+    this.gateway = gateway;
+    this.administration = administration;
+    people = new Derived<>(administration::current, now -> new People(now.settings()));
+    administration.whenRegional(calls::complete);
+    gateway.define(SHARE, (_, parameters) -> answer(new People(parameters.toMap())));
+    gateway.needNoShard(SHARE);
+  }
+
+  People people() {
+    return people.get();
+  }
+
+  /**
+   * False while the list may be from before a removal: a disk may come back old, and a restore
+   * loses orders.
+   */
+  boolean knowsRemovals() {
+    return hasLostNoOrder()
+        || (confirmed
+            && assuredIn.equals(OptionalLong.of(Restores.history(administration.current()))));
+  }
+
+  /** Runs until the thread is interrupted. */
+  void share() throws InterruptedException {
+    Map<String, Map<String, String>> offered = new ConcurrentHashMap<>();
+    for (long look = 0; ; look++) {
+      Thread.sleep(LOOK_EVERY);
+      if (!hasBeenConfirmed()) {
+        continue;
+      }
+      if (look % LOOKS_BETWEEN_REPEATS == 0) {
+        offered.clear();
+      }
+      Map<String, String> own = people().settings();
+      for (String region : others()) {
+        if (!own.isEmpty() && !own.equals(offered.put(region, own))) {
+          var _ =
+              CompletableFuture.runAsync(() -> exchangeWith(region), Thread::startVirtualThread)
+                  .whenComplete(
+                      (_, failure) -> {
+                        if (failure != null) {
+                          offered.remove(region, own);
+                        }
+                      });
+        }
+      }
+    }
+  }
+
+  /**
+   * Brings an end to the other regions now, and names in its entry those that have not confirmed
+   * it.
+   */
+  void spread(ObjectNode entry) {
+    Map<String, CompletableFuture<Boolean>> told = new LinkedHashMap<>();
+    for (String region : others()) {
+      told.put(
+          region,
+          SharedTokens.offer(calls.join(), region, administration.current().settings())
+              .thenRunAsync(() -> exchangeWith(region), Thread::startVirtualThread)
+              .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+              .handle((_, failure) -> failure == null));
+    }
+    told.values().removeIf(CompletableFuture::join);
+    told.keySet().forEach(region -> entry.withArrayProperty("unreached_regions").add(region));
+  }
+
+  private List<String> others() {
+    return gateway.known().atlas().names().stream()
+        .filter(region -> !region.equals(gateway.known().own()))
+        .toList();
+  }
+
+  private void exchangeWith(String region) {
+    long history = Restores.history(administration.current());
+    JsonNode answer =
+        gateway.partOf(
+            region, gateway.known().scopeOf(List.of()), SHARE, new Parameters(people().settings()));
+    if (answer.path(SURE).asBoolean(false) && !hasLostNoOrder()) {
+      learn(
+          new People(
+              answer
+                  .path(SHARE)
+                  .propertyStream()
+                  .collect(Collectors.toMap(Map.Entry::getKey, one -> one.getValue().asString()))));
+      assuredIn = OptionalLong.of(history);
+    }
+  }
+
+  private ObjectNode answer(People told) {
+    learn(told);
+    ObjectNode answer = Json.MAPPER.createObjectNode().put(SURE, hasLostNoOrder());
+    people().settings().forEach(answer.putObject(SHARE)::put);
+    return answer;
+  }
+
+  private void learn(People told) {
+    if (people().lacksNewsOf(told)) {
+      Order order =
+          new Order(
+              OperatorTokens.sha256(new TreeMap<>(told.settings()).toString()),
+              "the cluster",
+              "access-copy",
+              "another region has changed it");
+      var _ = Reply.awaitSilently(administration.commit(order, People.learning(told)));
+    }
+  }
+
+  private boolean hasLostNoOrder() {
+    return hasBeenConfirmed() && Restores.doubtSinceMs(administration.current()).isEmpty();
+  }
+
+  /** Whether the control group has confirmed this node's configuration since it started. */
+  private boolean hasBeenConfirmed() {
+    if (!confirmed) {
+      confirmed = Reply.awaitSilently(new ConfirmedAnswers(administration).tryBriefly());
+    }
+    return confirmed;
+  }
+}

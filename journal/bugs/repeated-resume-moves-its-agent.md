@@ -6,7 +6,7 @@
 
 **Cause.** Both orders read what is sealed now, and running agents have by then sent everything again.
 
-**Fix.** A resume for a time that has passed needs `--at`. A stand-down awaits no marker from after its time. Each order about the mission, permits, agents or keys prints the command that repeats it, with
+**Fix.** A resume for a time that has passed needs `--at`. A stand-down for such a time asks for no marker; what its agent owes from before is still awaited. Each order about the mission, permits, agents or keys prints the command that repeats it, with
 its times and bases (`RepeatCommand`). Other orders print none: they have no default that moves, and their options may hold secrets.
 
 **Test.** `RepeatedOrderTest`, `RepeatCommandTest`.
@@ -14,3 +14,4 @@ its times and bases (`RepeatCommand`). Other orders print none: they have no def
 **Cost.** One more line on standard error.
 
 **Options and wrong guesses.** The last fix before `--from` is not the first order's base either: that was the last one sealed when the order was given, which may be hours earlier.
+The first fix for stand-downs asked for markers only up to their time. It passed its unit test and failed the script: those markers were lost with the disks, and the robot was off.

@@ -38,7 +38,8 @@ public record StintOrders(
                   .standDown(agents)
                   .orElseThrow(
                       () -> new NothingToChangeException(subject() + " stood down already"));
-          if (!unheard) {
+          // The markers that a lost order saw may be lost too, and its robots are rightly off.
+          if (!unheard && !isRepeated(changes.current(), heardMs)) {
             requireHeard(changes.current(), agents, heardMs);
           }
           return amendment;
@@ -49,9 +50,8 @@ public record StintOrders(
   public Administration.Change resume(@Nullable Fix at, int radiusM) {
     return (current, nowMs) -> {
       Outcome outcome = resumeAt(at, radiusM).applyTo(current, nowMs);
-      Mission mission = current.mission();
       // The last sealed fix is now a later one than the lost order went by.
-      if (at == null && fromMs != MissionChanges.SOON && mission.edgeFrom(fromMs) < nowMs) {
+      if (at == null && isRepeated(current.mission(), nowMs)) {
         throw new RefusedChangeException(
             "a resume that is given again needs the base that it first had; give that as --at");
       }
@@ -70,6 +70,11 @@ public record StintOrders(
                       return base == null ? null : new Fix(0, base.latE7(), base.lonE7(), radiusM);
                     })
                 .orElseThrow(() -> new NothingToChangeException(subject() + " not stood down")));
+  }
+
+  /** Only an order that is given again, after a restore, may be for a time that has passed. */
+  private boolean isRepeated(Mission mission, long nowMs) {
+    return fromMs != MissionChanges.SOON && mission.edgeFrom(fromMs) < nowMs;
   }
 
   private @Nullable Fix lastKnown(Mission mission, int agent) {
@@ -117,9 +122,7 @@ public record StintOrders(
   }
 
   private void requireHeard(Mission mission, List<Integer> agents, long heardMs) {
-    // One that is given again after a restore finds its robots rightly off.
-    long servesToMs = fromMs == MissionChanges.SOON ? heardMs : mission.edgeFrom(fromMs);
-    long dueMs = Math.min(servesToMs, mission.startOf(mission.windowOf(heardMs - OVERDUE_MS)));
+    long dueMs = mission.startOf(mission.windowOf(heardMs - OVERDUE_MS));
     List<MissionItem> unheard =
         agents.stream()
             .filter(

@@ -47,12 +47,12 @@ class RepeatedOrderTest {
   }
 
   @Test
-  void aStandDownAwaitsNoMarkerFromAfterItsTime() {
-    Mission again = after(restored, AGAIN_MS, stint("a0", 0).standDown(false, AGAIN_MS));
+  void aStandDownAwaitsNoMarkerUnlessItIsANewOne() {
+    Mission again = after(restored, AGAIN_MS, stint("a0", 50_000).standDown(false, AGAIN_MS));
 
-    assertThat(again.service(0).standDowns().holds(AGAIN_MS)).isTrue();
+    assertThat(again.service(0).standDowns().holds(50_000)).isTrue();
     assertThatThrownBy(
-            () -> after(restored, AGAIN_MS, stint("a0", 50_000).standDown(false, AGAIN_MS)))
+            () -> after(restored, AGAIN_MS, stint("a0", AGAIN_MS).standDown(false, AGAIN_MS)))
         .hasMessageContaining("--unheard");
   }
 

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
@@ -46,14 +47,8 @@ public final class PermitHistory {
 
   /** The place with its stated permits from the change on, and its real ones before. */
   PlaceSpec continued(RuleSpec rule, PlaceSpec stated) {
-    List<PlaceSpec> past = pastOf(rule, stated);
     List<Permit> permits = new ArrayList<>(during(stated, changeMs, Mission.NO_END));
-    long untilMs = changeMs;
-    for (int i = past.size() - 1; i >= 0; i--) {
-      long fromMs = i == 0 ? 0 : Math.min(untilMs, past.get(i).span().fromMs());
-      permits.addAll(during(past.get(i), fromMs, untilMs));
-      untilMs = fromMs;
-    }
+    permits.addAll(inForceAt(pastOf(rule, stated), changeMs));
     long keptFromMs = changeMs - rule.withinMs() - 4 * Tolerance.MAX_CLOCK_MS;
     return stated.withPermits(
         stated.terms().withPermits(permits).permits().stream()
@@ -80,6 +75,50 @@ public final class PermitHistory {
         .findFirst()
         .map(versions::get)
         .orElse(named);
+  }
+
+  /** Each version's permits for its own time, up to {@code endMs}. */
+  private static List<Permit> inForceAt(List<PlaceSpec> versions, long endMs) {
+    List<Permit> permits = new ArrayList<>();
+    long untilMs = endMs;
+    for (int i = versions.size() - 1; i >= 0; i--) {
+      long fromMs = i == 0 ? 0 : Math.min(untilMs, versions.get(i).span().fromMs());
+      permits.addAll(during(versions.get(i), fromMs, untilMs));
+      untilMs = fromMs;
+    }
+    return permits;
+  }
+
+  /**
+   * The stated rules, with the permits that their places have had in that mission and that its
+   * exports no longer list. One that is stated again counts as it is stated.
+   */
+  public static List<RuleSpec> withForgotten(List<RuleSpec> stated, Mission ran) {
+    Map<MissionItem, List<PlaceSpec>> versions = versionsIn(ran.rules());
+    return stated.stream()
+        .map(
+            rule ->
+                rule.withEachPlace(
+                    place ->
+                        withForgotten(
+                            place,
+                            versions.getOrDefault(
+                                MissionItem.ofPlace(rule.name(), place.name()), List.of(place)))))
+        .toList();
+  }
+
+  private static PlaceSpec withForgotten(PlaceSpec stated, List<PlaceSpec> versions) {
+    Map<String, List<Permit>> listed =
+        Stream.of(stated, versions.getLast())
+            .flatMap(place -> place.terms().permits().stream())
+            .collect(Collectors.groupingBy(Permit::name));
+    Stream<Permit> forgotten =
+        inForceAt(versions, Mission.NO_END).stream()
+            .filter(
+                old ->
+                    listed.getOrDefault(old.name(), List.of()).stream()
+                        .noneMatch(one -> one.overlaps(old.fromMs(), old.toMs())));
+    return stated.withPermits(Stream.concat(stated.terms().permits().stream(), forgotten).toList());
   }
 
   /** Whether a change alters who is permitted at one of the remaining places in those times. */

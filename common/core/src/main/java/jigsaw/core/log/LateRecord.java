@@ -34,6 +34,17 @@ public final class LateRecord {
   private static final List<String> OWN_FIELDS =
       List.of("t", "type", "lat", "lon", CONCERNS, "still");
 
+  private static final Map<String, List<String>> FIELDS_OF_TYPE =
+      Map.of(
+          "collect",
+          List.of("kind", "site"),
+          "emit",
+          List.of("amount", "site"),
+          "blind",
+          List.of("until"),
+          "off",
+          List.of("until"));
+
   private static final JsonFactory JSON = new JsonFactory();
 
   private LateRecord() {}
@@ -215,11 +226,9 @@ public final class LateRecord {
             yield Event.position(timeMs, lat, lon);
           }
         };
-    others.forEach(fields::putIfAbsent);
     OWN_FIELDS.forEach(fields::remove);
-    if (event.type() != EventType.OTHER) {
-      Lookalike.FIELDS.forEach(fields::remove);
-    }
+    FIELDS_OF_TYPE.getOrDefault(type, List.of()).forEach(fields::remove);
+    others.forEach(fields::putIfAbsent);
     return new Event(
         seq,
         timeMs,

@@ -3,8 +3,10 @@ package jigsaw.operator.proof;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -16,7 +18,7 @@ import java.util.stream.IntStream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
-import jigsaw.core.change.StatedMission;
+import jigsaw.core.change.PermitHistory;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.Ownership;
 import jigsaw.core.fold.SquadFold;
@@ -68,9 +70,15 @@ public final class Backtest {
   private final Map<Integer, List<EventBatch>> summed = new HashMap<>();
 
   /**
+   * The places at which the present log has told of the period. Its later facts there all count,
+   * since one from before the period can cut a promised stay short.
+   */
+  private final Set<Long> reached = new HashSet<>();
+
+  /**
    * For the windows in {@code [fromMs, toMs)}, which must be the mission's and have ended.
    *
-   * @param stated gives the rules, the tolerance, and the tags of the agents whose tags it changes
+   * @param stated gives the rules, the tolerance, and the tags of the agents that it lists
    */
   public Backtest(ProofTerms cluster, Mission stated, long fromMs, long toMs) {
     this.fromMs = fromMs;
@@ -78,7 +86,7 @@ public final class Backtest {
     terms = cluster;
     mission =
         retagged(cluster.mission(), stated)
-            .withRules(stated.rules())
+            .withRules(PermitHistory.withForgotten(stated.rules(), cluster.mission()))
             .withTolerance(stated.tolerance())
             .withHomes(Homes.NONE);
     rulebook = new Rulebook(mission);
@@ -132,13 +140,10 @@ public final class Backtest {
   }
 
   private static Mission retagged(Mission ran, Mission stated) {
-    Map<String, List<String>> changed = new HashMap<>();
-    stated.agents().forEach(row -> changed.put(Unicode.composed(row.name()), row.tags()));
-    StatedMission.latest(ran)
-        .agents()
-        .forEach(row -> changed.remove(Unicode.composed(row.name()), row.tags()));
+    Map<String, List<String>> tags = new HashMap<>();
+    stated.agents().forEach(row -> tags.put(Unicode.composed(row.name()), row.tags()));
     UnaryOperator<AgentSpec> retag =
-        row -> row.withTags(changed.getOrDefault(Unicode.composed(row.name()), row.tags()));
+        row -> row.withTags(tags.getOrDefault(Unicode.composed(row.name()), row.tags()));
     Map<Integer, ServicePeriod> services = new HashMap<>(ran.history().services());
     services.replaceAll((_, service) -> service.withRows(retag));
     return ran.withContent(
@@ -170,6 +175,7 @@ public final class Backtest {
 
   private void fold(int agent, List<String> log, long twoAccountsFromMs) {
     SquadFold fold = folds.get(rulebook.roster().squadOf(agent));
+    reached.clear();
     // The nodes checked each signature as it came, so only a revocation can have spoilt one.
     boolean robbed = mission.history().revocations().containsKey(agent);
     for (String line : log) {
@@ -206,9 +212,12 @@ public final class Backtest {
   private void report(SquadFold fold) {
     fold.catchUp(Integer.MAX_VALUE);
     Report all = outbox.take(Integer.MAX_VALUE);
+    all.facts().stream()
+        .filter(fact -> fact.throughMs() >= mattersFromMs(fact.rule()))
+        .forEach(fact -> reached.add(HotPlaces.key(fact.rule(), fact.place())));
     List<Fact> facts =
         all.facts().stream()
-            .filter(fact -> fact.throughMs() >= mattersFromMs(fact.rule()))
+            .filter(fact -> reached.contains(HotPlaces.key(fact.rule(), fact.place())))
             .toList();
     decider.accept(
         0, new Report(facts, all.doubts(), all.breaches(), all.coverage(), all.outlines()));

@@ -79,10 +79,14 @@ final class MissionApplyCommand implements Callable<Integer> {
     Predicate<SeenFile.Applied> mayBeLost = one -> one.history() != history && one.atMs() > sinceMs;
     Optional<Map<MissionItem, List<String>>> edited =
         seen.map(known -> known.editedBy(stated, mayBeLost));
+    // What the folder last knew of a region that is away may lack just what is to be overwritten.
     Mission current =
-        regional
-            ? WholeMission.toCompareWith(folder, stated, edited.map(Map::keySet).orElse(Set.of()))
-            : ClusterClient.connect(folder).mission();
+        overwrite && folder.spansRegions()
+            ? WholeMission.confirmed(folder)
+            : regional
+                ? WholeMission.toCompareWith(
+                    folder, stated, edited.map(Map::keySet).orElse(Set.of()))
+                : ClusterClient.connect(folder).mission();
     noteMovedStarts(stated, current);
     List<MissionPatch> pages =
         MissionPatch.between(

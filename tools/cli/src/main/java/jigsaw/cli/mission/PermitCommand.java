@@ -13,6 +13,7 @@ import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.RegionOption;
 import jigsaw.client.RefusedException;
+import jigsaw.client.UnreachableException;
 import jigsaw.client.WholeMission;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
@@ -143,7 +144,24 @@ public final class PermitCommand {
 
     @Override
     public Integer call() {
-      Mission held = WholeMission.bestKnown(order.folder());
+      Mission held;
+      try {
+        held = WholeMission.confirmed(order.folder());
+      } catch (UnreachableException away) {
+        try {
+          endIn(WholeMission.bestKnown(order.folder()));
+        } catch (RefusedException refused) {
+          System.err.println(Output.printable(String.valueOf(refused.getMessage())));
+        }
+        throw new UnreachableException(
+            "The permit may go on in a region that is away, so run this again. "
+                + away.getMessage());
+      }
+      endIn(held);
+      return 0;
+    }
+
+    private void endIn(Mission held) {
       String meant =
           named("permit", name, PermitsFile.rowsOf(held.rules()), row -> row.permit().name())
               .permit()
@@ -159,7 +177,6 @@ public final class PermitCommand {
                           place.terms().permits().stream()
                               .filter(one -> !one.name().equals(meant))
                               .toList())));
-      return 0;
     }
   }
 

@@ -8,6 +8,6 @@
 
 **Fix.** It goes by missions that each region confirms. If one is away, it ends the permit where it can, and exits 4. `mission apply --overwrite` compared its files with the same old knowledge, and now needs every region too.
 
-**Test.** The end of `RegionalOrdersTest`. It was written after the fix; the tester's script failed before it.
+**Test.** `PermitEndTest`. It was written after the fix; the tester's script failed before it.
 
 **Cost.** In a cut, both commands need `--region` to exit 0.

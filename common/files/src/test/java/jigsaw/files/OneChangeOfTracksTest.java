@@ -132,6 +132,21 @@ class OneChangeOfTracksTest {
     assertThat(notes).hasSize(1);
   }
 
+  /** The writer leaves out empty cells at a row's end, and last zeros. */
+  @ParameterizedTest
+  @ValueSource(strings = {"time,lat,lon,vehicle", "time,vehicle,lat,lon"})
+  void norIsOneThatFollowsALongerRow(String columns) throws IOException {
+    IntFunction<String> row =
+        i ->
+            columns
+                    .replace("vehicle", i % 2 == 0 ? "rover" : "rover2")
+                    .replace("time", "" + (START_S + i))
+                    .replace("lat", "47")
+                    .replace("lon", Values.format((800_001 + i) / 1e5))
+                + (i % 3 == 2 ? ",windy" : "");
+    assertThat(read(columns + ",remark", 90, row)).hasSize(90).allMatch(Event::hasFix);
+  }
+
   @Test
   void aCutHeightCostsOnlyItsOwnFix() throws IOException {
     assertThat(read("time,lat,lon,agl", 30, i -> START_S + i + (i == 9 ? ",47,8,1" : ",47,8,120")))

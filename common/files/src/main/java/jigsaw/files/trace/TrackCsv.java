@@ -160,7 +160,10 @@ public record TrackCsv(
       long timeMs = columns.timeMs(row, times);
       boolean mayBeCut =
           shorter && last <= lastUsed && (last > columns.lastOfWhoAndWhen() || last < lastUsed);
-      boolean cut = mayBeCut && unfinished;
+      boolean cut =
+          mayBeCut
+              && unfinished
+              && (!ended || last < columns.lastOfWhere() || row.cell(last).matches(".*[-+.,]"));
       Event noFix = Event.position(timeMs, 0, 0);
       Event event = cut || hasNoFix(row) ? noFix : columns.position(timeMs, row);
       if (cut || (mayBeCut && torn.isBeyondReach(name, event))) {
@@ -189,11 +192,16 @@ public record TrackCsv(
         return last < columns.lastOfWhoAndWhen() && (!ended || last < columns.lastOfWhere());
       }
       boolean isName = last == columns.of("agent");
-      if (!(isName ? torn.beginsAnotherName(name) : torn.isShorter(name, row, ended))) {
+      boolean mayBeCut =
+          isName
+              ? torn.beginsAnotherName(name) && !(ended && torn.isKnown(name))
+              : torn.isShorter(name, row, ended);
+      if (!mayBeCut) {
         return false;
       }
-      if (last > columns.lastOfWhere()
-          && (isName ? torn.isKnown(name) || name.matches(".*\\d") : isDated(row))) {
+      boolean mayBeWhole =
+          isName ? ended || torn.isKnown(name) || name.matches(".*\\d") : isDated(row);
+      if (mayBeWhole && (ended || last > columns.lastOfWhere())) {
         throw new IllegalArgumentException(
             "the row may be cut short after '%s'. If it is whole, give it all its cells and a line break; if not, remove it"
                 .formatted(row.cell(last)));

@@ -10,6 +10,7 @@ class QuotaTest {
   private static final int FRAME_BYTES = 16_000;
 
   private final Quota quota = new Quota();
+  private long roomBytes = 1L << 40;
 
   private long framesTaken(int offered, long spanMs, long nowMs) {
     return framesTaken(offered, spanMs, 100_000 * 50_000L, nowMs);
@@ -17,7 +18,7 @@ class QuotaTest {
 
   private long framesTaken(int offered, long spanMs, long missionAgeMs, long nowMs) {
     return IntStream.range(0, offered)
-        .filter(_ -> quota.take(FRAME_BYTES, spanMs, missionAgeMs, nowMs))
+        .filter(_ -> quota.take(FRAME_BYTES, spanMs, missionAgeMs, roomBytes, nowMs))
         .count();
   }
 
@@ -43,5 +44,12 @@ class QuotaTest {
   void anOrdinaryBacklogIsNeverHeldUp() {
     framesTaken(5000, 1, 0);
     assertThat(framesTaken(100_000, 50_000, 0)).isEqualTo(100_000);
+  }
+
+  @Test
+  void oneBacklogLeavesMostOfANearlyFullDiskToOthers() {
+    roomBytes = 64_000_000;
+    // An eighth of the room, and the burst.
+    assertThat(framesTaken(100_000, 50_000, 0)).isEqualTo(500 + 1048);
   }
 }

@@ -49,7 +49,12 @@ public final class StoredLogs {
   }
 
   public boolean isFull() {
-    return store.freeBytes() < TierStatus.RESERVE_BYTES;
+    return roomBytes() < 0;
+  }
+
+  /** How much more the disk takes before it counts as full. */
+  public long roomBytes() {
+    return store.freeBytes() - TierStatus.RESERVE_BYTES;
   }
 
   /** Whether the disk may count as a copy: it is known to hold what it lists, and has room. */

@@ -252,7 +252,8 @@ final class Intake {
   /** Counts the batch, or refuses the link if the agent is past one of its bounds. */
   private boolean admits(Session session, EncodedBatch batch, long spanMs, boolean urgent) {
     long missionAgeMs = stripe.loop().wallMs() - stripe.mission().startsMs();
-    if (!session.agent.quota.take(batch.length() + 1, spanMs, missionAgeMs, stripe.nowMs())) {
+    if (!session.agent.quota.take(
+        batch.length() + 1, spanMs, missionAgeMs, logs.roomBytes(), stripe.nowMs())) {
       String detail = "it records more than " + Quota.BYTES_PER_MS + " kB a second";
       noteProblem(session, AgentProblem.Cause.FLOODING, detail);
       session.refuse(ToAgent.Refused.Cause.BUSY, detail);

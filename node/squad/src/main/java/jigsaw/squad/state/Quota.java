@@ -3,7 +3,8 @@ package jigsaw.squad.state;
 /**
  * Keeps one agent from filling the disks that all share. What counts is how densely it records, so
  * an ordinary backlog of any length is never held up. Dates are the agent's word, so all its sparse
- * frames together get no more than the rate since the mission began.
+ * frames together get no more than the rate since the mission began. Nor may they run ahead of the
+ * rate by more than a small part of the room that the disk has left.
  */
 public final class Quota {
   public static final long BYTES_PER_MS = 128;
@@ -12,23 +13,37 @@ public final class Quota {
   /** For what an agent records before the mission begins. */
   private static final long HEAD_START_MS = 3_600_000;
 
+  private static final int PARTS_OF_THE_ROOM = 8;
+
+  private final Bucket sparse = new Bucket();
+  private final Bucket dense = new Bucket();
   private long sparseBytes;
-  private long usedBytes;
-  private long usedAtMs;
 
   /** Counts frames whose events span that long; false, and counts nothing, if there is no room. */
-  public boolean take(int bytes, long spanMs, long missionAgeMs, long nowMs) {
+  public boolean take(int bytes, long spanMs, long missionAgeMs, long diskRoomBytes, long nowMs) {
     long earnedBytes = BYTES_PER_MS * (Math.max(0, missionAgeMs) + HEAD_START_MS);
-    if (bytes / BYTES_PER_MS < spanMs && sparseBytes + bytes <= earnedBytes) {
+    if (bytes / BYTES_PER_MS < spanMs
+        && sparseBytes + bytes <= earnedBytes
+        && sparse.take(bytes, diskRoomBytes / PARTS_OF_THE_ROOM, nowMs)) {
       sparseBytes += bytes;
       return true;
     }
-    if (usedBytes > 0) {
-      usedBytes = Math.max(0, usedBytes - BYTES_PER_MS * (nowMs - usedAtMs));
+    return dense.take(bytes, BURST_BYTES, nowMs);
+  }
+
+  /** It drains at the rate. */
+  private static final class Bucket {
+    private long usedBytes;
+    private long usedAtMs;
+
+    boolean take(int bytes, long mostBytes, long nowMs) {
+      if (usedBytes > 0) {
+        usedBytes = Math.max(0, usedBytes - BYTES_PER_MS * (nowMs - usedAtMs));
+      }
+      usedAtMs = nowMs;
+      boolean fits = usedBytes + bytes <= mostBytes;
+      usedBytes += fits ? bytes : 0;
+      return fits;
     }
-    usedAtMs = nowMs;
-    boolean fits = usedBytes + bytes <= BURST_BYTES;
-    usedBytes += fits ? bytes : 0;
-    return fits;
   }
 }

@@ -35,7 +35,7 @@ public final class AdminClient {
                 .map(node -> node.name().equals(shunned) ? node.revoked() : node)
                 .toList(),
             folder.trust().sslContext(),
-            folder.adminToken());
+            folder.forOrders());
     failover = new Failover(requests);
   }
 
@@ -91,7 +91,7 @@ public final class AdminClient {
           refused.isOfToken() ? folder.unconfirmedAdminTokens() : List.<String>of()) {
         if (isTaken(node, token)) {
           folder.useAdminToken(token);
-          return requests.with(token).post(node, target, body);
+          return requests.with(Credential.of(token)).post(node, target, body);
         }
       }
       throw refused;
@@ -100,7 +100,7 @@ public final class AdminClient {
 
   private boolean isTaken(int node, String token) throws IOException {
     try {
-      requests.with(token).get(node, NodeRequests.target("time"));
+      requests.with(Credential.of(token)).get(node, NodeRequests.target("time"));
       return true;
     } catch (RefusedException _) {
       return false;

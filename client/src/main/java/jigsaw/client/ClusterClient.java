@@ -84,13 +84,13 @@ public final class ClusterClient {
       List<Placement.Node> nodes) {
     this(
         () -> ClusterState.firstIn(folder),
-        new NodeRequests(nodes, folder.trust().sslContext(), folder.readToken())
+        new NodeRequests(nodes, folder.trust().sslContext(), folder.forReading())
             .reading(region, regions == null ? List.of() : regions.askedFirst(region, nodes)),
         regions);
   }
 
   /** Given a region's slice, it reads about that region. */
-  public ClusterClient(Mission mission, Placement placement, SSLContext trust, String token) {
+  public ClusterClient(Mission mission, Placement placement, SSLContext trust, Credential token) {
     this(
         () -> new ClusterState(1, mission, placement, KeyRing.NONE, false, HistoryStamp.NONE),
         new NodeRequests(placement.nodes(), trust, token).reading(mission.homes().own(), List.of()),

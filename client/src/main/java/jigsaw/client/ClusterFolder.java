@@ -39,6 +39,7 @@ import jigsaw.wire.agent.ToAgent;
 import jigsaw.wire.keys.KeyRing;
 import jigsaw.wire.keys.RevokedKeys;
 import jigsaw.wire.keys.SigningKey;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -73,14 +74,14 @@ public final class ClusterFolder extends SettingsFolder {
 
   private final String region;
 
-  /** Empty unless it stands in for both of the folder's own. */
-  private final String token;
+  /** If there is one, it is sent in place of both of the folder's own. */
+  private final @Nullable Credential token;
 
   private ClusterFolder(Path path) {
-    this(path, "", "");
+    this(path, "", null);
   }
 
-  private ClusterFolder(Path path, String region, String token) {
+  private ClusterFolder(Path path, String region, @Nullable Credential token) {
     super(path);
     this.token = token;
     this.region = region;
@@ -286,7 +287,7 @@ public final class ClusterFolder extends SettingsFolder {
       throw new InputException("the regions", 0, String.valueOf(e.getMessage()));
     }
     for (Configuration region : founding.regions()) {
-      new ClusterFolder(path, region.region(), "").writeFirst(region);
+      new ClusterFolder(path, region.region(), null).writeFirst(region);
       FirstSlices.keep(cluster, region);
     }
     cluster.keepPartners(founding.atlas());
@@ -482,22 +483,43 @@ public final class ClusterFolder extends SettingsFolder {
     if (regions().isEmpty()) {
       return OperatorTokens.newToken(nodes);
     }
-    List<Placement.Node> all = OperatorTokens.withRevocations(adminToken(), whole().latestNodes());
+    List<Placement.Node> all = forOrders().withRevocations(whole().latestNodes());
     return OperatorTokens.newTokenByNames(Stream.concat(nodes.stream(), all.stream()));
   }
 
   /** The same folder for a person with a token of their own. It need not hold any other. */
-  public ClusterFolder withToken(String own) {
+  public ClusterFolder withToken(Credential own) {
     return new ClusterFolder(path(), region, own);
   }
 
-  @Override
-  public String readToken() {
-    return token.isEmpty() ? super.readToken() : token;
+  public Credential forReading() {
+    return token != null ? token : Credential.of(readToken());
   }
 
+  public Credential forOrders() {
+    return token != null ? token : Credential.of(adminToken());
+  }
+
+  /** What the folder's file holds, whatever is sent in its place. */
   public String adminToken() {
-    return !token.isEmpty() ? token : readText(ADMIN_TOKEN, String::strip);
+    return readText(ADMIN_TOKEN, String::strip);
+  }
+
+  public boolean sendsItsAdminToken() {
+    return token == null || token.is(adminToken());
+  }
+
+  /**
+   * Call it before an order that hands the cluster's tokens on, or replaces them. A person's folder
+   * has their own in both files, and the cluster's two always differ.
+   */
+  public void requireClustersTokens() {
+    if (adminToken().equals(readToken())) {
+      throw new InputException(
+          path().toString(),
+          0,
+          "this is one person's folder. Give that order in the cluster's own, which has its tokens");
+    }
   }
 
   void useAdminToken(String token) {
@@ -508,7 +530,7 @@ public final class ClusterFolder extends SettingsFolder {
   List<String> unconfirmedAdminTokens() {
     return new FileDisk(path().resolve("secrets"))
         .list().stream()
-            .filter(_ -> token.isEmpty())
+            .filter(_ -> token == null)
             .map(name -> "secrets/" + name)
             .filter(file -> file.startsWith(ADMIN_TOKEN + ".") && file.endsWith(".new"))
             .map(file -> readText(file, String::strip))
@@ -517,11 +539,15 @@ public final class ClusterFolder extends SettingsFolder {
 
   /** A node only checks the token, so whoever steals the node does not get it. */
   private void giveAdminDigest(SettingsFolder node) {
+    requireClustersTokens();
     node.write(ADMIN_DIGEST, OperatorTokens.sha256(adminToken()) + "\n");
   }
 
   /** Should the order's fate be unknown, the new tokens are left in files that end in .new. */
   public ObjectNode replaceTokens(String admin, String read, Supplier<ObjectNode> order) {
+    if (has(ADMIN_TOKEN) && has(READ_TOKEN)) {
+      requireClustersTokens();
+    }
     // One that is left from an earlier try may be the only copy of a token that is in force.
     String suffix = "." + System.currentTimeMillis() + ".new";
     Map<String, String> tokens = Map.of(ADMIN_TOKEN, admin, READ_TOKEN, read);

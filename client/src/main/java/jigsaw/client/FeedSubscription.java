@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.spec.Mission;
@@ -95,12 +96,15 @@ public final class FeedSubscription implements AutoCloseable {
     int turn = reader;
     do {
       int node = requests.inOrder().get(turn);
+      BooleanSupplier isRenewed = requests.credential().watchForRenewal();
       try {
         read(reader, node);
       } catch (IOException e) {
         noteHealth(reader, requests.describe(node, e));
       } catch (RefusedException e) {
-        noteRefusal(reader, node, e);
+        if (!e.isOfToken() || !isRenewed.getAsBoolean()) {
+          noteRefusal(reader, node, e);
+        }
       } catch (RuntimeException e) {
         ended.completeExceptionally(e);
       }

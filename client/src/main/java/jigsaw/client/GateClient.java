@@ -20,8 +20,7 @@ public final class GateClient {
 
   public GateClient(ClusterFolder folder) {
     Placement placement = ClusterClient.connect(folder).placement();
-    requests =
-        new NodeRequests(placement.nodes(), folder.trust().sslContext(), folder.adminToken());
+    requests = new NodeRequests(placement.nodes(), folder.trust().sslContext(), folder.forOrders());
     names = placement.nodes().stream().map(Placement.Node::name).toList();
   }
 

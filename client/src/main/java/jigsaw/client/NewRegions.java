@@ -42,7 +42,7 @@ public final class NewRegions {
                     folder.mission(),
                     folder.placement().withNodes(entry.nodes()).withVersion(0),
                     folder.trust().sslContext(),
-                    folder.readToken())
+                    folder.forReading())
                 .refreshed();
         if (!side.mission().homes().own().equals(entry.name())
             || !side.placement()
@@ -80,7 +80,7 @@ public final class NewRegions {
   static JsonNode atlasOf(ClusterFolder folder) {
     NodeRequests requests =
         new NodeRequests(
-            folder.latestPlacement().nodes(), folder.trust().sslContext(), folder.readToken());
+            folder.latestPlacement().nodes(), folder.trust().sslContext(), folder.forReading());
     return new Failover(requests)
         .ask(List.of(), node -> requests.get(node, NodeRequests.target("atlas")));
   }

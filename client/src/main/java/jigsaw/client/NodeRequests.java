@@ -64,11 +64,11 @@ final class NodeRequests {
 
   private final List<Placement.Node> nodes;
   private final SSLSocketFactory sockets;
-  private final String token;
+  private final Credential token;
   private final String region;
   private final List<Integer> preferred;
 
-  NodeRequests(List<Placement.Node> nodes, SSLContext trust, String token) {
+  NodeRequests(List<Placement.Node> nodes, SSLContext trust, Credential token) {
     this(
         nodes,
         new AnyAddressSockets(trust.getSocketFactory(), InetAddress::getAllByName),
@@ -77,15 +77,19 @@ final class NodeRequests {
         List.of());
   }
 
+  NodeRequests(List<Placement.Node> nodes, SSLContext trust, String secret) {
+    this(nodes, trust, Credential.of(secret));
+  }
+
   private NodeRequests(
       List<Placement.Node> nodes,
       SSLSocketFactory sockets,
-      String token,
+      Credential token,
       String region,
       List<Integer> preferred) {
     this.region = region;
     this.preferred = preferred;
-    this.nodes = OperatorTokens.withRevocations(token, nodes);
+    this.nodes = token.withRevocations(nodes);
     this.sockets = sockets;
     this.token = token;
   }
@@ -95,13 +99,17 @@ final class NodeRequests {
     return new NodeRequests(later, sockets, token, region, preferred);
   }
 
-  NodeRequests with(String otherToken) {
+  NodeRequests with(Credential otherToken) {
     return new NodeRequests(nodes, sockets, otherToken, region, preferred);
   }
 
   /** The same, about one region unless that is empty, and asking these nodes first. */
   NodeRequests reading(String about, List<Integer> first) {
     return new NodeRequests(nodes, sockets, token, about, first);
+  }
+
+  Credential credential() {
+    return token;
   }
 
   String region() {
@@ -242,7 +250,7 @@ final class NodeRequests {
     http.setInstanceFollowRedirects(false);
     http.setConnectTimeout(CONNECT_TIMEOUT_MS);
     http.setReadTimeout(SILENCE_TIMEOUT_MS);
-    http.setRequestProperty("Authorization", "Bearer " + token);
+    token.sign(http);
     return http;
   }
 

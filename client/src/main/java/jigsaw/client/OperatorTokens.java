@@ -44,7 +44,7 @@ public record OperatorTokens(long generation, String adminSha256, String read) {
 
   /** The same nodes, with those revoked that the token names, so that it is never sent to them. */
   static List<Placement.Node> withRevocations(String token, List<Placement.Node> nodes) {
-    List<String> revoked = Stream.of(token.split("\\.", -1)).skip(1).toList();
+    List<String> revoked = revocationsIn(token);
     return IntStream.range(0, nodes.size())
         .mapToObj(
             i ->
@@ -52,6 +52,14 @@ public record OperatorTokens(long generation, String adminSha256, String read) {
                         || (!revoked.isEmpty() && revoked.contains(numberOf(nodes.get(i))))
                     ? nodes.get(i).revoked()
                     : nodes.get(i))
+        .toList();
+  }
+
+  /** The parts of a sign-on provider's token are no numbers, and so name no node. */
+  static List<String> revocationsIn(String token) {
+    return Stream.of(token.split("\\.", -1))
+        .skip(1)
+        .filter(part -> part.matches("[0-9]+"))
         .toList();
   }
 
@@ -71,7 +79,7 @@ public record OperatorTokens(long generation, String adminSha256, String read) {
   /**
    * As {@link #newToken(List)}, for nodes of several regions, each of which has its own indexes.
    */
-  static String newTokenByNames(Stream<Placement.Node> nodes) {
+  public static String newTokenByNames(Stream<Placement.Node> nodes) {
     return nodes
         .filter(Placement.Node::isRevoked)
         .map(node -> "." + numberOf(node))

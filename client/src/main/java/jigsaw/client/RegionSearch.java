@@ -45,7 +45,7 @@ public final class RegionSearch {
             .filter(node -> !node.isRevoked())
             .toList();
     NodeRequests requests =
-        new NodeRequests(others, region.trust().sslContext(), region.readToken());
+        new NodeRequests(others, region.trust().sslContext(), region.forReading());
     BlockingQueue<Optional<Atlas.Region>> answers = new LinkedBlockingQueue<>();
     for (int node : IntStream.range(0, others.size()).toArray()) {
       Thread.startVirtualThread(() -> answers.add(atlasAt(requests, node).region(region.region())));

@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.Credential;
 import jigsaw.client.FeedSubscription;
 import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
@@ -392,7 +393,8 @@ class PeopleTest {
     assertThat(as("edda", "access", "list").out()).contains("edda", "emil").doesNotContain("otto");
 
     ClusterClient client =
-        ClusterClient.connect(ClusterFolder.open(dir).withToken(tokens.getOrDefault("edda", "")));
+        ClusterClient.connect(
+            ClusterFolder.open(dir).withToken(Credential.of(tokens.getOrDefault("edda", ""))));
     Set<String> places = ConcurrentHashMap.newKeySet();
     Cursor head = client.now();
     try (FeedSubscription feed =

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.client.ClusterClient;
+import jigsaw.client.Credential;
 import jigsaw.client.NodeFolder;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
@@ -74,7 +75,7 @@ final class OperatorEndpoints implements AutoCloseable {
                     now.mission(),
                     now.placement(),
                     node.trust().sslContext(),
-                    node.tokens(now.settings()).read()));
+                    Credential.of(node.tokens(now.settings()).read())));
 
     Supplier<IncidentAcknowledgements> notes =
         new Derived<>(current, now -> new IncidentAcknowledgements(now.audit()));

@@ -221,7 +221,8 @@ public final class KeyCommand {
       List<Placement.Node> nodes = ClusterClient.connect(order.folder()).nodes();
       String admin = order.folder().newToken(nodes);
       String read = order.folder().newToken(nodes);
-      order.sendWithTokens("tokens-renew", Json.MAPPER.createObjectNode(), admin, read);
+      order.requireEverywhere(
+          order.sendWithTokens("tokens-renew", Json.MAPPER.createObjectNode(), admin, read));
       return 0;
     }
   }

@@ -2,6 +2,7 @@ package jigsaw.cli.cluster;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import jigsaw.cli.io.OrderOptions;
@@ -60,14 +61,20 @@ public final class AccessCommand {
 
     @Override
     public Integer call() {
-      String token = OperatorTokens.newToken();
+      List<String> regions = order.takeRegions();
+      // Its holder's folder may not have heard of a revocation.
+      String token =
+          OperatorTokens.newTokenByNames(
+              ClusterClient.connect(order.folder().whole(), order.folder().region())
+                  .nodes()
+                  .stream());
       ObjectNode fields =
           Json.MAPPER
               .createObjectNode()
               .put("name", name)
               .put("role", role)
               .put("sha256", OperatorTokens.sha256(token));
-      order.takeRegions().forEach(fields.putArray("regions")::add);
+      regions.forEach(fields.putArray("regions")::add);
       if (folder != null) {
         PersonalFolder.requireEmpty(folder);
       }
@@ -88,7 +95,7 @@ public final class AccessCommand {
 
     @Override
     public Integer call() {
-      order.send("access-remove", Json.MAPPER.createObjectNode().put("name", name));
+      order.sendEverywhere("access-remove", Json.MAPPER.createObjectNode().put("name", name));
       return 0;
     }
   }
@@ -117,7 +124,7 @@ public final class AccessCommand {
       if (issuer.equals("off") != clientId.isEmpty()) {
         throw new InputException("--client-id", 0, "give it with an issuer, and not with off");
       }
-      order.send(
+      order.sendEverywhere(
           "access-oidc",
           clientId.isEmpty() ? fields : fields.put("issuer", issuer).put("client_id", clientId));
       return 0;
@@ -165,7 +172,7 @@ public final class AccessCommand {
 
     @Override
     public Integer call() {
-      order.send(
+      order.sendEverywhere(
           "access-remove", Json.MAPPER.createObjectNode().put("name", People.nameOfGroup(group)));
       return 0;
     }
@@ -183,7 +190,7 @@ public final class AccessCommand {
       // The read token would be shown no operator and no admin.
       ClusterFolder folder = cluster.folder();
       if (Files.isReadable(folder.path().resolve("secrets/admin.token"))) {
-        folder = folder.withToken(folder.adminToken());
+        folder = folder.withToken(folder.forOrders());
       }
       JsonNode access =
           ClusterClient.connect(folder, cluster.connect().region()).document("access");
@@ -203,7 +210,10 @@ public final class AccessCommand {
                     .formatted(
                         person.path("name").asString(),
                         person.path("role").asString(),
-                        regions.isEmpty() ? "all regions" : regions));
+                        (regions.isEmpty() ? "all regions" : regions)
+                            + (person.has("token_ended")
+                                ? "; its token has ended, so add it again"
+                                : "")));
           }
         }
       }

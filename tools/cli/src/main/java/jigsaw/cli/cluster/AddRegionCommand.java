@@ -46,6 +46,7 @@ final class AddRegionCommand implements Callable<Integer> {
         ClusterInitCommand.regionIn("add-region", wanted);
     // Read first, so that no node is added whose folder cannot be written.
     Authority authority = order.folder().authority();
+    order.folder().requireClustersTokens();
     RegionAddition addition = new RegionAddition(order.folder(), region.getKey());
     List<String> nodes = addition.nodesOrdered(region.getValue());
     long revision = 0;

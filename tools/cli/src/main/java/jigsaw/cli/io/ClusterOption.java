@@ -1,12 +1,8 @@
 package jigsaw.cli.io;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import jigsaw.client.ClusterFolder;
-import jigsaw.files.text.InputException;
+import jigsaw.client.Credential;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -25,25 +21,12 @@ public final class ClusterOption {
       description = "Use the token in this file, in place of the folder's.")
   private @Nullable Path tokenFile;
 
-  private String token = "";
+  private @Nullable Credential token;
 
   public ClusterFolder folder() {
-    // It may be a pipe, which gives its content once.
-    if (tokenFile != null && token.isEmpty()) {
-      token = read(tokenFile);
+    if (tokenFile != null && token == null) {
+      token = Credential.inFile(tokenFile);
     }
-    return ClusterFolder.open(path).withToken(token);
-  }
-
-  private static String read(Path file) {
-    try (InputStream in = Files.newInputStream(file)) {
-      String text = new String(in.readNBytes(4096), StandardCharsets.US_ASCII).strip();
-      if (!text.matches("[!-~]+")) {
-        throw new InputException(file.toString(), 0, "it must hold one token and nothing else");
-      }
-      return text;
-    } catch (IOException e) {
-      throw InputException.of(file.toString(), e);
-    }
+    return token == null ? ClusterFolder.open(path) : ClusterFolder.open(path).withToken(token);
   }
 }

@@ -14,6 +14,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.HomeFinder;
 import jigsaw.client.OperatorTokens;
+import jigsaw.client.UnreachableException;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What every command that changes a cluster takes, and how it is sent. */
@@ -272,6 +274,33 @@ public final class OrderOptions {
     return answer;
   }
 
+  /** The same for an order that ends somebody's access. */
+  public void sendEverywhere(String action, ObjectNode fields) {
+    requireEverywhere(send(action, fields));
+  }
+
+  /**
+   * Names the regions that an end of access has not reached. Without --region, that is a failure.
+   */
+  public void requireEverywhere(ObjectNode entry) {
+    String unreached =
+        entry
+            .path("unreached_regions")
+            .valueStream()
+            .map(JsonNode::asString)
+            .collect(Collectors.joining(", "));
+    if (unreached.isEmpty()) {
+      return;
+    }
+    String told =
+        "It is in force, but has not reached %s. What it ends works on there until the link returns, and then ends by itself."
+            .formatted(unreached);
+    if (regions.isEmpty()) {
+      throw new UnreachableException(told);
+    }
+    System.err.println(Output.printable(told));
+  }
+
   /**
    * One step of a command whose output is another order's entry.
    *
@@ -314,10 +343,10 @@ public final class OrderOptions {
   }
 
   /** An order of tokens alone that completes another, whose entry is the command's output. */
-  public void sendQuietlyWithTokens(String action, String admin, String read) {
+  public ObjectNode sendQuietlyWithTokens(String action, String admin, String read) {
     ObjectNode fields = putTokens(Json.MAPPER.createObjectNode(), admin, read);
     AdminClient client = client();
-    folder()
+    return folder()
         .replaceTokens(admin, read, () -> client.commit(action, withRegion(fields), who, reason));
   }
 

@@ -1,5 +1,6 @@
 package jigsaw.mission;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,10 +12,12 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.host.WallClock;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a node's time to the median of all nodes' clocks, so that one wrong clock neither delays a
@@ -47,6 +50,10 @@ final class ClusterClock {
       long high = Math.min(most, earlier.most + SLACK_MS);
       return low <= high ? new Reading(low, high, atMs) : this;
     }
+
+    boolean confirms(long ahead) {
+      return ahead >= most - AGREEMENT_MS && ahead <= least + AGREEMENT_MS;
+    }
   }
 
   private static final Comparator<Reading> BY_AGE = Comparator.comparingLong(Reading::atMs);
@@ -59,6 +66,9 @@ final class ClusterClock {
   private final Map<Integer, Reading> readings = new HashMap<>();
 
   private long ticks;
+
+  /** The time as it was last agreed. It says which of two clocks has stepped since. */
+  private @Nullable Reading lastAgreed;
 
   ClusterClock(WallClock clock, Loop loop, Peers peers, Supplier<Placement> placement) {
     this.clock = clock;
@@ -92,33 +102,51 @@ final class ClusterClock {
     long askedMs = in.signed();
     if (!isAnswer) {
       ByteWriter answer = new ByteWriter().bool(true).int64(asker).signed(askedMs);
-      peers.send(node, TOPIC, answer.signed(clock.machineMs()).toBytes());
+      long machineMs = clock.machineMs();
+      answer.signed(machineMs);
+      if (clock.isAgreed() && FormatChange.AGREED_TIME.isInUse()) {
+        answer.signed(clock.nowMs() - machineMs);
+      }
+      peers.send(node, TOPIC, answer.toBytes());
     } else if (asker == peers.incarnation()) {
       long theirsMs = in.signed();
       long nowMs = clock.monotonicMs();
       Reading fresh = new Reading(theirsMs - nowMs - 1, theirsMs - askedMs + SLACK_MS, nowMs);
       readings.merge(node, fresh, (earlier, later) -> later.narrowedBy(earlier));
-      clock.holdTo(bounds());
+      hold(votes(), in.remaining() == 0 ? 0 : in.signed());
     }
   }
 
-  private WallClock.Bounds bounds() {
-    List<Reading> known = votes();
-    if (known.isEmpty()) {
-      return WallClock.Bounds.UNHEARD;
+  /**
+   * {@code correctionMs} is how far the node that has just answered is held ahead of its own clock.
+   */
+  private void hold(List<Reading> votes, long correctionMs) {
+    List<Reading> known = new ArrayList<>(votes);
+    if (votes.size() == 1) {
+      Reading other = votes.getFirst();
+      long own = clock.machineMs() - clock.monotonicMs();
+      if (other.confirms(own)) {
+        lastAgreed = new Reading(Math.min(own, other.least), Math.min(own, other.most), other.atMs);
+      } else if (other.confirms(own - correctionMs)) {
+        lastAgreed = new Reading(own, own + SLACK_MS, other.atMs);
+      }
+      if (lastAgreed != null) {
+        known.add(lastAgreed);
+      }
     }
+    clock.holdTo(known.size() < 2 ? WallClock.Bounds.UNHEARD : medianOf(known));
+    if (votes.size() > 1) {
+      long ahead = clock.nowMs() - clock.monotonicMs();
+      lastAgreed = new Reading(ahead, ahead + SLACK_MS, clock.monotonicMs());
+    }
+  }
+
+  /** The lower median of these and our own is our own, kept between two neighbours of these. */
+  private static WallClock.Bounds medianOf(List<Reading> known) {
     long[] least = known.stream().mapToLong(Reading::least).sorted().toArray();
     long[] most = known.stream().mapToLong(Reading::most).sorted().toArray();
-    // The lower median of these and our own is our own, kept between two neighbours of these.
     int above = known.size() / 2;
-    if (above > 0) {
-      return new WallClock.Bounds(least[above - 1], most[above], least[above], true);
-    }
-    long own = clock.machineMs() - clock.monotonicMs();
-    boolean agreed = own >= most[0] - AGREEMENT_MS && own <= least[0] + AGREEMENT_MS;
-    return agreed || clock.isAgreed()
-        ? new WallClock.Bounds(Long.MIN_VALUE, most[0], least[0], true)
-        : WallClock.Bounds.UNHEARD;
+    return new WallClock.Bounds(least[above - 1], most[above], least[above], true);
   }
 
   /**

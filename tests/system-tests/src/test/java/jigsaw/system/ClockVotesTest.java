@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.within;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** With four nodes, two slow clocks would set the time. One machine must not count as two. */
 class ClockVotesTest {
@@ -55,6 +57,41 @@ class ClockVotesTest {
     local.world.runFor(3000);
 
     assertThat(local.nodes.values()).allSatisfy(node -> assertThat(node.awaited()).isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, -60000", "0, 60000", "1, -60000", "1, 60000"})
+  void aNodeThatRestartedBesideADeadOneFollowsNoStep(int stepped, long stepMs) {
+    restartBesideADeadNode();
+    cluster.world.machine(stepped).stepClock(stepMs);
+    assertRightOn(0, 1);
+  }
+
+  @Test
+  void norOneOfItsOwnClockOnceItIsAlone() {
+    restartBesideADeadNode();
+    cluster.world.machine(0).crash();
+    cluster.world.runFor(1000);
+    cluster.world.machine(1).stepClock(-3000);
+    assertRightOn(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000", "-1000"})
+  void aPartnerWithAWrongClockStillConfirmsARightOne(long stepMs) {
+    cluster.world.machine(0).stepClock(stepMs);
+    cluster.world.runFor(2000);
+    restartBesideADeadNode();
+    assertRightOn(0, 1);
+  }
+
+  private void restartBesideADeadNode() {
+    cluster.world.runFor(1000);
+    cluster.world.machine(2).crash();
+    cluster.world.runFor(15_000);
+    cluster.world.machine(1).restart();
+    cluster.world.runFor(3000);
+    assertThat(cluster.world.machine(1).host().clock().isAgreed()).isTrue();
   }
 
   private void add(Placement.Node node) {

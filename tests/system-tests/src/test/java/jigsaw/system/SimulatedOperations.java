@@ -30,6 +30,7 @@ import jigsaw.host.sim.World;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.ControlSettings;
+import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.mission.query.MissionStatus;
@@ -49,6 +50,10 @@ final class SimulatedOperations {
   final Map<Integer, Node> nodes = new TreeMap<>();
   final Machine robots;
   final Configuration first;
+
+  /** For the nodes that start from now on. */
+  StoreSettings storeSettings = StoreSettings.DEFAULT;
+
   private final Map<Integer, Agent> agents = new TreeMap<>();
   private final Map<Integer, RangeSet> acknowledged = new TreeMap<>();
   private IntFunction<SigningKey> keys = Posts::key;
@@ -67,7 +72,9 @@ final class SimulatedOperations {
     world = new World(seed);
     IntStream.range(0, MACHINES).forEach(_ -> world.addMachine());
     List<Placement.Node> founders = IntStream.range(0, 3).mapToObj(founder).toList();
-    first = new Configuration(mission, PlacementPlanner.plan(mission, founders, 1));
+    first =
+        FormatSetting.forNewCluster(
+            new Configuration(mission, PlacementPlanner.plan(mission, founders, 1)));
     IntStream.range(0, 3).forEach(this::boot);
     robots = world.addMachine();
     robots.boot(this::startAgents);
@@ -97,7 +104,7 @@ final class SimulatedOperations {
                       1,
                       first,
                       ControlSettings.DEFAULT,
-                      StoreSettings.DEFAULT);
+                      storeSettings);
               host.acceptByFirstFrame(node.squads()::loopFor, node.squads()::accept);
               nodes.put(index, node);
             });

@@ -15,6 +15,12 @@ package jigsaw.core.bytes;
 public enum FormatChange {
   /** A hand-over carries revoked keys, breaches of limits and every mark. */
   WHOLE_HANDOVER(3),
+  /** A node tells how far the agreed time is from its own clock. */
+  AGREED_TIME(3),
+  /** Nodes compare digests of their first mission and placement. */
+  FIRST_DIGESTS(3),
+  /** After a restore, a node gives a squad that has left it what the squad's members lack. */
+  RETURNED_LOGS(3),
   /** A plan keeps its items as its author found them. */
   PLAN_BASES(3),
 

@@ -9,8 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -35,6 +40,7 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
   static final String ATLAS = "atlas.bin";
   static final String LATEST_ATLAS = "latest-atlas.bin";
   static final String REVOKED_KEYS = "revoked-keys.bin";
+  private static final String COPY = ".copy";
   private static final String LOCK = "latest-placement.lock";
   static final String AUTHORITY = "ca.pem";
   static final String ADMIN_TOKEN = "secrets/admin.token";
@@ -180,12 +186,91 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
   final <T> T read(String name, Function<byte[], T> parse) {
     Path file = fileOf(name);
     try {
-      return parse.apply(Files.readAllBytes(file));
+      return parse.apply(contentOf(name));
     } catch (IOException e) {
       throw InputException.of(file.toString(), e);
     } catch (MalformedException e) {
       throw new InputException(file.toString(), 0, e.getMessage() + "; is the file damaged?");
     }
+  }
+
+  private byte[] contentOf(String name) throws IOException {
+    byte[] held = Files.readAllBytes(fileOf(name));
+    FileSeal seal = FileSeal.of(name).orElse(null);
+    Optional<byte[]> content = seal == null ? Optional.of(held) : seal.open(held);
+    if (seal == null || content.isPresent()) {
+      return content.orElseThrow();
+    }
+    byte[] copy =
+        keepsCopies() && has(name + COPY) ? Files.readAllBytes(fileOf(name + COPY)) : new byte[0];
+    if (!seal.isOn(held) && !isRemnantOf(copy, held)) {
+      return held;
+    }
+    return seal.open(copy)
+        .orElseThrow(
+            () ->
+                new InputException(
+                    fileOf(name).toString(),
+                    0,
+                    "the file is damaged; put in its place the one from another copy of this folder, or from another node of its region"));
+  }
+
+  /** Tells a file that has lost its seal from one that release 0.6.0 has written since. */
+  private static boolean isRemnantOf(byte[] copy, byte[] held) {
+    return copy.length > 0
+        && (held.length == copy.length || Arrays.mismatch(held, copy) == held.length);
+  }
+
+  /**
+   * Seals the files that an earlier release wrote, and mends those that have a whole copy. It
+   * leaves a folder that is read-only as it is.
+   *
+   * @return the names of the files that it has written
+   */
+  public List<String> sealAndMend() {
+    List<String> written = new ArrayList<>();
+    if (Files.isWritable(path)) {
+      inTurn(() -> sealedNames().filter(this::sealAndMend).forEach(written::add));
+    }
+    return written;
+  }
+
+  private boolean sealAndMend(String name) {
+    try {
+      byte[] content = contentOf(name);
+      byte[] held = Files.readAllBytes(fileOf(name));
+      boolean isWhole =
+          FileSeal.of(name).flatMap(seal -> seal.open(held)).isPresent()
+              && (!keepsCopies()
+                  || (has(name + COPY) && Files.mismatch(fileOf(name), fileOf(name + COPY)) < 0));
+      if (!isWhole) {
+        write(name, content);
+      }
+      return !isWhole;
+    } catch (IOException e) {
+      throw InputException.of(fileOf(name).toString(), e);
+    } catch (UncheckedIOException | MalformedException _) {
+      // It cannot be written, or is no file of its kind. Whoever needs it will say so.
+      return false;
+    }
+  }
+
+  private Stream<String> sealedNames() {
+    return Stream.concat(
+            namesIn(Objects.requireNonNull(fileOf(PLACEMENT).getParent())),
+            namesIn(path.resolve("secrets")).map(name -> "secrets/" + name))
+        .filter(name -> FileSeal.of(name).isPresent() && has(name));
+  }
+
+  private static Stream<String> namesIn(Path folder) {
+    return Stream.ofNullable(folder.toFile().list()).flatMap(Stream::of).sorted();
+  }
+
+  /**
+   * Whether each sealed file has a second copy beside it, since no person is at hand to bring one.
+   */
+  private boolean keepsCopies() {
+    return this instanceof NodeFolder;
   }
 
   final void write(String name, String text) {
@@ -194,6 +279,14 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
 
   /** Durable on return. What lies under {@code secrets/} is for the folder's owner alone. */
   final void write(String name, byte[] content) {
+    Optional<byte[]> sealed = FileSeal.of(name).map(seal -> seal.seal(name, content));
+    if (sealed.isPresent() && keepsCopies()) {
+      store(name + COPY, sealed.get());
+    }
+    store(name, sealed.orElse(content));
+  }
+
+  private void store(String name, byte[] content) {
     Path file = fileOf(name);
     Path parent = Objects.requireNonNull(file.getParent());
     Disk disk = new FileDisk(parent);

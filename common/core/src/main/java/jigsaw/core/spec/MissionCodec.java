@@ -39,6 +39,10 @@ public final class MissionCodec {
   private MissionCodec() {}
 
   public static byte[] encode(Mission mission) {
+    return encode(mission, false);
+  }
+
+  private static byte[] encode(Mission mission, boolean inFull) {
     ByteWriter out = new ByteWriter();
     out.u8(VERSION)
         .text(mission.name())
@@ -57,7 +61,8 @@ public final class MissionCodec {
                 writeService(entry.getValue(), ServicePeriod.WHOLE, to.varint(entry.getKey())));
     Tolerance tolerance = mission.tolerance();
     Map<Integer, Revocation> revocations = mission.history().revocations();
-    boolean height = !tolerance.isNone() && tolerance.heightM() != Tolerance.DEFAULT.heightM();
+    boolean height =
+        inFull || (!tolerance.isNone() && tolerance.heightM() != Tolerance.DEFAULT.heightM());
     boolean homes =
         height
             || !mission.homes().equals(Homes.NONE)
@@ -92,6 +97,11 @@ public final class MissionCodec {
       out.float64(tolerance.heightM());
     }
     return out.toBytes();
+  }
+
+  /** With all the last parts, so that no reader looks at bytes that follow. */
+  public static byte[] encodeInFull(Mission mission) {
+    return encode(mission, true);
   }
 
   /**

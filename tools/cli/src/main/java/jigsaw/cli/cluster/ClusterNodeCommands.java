@@ -176,7 +176,9 @@ final class ClusterNodeCommands {
       for (ClusterFolder part : cluster.folder().parts()) {
         part.remember(Settling.await(part, patience.length(), List.of()));
         part.catchUp(1);
+        var _ = part.sealAndMend();
       }
+      var _ = cluster.folder().whole().sealAndMend();
       System.err.println("Every node has caught up.");
       return 0;
     }

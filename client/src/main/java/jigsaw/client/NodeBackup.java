@@ -40,6 +40,7 @@ public final class NodeBackup {
   /** In the format of sha256sum, and written last. */
   private static final String SUMS = "SHA256SUMS";
 
+  private static final String FAILURE = "FAILURE";
   private static final String DATA = "data";
 
   /** One file's bytes. */
@@ -51,6 +52,7 @@ public final class NodeBackup {
   public static final class Archive {
     private final ZipOutputStream zip;
     private final Sums sums = new Sums();
+    private int waits;
 
     public Archive(OutputStream out) {
       zip = new ZipOutputStream(out);
@@ -63,9 +65,24 @@ public final class NodeBackup {
       sums.copy(name, content, zip);
     }
 
+    /** Shows the reader that the node still works on it. */
+    public void keepAlive() throws IOException {
+      zip.putNextEntry(new ZipEntry("wait-" + waits++ + "/"));
+      zip.flush();
+    }
+
+    /** Ends it as no backup, with the cause for a person. */
+    public void abandon(String cause) throws IOException {
+      end(FAILURE, cause);
+    }
+
     public void finish() throws IOException {
-      zip.putNextEntry(new ZipEntry(SUMS));
-      zip.write(sums.text().getBytes(StandardCharsets.UTF_8));
+      end(SUMS, sums.text());
+    }
+
+    private void end(String name, String text) throws IOException {
+      zip.putNextEntry(new ZipEntry(name));
+      zip.write(text.getBytes(StandardCharsets.UTF_8));
       zip.finish();
     }
   }
@@ -122,7 +139,9 @@ public final class NodeBackup {
       Path name = Path.of(entry.getName()).normalize();
       if (name.startsWith(DATA)) {
         sums.store(Path.of(DATA).relativize(name), zip::transferTo, backup.resolve(DATA));
-      } else {
+      } else if (entry.getName().equals(FAILURE)) {
+        throw new IOException(new String(zip.readAllBytes(), StandardCharsets.UTF_8));
+      } else if (!entry.isDirectory()) {
         byte[] stated = zip.readAllBytes();
         if (!new String(stated, StandardCharsets.UTF_8).equals(sums.text())) {
           throw new IOException("what it sent differs from its own checksums");

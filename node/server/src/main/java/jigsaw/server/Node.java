@@ -150,7 +150,7 @@ public final class Node {
         new SquadTier(
             host,
             ownSide,
-            control::askPlacementVersion,
+            new ControlAuthority(control),
             rulebook,
             known.placement(),
             storeSettings);
@@ -202,7 +202,7 @@ public final class Node {
                 missionTier,
                 squads,
                 first,
-                () -> checkCopies().thenApply(copies -> copies.lacks().isEmpty())));
+                () -> checkListedCopies().thenApply(copies -> copies.lacks().isEmpty())));
     squads.mirrorBy(regional);
     Loop images = host.newWorker("growth");
     inherited = new InheritedGroups(host, peers, control, missionTier, images);
@@ -306,6 +306,14 @@ public final class Node {
    * its squads and Raft groups. Whatever counts it as a copy goes by this.
    */
   public CompletableFuture<CopyCheck> checkCopies() {
+    // In this order, so that damage which the first has just found shows in the second.
+    return squads
+        .checkOldEvidence()
+        .thenCompose(old -> checkListedCopies().thenApply(listed -> listed.plus(old)));
+  }
+
+  /** A mirror does not wait until old evidence is read, since it follows every repair. */
+  private CompletableFuture<CopyCheck> checkListedCopies() {
     List<String> awaited = awaited();
     if (!awaited.isEmpty()) {
       return CompletableFuture.completedFuture(new CopyCheck(List.of(), awaited));

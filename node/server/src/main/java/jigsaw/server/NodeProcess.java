@@ -107,6 +107,10 @@ public final class NodeProcess {
         NodeLock _ = NodeLock.acquireData(folder);
         host) {
       LOG.info("Node {} starts as process {}", folder.name(), ProcessHandle.current().pid());
+      folder
+          .sealAndMend()
+          .forEach(
+              name -> LOG.warn("{} was damaged or had no checksum, and is written anew", name));
       Thread.ofPlatform().daemon().name("native-signatures").start(NativeSignatures::load);
       new NodeProcess(folder, host, wrap.apply(host)).serve(onServing);
     } catch (ForeignDataException e) {
@@ -139,6 +143,9 @@ public final class NodeProcess {
             .misfit()
             .thenAccept(
                 cause -> ending.complete(new InputException(folder.path().toString(), 0, cause)));
+    new OriginCheck(
+            peers, watcher, folder.firstConfiguration(), () -> node.control().current().placement())
+        .start(cause -> ending.complete(new InputException(folder.path().toString(), 0, cause)));
     peers.open(new InetSocketAddress(folder.bindHost(), self.peerPort()));
     AgentListener.open(
         host,
@@ -203,6 +210,7 @@ public final class NodeProcess {
             node::groups,
             node::groupStatuses,
             node::checkCopies,
+            node.squads()::readThrough,
             node.revocations()::ask,
             node.upgrades()::finalization,
             node.administration(),

@@ -378,6 +378,21 @@ public final class SquadTier {
         CopyCheck::plus);
   }
 
+  /**
+   * What must end before the node can be relied on as the last copy, beyond {@link #checkCopies}.
+   */
+  public CompletableFuture<CopyCheck> checkOldEvidence() {
+    return fromAll(
+        slot -> slot.get(CopyCheck.NOTHING_HELD, Stripe::checkOldEvidence), CopyCheck::plus);
+  }
+
+  /** Reads all stored evidence again, and says whether none was found lost meanwhile. */
+  public CompletableFuture<Boolean> readThrough() {
+    return fromAll(
+        slot -> slot.ask(false, (stripe, answer) -> stripe.logs.store().readThrough(answer)),
+        Boolean::logicalAnd);
+  }
+
   /** How far this node's replicas of moving squads have come. */
   public CompletableFuture<List<MoveProgress>> moveProgress() {
     return fromAll(

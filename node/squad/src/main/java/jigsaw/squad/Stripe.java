@@ -26,6 +26,7 @@ import jigsaw.squad.ingest.Signatures;
 import jigsaw.squad.peer.Peer;
 import jigsaw.squad.peer.PeerChannels;
 import jigsaw.squad.peer.PeerMessage;
+import jigsaw.squad.query.CopyCheck;
 import jigsaw.squad.query.MoveProgress;
 import jigsaw.squad.repair.CopyChecker;
 import jigsaw.squad.repair.Reconciler;
@@ -44,6 +45,7 @@ import jigsaw.squad.retention.ExpiryConsent;
 import jigsaw.squad.retention.ExpiryRound;
 import jigsaw.squad.retention.ExpiryTerms;
 import jigsaw.squad.retention.MovedSquadCleaner;
+import jigsaw.squad.retention.ReturnedLogs;
 import jigsaw.squad.state.AgentReplica;
 import jigsaw.squad.state.Replicas;
 import jigsaw.squad.state.SquadReplica;
@@ -90,6 +92,7 @@ final class Stripe implements PeerChannels.Listener {
   private final Checkpointer checkpointer;
   private final BaseExchange bases;
   private final ExpiryConsent consent;
+  private final ReturnedLogs returns;
   private final MovedSquadCleaner eraser;
   private final int squadsAtStart;
   private Placement placement;
@@ -134,9 +137,15 @@ final class Stripe implements PeerChannels.Listener {
     statusCollector = new StatusCollector(context, logs, replicas, sessions);
     bases = new BaseExchange(context, logs, replicas, channels);
     consent = new ExpiryConsent(context, logs.promised, replicas, channels, bases);
+    returns =
+        new ReturnedLogs(
+            context,
+            logs,
+            (agent, batches, answer) ->
+                reconfirmer.takeIn(agent, batches, replication.copy, answer));
     eraser =
         new MovedSquadCleaner(
-            context, logs, placement, () -> place(this.placement, Checkpoint.NONE));
+            context, logs, returns, placement, () -> place(this.placement, Checkpoint.NONE));
     checkpointer =
         new Checkpointer(
             context, replicas, folds, reports, shipping, checkpointDisk, checkpointWorker);
@@ -149,6 +158,7 @@ final class Stripe implements PeerChannels.Listener {
     logs.store().expiry().onAdopted(this::onBases);
     context.scheduler().holdBacklogsWhile(reports::isBackedUp);
     channels.listen(this);
+    returns.listen();
     ShardInbox inbox =
         new ShardInbox(
             context,
@@ -254,6 +264,15 @@ final class Stripe implements PeerChannels.Listener {
       context.count(Counters.Name.REFOLDS, 1);
       folds.start(overtaken);
     }
+  }
+
+  CopyCheck checkOldEvidence() {
+    if (!logs.store().isReadThrough()) {
+      return CopyCheck.lacking("it is still checking its disk for damage");
+    }
+    return eraser.isReturning()
+        ? CopyCheck.lacking("it is still giving restored evidence to squads that have left it")
+        : CopyCheck.NOTHING_HELD;
   }
 
   private void onDamage(int index, RangeSet events, RangeSet windows) {

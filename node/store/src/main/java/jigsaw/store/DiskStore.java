@@ -29,7 +29,7 @@ public final class DiskStore implements EvidenceStore {
   /** A commit starts at this size even if nobody has asked for one. */
   private static final int EAGER_COMMIT_BYTES = 1 << 20;
 
-  /** A start checks this many, some 25 minutes of the standard load. The scrub checks the rest. */
+  /** A start checks this many first, some 25 minutes of the standard load. */
   private static final int RECENT_GENERATIONS = 64;
 
   private static final long SEGMENT_POLL_MICROS = 50_000;
@@ -50,6 +50,8 @@ public final class DiskStore implements EvidenceStore {
   private final BlockShipping shipping;
   private DamageListener listener = (agent, events, windows) -> {};
   private boolean verified;
+  private boolean readThrough;
+  private long losses;
 
   /** Recovers the store in the folder, blocking until that is done. */
   public static EvidenceStore open(Host host, Loop loop, String folder) {
@@ -92,11 +94,26 @@ public final class DiskStore implements EvidenceStore {
             compactor,
             excerpts);
     expiry = new Expiry(loop, this, disk, maintenance, compactor, entryRanges);
-    Consumer<Scrubber.Finding> found = finding -> audit(finding.agent(), finding.block());
+    verify(
+        firstRecent,
+        nextGeneration - 1,
+        () -> {
+          verified = true;
+          readThrough = firstRecent <= 1;
+          if (!readThrough) {
+            verify(0, firstRecent - 1, () -> readThrough = true);
+          }
+        });
+    maintenance.scrub(scrubber, settings.scrubIntervalMicros(), this::onFinding);
+  }
+
+  private void verify(long firstGeneration, long lastGeneration, Runnable done) {
     // One task later, so that the listener has heard of the last finding.
-    maintenance.verify(
-        firstRecent, nextGeneration - 1, found, () -> loop.execute(() -> verified = true));
-    maintenance.scrub(scrubber, settings.scrubIntervalMicros(), found);
+    maintenance.verify(firstGeneration, lastGeneration, this::onFinding, () -> loop.execute(done));
+  }
+
+  private void onFinding(Scrubber.Finding finding) {
+    audit(finding.agent(), finding.block());
   }
 
   @Override
@@ -256,6 +273,17 @@ public final class DiskStore implements EvidenceStore {
   }
 
   @Override
+  public boolean isReadThrough() {
+    return readThrough;
+  }
+
+  @Override
+  public void readThrough(Consumer<Boolean> wasWhole) {
+    long before = losses;
+    verify(0, catalog.active().number(), () -> wasWhole.accept(losses == before));
+  }
+
+  @Override
   public @Nullable LogBase base(int agent) {
     return expiry.base(agent);
   }
@@ -405,6 +433,7 @@ public final class DiskStore implements EvidenceStore {
 
   private void reportLost(int agent, RangeSet events, RangeSet windows) {
     RareBranch.READ_FINDS_EVIDENCE_DAMAGED.reached();
+    losses++;
     LOG.warn("damage on disk: agent {} lost events {} and markers {}", agent, events, windows);
     loop.execute(() -> listener.lost(agent, events, windows));
   }

@@ -98,10 +98,18 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
   void onDamage(DamageListener listener);
 
   /**
-   * Whether all that was stored before it opened has been read since, and the listener told of any
-   * damage. Until then the held ranges are only what the indexes claim.
+   * Whether the latest of what was stored before it opened has been read since, and the listener
+   * told of any damage. That is the part which a crash can harm.
    */
   boolean isVerified();
+
+  /** The same for all of it. Until then the held ranges are only what the indexes claim. */
+  boolean isReadThrough();
+
+  /**
+   * Reads all that is in segments again, and then says whether nothing was found lost meanwhile.
+   */
+  void readThrough(Consumer<Boolean> wasWhole);
 
   Expiry expiry();
 

@@ -3,6 +3,7 @@ package jigsaw.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import jigsaw.core.log.Event;
@@ -14,7 +15,7 @@ import jigsaw.host.DiskFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A start reads no more of a long history than of a short one. */
+/** A store with a long history is verified as soon as one with a short one. */
 class AgedStoreTest {
   private static final int EVENTS = 6000;
 
@@ -54,17 +55,29 @@ class AgedStoreTest {
   }
 
   @Test
-  void oldDamageIsLeftToTheScrub() {
+  void oldDamageIsKnownBeforeTheStoreIsReadThrough() {
     spoil(rig.files("segment").getFirst());
     spoil(rig.files("index").getFirst());
 
     restart();
 
-    assertAllHeld();
-    assertThat(rig.reportedLost).isEmpty();
-    rig.world.runFor(StoreRig.SCRUB_MS * (rig.files("segment").size() + 1));
+    assertThat(rig.world.runUntil(() -> rig.store().isReadThrough(), 10_000)).isTrue();
     assertThat(rig.lost(1).contains(1)).isTrue();
     assertThat(rig.verified(1)).isEqualTo(RangeSet.of(1, EVENTS).minus(rig.lost(1)));
+  }
+
+  @Test
+  void damageSinceTheStartFailsOneReadingThrough() {
+    restart();
+    spoil(rig.files("segment").getFirst());
+    List<Boolean> wasWhole = new ArrayList<>();
+
+    for (int reading = 0; reading < 2; reading++) {
+      rig.store().readThrough(wasWhole::add);
+      rig.world.runFor(5000);
+    }
+
+    assertThat(wasWhole).containsExactly(false, true);
   }
 
   @Test

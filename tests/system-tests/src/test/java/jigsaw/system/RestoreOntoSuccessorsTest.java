@@ -149,6 +149,35 @@ class RestoreOntoSuccessorsTest {
   }
 
   @Test
+  void aSquadThatHasLeftTheRestoredNodeGetsWhatOnlyTheBackupHolds() {
+    backUp(2);
+    for (int old = 1; old <= 2; old++) {
+      int leaver = old;
+      cluster.order(0, NodeChanges.add(SimulatedOperations.at(old + 2)));
+      cluster.boot(old + 2);
+      cluster.order(
+          0,
+          (now, _) ->
+              new Outcome(
+                  now.withPlacement(
+                      now.placement()
+                          .withMemberships(
+                              Map.of(0, now.placement().membership(0).begin(leaver, leaver + 2)))),
+                  List.of()));
+      cluster.await(() -> known(0).placement().membership(0).releases(leaver));
+    }
+    cluster.world.runFor(5000);
+
+    cluster.world.machine(1).restart();
+    restore(Map.of(2, 2), 0, 2, 3, 4);
+
+    cluster.await(() -> known(0).placement().membership(0).releases(2));
+    assertThat(cluster.await(cluster.node(2).checkCopies()).lacks()).isEmpty();
+    assertThat(List.of(0, 3, 4))
+        .allMatch(node -> cluster.stored(node, 0).containsAll(1, backedUpSeq));
+  }
+
+  @Test
   void suchABackupBesideTwoNodesThatRanOnChangesNothing() {
     backUp(2);
     replace(0, 1);

@@ -1,7 +1,6 @@
 package jigsaw.server.backup;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -81,9 +80,8 @@ public final class FrozenData implements AutoCloseable {
         });
   }
 
-  /** Writes a backup's archive, with the busiest files first. */
-  public void writeTo(OutputStream out) throws IOException {
-    NodeBackup.Archive archive = new NodeBackup.Archive(out);
+  /** The busiest files come first. */
+  public void addTo(NodeBackup.Archive archive) throws IOException {
     found.sort(Comparator.comparing(Found::changed).reversed());
     for (Found next : found) {
       archive.add(root.relativize(next.file.path), next.file::copyTo);
@@ -93,7 +91,6 @@ public final class FrozenData implements AutoCloseable {
         throw new UncheckedIOException(failed);
       }
     }
-    archive.finish();
   }
 
   @Override

@@ -4,7 +4,9 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import jigsaw.client.NodeBackup;
 import jigsaw.client.Polling;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
@@ -17,10 +19,15 @@ record BackupEndpoint(
   /** Time for a node that has just started to compare its disk. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  private static final Duration READ_PATIENCE = Duration.ofSeconds(1);
+
   private record Terms(Order order, boolean acceptLoss) {}
 
   void backup(Context request, Reply reply) throws IOException {
     Terms terms = AdminEndpoints.readOrder(request, "backup", "accept_loss", Terms::new);
+    CompletableFuture<Boolean> reading = services.readThrough().get();
+    // What it finds this early is repaired before the node is up to date.
+    boolean isRead = Polling.until(READ_PATIENCE, reading::isDone);
     boolean upToDate = Polling.until(PATIENCE, () -> Readiness.missing(services).isEmpty());
     if (!upToDate && !terms.acceptLoss) {
       throw ApiException.unavailable(
@@ -34,8 +41,19 @@ record BackupEndpoint(
             .administration()
             .commit(
                 terms.order, tokens.get().guard(request, (now, _) -> new Outcome(now, changes))));
+    NodeBackup.Archive archive;
     try (FrozenData frozen = data.freeze()) {
-      frozen.writeTo(reply.begin("application/zip"));
+      archive = new NodeBackup.Archive(reply.begin("application/zip"));
+      frozen.addTo(archive);
+    }
+    while (!terms.acceptLoss && !Polling.until(READ_PATIENCE, reading::isDone)) {
+      archive.keepAlive();
+    }
+    if (terms.acceptLoss || isRead || reading.join()) {
+      archive.finish();
+    } else {
+      archive.abandon(
+          "it has found damage on its disk, which it repairs from the other nodes. Run 'jigsaw cluster ready', and back it up again");
     }
   }
 }

@@ -27,6 +27,7 @@ import jigsaw.squad.query.TierStatus;
  * What the API asks of its node. Any thread may call each of them.
  *
  * @param copies finds out whether the node holds all that was acknowledged
+ * @param readThrough see {@link jigsaw.squad.SquadTier#readThrough}
  * @param revocations asks the other nodes whether they can do without the one of that name
  * @param finalization see {@link jigsaw.server.release.Upgrades#finalization}
  * @param awaited what the node lacks before it serves, for a person; empty once it does
@@ -44,6 +45,7 @@ public record NodeServices(
     Supplier<List<Group>> groups,
     Supplier<List<GroupStatus>> groupStatuses,
     Supplier<CompletableFuture<CopyCheck>> copies,
+    Supplier<CompletableFuture<Boolean>> readThrough,
     Function<String, CompletableFuture<RevocationGuard>> revocations,
     Function<Boolean, CompletableFuture<Administration.Change>> finalization,
     Administration administration,

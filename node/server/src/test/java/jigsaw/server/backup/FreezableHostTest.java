@@ -47,7 +47,10 @@ class FreezableHostTest {
           grown.write(old.length, ByteBuffer.allocate(10));
           renamed.write(0, ByteBuffer.allocate(10));
         }
-        frozen.writeTo(archive);
+        NodeBackup.Archive zip = new NodeBackup.Archive(archive);
+        frozen.addTo(zip);
+        zip.keepAlive();
+        zip.finish();
       }
       host.freeze().close();
     }

@@ -91,6 +91,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         List::of,
         () -> groups,
         () -> CompletableFuture.completedFuture(copies),
+        () -> CompletableFuture.completedFuture(true),
         name ->
             CompletableFuture.completedFuture(new RevocationGuard(name, Map.of(0, HOLDS_NO_SQUAD))),
         _ -> CompletableFuture.completedFuture((current, _) -> new Outcome(current, List.of())),

@@ -9,4 +9,9 @@ public interface PlacementAuthority {
    * come.
    */
   void askVersion(LongConsumer answer);
+
+  /** Whether the cluster is known to have been restored at some time. Any thread may ask. */
+  default boolean hasBeenRestored() {
+    return false;
+  }
 }

@@ -3,6 +3,7 @@ package jigsaw.squad.retention;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.squad.context.Counters;
 import jigsaw.squad.context.StoredLogs;
 import jigsaw.squad.context.StripeContext;
@@ -10,13 +11,16 @@ import jigsaw.wire.Placement;
 
 /**
  * Deletes the evidence of squads that have moved away. It first has the control group confirm the
- * placement, because a node with an old copy of that may be a member again without knowing it.
+ * placement, because a node with an old copy of that may be a member again without knowing it. In a
+ * cluster that has been restored, it also waits until the logs are {@linkplain ReturnedLogs
+ * returned}.
  */
 public final class MovedSquadCleaner {
   private static final long ASK_EVERY_MS = 1000;
 
   private final StripeContext stripe;
   private final StoredLogs logs;
+  private final ReturnedLogs returns;
   private final Runnable erased;
   private Placement placement;
   private Set<Integer> released = Set.of();
@@ -24,7 +28,12 @@ public final class MovedSquadCleaner {
   private long askAtMs = Long.MIN_VALUE;
 
   public MovedSquadCleaner(
-      StripeContext stripe, StoredLogs logs, Placement placement, Runnable erased) {
+      StripeContext stripe,
+      StoredLogs logs,
+      ReturnedLogs returns,
+      Placement placement,
+      Runnable erased) {
+    this.returns = returns;
     this.stripe = stripe;
     this.logs = logs;
     this.placement = placement;
@@ -40,6 +49,24 @@ public final class MovedSquadCleaner {
             .filter(
                 squad -> agentsOf(squad).stream().anyMatch(logs.store().expiry()::hasAnythingOf))
             .collect(Collectors.toSet());
+    returns.keepOnly(released);
+  }
+
+  /** Whether it is sending evidence that a squad's members may lack. */
+  public boolean isReturning() {
+    return FormatChange.RETURNED_LOGS.isInUse() && !returns.haveAll(owed());
+  }
+
+  /**
+   * A squad that has become another region's has no members here, and no backup from before that is
+   * restored.
+   */
+  private Set<Integer> owed() {
+    return released.isEmpty() || !stripe.authority().hasBeenRestored()
+        ? Set.of()
+        : released.stream()
+            .filter(squad -> !placement.membership(squad).members().isEmpty())
+            .collect(Collectors.toSet());
   }
 
   /** A squad that comes back gets no replica here until this is over. */
@@ -48,6 +75,7 @@ public final class MovedSquadCleaner {
   }
 
   public void tick() {
+    returns.tick(owed(), placement);
     if (isDue() && stripe.nowMs() >= askAtMs) {
       askAtMs = stripe.nowMs() + ASK_EVERY_MS;
       stripe.authority().askVersion(latest -> stripe.loop().execute(() -> onLatest(latest)));
@@ -55,7 +83,7 @@ public final class MovedSquadCleaner {
   }
 
   private boolean isDue() {
-    return !released.isEmpty() && erasing.isEmpty();
+    return !released.isEmpty() && erasing.isEmpty() && returns.haveAll(owed());
   }
 
   private void onLatest(long placementVersion) {

@@ -5,6 +5,7 @@ import static jigsaw.core.sample.Borderland.EAST_M;
 import static jigsaw.core.sample.Borderland.FAR_M;
 import static jigsaw.simulation.TwinClusters.WINDOW_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +134,27 @@ class RegionsAsOneTest {
     twins.runFor(3 * WINDOW_MS);
     KINDS.forEach(kind -> twins.robot("w-2", one -> one.collectLate(kind, 3 * WINDOW_MS)));
     twins.assertAlike(false);
+  }
+
+  @Test
+  void aPlannedSiteComesThoughItsRegionHasGivenUpItsLastOther() {
+    TwinClusters twins = twins(1, sites("jigsaw", HOUR_MS, MILL, BARN));
+    PlaceSpec fair = place("fair", 0, "west");
+    collectBoth(twins, "w-1", "");
+    twins.apply(List.of(sites("jigsaw", HOUR_MS, MILL, BARN, fair)), twins.nowMs() + 3 * WINDOW_MS);
+    twins.apply(List.of(sites("jigsaw", HOUR_MS, BARN, fair)));
+    twins.runFor(2 * WINDOW_MS);
+    twins.assertAlike(false);
+    assertThat(twins.isBroken("jigsaw", "fair")).isTrue();
+  }
+
+  @Test
+  void noOrderLeavesRegionsWithDifferentTermsOfARule() {
+    TwinClusters twins = twins(1, sites("jigsaw", HOUR_MS, MILL));
+    twins.apply(List.of(sites("jigsaw", 2 * HOUR_MS, MILL)), twins.nowMs() + HOUR_MS);
+
+    assertThatThrownBy(() -> twins.apply(List.of(sites("jigsaw", HOUR_MS, MILL, BARN))))
+        .hasMessageContaining("rule jigsaw by different terms");
   }
 
   static LongStream seeds() {

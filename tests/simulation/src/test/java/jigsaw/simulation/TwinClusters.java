@@ -30,8 +30,10 @@ import jigsaw.mission.control.NothingToChangeException;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.neighbour.MissionDivision;
 import jigsaw.mission.neighbour.MissionSurvey;
+import jigsaw.mission.neighbour.ShareRehearsals;
 import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.Selector;
+import jigsaw.schema.orders.ShareRehearsal;
 import jigsaw.schema.orders.StoredShare;
 import jigsaw.schema.orders.SurveyAnswer;
 import jigsaw.server.Node;
@@ -108,6 +110,7 @@ final class TwinClusters {
                 new MissionDivision.Request(patch, true, basis),
                 answers)
             .shares();
+    List<ShareRehearsal> rehearsals = new ArrayList<>();
     StoredShare.Builder common =
         StoredShare.newBuilder().setAsOfMs(nowMs() + MissionChanges.REGIONS_LEAD_MS);
     for (String region : Borderland.REGIONS) {
@@ -117,11 +120,13 @@ final class TwinClusters {
             MissionDivision.orderOf(
                     Objects.requireNonNull(shares.get(region)), basis, false, fromMs)
                 .applyTo(before, nowMs());
-        common.mergeTurnover(MissionDivision.turnoverOf(before, rehearsed.next()));
+        rehearsals.add(ShareRehearsals.of(before, rehearsed.next()));
       } catch (NothingToChangeException _) {
         shares.remove(region);
+        rehearsals.add(ShareRehearsals.of(before, before));
       }
     }
+    common.setTurnover(ShareRehearsals.together(rehearsals));
     List<CompletableFuture<AuditEntry>> given = new ArrayList<>();
     shares.forEach(
         (region, share) ->

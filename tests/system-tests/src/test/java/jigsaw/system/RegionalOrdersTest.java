@@ -15,6 +15,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.files.mission.MissionFiles;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
@@ -89,6 +90,43 @@ class RegionalOrdersTest {
           .hasSize(4)
           .extracting(PlaceSpec::limit)
           .containsOnly(70L);
+    }
+  }
+
+  @Test
+  void noRegionIsLeftOutOfASquadOrOfALaterRule() throws Exception {
+    Mission borderland = Borderland.mission();
+    Mission running = borderland.withRules(borderland.rules().subList(0, 2));
+    Path first = MissionFiles.write(running, scratch.resolve("first"));
+    String starts = "starts: " + Times.format(System.currentTimeMillis() - 60_000);
+    edit(first, "starts: .*", starts);
+    try (RunningRegions regions =
+        new RunningRegions(
+            scratch.resolve("cluster"), MissionFiles.read(first), List.of("west", "far"))) {
+      regions.up();
+      edit(first.resolveSibling("roster.csv"), "far-squad", "west-squad");
+      assertThat(order("mission", "apply", first, "--overwrite").status()).isZero();
+      assertThat(order("agent", "stand-down", "--squad", "west-squad", "--unheard").out())
+          .contains("w-1", "f-1");
+
+      RuleSpec cells = borderland.rules().getLast();
+      Path next =
+          MissionFiles.write(
+              running.withRules(
+                  Stream.concat(
+                          running.rules().stream(),
+                          Stream.of(cells.withPlaces(cells.places().subList(0, 1))))
+                      .toList()),
+              scratch.resolve("next"));
+      edit(next, "starts: .*", starts);
+      assertThat(order("mission", "apply", next, "--overwrite").status()).isZero();
+      regions.cutOff("far");
+      Jigsaw.Outcome rolledUp =
+          Jigsaw.run(
+              "verdicts", "--rule", cells.name(), "--rollup", "rule", "--cluster", regions.dir());
+      assertThat(rolledUp.status()).as(rolledUp.err()).isEqualTo(4);
+      assertThat(order("agent", "stand-down", "--squad", "east-squad", "--unheard").out())
+          .contains("e-1", "far: away");
     }
   }
 

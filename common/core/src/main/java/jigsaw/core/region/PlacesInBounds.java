@@ -13,6 +13,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.ServicePeriod;
 
 /** Finds the places that some agents could ever reach. */
 public final class PlacesInBounds {
@@ -21,6 +22,16 @@ public final class PlacesInBounds {
   /** By rule. An agent with no area or range adds none, since it would add them all. */
   public static List<BitSet> of(Mission mission, Predicate<AgentSpec> chosen) {
     return of(mission, histories(mission).map(rows -> rows.at(Event.MAX_TIME_MS)).filter(chosen));
+  }
+
+  /** The same by every row that there has been, so that no order takes a place's past away. */
+  public static List<BitSet> byAnyRow(Mission mission, Predicate<AgentSpec> chosen) {
+    return of(
+        mission,
+        histories(mission)
+            .flatMap(rows -> rows.rows().stream())
+            .map(ServicePeriod.Row::spec)
+            .filter(chosen));
   }
 
   /** The same by the rows that the mission began with, before any order. */

@@ -5,14 +5,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import jigsaw.core.filter.FarSiteNames;
 import jigsaw.core.fold.OutermostFixes;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.rule.Reach;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +51,7 @@ public final class Truncator {
   private final CarriedEvents carriedEvents;
   private final OutermostFixes outermost;
   private final List<Step> steps = new ArrayList<>();
+  private final RangeSet lateAbroad = new RangeSet();
 
   /** The base at the last matched marker, before it is known what stays. */
   private LogBase reached;
@@ -118,9 +124,33 @@ public final class Truncator {
     chain.add(event);
     carriedEvents.accept(event);
     outermost.accept(event);
+    if (mission.homes().isSlice() && isAbroad(LateRecord.heldBy(event))) {
+      lateAbroad.add(event.seq(), event.seq());
+    }
     seq = event.seq();
     firstMs = Math.min(firstMs, event.timeMs());
     lastMs = Math.max(lastMs, event.timeMs());
+  }
+
+  /**
+   * Whether a late record's piece may count at a place that the slice lacks. Its owner may hear of
+   * it only after a long cut, and no breach of limits names it, as one would a timely piece.
+   */
+  private boolean isAbroad(@Nullable Event held) {
+    if (held == null) {
+      return false;
+    }
+    AgentSpec row = mission.rosterHistory(sealed.agent()).at(held.timeMs());
+    return (held.hasFix() && new Reach(mission).isOutsideBound(row, held.latE7(), held.lonE7()))
+        || mission.rules().stream()
+            .anyMatch(
+                rule ->
+                    new FarSiteNames(mission).has(rule.name(), held.site(), held.timeMs())
+                        && rule.places().stream()
+                            .noneMatch(
+                                site ->
+                                    Unicode.same(site.name(), held.site())
+                                        && site.span().holds(held.timeMs())));
   }
 
   /** A later marker may have sealed the log although this one is wrong, or has events behind it. */
@@ -179,7 +209,8 @@ public final class Truncator {
       // The event that follows a kept time ends the stay that a Violation there would name.
       boolean stays =
           needs.keeps(own, Math.min(earlierMs, step.firstMs()), step.lastMs())
-              || nameable.intersects(own.first(), own.last());
+              || nameable.intersects(own.first(), own.last())
+              || lateAbroad.intersects(own.first(), own.last());
       earlierMs = step.lastMs();
       // The last marker after a kept event proves how long the agent stayed there.
       if (step.afterWindow() >= 0 && (stays || events.contains(own.first() - 1))) {

@@ -1,6 +1,8 @@
 package jigsaw.mission.control;
 
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -23,6 +25,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PermitHolders;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
 
 /**
  * The order {@code mission apply}. It makes the edits that the files' author has made, and nothing
@@ -69,7 +72,41 @@ public record MissionApplication(
     List<String> changes = new ArrayList<>(outcome.changes());
     changes.addAll(1, notes);
     changes.addAll(0, then.changes());
-    return Plans.keepingPlansSound(current, new Outcome(outcome.next(), changes));
+    return Plans.keepingPlansSound(
+        current, new Outcome(withRulesOfPlans(outcome.next(), stated), changes));
+  }
+
+  /**
+   * A slice that gives up its last place of a rule gives up the rule, so a planned place brings it.
+   */
+  private static Configuration withRulesOfPlans(Configuration next, Mission stated) {
+    if (!next.mission().homes().isSlice() || next.plans().isEmpty()) {
+      return next;
+    }
+    Set<MissionItem> elsewhere =
+        stated.rules().stream()
+            .map(rule -> MissionItem.ofRule(rule.name()))
+            .collect(Collectors.toCollection(HashSet::new));
+    StatedMission.latest(next.mission())
+        .rules()
+        .forEach(rule -> elsewhere.remove(MissionItem.ofRule(rule.name())));
+    List<Plan> plans = new ArrayList<>();
+    for (Plan plan : next.plans()) {
+      Set<MissionItem> items = new LinkedHashSet<>(plan.edit().items());
+      for (RuleSpec rule : plan.edit().values().rules()) {
+        if (elsewhere.remove(MissionItem.ofRule(rule.name()))) {
+          items.add(MissionItem.ofRule(rule.name()));
+        }
+      }
+      plans.add(
+          new Plan(
+              plan.id(),
+              plan.fromMs(),
+              new MissionEdit(List.copyOf(items), plan.edit().values()),
+              plan.joining(),
+              plan.base()));
+    }
+    return next.withPlans(plans.stream());
   }
 
   /** {@code notes} gets a line for whatever will not be as the files state it. */

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.MissionItem;
@@ -27,7 +26,6 @@ import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.MissionApplication;
-import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.schema.orders.SiteTurnover;
 import jigsaw.schema.orders.StoredShare;
@@ -156,16 +154,6 @@ public final class MissionDivision {
                 mayRetire,
                 fromMs)
             .applyTo(current, Math.max(nowMs, share.getAsOfMs()));
-  }
-
-  /** What a rehearsed share does to its region's sites. Each share must be given those of all. */
-  public static SiteTurnover turnoverOf(Configuration before, Configuration after) {
-    Set<Long> had = new TreeSet<>(BorderState.ownSites(Plans.eventual(before)));
-    Set<Long> has = new TreeSet<>(BorderState.ownSites(Plans.eventual(after)));
-    return SiteTurnover.newBuilder()
-        .addAllBegun(has.stream().filter(site -> !had.contains(site)).toList())
-        .addAllEnded(had.stream().filter(site -> !has.contains(site)).toList())
-        .build();
   }
 
   /** They get their time from the change that they go into. */

@@ -1,5 +1,7 @@
 package jigsaw.mission.query;
 
+import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 
@@ -12,6 +14,19 @@ public interface Focus {
 
   default boolean holds(Verdict.Subject about) {
     return holds(about.rule(), about.place());
+  }
+
+  /** The windows that the reader asks about. An agent counts for the region that it was in then. */
+  default List<Verdict.Subject> partsOf(Verdict.Subject about) {
+    return holds(about) ? List.of(about) : List.of();
+  }
+
+  /** The same for a record of an agent's limits. Any other stays whole. */
+  default Stream<Verdict> partsOf(Verdict record) {
+    return record.rule() != Verdict.LIMITS
+        ? Stream.of(record)
+        : partsOf(record.subject()).stream()
+            .map(part -> record.over(part.fromMs(), part.toMs(), record.events()));
   }
 
   default boolean holdsAgent(int agent) {

@@ -28,7 +28,6 @@ final class Rollups implements ScanReducer<List<Rollup>> {
     for (int shard = 0; shard < selector.placement().shardCount(); shard++) {
       for (Selector.Place place : selector.chosen(selection, shard)) {
         if (selector.isOwner(shard, place)
-            && focus.holds(place.rule(), place.place())
             && (place.rule() != Verdict.LIMITS || awaitsSeals(level))) {
           long toMs =
               place.rule() == Verdict.LIMITS
@@ -80,9 +79,7 @@ final class Rollups implements ScanReducer<List<Rollup>> {
             (_, part) -> formerSweepOf(part).addFormerMember(part, verdict.missing()));
       }
     }
-    page.unavailable().stream()
-        .filter(focus::holds)
-        .forEach(about -> split(about, RollupSweep::addUnavailable));
+    page.unavailable().forEach(about -> split(about, RollupSweep::addUnavailable));
   }
 
   @Override
@@ -96,6 +93,10 @@ final class Rollups implements ScanReducer<List<Rollup>> {
    * Gives each part of the span to its sweep. An agent counts for the squad it was in at the time.
    */
   private void split(Verdict.Subject about, BiConsumer<RollupSweep, Verdict.Subject> parts) {
+    focus.partsOf(about).forEach(held -> splitByRow(held, parts));
+  }
+
+  private void splitByRow(Verdict.Subject about, BiConsumer<RollupSweep, Verdict.Subject> parts) {
     for (long fromMs = about.fromMs(), toMs; fromMs < about.toMs(); fromMs = toMs) {
       toMs =
           isOfAgents(level)

@@ -28,8 +28,12 @@ public interface VerdictScan {
 
     public Page within(Focus focus) {
       return new Page(
-          verdicts.stream().filter(focus::concerns).map(focus::shown).toList(),
-          unavailable.stream().filter(focus::holds).toList(),
+          verdicts.stream()
+              .filter(focus::concerns)
+              .flatMap(focus::partsOf)
+              .map(focus::shown)
+              .toList(),
+          unavailable.stream().flatMap(windows -> focus.partsOf(windows).stream()).toList(),
           last,
           unconfirmed);
     }

@@ -87,7 +87,9 @@ class SliceQueriesTest {
   }
 
   @Test
-  void aRollUpShowsAProofAndAwaitsNoForeignPlace() {
+  void aRollUpShowsAProofUnlessItIsLateAndAwaitsNoForeignPlace() {
+    view.ledger.append(
+        List.of(Verdict.lateProof(at("border", 0, 1), List.of(new EventRange(0, 3, 4)))), 0);
     Selection ended = new Selection(0, "", 0, timeOf(3));
     Rollups rollups = new Rollups(selector, Rollup.Level.RULE, ended, Focus.ALL);
     rollups.add(scan(ended, ShardQuery.Detail.FULL));
@@ -102,6 +104,22 @@ class SliceQueriesTest {
     MissionStatus status = new AbsentShards(selector, view.timeMs).status().resultNow();
 
     assertThat(status.rules()).map(MissionStatus.Rule::unavailable).containsExactly(3L, 3L, 3L, 6L);
+  }
+
+  @Test
+  void theStatusLeavesOutARuleThatHasNoPlaceInItsFocus() {
+    StatusTally tally =
+        new StatusTally(
+            selector,
+            (rule, _) -> rule != 1,
+            List.of(new MissionStatus.Shard(0, true, 0, view.timeMs, 0)),
+            view.timeMs,
+            ShardQuery.Detail.FOR_STATUS);
+    tally.add(scan(tally.selection(), ShardQuery.Detail.FOR_STATUS));
+
+    assertThat(tally.finish().rules())
+        .map(MissionStatus.Rule::rule)
+        .containsExactly(0, 2, Verdict.LIMITS);
   }
 
   private long timeOf(int window) {

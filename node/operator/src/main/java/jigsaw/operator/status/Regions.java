@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.region.PlacesInBounds;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -17,7 +19,7 @@ import jigsaw.operator.region.RosterRegion;
 
 /**
  * What concerns a reader who asks about a region: its own places, and those that its agents' areas
- * or ranges touch. It errs wide, and so gives no rights. {@link Owners} does.
+ * or ranges have ever touched. It errs wide, and so gives no rights. {@link Owners} does.
  */
 public final class Regions {
 
@@ -41,6 +43,23 @@ public final class Regions {
                 .anyMatch(agent -> holds(region, agent)));
   }
 
+  /** The parts of an agent's windows in which it was in one of these regions. */
+  public List<Verdict.Subject> whileIn(List<String> regions, Verdict.Subject about) {
+    RangeSet times = new RangeSet();
+    for (long atMs = about.fromMs(); atMs < about.toMs(); ) {
+      ServicePeriod.Row row = mission.rosterHistory(about.place()).rowAt(atMs);
+      if (regions.contains(row.spec().region())) {
+        times.add(atMs, Math.min(row.untilMs(), about.toMs()) - 1);
+      }
+      atMs = row.untilMs();
+    }
+    return IntStream.range(0, times.rangeCount())
+        .mapToObj(
+            i ->
+                new Verdict.Subject(about.rule(), about.place(), times.first(i), times.last(i) + 1))
+        .toList();
+  }
+
   boolean holds(String region, int agent) {
     return region.isEmpty() || mission.agents().get(agent).region().equals(region);
   }
@@ -62,7 +81,7 @@ public final class Regions {
         || owners.of(rule, place).contains(new RosterRegion(region))
         || inBounds
             .computeIfAbsent(
-                region, _ -> PlacesInBounds.of(mission, row -> row.region().equals(region)))
+                region, _ -> PlacesInBounds.byAnyRow(mission, row -> row.region().equals(region)))
             .get(rule)
             .get(place)
         || placeless.computeIfAbsent(region, this::hasNoPlace);

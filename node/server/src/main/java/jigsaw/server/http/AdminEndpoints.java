@@ -97,7 +97,8 @@ final class AdminEndpoints {
     this.administration = administration;
     confirmed = new ConfirmedAnswers(administration);
     local = new LocalOrders(administration, clockMs);
-    administration.whenRegional(calls -> router.complete(new OrderRouter(local, calls)));
+    administration.whenRegional(
+        calls -> router.complete(new OrderRouter(local, calls, gateway.known())));
   }
 
   void configuration(Context request, Reply reply) throws IOException {

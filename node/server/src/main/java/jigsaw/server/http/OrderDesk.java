@@ -17,11 +17,11 @@ import jigsaw.mission.control.NothingToChangeException;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
-import jigsaw.mission.neighbour.MissionDivision;
 import jigsaw.mission.neighbour.MissionSurvey;
+import jigsaw.mission.neighbour.ShareRehearsals;
 import jigsaw.schema.orders.RoutedAnswer;
 import jigsaw.schema.orders.RoutedOrder;
-import jigsaw.schema.orders.SiteTurnover;
+import jigsaw.schema.orders.ShareRehearsal;
 import jigsaw.schema.orders.StoredPatch;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -73,7 +73,7 @@ final class OrderDesk {
     try {
       return answer
           .setStatus(HttpStatus.OK.getCode())
-          .setText(carryOut(routed, action, latest, answer::setTurnover).toString())
+          .setText(carryOut(routed, action, latest, answer::setRehearsal).toString())
           .build();
     } catch (IllegalArgumentException | MalformedException | JacksonException e) {
       return answer
@@ -93,7 +93,7 @@ final class OrderDesk {
       RoutedOrder routed,
       AdminEndpoints.Action action,
       Configuration latest,
-      Consumer<SiteTurnover> rehearsed) {
+      Consumer<ShareRehearsal> rehearsed) {
     JsonNode body = Json.STRICT.readTree(routed.getFields());
     Administration.Change asked =
         routed.hasShare() ? MissionActions.apply(body, routed.getShare()) : action.read(body);
@@ -109,12 +109,15 @@ final class OrderDesk {
     }
     Order told = AdminEndpoints.orderIn(body, routed.getAction());
     Order order = new Order(told.id(), told.who(), told.action(), told.reason(), routed.getTerms());
+    if (routed.getRehearse() && routed.hasShare()) {
+      rehearsed.accept(ShareRehearsals.of(latest, latest));
+    }
     return routed.getRehearse() && latest.entryOf(order).isEmpty()
         ? local.rehearse(
             (current, nowMs) -> {
               Outcome outcome = change.applyTo(current, nowMs);
               if (routed.hasShare()) {
-                rehearsed.accept(MissionDivision.turnoverOf(current, outcome.next()));
+                rehearsed.accept(ShareRehearsals.of(current, outcome.next()));
               }
               return outcome;
             })

@@ -19,8 +19,11 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.StintOrders;
+import jigsaw.mission.neighbour.ShareRehearsals;
 import jigsaw.schema.orders.RoutedAnswer;
 import jigsaw.schema.orders.RoutedOrder;
+import jigsaw.schema.orders.ShareRehearsal;
+import jigsaw.schema.orders.SiteTurnover;
 import jigsaw.schema.orders.StoredShare;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -62,22 +65,18 @@ final class OrderRound {
   ObjectNode whereItIsNews(Map<String, ObjectNode> fields) {
     Map<String, RoutedOrder> orders = ordersWith(fields);
     if (orders.size() > 1) {
-      orders.keySet().retainAll(fitting(orders, RoutedAnswer::getIdle).keySet());
+      orders.keySet().retainAll(fitting(send(orders, true), RoutedAnswer::getIdle));
     }
     return merged(send(orders, false));
   }
 
   /** Passes over the regions that have no member, or none that needs the change, and no others. */
   ObjectNode whereTheSquadIs(List<String> regions) {
-    Map<String, RoutedOrder> orders = new HashMap<>(forEach(regions));
-    orders
-        .keySet()
-        .retainAll(
-            fitting(
-                    orders,
-                    answer -> answer.getIdle() || answer.getText().startsWith(StintOrders.NO_SQUAD))
-                .keySet());
-    return merged(send(orders, false));
+    List<String> homes =
+        fitting(
+            send(forEach(regions), true),
+            answer -> answer.getIdle() || answer.getText().startsWith(StintOrders.NO_SQUAD));
+    return merged(send(forEach(homes), false));
   }
 
   void requireAll(List<String> regions) {
@@ -90,9 +89,9 @@ final class OrderRound {
    */
   ObjectNode whereItFits(List<String> regions, boolean onlyOne) {
     List<String> fitting =
-        List.copyOf(
-            fitting(forEach(regions), answer -> answer.getStatus() == HttpStatus.CONFLICT.getCode())
-                .keySet());
+        fitting(
+            send(forEach(regions), true),
+            answer -> answer.getStatus() == HttpStatus.CONFLICT.getCode());
     if (onlyOne && fitting.size() > 1) {
       throw new RefusedChangeException(
           "that number is in use in " + String.join(" and ", fitting) + "; give --region");
@@ -105,12 +104,15 @@ final class OrderRound {
     Map<String, RoutedOrder> orders = new HashMap<>();
     shares.forEach(
         (region, share) -> orders.put(region, common.toBuilder().setShare(share).build()));
-    Map<String, RoutedAnswer> rehearsed = fitting(orders, RoutedAnswer::getIdle);
-    orders.keySet().retainAll(rehearsed.keySet());
+    SequencedMap<String, RoutedAnswer> rehearsed = send(orders, true);
+    List<ShareRehearsal> rehearsals =
+        rehearsed.values().stream().map(RoutedAnswer::getRehearsal).toList();
+    orders.keySet().retainAll(fitting(rehearsed, RoutedAnswer::getIdle));
+    SiteTurnover turnover = ShareRehearsals.together(rehearsals);
     if (orders.size() > 1) {
       StoredShare.Builder ofAll =
           StoredShare.newBuilder().setAsOfMs(clockMs.getAsLong() + MissionChanges.REGIONS_LEAD_MS);
-      rehearsed.values().forEach(answer -> ofAll.mergeTurnover(answer.getTurnover()));
+      ofAll.setTurnover(turnover);
       orders.replaceAll((_, order) -> order.toBuilder().mergeShare(ofAll.build()).build());
     }
     return merged(send(orders, false));
@@ -120,9 +122,8 @@ final class OrderRound {
    * The regions in which a rehearsal succeeds. There must be one, and the others' refusals be
    * harmless.
    */
-  private SequencedMap<String, RoutedAnswer> fitting(
-      Map<String, RoutedOrder> orders, Predicate<RoutedAnswer> harmless) {
-    SequencedMap<String, RoutedAnswer> answers = send(orders, true);
+  private static List<String> fitting(
+      SequencedMap<String, RoutedAnswer> answers, Predicate<RoutedAnswer> harmless) {
     if (answers.values().stream().allMatch(harmless)) {
       throw new RefusedChangeException(
           Collections.max(
@@ -131,7 +132,7 @@ final class OrderRound {
     }
     answers.values().removeIf(harmless);
     answers.forEach(OrderRound::requireDone);
-    return answers;
+    return List.copyOf(answers.keySet());
   }
 
   private Map<String, RoutedOrder> forEach(List<String> regions) {

@@ -56,8 +56,10 @@ final class OrderRouter {
   private final LocalOrders local;
   private final RegionCalls calls;
   private final OrderDesk desk;
+  private final KnownRegions known;
 
-  OrderRouter(LocalOrders local, RegionCalls calls) {
+  OrderRouter(LocalOrders local, RegionCalls calls, KnownRegions known) {
+    this.known = known;
     this.local = local;
     this.calls = calls;
     desk = new OrderDesk(local, calls);
@@ -104,8 +106,9 @@ final class OrderRouter {
       Map<String, ObjectNode> parts = byAgents(body, fallback);
       return WHERE_THEY_ARE_NEWS.contains(name) ? round.whereItIsNews(parts) : round.inAll(parts);
     } else if (body.has("squad")) {
-      return round.whereItFits(
-          addressed.map(List::of).orElseGet(() -> homesOfSquad(body, all)), false);
+      return addressed.isPresent()
+          ? round.whereTheSquadIs(List.of(fallback))
+          : toSquad(round, AdminEndpoints.text(body, "squad"), all);
     } else if (name.startsWith("node-") || name.equals("certificate-renew")) {
       return round.inAll(
           Map.of(regionOfNode(body.path("name").asString("")).orElse(fallback), body));
@@ -138,18 +141,36 @@ final class OrderRouter {
   }
 
   /**
-   * Only its own region is asked about a squad that this one knows, so that a cut does not matter.
+   * An agent keeps its home when it changes squads, so any region may have a member. One that is
+   * away is needed if it was last known to have one, or if no other has.
    */
-  private List<String> homesOfSquad(ObjectNode body, List<String> all) {
-    String squad = AdminEndpoints.text(body, "squad");
-    Mission slice = local.administration().current().mission();
-    List<String> homes =
-        IntStream.range(0, slice.agents().size())
-            .filter(agent -> Unicode.same(slice.agents().get(agent).squad(), squad))
-            .mapToObj(slice::homeOfAgent)
-            .distinct()
-            .toList();
-    return homes.isEmpty() ? all : homes;
+  private ObjectNode toSquad(OrderRound round, String squad, List<String> all) {
+    List<String> unasked =
+        known.lookAt(all).stream().filter(region -> !hasMember(region, squad)).toList();
+    if (unasked.isEmpty() || all.stream().noneMatch(region -> hasMember(region, squad))) {
+      return round.whereTheSquadIs(all);
+    }
+    ObjectNode entry =
+        round.whereTheSquadIs(all.stream().filter(region -> !unasked.contains(region)).toList());
+    entry
+        .withArrayProperty("changes")
+        .add(
+            "= %s: away, and had none of %s when last heard"
+                .formatted(String.join(", ", unasked), squad));
+    return entry;
+  }
+
+  private boolean hasMember(String region, String squad) {
+    return Stream.of(region, known.own())
+        .map(one -> known.slice(one).mission())
+        .anyMatch(
+            slice ->
+                IntStream.range(0, slice.agents().size())
+                    .anyMatch(
+                        agent ->
+                            Unicode.same(slice.agents().get(agent).squad(), squad)
+                                && !slice.service(agent).leaves()
+                                && slice.homeOfAgent(agent).equals(region)));
   }
 
   private Map<String, ObjectNode> byAgents(ObjectNode body, String fallback) {

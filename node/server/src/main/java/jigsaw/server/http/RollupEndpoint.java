@@ -147,10 +147,16 @@ final class RollupEndpoint {
           .filter(
               agent ->
                   !mission.isGuest(agent)
-                      && view.holdsAgent(agent)
                       && mission.joinsMs(agent) < mission.service(agent).leavesMs())
-          .forEach(
-              agent -> times.add(mission.joinsMs(agent), mission.service(agent).leavesMs() - 1));
+          .mapToObj(
+              agent ->
+                  new Verdict.Subject(
+                      Verdict.LIMITS,
+                      agent,
+                      mission.joinsMs(agent),
+                      mission.service(agent).leavesMs()))
+          .flatMap(service -> view.partsOf(service).stream())
+          .forEach(part -> times.add(part.fromMs(), part.toMs() - 1));
     }
     return owed;
   }

@@ -99,6 +99,30 @@ record Viewpoint(
   }
 
   @Override
+  public boolean holds(Verdict.Subject about) {
+    return hasChangedRegions(about) ? !partsOf(about).isEmpty() : Focus.super.holds(about);
+  }
+
+  @Override
+  public List<Verdict.Subject> partsOf(Verdict.Subject about) {
+    return hasChangedRegions(about)
+        ? slice().get(Regions.class, Regions::new).whileIn(outlook.named(), about)
+        : Focus.super.partsOf(about);
+  }
+
+  /**
+   * Whether it is about an agent that has been in several regions, and that matters to the reader.
+   */
+  private boolean hasChangedRegions(Verdict.Subject about) {
+    return about.rule() == Verdict.LIMITS
+        && !outlook.named().isEmpty()
+        && !seesAll()
+        && mission().service(about.place()).earlierRows().stream()
+            .anyMatch(
+                row -> !row.spec().region().equals(mission().agents().get(about.place()).region()));
+  }
+
+  @Override
   public boolean concerns(Verdict verdict) {
     return isShown(verdict.rule(), verdict.place()) && Focus.super.concerns(verdict);
   }

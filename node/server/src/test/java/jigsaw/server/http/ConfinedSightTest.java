@@ -10,19 +10,24 @@ import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.mission.query.AbsentShards;
 import jigsaw.mission.query.Selector;
 import jigsaw.mission.query.VerdictScan;
 import jigsaw.server.far.KnownSlice;
+import jigsaw.wire.Placement;
 import jigsaw.wire.keys.KeyRing;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;
@@ -90,6 +95,28 @@ class ConfinedSightTest {
         .singleElement()
         .extracting(Verdict::missing)
         .isEqualTo(List.of(theirs));
+  }
+
+  @Test
+  void anAgentsPastStaysWithTheRegionThatItWasIn() {
+    Mission first = Borderland.mission();
+    long movedMs = first.startsMs() + first.windowMs();
+    List<AgentSpec> rows = new ArrayList<>(first.agents());
+    rows.set(0, rows.getFirst().withGroups("west-squad", "east"));
+    Mission moved = Amendment.apply(first, first.withAgents(rows), movedMs).mission();
+    List<Placement.Node> nodes =
+        Stream.of("a", "b", "c").map(name -> new Placement.Node(name, "", name, 1, 2, 3)).toList();
+    List<Configuration> plain =
+        List.of(new Configuration(moved, PlacementPlanner.plan(moved, nodes, 1)));
+    Verdict broken =
+        Verdict.limits(
+            0, first.startsMs(), movedMs + first.windowMs(), Limit.SPEED, List.of(), List.of());
+    VerdictScan.Page page = new VerdictScan.Page(List.of(broken), List.of(), true);
+
+    assertThat(viewsOf("west", plain).flatMap(view -> page.within(view).verdicts().stream()))
+        .containsExactly(broken.over(broken.fromMs(), movedMs, List.of()));
+    assertThat(viewsOf("east", plain).flatMap(view -> page.within(view).verdicts().stream()))
+        .containsExactly(broken.over(movedMs, broken.toMs(), List.of()));
   }
 
   private static List<String> seenBy(String region, List<Configuration> homes) {

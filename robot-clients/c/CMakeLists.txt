@@ -3,7 +3,7 @@ project(jigsaw-robot VERSION 0.6.0 LANGUAGES C)
 include(GNUInstallDirs)
 
 # It is static unless BUILD_SHARED_LIBS is on.
-add_library(jigsaw-robot link.c outbox.c source.c text.c)
+add_library(jigsaw-robot forks.c link.c outbox.c source.c text.c)
 add_library(jigsaw::robot ALIAS jigsaw-robot)
 target_compile_features(jigsaw-robot PRIVATE c_std_11)
 target_compile_definitions(jigsaw-robot PRIVATE _DEFAULT_SOURCE)

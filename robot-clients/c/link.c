@@ -8,8 +8,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-/* Two readings of an unchanged lead differ by at most JITTER_MS. */
-enum { REDIAL_MS = 50, RETRY_MS = 1000, JITTER_MS = 3 };
+enum { REDIAL_MS = 50, RETRY_MS = 1000 };
 
 bool jr_link_is_idle(const jr_link *link) {
   return link->socket >= 0 && link->awaited_count == 0 && !link->outbox->first;
@@ -29,7 +28,7 @@ void jr_link_hang_up(jr_link *link) {
 static void finish(jr_link *link, const jr_line *dated_by, jr_sent sent) {
   if (dated_by && dated_by->of_this_boot) {
     int64_t set_ms = jr_now().lead_ms - dated_by->time.lead_ms;
-    if (set_ms >= -JITTER_MS && set_ms <= JITTER_MS) set_ms = 0;
+    if (set_ms >= -JR_JITTER_MS && set_ms <= JR_JITTER_MS) set_ms = 0;
     /* A 0 tells the agent that a line which has waited can be trusted. */
     if (set_ms || dated_by->number <= link->waited_through) {
       jr_text_format(&link->unwritten, ",\"clock_set\":%" PRId64, set_ms);
@@ -50,15 +49,17 @@ static void sign(jr_link *link, const char *type, const jr_line *before, bool gr
   jr_text_add(out, link->concerns.bytes, link->concerns.size);
   jr_text_format(out, ",\"source_seq\":%" PRId64 ",\"t\":%" PRId64 "%s", number,
                  before ? before->time.ms : jr_now().ms, promises ? ",\"records_first\":true" : "");
+  if (strcmp(type, "alive") == 0 && !link->has_fix) jr_text_format(out, ",\"still\":false");
   /* Or the agent may take this time for a kept line's. */
   if (greets && !before) jr_text_format(out, ",\"clock_set\":0");
   finish(link, before, (jr_sent){.number = number, .promises = promises});
 }
 
 void jr_link_say(jr_link *link, const char *type) {
-  const jr_outbox *box = link->outbox;
+  jr_outbox *box = link->outbox;
   bool caught_up = !box->first || box->newest->number <= link->queued_through;
-  if (link->socket >= 0 && caught_up && link->awaited_count < JR_WINDOW) {
+  if (link->socket >= 0 && caught_up && link->awaited_count < JR_WINDOW &&
+      jr_outbox_may_tell_last(box)) {
     sign(link, type, NULL, false);
   }
 }
@@ -71,6 +72,7 @@ void jr_link_send_once(jr_link *link, int64_t number, const jr_text *text) {
 static void dial(jr_link *link) {
   if (jr_uptime_ms() < link->dials_at_ms) return;
   link->dials_at_ms = jr_uptime_ms() + REDIAL_MS;
+  if (!link->outbox->first && !jr_outbox_may_tell_last(link->outbox)) return;
   link->socket = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (link->socket < 0) return;
   if (connect(link->socket, (const struct sockaddr *)&link->address, sizeof link->address)) {

@@ -6,6 +6,9 @@
 
 #include "outbox.h"
 
+/* Two readings of an unchanged lead differ by at most this. */
+enum { JR_JITTER_MS = 3 };
+
 typedef struct {
   int64_t number;
   bool kept, promises;
@@ -22,6 +25,7 @@ typedef struct {
 
   bool accepted; /* Whether the latest reply said `recorded`. */
   bool promised; /* Whether the agent has accepted `records_first` on this connection. */
+  bool has_fix;  /* Only since a fix of this run can it say "not moved". */
   int socket;
   int64_t dials_at_ms;
   int64_t waited_through; /* The last number that was taken before this connection. */

@@ -65,6 +65,7 @@ static int append(jr_outbox *box, jr_text *record, bool sync) {
   if (!result) {
     box->file_bytes += record->size;
     if (sync) box->unsynced_answers = 0;
+    if (sync) box->last_is_unstored = false;
   } else if (ftruncate(box->file, (off_t)box->file_bytes)) {
     /* The caller is told that it is not kept, so it must not come back after a restart. If it
      * cannot be cut off, the next record overwrites it. */
@@ -80,7 +81,7 @@ static int append_state(jr_outbox *box, bool sync) {
 }
 
 static jr_line *new_line(int64_t number, jr_time time, const char *text, size_t size) {
-  jr_line *line = calloc(1, sizeof *line + size);
+  jr_line *line = calloc(1, sizeof *line + size + 1);
   if (line) {
     line->number = number;
     line->time = time;
@@ -90,12 +91,32 @@ static jr_line *new_line(int64_t number, jr_time time, const char *text, size_t 
   return line;
 }
 
+static bool has_type(const jr_line *line, const char *type) {
+  char start[32];
+  int size = snprintf(start, sizeof start, "{\"type\":\"%s\"", type);
+  return strncmp(line->text, start, (size_t)size) == 0;
+}
+
+/* A recovery must not give an action again, nor lift a blind of the program's own. */
+static int64_t bounds_recovery_ms(const jr_line *line) {
+  if (has_type(line, "blind")) {
+    static const char name[] = ",\"until\":";
+    const char *field = strstr(line->text, name);
+    int64_t now_ms = jr_now().ms;
+    int64_t until_ms = field ? strtoll(field + strlen(name), NULL, 10) : 0;
+    return until_ms > 0 && until_ms < now_ms ? until_ms : now_ms;
+  }
+  bool acts = !has_type(line, "position") && !has_type(line, "off") && !has_type(line, "recovered");
+  return acts ? line->time.ms : 0;
+}
+
 static void hold(jr_outbox *box, jr_line *line) {
   *(box->first ? &box->newest->next : &box->first) = line;
   box->newest = line;
   box->kept_bytes += line->size;
   if (line->number > box->last) box->last = line->number;
-  if (line->time.ms > box->latest_ms) box->latest_ms = line->time.ms;
+  int64_t bound_ms = bounds_recovery_ms(line);
+  if (bound_ms > box->latest_ms) box->latest_ms = bound_ms;
 }
 
 static size_t drop_through(jr_outbox *box, int64_t number) {
@@ -145,14 +166,20 @@ static int load(jr_outbox *box) {
   char *record = NULL, sum[SUM_BYTES + 1];
   size_t room = 0;
   int result = 0;
+  bool ends_damaged = true;
+  box->exposed = true; /* Until a record says otherwise. */
   for (ssize_t size; !result && (size = getline(&record, &room, in)) > 0;) {
     if (record[size - 1] == '\n') record[--size] = '\0';
+    ends_damaged = true;
     if (size <= SUM_BYTES) continue;
     size_t body_size = (size_t)size - SUM_BYTES;
     write_sum(sum, record + SUM_BYTES, body_size);
-    if (memcmp(sum, record, SUM_BYTES) == 0)
-      result = load_record(box, record + SUM_BYTES, body_size);
+    ends_damaged = memcmp(sum, record, SUM_BYTES) != 0;
+    if (!ends_damaged) result = load_record(box, record + SUM_BYTES, body_size);
   }
+  /* The agent may know the numbers that were there, and must not know the crash's. No run takes as
+   * many as the clock has milliseconds. */
+  if (ends_damaged && box->exposed) box->last += jr_now().ms;
   if (!result && !feof(in)) result = -EIO;
   free(record);
   fclose(in);
@@ -215,11 +242,11 @@ int jr_outbox_rewrite(jr_outbox *box) {
   return result;
 }
 
-int jr_outbox_keep(jr_outbox *box, jr_time time, const jr_text *text) {
+int jr_outbox_keep(jr_outbox *box, jr_time time, bool of_this_boot, const jr_text *text) {
   if (box->kept_bytes + text->size > box->max_bytes) return -ENOBUFS;
   jr_line *line = new_line(box->last + 1, time, text->bytes, text->size);
   if (!line) return -ENOMEM;
-  line->of_this_boot = true;
+  line->of_this_boot = of_this_boot;
   jr_text record = {0};
   frame_line(&record, box, line);
   int result = append(box, &record, true);
@@ -233,8 +260,12 @@ int jr_outbox_keep(jr_outbox *box, jr_time time, const jr_text *text) {
 
 void jr_outbox_skip(jr_outbox *box) {
   box->lost = ++box->last;
-  /* If this fails the file still says `exposed`, which has the same effect after a crash. */
+  box->last_is_unstored = true;
   jr_outbox_save(box);
+}
+
+bool jr_outbox_may_tell_last(jr_outbox *box) {
+  return !box->last_is_unstored || !jr_outbox_save(box) || !box->exposed;
 }
 
 /* A failure to write costs only repeats, which the agent knows. */

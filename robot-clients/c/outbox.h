@@ -26,7 +26,8 @@ typedef struct {
   int64_t answered;  /* The agent knows of every number up to this one. */
   int64_t lost;      /* The last number that stands for something unrecorded. */
   bool exposed;      /* Whether a crash now could hide an action. */
-  int64_t latest_ms; /* The time of the latest event that was kept. */
+  int64_t latest_ms; /* Where a recovery would begin. */
+  bool last_is_unstored;
   size_t max_bytes, kept_bytes, file_bytes, unsynced_answers;
   int folder, lock, file;
   char boot[JR_BOOT_BYTES], path[JR_PATH_BYTES], draft[JR_PATH_BYTES];
@@ -36,9 +37,11 @@ typedef struct {
 int jr_outbox_open(jr_outbox *box, const char *folder, const char *name, size_t max_bytes);
 int jr_outbox_rewrite(jr_outbox *box);
 /* The line has the next number, and is synced on return. */
-int jr_outbox_keep(jr_outbox *box, jr_time time, const jr_text *text);
+int jr_outbox_keep(jr_outbox *box, jr_time time, bool of_this_boot, const jr_text *text);
 /* Leaves a number out, for which the agent records doubt since the source's last word. */
 void jr_outbox_skip(jr_outbox *box);
+/* A crash skips the number after the stored one, which shows only if the agent lacks it. */
+bool jr_outbox_may_tell_last(jr_outbox *box);
 void jr_outbox_forget_through(jr_outbox *box, int64_t number);
 int jr_outbox_save(jr_outbox *box);
 void jr_outbox_close(jr_outbox *box);

@@ -1,12 +1,14 @@
 /* The calls of jigsaw_robot.h. */
 #include <errno.h>
 #include <inttypes.h>
+#include <math.h>
 #include <poll.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
 
+#include "forks.h"
 #include "link.h"
 
 /* The agent takes lines of 64 KiB. The client's own fields need the rest. */
@@ -17,6 +19,8 @@ struct jigsaw_source {
   jr_link link;
   int tolerance_ms;
   int64_t crashed_after_ms;
+  int64_t opened_at_ms; /* As an uptime. */
+  jr_forks forks;
 };
 
 static void print_trouble(void *context, const char *message) {
@@ -52,6 +56,7 @@ static int describe(jr_link *link, const jigsaw_options *options) {
 }
 
 static void release(jigsaw_source *source) {
+  jr_forks_unwatch(&source->forks);
   jr_link_hang_up(&source->link);
   jr_text_free(&source->link.source);
   jr_text_free(&source->link.concerns);
@@ -70,12 +75,15 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
   source->tolerance_ms = options->tolerance_ms ? options->tolerance_ms : 250;
   size_t max_bytes = options->max_bytes ? options->max_bytes : 16 << 20;
   int result = jr_outbox_open(box, options->folder, options->name, max_bytes);
+  int64_t now_ms = jr_now().ms;
+  if ((!box->exposed || !box->latest_ms) && now_ms > box->latest_ms) box->latest_ms = now_ms;
   if (box->exposed) {
     source->crashed_after_ms = box->latest_ms;
     box->lost = ++box->last;
   }
   box->exposed = !options->records_first;
-  if (!box->latest_ms) box->latest_ms = jr_now().ms;
+  source->opened_at_ms = jr_uptime_ms();
+  if (!result) result = jr_forks_watch(&source->forks, &box->lock, &source->link.socket);
   if (!result) result = describe(&source->link, options);
   if (!result) result = jr_outbox_rewrite(box);
   if (result) {
@@ -87,10 +95,20 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
   return 0;
 }
 
+/* Every call begins with this. What a forked process had to refuse becomes doubt. */
+static bool is_own(jigsaw_source *source) {
+  if (source->forks.in_child) return false;
+  if (jr_forks_take_loss(&source->forks)) jr_outbox_skip(&source->outbox);
+  return true;
+}
+
 int jigsaw_close(jigsaw_source *source) {
   if (!source) return 0;
-  source->outbox.exposed = false;
-  int result = jr_outbox_save(&source->outbox);
+  int result = 0;
+  if (is_own(source)) {
+    source->outbox.exposed = false;
+    result = jr_outbox_save(&source->outbox);
+  }
   release(source);
   return result;
 }
@@ -113,13 +131,20 @@ static int write_line(jr_text *line, const jigsaw_source *source, const char *ty
   return line->failed || fields->failed ? -ENOMEM : 0;
 }
 
+static bool is_fix(const jigsaw_event *event) {
+  return strcmp(event->type, "blind") != 0 && (event->lat != 0 || event->lon != 0) &&
+         !isnan(event->lat) && !isnan(event->lon);
+}
+
 static int keep(jigsaw_source *source, const char *type, int64_t t_ms, const jr_text *fields) {
   jr_time time = jr_now();
   if (t_ms < 0 || t_ms > time.ms + MOST_AHEAD_MS) return -EINVAL;
   if (t_ms) time.ms = t_ms;
   jr_text line = {0};
   int result = write_line(&line, source, type, source->outbox.last + 1, time.ms, fields);
-  if (!result) result = jr_outbox_keep(&source->outbox, time, &line);
+  /* How the clock stood at a time before this run is not known, as if on another boot. */
+  bool of_this_run = time.ms - time.lead_ms >= source->opened_at_ms - JR_JITTER_MS;
+  if (!result) result = jr_outbox_keep(&source->outbox, time, of_this_run, &line);
   jr_text_free(&line);
   return result;
 }
@@ -129,6 +154,10 @@ static bool is_action(const char *type) {
 }
 
 int jigsaw_record(jigsaw_source *source, const jigsaw_event *event) {
+  if (!is_own(source)) {
+    jr_forks_tell_loss(&source->forks);
+    return -ECHILD;
+  }
   jr_text fields = {0};
   int result = write_fields(&fields, event);
   if (!result && source->link.records_first && is_action(event->type)) result = -EINVAL;
@@ -137,12 +166,14 @@ int jigsaw_record(jigsaw_source *source, const jigsaw_event *event) {
   }
   if (!result) result = keep(source, event->type, event->t_ms, &fields);
   if (result) jr_outbox_skip(&source->outbox);
+  source->link.has_fix |= !result && source->outbox.newest->of_this_boot && is_fix(event);
   jr_text_free(&fields);
   jr_link_exchange(&source->link, 0);
   return result;
 }
 
 int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms) {
+  if (!is_own(source)) return -ECHILD;
   if (from_ms <= 0 || from_ms > until_ms) return -EINVAL;
   jr_text fields = {0};
   jr_text_format(&fields, ",\"from\":%" PRId64 ",\"until\":%" PRId64, from_ms, until_ms);
@@ -155,6 +186,7 @@ int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms) {
 }
 
 void jigsaw_alive(jigsaw_source *source) {
+  if (!is_own(source)) return;
   jr_link_exchange(&source->link, 0);
   jr_link_say(&source->link, "alive");
   jr_link_exchange(&source->link, 0);
@@ -169,6 +201,7 @@ static bool flush_by(jr_link *link, int64_t until_ms) {
 }
 
 int jigsaw_flush(jigsaw_source *source, int timeout_ms) {
+  if (!is_own(source)) return -ECHILD;
   return flush_by(&source->link, jr_uptime_ms() + timeout_ms) ? 0 : -ETIMEDOUT;
 }
 
@@ -177,7 +210,7 @@ void jigsaw_idle(jigsaw_source *source, int ms) {
   do {
     jigsaw_alive(source);
     int64_t next_ms = jr_ms_until(until_ms) > ALIVE_MS ? jr_uptime_ms() + ALIVE_MS : until_ms;
-    flush_by(&source->link, next_ms);
+    if (is_own(source)) flush_by(&source->link, next_ms);
     poll(NULL, 0, jr_ms_until(next_ms));
   } while (jr_ms_until(until_ms) > 0);
 }
@@ -192,7 +225,8 @@ static bool await_reply(jr_link *link, int64_t until_ms) {
 }
 
 int jigsaw_end(jigsaw_source *source, int timeout_ms) {
-  if (jigsaw_flush(source, timeout_ms)) return -ETIMEDOUT;
+  int result = jigsaw_flush(source, timeout_ms);
+  if (result) return result;
   jr_link_say(&source->link, "end");
   return await_reply(&source->link, jr_uptime_ms() + timeout_ms) ? 0 : -ETIMEDOUT;
 }
@@ -224,6 +258,7 @@ static int record_first(jigsaw_source *source, const char *type, const jr_text *
 
 int jigsaw_act(jigsaw_source *source, const jigsaw_event *event, void (*action)(void *context),
                void *context) {
+  if (!is_own(source)) return -ECHILD;
   if (!source->link.records_first || event->t_ms || !action) return -EINVAL;
   jr_text fields = {0};
   int64_t began_ms = 0;
@@ -231,6 +266,7 @@ int jigsaw_act(jigsaw_source *source, const jigsaw_event *event, void (*action)(
   if (!result) result = record_first(source, event->type, &fields, &began_ms);
   jr_text_free(&fields);
   if (result) return result;
+  source->link.has_fix |= is_fix(event);
   /* The last fifth of the tolerance is left for the action. */
   if (jr_uptime_ms() - began_ms > (int64_t)source->tolerance_ms * 4 / 5) return -ECANCELED;
   action(context);

@@ -27,12 +27,14 @@ class Robot:
         self.home = cluster.homes[name]
         self.agent = None if embeds_agent else Agent(cluster, name)
 
-    def start(self, first: bool = False) -> None:
+    def start(self, first: bool = False, idle_ms: int = 0) -> None:
         if self.agent and not self.agent.process:
             self.agent.start()
         places = self.agent.places if self.agent else [self.cluster.folder, self.spool()]
         self.program = Program(self.driver, places, self.name, first=first)
         self.program.flush()
+        if idle_ms:
+            self.program.do("idle", idle_ms)
         self.record("position", "start")
         self.program.flush()
 
@@ -140,6 +142,17 @@ def a_crash_raises_no_doubt_if_it_records_first(robot: Robot) -> None:
     assert not doubts_since(log, 0)
 
 
+def a_new_run_repeats_no_fix_of_the_last(robot: Robot) -> None:
+    robot.start(first=True)
+    robot.program.kill()
+    crashed_ms = now_ms()
+    robot.start(first=True, idle_ms=2000)
+    log = robot.log()
+    fixed_ms = max(event["t"] for event in log if event.get("note") == "start")
+    repeated = [event["t"] for event in log if event.get("still")]
+    assert not any(crashed_ms + SLACK_MS < t < fixed_ms for t in repeated)
+
+
 def a_crash_of_the_agent_loses_nothing(robot: Robot) -> None:
     assert robot.agent
     robot.start()
@@ -161,6 +174,7 @@ def a_crash_of_the_agent_loses_nothing(robot: Robot) -> None:
 SHARED: list[Callable[[Robot], None]] = [
     a_crash_raises_no_doubt_if_it_records_first,
     a_crash_is_doubt_until_recovered,
+    a_new_run_repeats_no_fix_of_the_last,
     stores_each_event_as_given,
     an_event_that_is_refused_is_doubt,
 ]

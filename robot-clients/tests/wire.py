@@ -5,7 +5,10 @@ import os
 import resource
 import signal
 import socket
+import subprocess
+import sys
 import tempfile
+import textwrap
 import time
 import unittest
 import zlib
@@ -34,6 +37,10 @@ class Connection:
         self.raw.append(self._lines.readline())
         self.reply(reply)
         return dict(json.loads(self.raw[-1]))
+
+    def rest(self) -> list[Json]:
+        """The unread lines of a program that has ended."""
+        return [json.loads(line) for line in self._lines]
 
     def reply(self, reply: bytes) -> None:
         if reply:
@@ -160,7 +167,7 @@ class Cases(unittest.TestCase):
         for first in True, False:
             program = self.start(first=first)
             self.assertEqual(program.ask("crashed"), "0")
-            program.record("position", "a")
+            program.record("position" if first else "emit", "a")
             program.kill()
         program = self.start(first=True)
         crashed_after_ms = int(program.ask("crashed"))
@@ -217,6 +224,71 @@ class Cases(unittest.TestCase):
         program.record("emit", "b")
         program.close()
         self.assert_numbers(self.drain(self.start(), 2), 0, 1, 3, 3)
+
+    def test_a_crash_shows_after_a_skip_that_could_not_be_stored(self) -> None:
+        self.listen()
+        program = self.start()
+        agent = self.accept()
+        size = self.file.stat().st_size
+        resource.prlimit(program.process.pid, resource.RLIMIT_FSIZE, (size, size))
+        self.assertFalse(program.report("record", "emit", "lost"))
+        program.do("alive")
+        program.kill()
+        heard = agent.rest()[-1]["source_seq"]
+        self.start()
+        self.assertGreater(self.accept().take()["source_seq"], heard)
+
+    def test_a_crash_shows_whichever_record_is_damaged(self) -> None:
+        self.listen()
+        for notes in [], ["a"]:
+            program = self.start()
+            program.record("emit", *notes)
+            program.kill()
+            self.accept()
+            whole = self.file.read_bytes()
+            for at in 0, 12, whole.rindex(b"\n"), len(whole) - 3:
+                self.file.write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
+                program = self.start()
+                program.do("alive")
+                program.kill()
+                self.assertGreater(self.accept().rest()[-1]["source_seq"], len(notes))
+            self.file.unlink()
+
+    def test_a_recovery_begins_after_the_latest_action_and_not_the_latest_fix(self) -> None:
+        program = self.start()
+        program.record("emit", "a")
+        time.sleep(0.02)
+        program.record("position", "later")
+        program.kill()
+        program = self.start()
+        self.assertEqual(int(program.ask("crashed")), self.drain(program, 2)[1]["t"])
+
+    def test_a_recovery_begins_after_the_programs_own_blind(self) -> None:
+        program = self.start()
+        time.sleep(0.05)
+        until_ms = now_ms()
+        program.report("record", "blind", "a", t=until_ms - 20, until=until_ms)
+        program.kill()
+        self.assertEqual(int(self.start().ask("crashed")), until_ms)
+
+    def test_it_vouches_for_no_clock_and_no_fix_from_before_its_run(self) -> None:
+        before_ms = now_ms() - 100
+        program = self.start()
+        program.report("record", "collect", "recovered", t=before_ms)
+        _, line, alive = self.drain(program, 1)
+        self.assertEqual((line.get("clock_set"), alive.get("still")), (None, False))
+
+    def test_what_a_forked_process_records_is_refused_and_is_doubt(self) -> None:
+        program = self.start()
+        self.assertFalse(program.report("fork\trecord", "emit", "lost"))
+        program.record("emit", "b")
+        self.assert_numbers(self.drain(program, 1), 1, 2, 2)
+
+    def test_a_forked_process_holds_no_lock(self) -> None:
+        program = self.start()
+        program.ask("fork", "crashed")
+        program.kill()
+        self.assertTrue(self.start().opened)
 
     def test_nothing_is_sent_or_done_before_it_is_synced(self) -> None:
         failing = self.work / "failing"
@@ -357,6 +429,60 @@ class Cases(unittest.TestCase):
 
 class Python(Cases):
     language = "python"
+
+    def run_script(self, script: str, first: bool = False) -> None:
+        opening = f"""
+            import asyncio, os, signal, sys
+            from jigsaw_robot import Source
+            source = Source("main", socket="{self.work}/s", folder="{self.file.parent}",
+                            concerns=["emit"], records_first={first}, tolerance_ms=1000)
+        """
+        command = [sys.executable, "-B", "-c", textwrap.dedent(opening) + textwrap.dedent(script)]
+        subprocess.run(command, env={"PYTHONPATH": str(CLIENTS / "site")}, check=True, timeout=60)
+
+    def interrupt_a_sync(self, then: str) -> None:
+        self.run_script(f"""
+            def stop(*_):
+                source.record("off")
+                source.flush(0.1)
+                source.close()
+                {then}
+
+            def sync_once(file):
+                os.fdatasync = os.fsync
+                signal.raise_signal(signal.SIGTERM)
+
+            signal.signal(signal.SIGTERM, stop)
+            os.fdatasync = sync_once
+            source.record("emit", amount=1)
+        """)
+
+    def test_a_signal_handlers_calls_follow_the_one_that_it_has_interrupted(self) -> None:
+        self.interrupt_a_sync(then="return")
+        lines = self.drain(self.start(), 2)
+        self.assertEqual([line["type"] for line in lines[1:3]], ["emit", "off"])
+        self.assert_numbers(lines, 0, 1, 2, 2)
+
+    def test_a_signal_handler_that_exits_leaves_doubt_for_that_call(self) -> None:
+        self.interrupt_a_sync(then="sys.exit(0)")
+        self.assert_numbers(self.drain(self.start(), 1), 1, 2, 2)
+
+    def test_an_action_that_is_awaited_is_timed_to_its_end(self) -> None:
+        script = """
+            async def main():
+                assert await source.act(lambda: asyncio.sleep(0, "done"), "emit") == "done"
+                await source.act(lambda: asyncio.sleep(1.1), "emit")
+                await source.act(lambda: asyncio.ensure_future(asyncio.sleep(1.1)), "emit")
+                source.end(20)
+
+            asyncio.run(main())
+        """
+        self.listen()
+        ran = self.pool.submit(self.run_script, script, first=True)
+        agent = self.accept()
+        for type in "alive", "emit", "emit", "blind", "emit", "blind", "end":
+            self.assertEqual(agent.take()["type"], type)
+        ran.result()
 
 
 class C(Cases):

@@ -4,6 +4,9 @@
  * its own, which would go on vouching for a program that has hung. So call jigsaw_alive or
  * jigsaw_idle while there is nothing to report.
  *
+ * No call is safe in a signal handler. A forked process must open a source of its own: there each
+ * call but jigsaw_close gives -ECHILD, and a refused jigsaw_record is doubt.
+ *
  * Calls return 0 or a negated errno. Times are epoch ms by the system clock, and text is UTF-8. */
 #ifndef JIGSAW_ROBOT_H
 #define JIGSAW_ROBOT_H
@@ -74,14 +77,14 @@ JIGSAW_API JIGSAW_CHECK int jigsaw_act(jigsaw_source *source, const jigsaw_event
  * gives its actions to jigsaw_act. */
 JIGSAW_API int jigsaw_record(jigsaw_source *source, const jigsaw_event *event);
 
-/* 0 unless the last run crashed and did not record first. Then it is the time of the latest event
- * that was kept, and what came after is in doubt until jigsaw_recovered. */
+/* 0 unless the last run crashed and did not record first. Then it is the time of the latest action
+ * or blind that was kept, or of that run's start. A recovery begins there. */
 JIGSAW_API int64_t jigsaw_crashed_after_ms(const jigsaw_source *source);
 
 /* Says that each of its actions in that span has now been recorded, which ends doubt. */
 JIGSAW_API int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms);
 
-/* Says that all is reported; from a source of positions, also that it has not moved. */
+/* Says that all is reported; after a position of this run, also that it has not moved. */
 JIGSAW_API void jigsaw_alive(jigsaw_source *source);
 
 /* Sleeps, and says alive meanwhile. */

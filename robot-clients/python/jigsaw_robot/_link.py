@@ -14,7 +14,7 @@ from ._outbox import WINDOW, Line, Outbox
 
 _REDIAL_MS = 50
 _RETRY_MS = 1000
-_JITTER_MS = 3  # Two readings of an unchanged lead differ by at most this.
+JITTER_MS = 3  # Two readings of an unchanged lead differ by at most this.
 
 
 def encode(fields: dict[str, object]) -> str:
@@ -41,6 +41,7 @@ class Link:
         self.boot = boot_id()
         self.accepted = False  # Whether the latest reply said `recorded`.
         self.promised = False  # Whether it has accepted `records_first` on this connection.
+        self.has_fix = False  # Only since a fix of this run can it say "not moved".
         self._path = path
         self._outbox = outbox
         self._about = about
@@ -48,8 +49,8 @@ class Link:
         self._on_trouble = on_trouble
         self._socket: socket.socket | None = None
         self._dials_at_ms = 0
-        self._waited_through = 0
-        self._greeted = False  # The last number that was taken before this connection.
+        self._waited_through = 0  # The last number that was taken before this connection.
+        self._greeted = False
         self._awaited: deque[_Sent] = deque()
         self._lines_in_flight = 0
         self._unwritten = self._unread = b""
@@ -63,19 +64,20 @@ class Link:
     def say(self, type: str) -> None:
         """A sign of life vouches for all before it, so it is left out while lines wait."""
         caught_up = self._lines_in_flight == len(self._outbox.lines)
-        if self._socket and caught_up and len(self._awaited) < WINDOW:
+        has_room = len(self._awaited) < WINDOW
+        if self._socket and caught_up and has_room and self._outbox.may_tell_last():
             self._sign(type, self._outbox.last, now_and_lead_ms()[0], None)
 
     def send_once(self, number: int, text: str) -> None:
         self._queue(text, None, _Sent(number))
 
     def exchange(self, wait_ms: int = 0) -> None:
-        if not self._socket:
-            self._dial()
-        if not self._socket:
-            select.poll().poll(min(wait_ms, _REDIAL_MS))
-            return
         try:
+            if not self._socket:
+                self._dial()
+            if not self._socket:
+                select.poll().poll(min(wait_ms, _REDIAL_MS))
+                return
             self._write(self._socket)
             ready = select.poll()
             ready.register(self._socket, select.POLLIN | (select.POLLOUT if self._unwritten else 0))
@@ -83,6 +85,9 @@ class Link:
                 self._read(self._socket)
         except (OSError, ValueError):
             self.hang_up()
+        except BaseException:  # A signal's, after which replies may not match their lines.
+            self.hang_up()
+            raise
 
     def hang_up(self) -> None:
         if self._socket:
@@ -97,6 +102,8 @@ class Link:
         if uptime_ms() < self._dials_at_ms:
             return
         self._dials_at_ms = uptime_ms() + _REDIAL_MS
+        if not self._outbox.lines and not self._outbox.may_tell_last():
+            return
         try:
             self._socket = socket.socket(socket.AF_UNIX)
             self._socket.setblocking(False)
@@ -118,6 +125,8 @@ class Link:
         promises = self._records_first and self._outbox.answered >= self._outbox.lost
         if promises:
             fields["records_first"] = True
+        if type == "alive" and not self.has_fix:
+            fields["still"] = False
         if not dated_by and not self._greeted:
             fields["clock_set"] = 0  # Or the agent may take this time for a kept line's.
         self._greeted = True
@@ -126,7 +135,7 @@ class Link:
     def _queue(self, text: str, dated_by: Line | None, sent: _Sent) -> None:
         if dated_by and dated_by.boot == self.boot:
             set_ms = now_and_lead_ms()[1] - dated_by.lead_ms
-            set_ms = set_ms if abs(set_ms) > _JITTER_MS else 0
+            set_ms = set_ms if abs(set_ms) > JITTER_MS else 0
             # A 0 tells the agent that a line which has waited can be trusted.
             if set_ms or dated_by.number <= self._waited_through:
                 text = f'{text[:-1]},"clock_set":{set_ms}}}'

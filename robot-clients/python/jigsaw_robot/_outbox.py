@@ -5,11 +5,14 @@ from __future__ import annotations
 import contextlib
 import errno
 import fcntl
+import json
 import os
 import zlib
 from collections import deque
 from pathlib import Path
 from typing import NamedTuple
+
+from ._clock import now_and_lead_ms
 
 # The agent knows a source's last 1,024 lines exactly. After a power cut the lines that are sent
 # again are those in flight and those whose answers were not synced, so both stay well below that.
@@ -26,6 +29,14 @@ class Line(NamedTuple):
 
     def encode(self) -> bytes:
         return _frame("L", *self)
+
+    def bounds_recovery_ms(self) -> int:
+        """A recovery must not give an action again, nor lift a `blind` of the program's own."""
+        fields = json.loads(self.text)
+        if fields["type"] == "blind":
+            until_ms, now_ms = fields.get("until"), now_and_lead_ms()[0]
+            return min(until_ms, now_ms) if isinstance(until_ms, int) else now_ms
+        return 0 if fields["type"] in ("position", "off", "recovered") else self.t_ms
 
 
 def _frame(*words: object) -> bytes:
@@ -49,7 +60,8 @@ class Outbox:
         self.answered = 0  # The agent knows of every number up to this one.
         self.lost = 0  # The last number that stands for something unrecorded.
         self.exposed = False  # Whether a crash now could hide an action.
-        self.latest_ms = 0  # The time of the latest event that was kept.
+        self.latest_ms = 0  # Where a recovery would begin.
+        self._last_is_stored = True
         self._max_bytes = max_bytes
         self._kept_bytes = self._file_bytes = self._unsynced_answers = 0
         self._path = folder.absolute() / f"{name}.lines"
@@ -68,19 +80,26 @@ class Outbox:
 
     def _load(self) -> None:
         """Leaves out damaged records. The numbers that are then missing tell the agent."""
+        if not self._path.exists():
+            return
         lines = []
-        for record in self._path.read_bytes().split(b"\n") if self._path.exists() else []:
-            if record[:9] != b"%08x " % zlib.crc32(record[9:]):
+        self.exposed = ends_damaged = True  # Until a record says otherwise.
+        for record in self._path.read_bytes().split(b"\n"):
+            ends_damaged = record[:9] != b"%08x " % zlib.crc32(record[9:])
+            if ends_damaged:
                 continue
             kind, *words = record[9:].decode(errors="replace").split(" ", 5)
             if kind == "L":
                 line = Line(int(words[0]), int(words[1]), int(words[2]), words[3], words[4])
                 lines.append(line)
-                self.last = max(self.last, line.number)
-                self.latest_ms = max(self.latest_ms, line.t_ms)
+                self._count(line)
             elif kind == "S":
                 self.last, self.answered, self.lost, exposed, self.latest_ms = map(int, words)
                 self.exposed = bool(exposed)
+        if ends_damaged and self.exposed:
+            # The agent may know the numbers that were there, and must not know the crash's. No run
+            # takes as many as the clock has milliseconds.
+            self.last += now_and_lead_ms()[0]
         self.lines.extend(line for line in lines if line.number > self.answered)
         self._kept_bytes = sum(len(line.text) for line in self.lines)
 
@@ -91,16 +110,24 @@ class Outbox:
         self._append(line.encode(), sync=True)
         self.lines.append(line)
         self._kept_bytes += len(line.text)
-        self.last = line.number
-        self.latest_ms = max(self.latest_ms, line.t_ms)
+        self._count(line)
+
+    def _count(self, line: Line) -> None:
+        self.last = max(self.last, line.number)
+        self.latest_ms = max(self.latest_ms, line.bounds_recovery_ms())
 
     def skip(self) -> None:
         """Leaves a number out, for which the agent records doubt since the source's last word."""
-        self.last += 1
-        self.lost = self.last
-        # If this fails the file still says `exposed`, which has the same effect after a crash.
-        with contextlib.suppress(OSError):
-            self.save()
+        self._last_is_stored = False
+        self.last = self.lost = self.last + 1
+        self.may_tell_last()
+
+    def may_tell_last(self) -> bool:
+        """A crash skips the number after the stored one, which shows only if the agent lacks it."""
+        if not self._last_is_stored:
+            with contextlib.suppress(OSError):
+                self.save()
+        return self._last_is_stored or not self.exposed
 
     def forget_through(self, number: int) -> None:
         self.answered = max(self.answered, number)
@@ -149,7 +176,8 @@ class Outbox:
             if sync:
                 os.fdatasync(self._file)
                 self._unsynced_answers = 0
-        except OSError:
+                self._last_is_stored = True
+        except BaseException:
             # The caller is told that it is not kept, so it must not come back after a restart.
             with contextlib.suppress(OSError):
                 os.ftruncate(self._file, self._file_bytes)

@@ -2,16 +2,21 @@
 
 from __future__ import annotations
 
+import contextlib
+import inspect
 import logging
+import mmap
 import os
 import re
 import threading
 import time
+import weakref
+from collections import deque
 from pathlib import Path
-from typing import Callable, Sequence, TypeVar
+from typing import Any, Awaitable, Callable, Iterator, Sequence, TypeVar, cast
 
 from ._clock import now_and_lead_ms, uptime_ms
-from ._link import Link, encode
+from ._link import JITTER_MS, Link, encode
 from ._outbox import Line, Outbox
 
 _T = TypeVar("_T")
@@ -28,14 +33,17 @@ class NotRecordedError(Exception):
 
 
 class Source:
-    """One named stream of a robot's events. Any thread may call it, but not from `on_trouble`.
+    """One named stream of a robot's events. Any thread of its own process may call it.
 
     It has no thread of its own, which would go on vouching for a program that has hung. So call
     `alive` or `idle` while there is nothing to report. Times are epoch ms by the system clock.
+
+    A signal handler or `on_trouble` may run in the middle of another call. Its `record`,
+    `recovered` and `close` then take effect as that call ends, and it cannot wait for the agent.
     """
 
     #: None unless the last run crashed and did not record first. Then it is the time of the latest
-    #: event that was kept, and what came after is in doubt until `recovered`.
+    #: action or `blind` that was kept, or of that run's start. A recovery begins there.
     crashed_after_ms: int | None
 
     def __init__(
@@ -75,20 +83,27 @@ class Source:
         self._tolerance_ms = tolerance_ms
         self._on_trouble = on_trouble
         self._lock = threading.RLock()
-        self._closed = False
+        self._closed = self._busy = False
+        self._deferred: deque[Callable[[], None]] = deque()
+        self._unfinished_actions = 0
+        self._pid = os.getpid()
+        self._opened_at_ms = uptime_ms()
+        self._lost_in_fork = mmap.mmap(-1, 1)  # Forked processes share this byte.
         self._outbox = outbox = Outbox(Path(folder), name, max_bytes)
         try:
+            if not outbox.exposed or not outbox.latest_ms:
+                outbox.latest_ms = max(outbox.latest_ms, now_and_lead_ms()[0])
             self.crashed_after_ms = outbox.latest_ms if outbox.exposed else None
             if outbox.exposed:
                 outbox.last = outbox.lost = outbox.last + 1
             outbox.exposed = not records_first
-            outbox.latest_ms = outbox.latest_ms or now_and_lead_ms()[0]
             outbox.rewrite()
             about: dict[str, object] = {"source": name, "concerns": self._concerns}
             self._link = Link(os.fspath(socket), outbox, about, records_first, on_trouble)
         except BaseException:
             outbox.close()
             raise
+        _OPEN.add(self)
         self._link.exchange()
 
     def act(self, action: Callable[[], _T], type: str, /, **fields: object) -> _T:
@@ -96,24 +111,48 @@ class Source:
 
         Otherwise it raises NotRecordedError, within twice the tolerance, and you may call it
         again. A record that the agent took counts even so. `action` should only trigger the deed:
-        if it returns after the tolerance has run out, that time is recorded as doubt.
+        if it returns after the tolerance has run out, that time is recorded as doubt. If it returns
+        a future or something to await, as an `async def` does, its time runs until that is done.
         """
         if not self._records_first:
             raise ValueError("act needs a source that is opened with records_first=True")
         self._check(type, fields)
-        with self._lock:
+        with self._turn() as free:
+            if not free:
+                raise NotRecordedError("it has interrupted another call of the source")
             t_ms, began_ms = self._record_first(type, fields)
-        # The last fifth of the tolerance is left for the action.
-        if uptime_ms() - began_ms > self._tolerance_ms * 4 // 5:
-            raise NotRecordedError("the agent's reply came too late")
-        try:
-            return action()
-        finally:
+            # The last fifth of the tolerance is left for the action.
+            if uptime_ms() - began_ms > self._tolerance_ms * 4 // 5:
+                raise NotRecordedError("the agent's reply came too late")
+            self._unfinished_actions += 1
+
+        def finish(*_: object) -> None:
             took_ms = uptime_ms() - began_ms
-            if took_ms > self._tolerance_ms:
+            if took_ms > self._tolerance_ms and not self._closed:
                 now_ms = now_and_lead_ms()[0]
                 self.record("blind", t=now_ms - took_ms, until=now_ms)
                 self._on_trouble(f"the action of {t_ms} ended {took_ms} ms later, so is in doubt")
+            with self._lock:
+                self._unfinished_actions -= 1
+
+        async def finish_after(rest: Awaitable[object]) -> object:
+            try:
+                return await rest
+            finally:
+                finish()
+
+        try:
+            result: Any = action()
+        except BaseException:
+            finish()
+            raise
+        if hasattr(result, "add_done_callback"):
+            result.add_done_callback(finish)
+        elif inspect.isawaitable(result):
+            result = finish_after(result)
+        else:
+            finish()
+        return cast(_T, result)
 
     def record(self, type: str, /, *, t: int | None = None, **fields: object) -> None:
         """Keeps an event that happens now, or happened at `t`. It never waits for the agent.
@@ -122,7 +161,10 @@ class Source:
         records doubt since the source's last line; an event from before that must be given again.
         A source that records first gives its actions to `act`.
         """
-        with self._lock:
+        if os.getpid() != self._pid:
+            self._lost_in_fork[0] = 1
+
+        def keep() -> None:
             self._require_open()
             last = self._outbox.last
             try:
@@ -139,24 +181,30 @@ class Source:
             finally:
                 self._link.exchange()
 
+        self._in_turn(keep)
+
     def recovered(self, from_ms: int, until_ms: int) -> None:
         """Says that each of its actions in that span has now been recorded, which ends doubt."""
         if not 0 < from_ms <= until_ms:
             raise ValueError("from_ms must be a time, and not after until_ms")
-        with self._lock:
+
+        def keep() -> None:
             self._require_open()
             span = {"from": from_ms, "until": until_ms, "concerns": self._concerns}
             # The agent knows this line by `from`, so a greeting that borrows its time needs that.
             self._keep("recovered", from_ms, span)
             self._link.exchange()
 
+        self._in_turn(keep)
+
     def alive(self) -> None:
-        """Says that all is reported; from a source of positions, also that it has not moved."""
-        with self._lock:
-            self._require_open()
-            self._link.exchange()
-            self._link.say("alive")
-            self._link.exchange()
+        """Says that all is reported; after a position of this run, also that it has not moved."""
+        with self._turn() as free:
+            if free:
+                self._require_open()
+                self._link.exchange()
+                self._link.say("alive")
+                self._link.exchange()
 
     def idle(self, seconds: float) -> None:
         """Sleeps, and says `alive` meanwhile."""
@@ -173,43 +221,78 @@ class Source:
         """Waits until the agent has answered everything, and returns whether it has."""
         until_ms = uptime_ms() + round(seconds * 1000)
         while True:
-            with self._lock:
-                self._require_open()
-                self._link.exchange()
-                left_ms = until_ms - uptime_ms()
-                if self._link.is_idle() or left_ms <= 0:
-                    return self._link.is_idle()
-                self._link.exchange(min(left_ms, 10))
+            with self._turn() as free:
+                answered = free and self._flush_by(min(until_ms, uptime_ms() + 10))
+            if answered or not free or uptime_ms() >= until_ms:
+                return answered
             time.sleep(0.0001)  # Python's locks are not fair, so another thread gets a turn here.
 
     def end(self, seconds: float) -> bool:
         """Retires the source: the agent waits for it no more. Returns whether that was answered."""
-        with self._lock:
-            if not self.flush(seconds):
+        with self._turn() as free:
+            if not free or not self._flush_by(uptime_ms() + round(seconds * 1000)):
                 return False
             self._link.say("end")
             return self._await_reply(uptime_ms() + round(seconds * 1000))
 
     def close(self) -> None:
         """Says that every action has been recorded. What is unanswered waits for the next run."""
-        with self._lock:
-            if not self._closed:
-                try:
-                    self._outbox.exposed = False
-                    self._outbox.save()
-                finally:
-                    self._release()
+        self._stop(cleanly=True)
 
     def __enter__(self) -> Source:
         return self
 
     def __exit__(self, failure: object, *_: object) -> None:
         """An exception may have come between an action and its record, so it counts as a crash."""
-        with self._lock:
-            if failure is None:
-                self.close()
-            else:
+        self._stop(cleanly=failure is None)
+
+    def _stop(self, cleanly: bool) -> None:
+        def stop() -> None:
+            try:
+                if self._unfinished_actions and not self._closed:
+                    self._outbox.skip()  # Nothing could tell if one of them overruns.
+                if cleanly and not self._closed:
+                    self._outbox.exposed = False
+                    self._outbox.save()
+            finally:
                 self._release()
+
+        if not self._closed:
+            self._in_turn(stop)
+
+    @contextlib.contextmanager
+    def _turn(self) -> Iterator[bool]:
+        """Gives False to a call that has interrupted another, and so must touch nothing."""
+        if os.getpid() != self._pid:
+            raise ValueError("a forked process must open a source of its own, under another name")
+        with self._lock:
+            if self._busy:
+                yield False
+                return
+            try:
+                self._busy = True
+                if self._lost_in_fork[0] and not self._closed:
+                    self._lost_in_fork[0] = 0
+                    self._outbox.skip()
+                yield True
+            finally:
+                self._busy = False
+                if self._deferred:
+                    self._in_turn(self._deferred.popleft())
+
+    def _in_turn(self, step: Callable[[], None]) -> None:
+        with self._turn() as free:
+            if free:
+                step()
+            else:
+                self._deferred.append(step)
+
+    def _flush_by(self, until_ms: int) -> bool:
+        self._require_open()
+        self._link.exchange()
+        while not self._link.is_idle() and uptime_ms() < until_ms:
+            self._link.exchange(max(0, until_ms - uptime_ms()))
+        return self._link.is_idle()
 
     def _release(self) -> None:
         self._closed = True
@@ -241,14 +324,18 @@ class Source:
             raise ValueError("t is whole epoch milliseconds, and not in the future")
         number = self._outbox.last + 1
         text = self._text(type, number, t_ms, fields)
-        self._outbox.keep(Line(number, t_ms, lead_ms, self._link.boot, text))
+        # How the clock stood at a time before this run is not known, as if on another boot.
+        of_this_run = t_ms - lead_ms >= self._opened_at_ms - JITTER_MS
+        boot = self._link.boot if of_this_run else "-"
+        self._outbox.keep(Line(number, t_ms, lead_ms, boot, text))
+        self._link.has_fix |= of_this_run and _is_fix(type, fields)
 
     def _record_first(self, type: str, fields: dict[str, object]) -> tuple[int, int]:
         """Returns the recorded line's time, by the system clock and as an uptime."""
         link, number = self._link, self._outbox.last + 1
         self._text(type, number, now_and_lead_ms()[0], fields)  # A bad event takes no number.
         until_ms = uptime_ms() + self._tolerance_ms
-        while self.flush((until_ms - uptime_ms()) / 1000) and not link.promised:
+        while self._flush_by(until_ms) and not link.promised:
             link.hang_up()  # Only a greeting can make the promise and not say "not moved".
         if not link.is_idle():
             raise NotRecordedError("the agent is not answering")
@@ -263,6 +350,7 @@ class Source:
         link.send_once(number, self._text(type, number, t_ms, fields))
         if not self._await_reply(t_ms - lead_ms + self._tolerance_ms):
             raise NotRecordedError("the agent has refused it, or has not answered in time")
+        link.has_fix |= _is_fix(type, fields)
         return t_ms, t_ms - lead_ms
 
     def _await_reply(self, until_ms: int) -> bool:
@@ -272,3 +360,18 @@ class Source:
         while link.awaits_reply() and uptime_ms() < until_ms:
             link.exchange(max(0, until_ms - uptime_ms()))
         return link.accepted
+
+
+def _is_fix(type: str, fields: dict[str, object]) -> bool:
+    lat, lon = fields.get("lat"), fields.get("lon")
+    return type != "blind" and bool(lat or lon) and lat == lat and lon == lon
+
+
+def _release_in_fork() -> None:
+    """A child shares its parent's lock, and would keep the next run out if it outlived that."""
+    for source in _OPEN:
+        source._release()
+
+
+_OPEN: weakref.WeakSet[Source] = weakref.WeakSet()
+os.register_at_fork(after_in_child=_release_in_fork)

@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <time.h>
+#include <unistd.h>
 
 enum { COMMAND, TYPE, LAT, LON, KIND, AMOUNT, T, UNTIL, NOTE, DELAY_MS, WORDS };
 
@@ -82,11 +83,19 @@ int main(int count, char **arguments) {
   size_t room = 0;
   while (source && getline(&line, &room, stdin) > 0) {
     char *words[WORDS], *rest = line;
+    bool forks = strncmp(line, "fork\t", 5) == 0;
+    if (forks && fork()) continue;
+    if (forks) rest += 5;
     for (int i = 0; i < WORDS; i++) words[i] = strsep(&rest, "\t\n");
     if (strcmp(words[COMMAND], "crashed") == 0) {
       printf("%" PRId64 "\n", jigsaw_crashed_after_ms(source));
     } else {
       puts(run(source, words) ? "error" : "ok");
+    }
+    if (forks) {
+      close(STDOUT_FILENO);
+      sleep(10);
+      _exit(0);
     }
   }
   free(line);

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import sys
 import time
 from typing import Any
@@ -43,6 +44,13 @@ def run(source: Source, command: str, words: list[str]) -> object:
     return "ok"
 
 
+def answer(source: Source, command: str, words: list[str]) -> None:
+    try:
+        say(str(run(source, command, words)))
+    except (NotRecordedError, OSError, ValueError):
+        say("error")
+
+
 def main() -> None:
     name, concerns, first, tolerance_ms, max_bytes, socket, folder = sys.argv[1:]
     try:
@@ -63,10 +71,13 @@ def main() -> None:
         say("ok")
         for line in sys.stdin:
             command, *words = line.rstrip("\n").split("\t")
-            try:
-                say(str(run(source, command, words)))
-            except (NotRecordedError, OSError, ValueError):
-                say("error")
+            if command != "fork":
+                answer(source, command, words)
+            elif not os.fork():
+                answer(source, words[0], words[1:])
+                os.close(sys.stdout.fileno())
+                time.sleep(10)
+                os._exit(0)
 
 
 if __name__ == "__main__":

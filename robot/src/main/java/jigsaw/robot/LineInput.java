@@ -281,19 +281,27 @@ public final class LineInput {
           "an '%s' cannot tell of an event; send that as a line of its own".formatted(type));
     }
     JsonNode concerns = fields.remove("concerns");
-    JsonNode recordsFirst = fields.remove("records_first");
-    if (recordsFirst != null && !recordsFirst.isBoolean()) {
-      throw new IllegalArgumentException("'records_first' must be true or false");
-    }
+    boolean recordsFirst = takeFlag(fields, "records_first", false);
+    boolean vouchesOnly = !takeFlag(fields, "still", true) && kind == Line.Kind.ALIVE;
     Line line =
         placed
             ? Line.of(Line.Kind.FIX, event(fields.put("type", "position"), reply))
-            : Line.of(kind, fields.hasNonNull("t") ? timeMs(fields.get("t")) : 0);
-    line = recordsFirst != null && recordsFirst.asBoolean() ? line.recordingFirst() : line;
+            : Line.of(
+                vouchesOnly ? Line.Kind.VOUCH : kind,
+                fields.hasNonNull("t") ? timeMs(fields.get("t")) : 0);
+    line = recordsFirst ? line.recordingFirst() : line;
     return concerns == null
         ? line
         : line.concerning(
             ConcernsJson.read(concerns, Names.kindsOf(mission()), mission().ownActions()));
+  }
+
+  private static boolean takeFlag(ObjectNode fields, String name, boolean byDefault) {
+    JsonNode flag = fields.remove(name);
+    if (flag != null && !flag.isBoolean()) {
+      throw new IllegalArgumentException("'" + name + "' must be true or false");
+    }
+    return flag == null ? byDefault : flag.asBoolean();
   }
 
   private Line recovered(ObjectNode fields) {

@@ -8,7 +8,6 @@
 | K51: a silent numbered source holds the robot's other events for up to 30 s | The log is in time order, and an event of the next window follows a marker. Going on sooner either signs for the silent source, which can give a false Clear, or turns each shorter pause into doubt for a whole lookback. The 5 s run from when the cluster has the pieces |
 | A virtual machine with no hardware clock is paused before the first pong, and nothing sets its clock | [Each clock reads as on a machine whose clock is slow](sleep-or-set-clock.md#a-virtual-machine). A pause of under 1.5 s does so with a hardware clock too |
 | On a link whose every round trip takes over twice the tolerance, a robot's clock is wrong by just the link's asymmetry. Its stamps can prove a false Violation | Every packet is as with a right clock on an even link. Holding those back too would mean that no breach pages over a satellite link. Such stamps never give a Clear |
-| A robot with no numbers acts after its agent was stopped cleanly in an `off`, or while an agent that is back before the `until` is dead | Nothing on the robot writes it anywhere. Doubt for that would be doubt for every night |
+| A robot with no numbers acts after its agent was stopped cleanly in an `off` | Nothing on the robot writes it anywhere. Doubt for that would be doubt for every night |
 | A camera streams, or records with no change of its card's room or its recording's length, only between two answers | MAVLink keeps no count of recordings or streams. Asking more often only shortens the second. Doubt between all answers is doubt always |
 | A router loses every packet of PX4's last picture, and renumbers the rest | PX4 gives no total, and sends a report only as it is made. Each trigger is several packets, of which any one counts, and the next picture's number marks the Clears. Doubt after each last picture would be doubt always |
-| With no `clock_set`, a kept line counts at a wrong time if the clock was set before the agent first ran. That can give a false Clear or Violation | The line is just like an honest late one. A client that can tell says `clock_set` |

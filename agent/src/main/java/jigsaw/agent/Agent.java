@@ -3,11 +3,13 @@ package jigsaw.agent;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import jigsaw.agent.RulebookCompiler.Own;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.SquadRoute;
 import jigsaw.agent.link.Uplink;
+import jigsaw.agent.spool.KeptBriefing;
 import jigsaw.agent.spool.LastOff;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;
@@ -17,7 +19,9 @@ import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.region.BriefingUpdate;
 import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.wire.HistoryStamp;
@@ -49,7 +53,7 @@ public final class Agent {
   private static final long STAGED_SYNC_MS = 230;
 
   /** A marker is acknowledged this soon after its window's end, if the link is up. */
-  private static final long SEAL_MS = 2000;
+  static final long SEAL_MS = 2000;
 
   private final GroupParts group;
   private final SpooledLog log;
@@ -64,6 +68,7 @@ public final class Agent {
   private final SyncedAnswers syncedAnswers;
   private final MarkerSigner markerSigner;
   private final Redelivery redelivery;
+  private final @Nullable KeptBriefing briefing;
   private final Alarm markerAlarm;
   private final long markerDelayMs;
   private final int squad;
@@ -89,7 +94,13 @@ public final class Agent {
     this.log = log;
     Mission mission = group.mission();
     name = mission.agents().get(log.agent()).name();
-    known = new Own(group.rulebook(), log.agent());
+    briefing =
+        group.robotClock().isTrusted() ? null : group.clusterCache().briefing(mission, log.agent());
+    Optional<Own> kept =
+        Optional.ofNullable(briefing)
+            .flatMap(KeptBriefing::read)
+            .map(heard -> new Own(new Rulebook(heard.mission()), heard.agent()));
+    known = kept.orElseGet(() -> new Own(group.rulebook(), log.agent()));
     updated = known;
     squad = group.rulebook().roster().squadOf(log.agent());
     monitor = new AgentMonitor(group.rulebook(), log.agent());
@@ -111,7 +122,7 @@ public final class Agent {
         new Uplink(
             group.loop(),
             group.random(),
-            group.rulebook(),
+            known.rulebook(),
             log,
             group.spool().shelf(),
             route,
@@ -141,6 +152,9 @@ public final class Agent {
     redelivery = new Redelivery(group, log, uplink, markerSigner);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
     markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);
+    if (kept.isPresent()) {
+      adopt(false);
+    }
     log.forEachHeld(event -> uplink.flag(event.seq(), monitor.observe(event)));
   }
 
@@ -258,6 +272,15 @@ public final class Agent {
     stagedAlarm.ringWithin(0);
   }
 
+  /** If an off waits for a source, gives up on that source and returns true. */
+  boolean releaseOff() {
+    boolean waits = time.isSure() && merge.isOff() && hasStagedLines();
+    if (waits) {
+      merge.stopWaiting();
+    }
+    return waits;
+  }
+
   private void tendStaged() {
     if (time.isSure()) {
       if (inputEnded) {
@@ -331,7 +354,9 @@ public final class Agent {
       return 0;
     }
     long endMs = mission().endOf(window);
-    return off.untilMs() <= endMs ? 0 : Math.max(0, endMs + SEAL_MS - group.presentMs());
+    return off.untilMs() <= endMs
+        ? 0
+        : Math.max(hasStagedLines() ? 1 : 0, endMs + SEAL_MS - group.presentMs());
   }
 
   /** Sends what has gathered without waiting for more. */
@@ -405,6 +430,10 @@ public final class Agent {
     try {
       Own next = group.compiler().after(base, missionUpdate, afresh);
       updated = next;
+      if (briefing != null) {
+        // First, so that no later run refuses what this one has taken.
+        briefing.write(new BriefingUpdate.Known(next.rulebook().mission(), next.agent()));
+      }
       group.loop().execute(() -> follow(next));
     } catch (MalformedException e) {
       updated = null;
@@ -427,13 +456,17 @@ public final class Agent {
     }
     uplink.stopWithholding();
     known = next;
-    monitor.follow(next.rulebook(), next.agent());
+    adopt(true);
+    scheduleMarker();
+  }
+
+  private void adopt(boolean isClustersWord) {
+    monitor.follow(known.rulebook(), known.agent());
     recorder.follow(mission().endsMs(), rows().service().leavesMs());
-    merge.follow(rows());
+    merge.follow(rows(), isClustersWord);
     long endsMs = Math.min(mission().endsMs(), group.stopsMs());
     group.clusterCache().keepEnd(mission().version(), endsMs, restored);
     log.endAt(endsMs);
-    scheduleMarker();
   }
 
   private void scheduleMarker() {

@@ -1,7 +1,10 @@
 package jigsaw.agent;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.agent.spool.KnownRow;
@@ -11,37 +14,43 @@ import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the roster lets the robot do. The agent hears of a change late if it is out of range, and a
- * restart takes it back to its enrolment.
+ * What the roster and the rules let the robot do. The agent hears of a change late if it is out of
+ * range, and its silence until then is no evidence.
  */
 final class AllowedActions {
   private final Staging staging;
-  private final RosterHistory enrolled;
   private final Supplier<Mission> mission;
+  private final KnownRow enrolled;
   private RosterHistory roster;
+  private KnownRow latest;
   private boolean isClustersWord;
 
-  AllowedActions(Staging staging, RosterHistory enrolled, Supplier<Mission> mission) {
+  AllowedActions(Staging staging, Mission enrolledIn, int agent, Supplier<Mission> mission) {
     this.mission = mission;
     this.staging = staging;
-    this.enrolled = enrolled;
-    roster = enrolled;
+    roster = enrolledIn.rosterHistory(agent);
+    enrolled = latestOf(roster, enrolledIn);
+    latest = enrolled;
   }
 
-  void follow(RosterHistory latest) {
-    roster = latest;
-    isClustersWord = true;
+  void follow(RosterHistory rows, boolean fromCluster) {
+    roster = rows;
+    latest = latestOf(rows, mission.get());
+    isClustersWord = fromCluster;
   }
 
   /** What is allowed at some time of that span and is not reported, if anything. */
   @Nullable Concerns beyond(Concerns reported, long fromMs, long throughMs) {
     AgentSpec row = roster.loosestDuring(fromMs, throughMs);
     Stream<String> allowed =
-        Stream.concat(actionsOf(row).stream(), namedFor(row).map(Concerns::label));
+        row.equals(roster.latest())
+            ? latest.actions().stream()
+            : actionsSinceMs(row, mission.get()).keySet().stream();
     KnownRow known = staging.knownRow();
     if (known != null && isForgotten(known) && known.fromMs() <= throughMs) {
       allowed = Stream.concat(allowed, known.actions().stream());
@@ -49,52 +58,56 @@ final class AllowedActions {
     return lacking(allowed, reported);
   }
 
-  /** The doubt, once, for what new rows have allowed before that time and is not reported. */
+  /**
+   * The doubt, once, for what new rows and rules have allowed before that time and is not reported.
+   */
   List<Event> catchUp(Concerns reported, long untilMs) {
     KnownRow stored = staging.knownRow();
-    if (stored != null && (stored.fromMs() == roster.amendedMs() || isForgotten(stored))) {
+    if (stored != null && (stored.equals(latest) || isForgotten(stored))) {
       return List.of();
     }
-    KnownRow known = stored == null ? latestOf(enrolled) : stored;
-    staging.setKnownRow(latestOf(roster));
+    KnownRow known = stored == null ? enrolled : stored;
+    staging.setKnownRow(latest);
     List<Event> blinds = new ArrayList<>();
-    for (ServicePeriod.Row before : roster.service().earlierRows()) {
-      long fromMs = before.untilMs();
-      if (known.fromMs() < fromMs && fromMs < untilMs) {
-        ServicePeriod.Row row = roster.rowAt(fromMs);
-        Stream<String> added =
-            actionsOf(row.spec()).stream().filter(word -> !known.actions().contains(word));
-        Concerns lacking = lacking(added, reported);
-        if (lacking != null) {
-          blinds.add(Event.blind(fromMs, 0, 0, Math.min(row.untilMs(), untilMs), lacking));
+    for (long rowFromMs = known.fromMs(); rowFromMs < untilMs; ) {
+      ServicePeriod.Row row = roster.statedAt(rowFromMs);
+      long endMs = Math.min(row.untilMs(), untilMs);
+      for (Map.Entry<String, Long> since : actionsSinceMs(row.spec(), mission.get()).entrySet()) {
+        long fromMs = Math.max(rowFromMs, since.getValue());
+        Concerns action = new Concerns(since.getKey());
+        boolean isNews = known.fromMs() < fromMs && !known.actions().contains(since.getKey());
+        if (isNews && fromMs < endMs && !reported.includes(action)) {
+          blinds.add(Event.blind(fromMs, 0, 0, endMs, action));
         }
       }
+      rowFromMs = endMs;
     }
+    blinds.sort(Comparator.comparingLong(Event::timeMs));
     return blinds;
   }
 
   /** What a source reports that names nothing, and does not give the position. */
   Concerns everyAction() {
-    return namedFor(roster.latest()).reduce(Concerns.BUILT_IN_ACTIONS, Concerns::and);
+    return latest.actions().stream()
+        .map(Concerns::new)
+        .filter(action -> !Concerns.BUILT_IN_ACTIONS.includes(action))
+        .reduce(Concerns.BUILT_IN_ACTIONS, Concerns::and);
   }
 
   /**
-   * No roster column lists a robot's own types, so it may do any that a rule for its tags names.
+   * Whether an earlier run knew more, as when its briefing is lost. After a restore, the cluster's
+   * own mission may be the older one.
    */
-  private Stream<Concerns> namedFor(AgentSpec row) {
-    return mission.get().rules().stream()
-        .filter(rule -> rule.tags().isEmpty() || row.hasAnyOf(rule.tags()))
-        .flatMap(rule -> rule.ownAction().stream())
-        .map(Concerns::action);
-  }
-
-  /** After a restore, the cluster's own roster may be the older one. */
   private boolean isForgotten(KnownRow known) {
-    return known.fromMs() > roster.amendedMs() && !isClustersWord;
+    return !isClustersWord
+        && (known.fromMs() > latest.fromMs()
+            || (known.fromMs() == latest.fromMs()
+                && !latest.actions().containsAll(known.actions())));
   }
 
-  private static KnownRow latestOf(RosterHistory rows) {
-    return new KnownRow(rows.amendedMs(), actionsOf(rows.latest()));
+  private static KnownRow latestOf(RosterHistory rows, Mission mission) {
+    return new KnownRow(
+        rows.amendedMs(), List.copyOf(actionsSinceMs(rows.latest(), mission).keySet()));
   }
 
   private static @Nullable Concerns lacking(Stream<String> actions, Concerns reported) {
@@ -105,11 +118,22 @@ final class AllowedActions {
         .orElse(null);
   }
 
-  private static List<String> actionsOf(AgentSpec row) {
-    return Stream.concat(
-            row.kinds().stream().map(Concerns::collect),
-            row.maxEmit() > 0 ? Stream.of(Concerns.EMIT) : Stream.empty())
-        .map(Concerns::label)
-        .toList();
+  /**
+   * The word for each action that the row allows, and from when it counts. No roster column lists a
+   * robot's own types, so it may do any that a rule for its tags names.
+   */
+  private static Map<String, Long> actionsSinceMs(AgentSpec row, Mission mission) {
+    Map<String, Long> sinceMs = new LinkedHashMap<>();
+    row.kinds().forEach(kind -> sinceMs.put(Concerns.collect(kind).label(), 0L));
+    if (row.maxEmit() > 0) {
+      sinceMs.put(Concerns.EMIT.label(), 0L);
+    }
+    for (RuleSpec rule : mission.rules()) {
+      if (rule.ownAction().isPresent() && (rule.tags().isEmpty() || row.hasAnyOf(rule.tags()))) {
+        long fromMs = rule.places().stream().mapToLong(at -> at.span().fromMs()).min().orElse(0);
+        sinceMs.merge(Concerns.action(rule.ownAction().get()).label(), fromMs, Math::min);
+      }
+    }
+    return sinceMs;
   }
 }

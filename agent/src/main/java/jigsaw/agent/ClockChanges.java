@@ -49,23 +49,27 @@ final class ClockChanges {
 
   private final Map<String, Change> changes = new HashMap<>(0);
   private final long firstSetting;
+  private long startMs;
 
   ClockChanges(long firstSetting) {
     this.firstSetting = firstSetting;
   }
 
-  void restart() {
+  void restart(long timeMs) {
+    startMs = timeMs;
     changes.clear();
   }
 
-  Judged judge(Line line, SourceState source) {
+  Judged judge(Line line, SourceState source, boolean isFirstWord) {
     Line.Timing timing = line.timing();
     boolean told = line.ownTime() && line.isDated() && timing.ageMs() != Line.Timing.UNTOLD;
     boolean fresh = told && timing.ageMs() <= FRESH_MS;
     boolean known = source.shiftMs() != SourceState.NO_SHIFT;
-    boolean set =
-        line.ownTime()
-            && !Boot.isSameSetting(known ? source.setting() : firstSetting, timing.setting());
+    // Nothing shows how the clock stood when a new source dated a line before the agent's start.
+    boolean unwatched =
+        isFirstWord ? line.timeMs() < startMs - FRESH_MS : changes.containsKey(source.name());
+    long setting = known ? source.setting() : firstSetting;
+    boolean set = line.ownTime() && (unwatched || !Boot.isSameSetting(setting, timing.setting()));
     if (!set || timing.corrected()) {
       changes.remove(source.name());
       boolean believed = known || fresh || timing.corrected() || !line.ownTime();

@@ -167,6 +167,11 @@ public record Line(
     return event.timeMs();
   }
 
+  /** From the time that its source gave to the one that it has now. */
+  long shiftMs() {
+    return timeMs() - timing.saidMs;
+  }
+
   long earliestMs() {
     return Math.max(0, timeMs() - timing.spreadMs);
   }

@@ -74,8 +74,8 @@ final class Merge {
     sources = new Sources(group, log, recorder, advice, this::doubt);
   }
 
-  void follow(RosterHistory latest) {
-    sources.follow(latest);
+  void follow(RosterHistory latest, boolean isClustersWord) {
+    sources.follow(latest, isClustersWord);
   }
 
   /** A run began to listen at that time, or before. */
@@ -359,10 +359,8 @@ final class Merge {
     await(event);
   }
 
-  /** An off is in no hurry: the source that it waits for may only have been shut down first. */
   private void await(Event event) {
-    if (event.type() != EventType.OFF
-        && (waits.isEmpty() || event.timeMs() > waits.getLast().timeMs)) {
+    if (waits.isEmpty() || event.timeMs() > waits.getLast().timeMs) {
       waits.add(new Wait(event.timeMs(), presentMs.getAsLong()));
     }
   }

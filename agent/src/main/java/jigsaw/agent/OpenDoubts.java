@@ -3,6 +3,7 @@ package jigsaw.agent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.agent.spool.OpenDoubt;
 import jigsaw.agent.spool.OpenDoubt.Cause;
 import jigsaw.agent.spool.SpooledLog;
@@ -96,19 +97,23 @@ final class OpenDoubts {
   }
 
   /**
-   * A skipped line that may be dated by an earlier clock gets all the time in which it was missed.
+   * The source's clock no longer shows what it did. So its own log may date what it has missed by
+   * either clock, and can end none of that doubt.
    */
+  void noteOtherClock(String source) {
+    recoverableBy(source).forEach(doubt -> add(doubt.as(Cause.OUTDATED_SKIP)));
+  }
+
+  /** A line that may be dated by an earlier clock gets all the time in which it was missed. */
   Line widenIfOutdated(Line line) {
     // A fresh line with such a number comes from a counter that has begun anew.
-    if (line.isNumbered()
-        && line.takesOwnNumber()
+    if (line.takesOwnNumber()
         && !line.timing().corrected()
         && line.timing().ageMs() > ClockChanges.FRESH_MS) {
-      for (OpenDoubt skip : staging.doubts()) {
-        if (skip.cause() == Cause.OUTDATED_SKIP
-            && skip.source().equals(line.source())
-            && skip.firstNumber() <= line.number()
-            && line.number() <= skip.lastNumber()) {
+      for (OpenDoubt skip : of(Cause.OUTDATED_SKIP, line.source())) {
+        if (skip.isOfOtherClock()
+            ? line.ownTime() && line.timeMs() < skip.untilMs() && StandIns.isAction(line.event())
+            : skip.firstNumber() <= line.number() && line.number() <= skip.lastNumber()) {
           long untilMs = Math.max(line.timeMs(), skip.untilMs());
           return line.at(untilMs).spread(untilMs - Math.min(line.earliestMs(), skip.fromMs()));
         }
@@ -127,10 +132,7 @@ final class OpenDoubts {
 
   /** The source says that it has now sent all its actions that this blind would put in doubt. */
   void recover(String source, Event span) {
-    List<OpenDoubt> own = new ArrayList<>(of(Cause.MISSED, source));
-    own.addAll(of(Cause.SKIP, source));
-    own.addAll(of(Cause.OUTDATED_SKIP, source));
-    for (OpenDoubt doubt : own) {
+    for (OpenDoubt doubt : recoverableBy(source)) {
       if (touches(doubt, span.timeMs(), span.value())
           && Concerns.of(span).includes(doubt.concerns())) {
         staging.removeDoubt(doubt);
@@ -194,6 +196,13 @@ final class OpenDoubts {
       staging.addDoubt(
           new OpenDoubt(Cause.LASTING, Line.UNNUMBERED, 0, untilMs, Concerns.ALL, 0, 0));
     }
+  }
+
+  private List<OpenDoubt> recoverableBy(String source) {
+    return Stream.of(Cause.MISSED, Cause.SKIP, Cause.OUTDATED_SKIP)
+        .flatMap(cause -> of(cause, source).stream())
+        .filter(doubt -> !doubt.isOfOtherClock())
+        .toList();
   }
 
   private List<OpenDoubt> of(Cause cause, String source) {

@@ -1,6 +1,9 @@
 package jigsaw.agent;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import jigsaw.agent.spool.SeenLine;
@@ -41,6 +44,9 @@ final class ResentLines {
   private final OpenDoubts doubts;
   private final long startMs;
 
+  /** By source, the number of the forgotten line that it has just sent again. */
+  private final Map<String, Long> lastForgotten = new HashMap<>(0);
+
   ResentLines(Staging staging, RobotClock clock, OpenDoubts doubts) {
     this.doubts = doubts;
     this.staging = staging;
@@ -75,14 +81,12 @@ final class ResentLines {
       }
     } else if (doubts.awaits(line.shifted(clock.offsetMs()))) {
       return Finding.NEW;
-    } else if (seen.isEmpty()) {
-      repeat = false;
+    } else if (isOvertakenSign(line, seen.sequencedValues())) {
+      repeat = true;
+    } else if (seen.size() == Staging.MOST_SEEN && mayBeForgotten(line, seen.sequencedValues())) {
+      return findForgotten(line, seen.firstEntry().getValue(), seen.lastEntry().getValue());
     } else {
-      SeenLine oldest = seen.firstEntry().getValue();
-      SeenLine newest = seen.lastEntry().getValue();
-      repeat =
-          isOvertakenSign(line, seen.sequencedValues())
-              || (seen.size() == Staging.MOST_SEEN && isForgotten(line, oldest, newest));
+      repeat = false;
     }
     return repeat ? Finding.REPEAT : same == null ? findUnseen(line, seen) : Finding.NEW;
   }
@@ -90,6 +94,7 @@ final class ResentLines {
   /** The line is stored. One that was refused is no repeat when it comes again. */
   void remember(Line line) {
     if (line.isNumbered() && line.takesOwnNumber()) {
+      lastForgotten.remove(line.source());
       staging.addSeen(line.source(), seen(line, line.timing().saidMs(), line.ownTime()));
     }
   }
@@ -116,10 +121,29 @@ final class ResentLines {
   }
 
   /** A counter and a clock that both began anew give such numbers and times too, but fresh ones. */
-  private boolean isForgotten(Line line, SeenLine oldest, SeenLine newest) {
-    return line.number() < oldest.number()
-        && line.timing().saidMs() <= oldest.saidMs()
-        && clock.steadyMs() - line.timeMs() > Math.abs(newest.saidMs() - oldest.saidMs()) / 2;
+  private boolean mayBeForgotten(Line line, SequencedCollection<SeenLine> seen) {
+    return line.number() < seen.getFirst().number()
+        && line.number() < seen.getLast().number()
+        && clock.steadyMs() - line.timeMs() > RobotClock.SLACK_MS
+        && seen.stream().anyMatch(kept -> line.timing().saidMs() <= kept.saidMs());
+  }
+
+  /**
+   * Lines need not be in the order of their times. One that is dated among the kept ones is a
+   * repeat if the line before it was, and may otherwise be a late one of a counter that began anew.
+   */
+  private Finding findForgotten(Line line, SeenLine oldest, SeenLine newest) {
+    boolean follows = Objects.equals(lastForgotten.get(line.source()), line.number() - 1);
+    boolean isOld =
+        line.timing().saidMs() <= oldest.saidMs()
+            && clock.steadyMs() - line.timeMs() > Math.abs(newest.saidMs() - oldest.saidMs()) / 2;
+    if (!follows && !isOld) {
+      return line.hasEvent() ? Finding.EITHER : Finding.NEW;
+    }
+    if (line.takesOwnNumber()) {
+      lastForgotten.put(line.source(), line.number());
+    }
+    return Finding.REPEAT;
   }
 
   /**

@@ -367,11 +367,19 @@ public final class RobotAgent implements AutoCloseable {
   public void awaitOffSealed(Duration patience) throws InterruptedException {
     long withinMs = ask(agent::offSealedWithinMs);
     if (withinMs > 0 && withinMs <= patience.toMillis()) {
-      long deadlineNanos = System.nanoTime() + Duration.ofMillis(withinMs).toNanos();
-      while (!ask(() -> flushAndCheck() && agent.offSealedWithinMs() == 0)
-          && System.nanoTime() - deadlineNanos < 0) {
-        Thread.sleep(POLL);
+      awaitOffSealedFor(Duration.ofMillis(withinMs));
+      // A source that has not passed the off by now was shut down before it.
+      if (ask(agent::releaseOff)) {
+        awaitOffSealedFor(Duration.ofMillis(Agent.SEAL_MS));
       }
+    }
+  }
+
+  private void awaitOffSealedFor(Duration patience) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    while (!ask(() -> flushAndCheck() && agent.offSealedWithinMs() == 0)
+        && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(POLL);
     }
   }
 

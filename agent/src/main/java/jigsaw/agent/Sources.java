@@ -2,10 +2,8 @@ package jigsaw.agent;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -33,9 +31,6 @@ final class Sources {
   /** Lasting doubt covers this much of the future, so that not every event needs a new blind. */
   private static final long AHEAD_MS = 2000;
 
-  /** A line that is older than this is a backlog's, and not just slow. */
-  private static final long MOST_LAG_MS = 30_000;
-
   private static final int MAX_SOURCES = 64;
 
   private final SpooledLog log;
@@ -49,9 +44,9 @@ final class Sources {
   private final ClockChanges clockChanges;
   private final LongSupplier clockMs;
   private final long silenceMs;
+  private final long datedWithinMs;
   private final long countsFromMs;
   private final Set<String> stuck = new HashSet<>();
-  private final Map<String, Long> gapsSeenMs = new HashMap<>();
   private final List<Event> raised = new ArrayList<>(0);
 
   private boolean heard;
@@ -78,14 +73,13 @@ final class Sources {
     clockMs = group.clockMs();
     clockChanges = new ClockChanges(staging.firstSetting(group.robotClock().setting()));
     silenceMs = group.settings().silenceMs();
+    datedWithinMs = group.robotClock().datedWithinMs();
     countsFromMs = group.mission().countsFromMs(log.agent());
-    allowed =
-        new AllowedActions(
-            staging, group.mission().rosterHistory(log.agent()), advice::latestMission);
+    allowed = new AllowedActions(staging, group.mission(), log.agent(), advice::latestMission);
   }
 
-  void follow(RosterHistory latest) {
-    allowed.follow(latest);
+  void follow(RosterHistory latest, boolean isClustersWord) {
+    allowed.follow(latest, isClustersWord);
   }
 
   /** A run began to listen at that time, or before. */
@@ -93,7 +87,7 @@ final class Sources {
     startMs = timeMs;
     heard = false;
     stuck.clear();
-    clockChanges.restart();
+    clockChanges.restart(timeMs);
   }
 
   /** Whether any line has come in this run. */
@@ -110,7 +104,7 @@ final class Sources {
   Line hear(Line said, boolean alone) {
     SourceState source = staging.source(said.source());
     ClockChanges.Judged judged = said.isNumbered() ? judge(said, source) : null;
-    Line line = judged == null ? said : doubts.widenIfOutdated(judged.line());
+    Line line = doubts.widenIfOutdated(judged == null ? said : judged.line());
     if (!heard) {
       heard = true;
       closeGapBetweenRuns(line, alone);
@@ -126,7 +120,10 @@ final class Sources {
     if (judged != null) {
       count(line, said, judged.isNew());
     } else {
-      describe(line);
+      describe(line, source == null ? SourceState.NO_SHIFT : source.shiftMs());
+    }
+    if (source != null && hasOtherClock(said, source.shiftMs())) {
+      doubts.noteOtherClock(source.name());
     }
     if (line.hasEvent()) {
       off.hear(line.event(), line.earliestMs());
@@ -246,7 +243,7 @@ final class Sources {
   private ClockChanges.Judged judge(Line said, @Nullable SourceState known) {
     SourceState source =
         known != null ? known : SourceState.of(said.source(), 0, countsFromMs, Concerns.ALL);
-    ClockChanges.Judged judged = clockChanges.judge(said, source);
+    ClockChanges.Judged judged = clockChanges.judge(said, source, known == null);
     if (judged.clockWasSet()) {
       doubts.outdate(said.source());
     }
@@ -271,52 +268,40 @@ final class Sources {
     }
     stuck.remove(was.name());
     Concerns concerns = Objects.requireNonNullElse(line.concerns(), was.concerns());
-    boolean follows = before == was.number() || doubtSkip(line, was, concerns, before);
-
-    long number = follows ? line.number() : was.number();
+    if (before != was.number()) {
+      doubtSkip(line, was, concerns, before);
+    }
     long wordMs = Math.max(was.wordMs(), said.hasWrongTime() ? 0 : line.earliestMs());
     staging.put(
         new SourceState(
             was.name(),
-            number,
-            Math.max(was.highest(), number),
+            line.number(),
+            Math.max(was.highest(), line.number()),
             wordMs,
             Math.max(was.throughMs(), wordMs),
             concerns,
             line.isSignOfLife() ? line.recordsFirst() : was.recordsFirst(),
             line.kind() == Line.Kind.END,
-            isNew ? said.timeMs() - said.timing().saidMs() : was.shiftMs(),
+            isNew ? said.shiftMs() : was.shiftMs(),
             isNew ? said.timing().setting() : was.setting()));
-    if (follows) {
+    // The log would have to say so, and any event there ends the off.
+    if (!off.lasts() || line.hasEvent()) {
       doubts.heard(was.name(), wordMs);
     }
   }
 
-  /** Raises the doubt for lines that are missing, and returns whether that covers them all. */
-  private boolean doubtSkip(Line line, SourceState was, Concerns concerns, long before) {
-    // A source may report some things later than others, so what it lost may be the newer.
-    long nowMs = clockMs.getAsLong();
-    long untilMs = Math.clamp(nowMs, line.timeMs(), line.timeMs() + MOST_LAG_MS);
-    long seenMs = gapsSeenMs.computeIfAbsent(was.name(), _ -> nowMs);
-    // Doubt that ends before they were missed needs a backlog's line in its order, and no action.
-    boolean covers =
-        untilMs >= seenMs - RobotClock.SLACK_MS
-            || (line.timeMs() >= Math.max(was.throughMs(), countsFromMs)
-                && !(line.hasEvent() && StandIns.isAction(line.event())));
-    if (!covers && line.kind() == Line.Kind.END) {
-      untilMs = Math.max(untilMs, nowMs);
-      covers = true;
-    }
-    if (covers) {
-      gapsSeenMs.remove(was.name());
-    }
+  /** A source may report some things later than others, so what it lost may be of any time. */
+  private void doubtSkip(Line line, SourceState was, Concerns concerns, long before) {
+    long ageMs = line.timing().ageMs();
+    long cameMs = ageMs == Line.Timing.UNTOLD ? Long.MAX_VALUE : line.timeMs() + ageMs;
+    long untilMs = Math.clamp(clockMs.getAsLong(), line.timeMs(), cameMs);
     long fromMs = line.hasEvent() ? Math.min(was.throughMs(), line.earliestMs()) : was.throughMs();
     Concerns lost = reportedBy(was.name(), concerns);
     lost = was.number() == 0 ? lost : lost.and(reportedBy(was));
     if (was.recordsFirst() && line.recordsFirst()) {
       // It did nothing that was not answered, but a fix waits for no answer.
       if (!lost.position()) {
-        return true;
+        return;
       }
       lost = Concerns.POSITION;
     }
@@ -335,12 +320,11 @@ final class Sources {
       doubts.forgetNumbers(was.name(), line.number());
     }
     // After its counter has gone back, the log may have the lines of those numbers.
-    if (before > was.number() && was.number() == was.highest() && covers) {
+    if (before > was.number() && was.number() == was.highest()) {
       doubts.note(Cause.SKIP, was.name(), whole, was.number() + 1, before);
     } else {
       doubts.note(Cause.MISSED, was.name(), whole, 0, 0);
     }
-    return covers;
   }
 
   /** If there are too many, it forgets the source that ended first. */
@@ -359,7 +343,22 @@ final class Sources {
     return ended != null;
   }
 
-  private void describe(Line line) {
+  /** Whether the line's clock stands otherwise to the cluster's than by that shift. */
+  private boolean hasOtherClock(Line line, long shiftMs) {
+    return showsClock(line)
+        && shiftMs != SourceState.NO_SHIFT
+        && Math.abs(line.shiftMs() - shiftMs) > datedWithinMs;
+  }
+
+  private static boolean showsClock(Line line) {
+    return line.isDated()
+        && line.timing().ageMs() != Line.Timing.UNTOLD
+        && (line.ownTime() || line.hasEvent());
+  }
+
+  private void describe(Line line, long lastShiftMs) {
+    boolean isFirst = lastShiftMs == SourceState.NO_SHIFT && showsClock(line);
+    long shiftMs = isFirst || hasOtherClock(line, lastShiftMs) ? line.shiftMs() : lastShiftMs;
     SourceState was = staging.source(Line.UNNUMBERED);
     boolean ends = line.kind() == Line.Kind.END;
     Concerns concerns = was == null || was.ended() ? Concerns.ALL : was.concerns();
@@ -368,21 +367,13 @@ final class Sources {
     if (was == null
         || was.ended()
         || ends
+        || shiftMs != was.shiftMs()
         || first != was.recordsFirst()
         || !concerns.equals(was.concerns())) {
       long timeMs = line.timeMs();
       staging.put(
           new SourceState(
-              Line.UNNUMBERED,
-              0,
-              0,
-              timeMs,
-              timeMs,
-              concerns,
-              first,
-              ends,
-              SourceState.NO_SHIFT,
-              0));
+              Line.UNNUMBERED, 0, 0, timeMs, timeMs, concerns, first, ends, shiftMs, 0));
     }
   }
 
@@ -411,16 +402,20 @@ final class Sources {
   private void doubtBeforeFirstWord(Line first, boolean alone) {
     long untilMs = heardFromMs(first);
     Concerns reported = reportedAt(untilMs);
-    if (reported != null) {
-      allowed
-          .catchUp(reported, recorder.completeMs())
-          .forEach(blind -> raise(Cause.LASTING, Line.UNNUMBERED, blind));
-    }
+    catchUp(reported);
     boolean prompt =
         log.floorMs() == 0 && Math.max(startMs, first.timeMs() - silenceMs) <= countsFromMs;
     Concerns unvouched = alone ? Concerns.ALL : unreportedOf(reported, untilMs);
     if (unvouched != null && !prompt) {
       doubtGap(untilMs, unvouched);
+    }
+  }
+
+  private void catchUp(@Nullable Concerns reported) {
+    if (reported != null) {
+      allowed
+          .catchUp(reported, recorder.completeMs())
+          .forEach(blind -> raise(Cause.LASTING, Line.UNNUMBERED, blind));
     }
   }
 
@@ -433,7 +428,9 @@ final class Sources {
   /** Its numbers vouch only for what it had said that it reports, however far the log has come. */
   private void doubtUnreported(long sinceMs, Line line) {
     long untilMs = Math.min(line.timeMs(), clockMs.getAsLong());
-    Concerns concerns = unreportedOf(reportedAt(untilMs), untilMs);
+    Concerns reported = reportedAt(untilMs);
+    catchUp(reported);
+    Concerns concerns = unreportedOf(reported, untilMs);
     Event blind = concerns == null ? null : owed(sinceMs, untilMs, 0, concerns);
     if (blind != null) {
       raise(Cause.LASTING, Line.UNNUMBERED, blind);

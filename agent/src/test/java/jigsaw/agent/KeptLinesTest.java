@@ -9,7 +9,6 @@ import jigsaw.core.log.LateRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that gives no {@code clock_set} sends a line whose clock has been set since. */
 class KeptLinesTest {
@@ -68,18 +67,9 @@ class KeptLinesTest {
   }
 
   @Test
-  void ifItDoesNotTheLineStillCountsOnce() {
-    keepALineAcrossASettingBeforeTheFirstRun(false);
-
-    assertThat(pictures()).hasSize(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "to doubt a source's old first lines would leave every back-dated day Unknown",
-      withExceptions = AssertionError.class)
-  void andItsTrueTimeIsInDoubt() {
+  void ifItDoesNotTheLineIsOnlyDoubt() {
     assertThat(robot.doubtsPictureAt(keepALineAcrossASettingBeforeTheFirstRun(false))).isTrue();
+    assertThat(pictures()).isEmpty();
   }
 
   /** Returns the line's true time. */

@@ -53,11 +53,13 @@ class OffPromiseTest {
   }
 
   @Test
-  void anUntilThatStillLiesAheadCoversAPowerCut() {
+  void recordingFirstCoversAPowerCutWithNoNumbers() {
+    robot.tell(robot.alive().recordingFirst());
     robot.work(8);
     robot.tell(robot.off(robot.rig.systemMs() + 60_000));
     robot.world.runFor(5000);
     robot.reboot(20_000, 0);
+    robot.tell(robot.alive().recordingFirst());
     robot.world.runFor(45_000);
     robot.work(15);
 
@@ -255,5 +257,30 @@ class OffPromiseTest {
     full.work(10);
 
     assertThat(full.doubtsPictureAt(actedMs)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOffWaitsForAClosedSourceNoLongerThanAnyEventAndCostsNoClear(boolean recordsFirst) {
+    Line alive = robot.alive().numbered("camera", 0).concerning(CAMERA);
+    UnaryOperator<Line> both =
+        fix -> {
+          robot.tell(recordsFirst ? alive.recordingFirst() : alive);
+          return robot.numbered(fix);
+        };
+    robot.work(5, both);
+    robot.tell(recordsFirst ? alive.recordingFirst() : alive);
+    robot.world.runFor(500);
+    robot.tell(robot.numbered(robot.off(robot.rig.systemMs() + 60_000)));
+    robot.world.runFor(recordsFirst ? 5000 : 32_000);
+    assertThat(robot.stored(EventType.OFF)).hasSize(1);
+
+    robot.restart(5000, true);
+    robot.tell(recordsFirst ? alive.recordingFirst() : alive);
+    robot.tell(robot.numbered(robot.alive()));
+    robot.world.runFor(60_000);
+    assertThat(robot.squad.events.lastEntry().getValue().type()).isEqualTo(EventType.OFF);
+    robot.work(15, both);
+    robot.assertAllClear();
   }
 }

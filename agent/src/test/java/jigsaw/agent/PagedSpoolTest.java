@@ -268,6 +268,29 @@ class PagedSpoolTest {
         .allMatch(timeMs -> isNear(storedPicturesMs(), timeMs));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFlippedBitCostsNothingOnATightDiskNorOneInEachCopy(boolean inBoth) {
+    work(5);
+    robot.rig.robot.radio().jam();
+    robot.rig.robot.radio().reset();
+    if (!inBoth) {
+      robot.rig.robot.disk().leaveFree((2 << 20) + (240 << 10));
+    }
+    work(300);
+    robot.rig.robot.disk().flipBit("spool-delivered", "delivered-1", 4000);
+    if (inBoth) {
+      robot.rig.robot.disk().flipBit("spool", "backlog-1", 15_000);
+    }
+    robot.restart(100, true);
+    robot.rig.robot.radio().up();
+    work(60);
+
+    assertThat(robot.rig.troubles).isEmpty();
+    assertEachPictureOnce();
+    robot.assertAllClear();
+  }
+
   /** Twenty lines a second from two feeds, one of which lags. */
   private void work(int seconds) {
     for (int second = 0; second < seconds; second++) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
@@ -174,6 +175,32 @@ class ResentLinesTest {
 
     robot.world.runFor(400);
     assertThat(receipts).extracting(Receipt::refusal).containsOnlyNulls();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aLongHistoryThatIsOutOfOrderCountsOnce(int seed) {
+    Random random = new Random(seed);
+    robot.work(70, robot::numbered);
+    List<Line> sent = new ArrayList<>();
+    while (sent.size() < Staging.MOST_SEEN + 100) {
+      sent.add(robot.numbered(robot.picture(random.nextInt(seed % 2 == 0 ? 300 : 60_000))));
+      robot.tell(sent.getLast());
+      robot.world.runFor(10);
+    }
+    robot.restart(1000, true);
+    List<Receipt> answers = sent.stream().map(robot::tell).toList();
+    robot.work(5, robot::numbered);
+
+    assertThat(
+            robot.squad.events.values().stream()
+                .map(LateRecord::unwrapped)
+                .filter(StandIns::isAction)
+                .count())
+        .isEqualTo(sent.size());
+    if (seed % 2 == 0) {
+      assertThat(answers).allMatch(Receipt::repeat);
+    }
   }
 
   @ParameterizedTest

@@ -76,10 +76,10 @@ class SourcesTest {
     robot.reboot(22_000, 0);
     robot.world.runFor(500);
     for (long agoMs = 20_000; agoMs >= 0; agoMs -= 1000) {
-      robot.tell(robot.numbered(robot.position(agoMs)));
+      robot.tell(robot.numbered(robot.position(agoMs)).afterClockSet(0));
     }
     robot.world.runFor(200);
-    Line picture = robot.picture(15_000).numbered("camera", 1);
+    Line picture = robot.picture(15_000).numbered("camera", 1).afterClockSet(0);
     assertThat(robot.tell(picture).refusal()).isNull();
     robot.tell(END.numbered("camera", 1));
     robot.work(12, robot::numbered);

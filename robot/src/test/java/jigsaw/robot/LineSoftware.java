@@ -68,6 +68,7 @@ final class LineSoftware implements Software {
 
   private boolean stoppedCleanly;
   private long setMs;
+  private long firstRunMs = Long.MAX_VALUE;
 
   private long restsUntilMs;
 
@@ -108,6 +109,7 @@ final class LineSoftware implements Software {
   @Override
   public void connect() {
     feed = newFeed();
+    firstRunMs = Math.min(firstRunMs, nowMs());
     for (Program program : programs) {
       boolean slow = way == Way.SOCKET && story.isFaulty() && random.nextBoolean();
       program.connectsMs = nowMs() + (slow ? random.nextLong(5000) : 0);
@@ -450,7 +452,8 @@ final class LineSoftware implements Software {
       said.stored |= recorded;
 
       if (said.action != null && recorded && way != Way.LIBRARY) {
-        said.action.confirmed = true;
+        // Only clock_set dates a line from before the agent's first run. Without it, it is doubt.
+        said.action.confirmed = keeps || said.action.event.timeMs() >= firstRunMs;
       } else if (said.action != null && !recorded) {
         story.note("%s is refused", said.action);
       }

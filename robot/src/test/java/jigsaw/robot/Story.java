@@ -71,8 +71,6 @@ final class Story {
   private long untilMs;
   private long jammedUntilMs;
   private long radioFromMs = Long.MAX_VALUE;
-  private boolean hasRun;
-  private long setUnwatchedMs;
 
   Story(long seed) {
     this(seed, false);
@@ -125,7 +123,6 @@ final class Story {
       truth.advanceTo(world.wallMs());
       recover();
       software.step();
-      hasRun |= isAwake();
       if (world.wallMs() < CALM_FROM_MS) {
         work();
       } else if (!software.isResting()) {
@@ -159,14 +156,6 @@ final class Story {
   /** Whether the robot has been given a kind that nothing reports. */
   boolean hasUnreportedKind() {
     return carried.contains(RobotTruth.RADIO) && !software.deeds().contains(RobotTruth.RADIO);
-  }
-
-  /**
-   * When the clock was last set before any agent could see it, or 0. A line that was kept from
-   * before may be misdated.
-   */
-  long clockSetUnwatchedMs() {
-    return setUnwatchedMs;
   }
 
   boolean isRunning() {
@@ -271,9 +260,6 @@ final class Story {
       long byMs = CLOCK_STEPS_MS[random.nextInt(CLOCK_STEPS_MS.length)];
       note("the clock steps by %d", byMs);
       machine.stepClock(byMs);
-      if (!hasRun && way != Way.MAVLINK) {
-        setUnwatchedMs = world.wallMs();
-      }
       software.clockChanged(byMs);
     }
   }

@@ -9,7 +9,6 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Marker;
-import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
@@ -40,12 +39,6 @@ final class StoryCheck {
   private final List<Event> log;
   private final List<Verdict> verdicts = new ArrayList<>();
   private final List<String> broken = new ArrayList<>();
-
-  /**
-   * The numbers of the kept lines that an unwatched setting of the clock has misdated. They count
-   * as they are dated.
-   */
-  private final RangeSet misdated = new RangeSet();
 
   private StoryCheck(Story story) {
     this.story = story;
@@ -94,9 +87,7 @@ final class StoryCheck {
 
   private void noViolationIsFalse() {
     for (Verdict verdict : verdicts) {
-      if (verdict.answer() == Answer.VIOLATION
-          && verdict.events().stream()
-              .noneMatch(range -> misdated.intersects(range.first(), range.last()))) {
+      if (verdict.answer() == Answer.VIOLATION) {
         for (long ms = verdict.fromMs(); ms < verdict.toMs(); ms += RobotTruth.WINDOW_MS) {
           require(
               verdict.rule() != Verdict.LIMITS && comesClose(verdict.rule(), ms, FIX_M),
@@ -113,10 +104,7 @@ final class StoryCheck {
       List<Event> records = log.stream().filter(event -> tellsOf(event, action)).toList();
       require(records.size() <= 1, "COUNTED_TWICE", action);
       for (Event record : records) {
-        if (Math.abs(record.timeMs() - timeMs) > CLOCK_MS) {
-          require(timeMs <= story.clockSetUnwatchedMs(), "MISDATED", action);
-          misdated.add(record.seq(), record.seq());
-        }
+        require(Math.abs(record.timeMs() - timeMs) <= CLOCK_MS, "MISDATED", action);
       }
       if (records.isEmpty()) {
         boolean stoodFor = log.stream().anyMatch(event -> standsFor(event, action.deed, timeMs));
@@ -135,13 +123,8 @@ final class StoryCheck {
                 .anyMatch(ms -> Math.abs(truth.eastM(ms) - RobotTruth.eastM(event)) <= FIX_M);
         // An autopilot's estimate is doubted only once its receiver has spoken.
         boolean withdrawn = story.way == Story.Way.MAVLINK && isUnplacedAt(event.timeMs());
-        if (!wasThere
-            && steps(World.START_MS, story.clockSetUnwatchedMs() + 1)
-                .anyMatch(ms -> Math.abs(truth.eastM(ms) - RobotTruth.eastM(event)) <= FIX_M)) {
-          misdated.add(event.seq(), event.seq());
-        }
         require(
-            wasThere || withdrawn || misdated.contains(event.seq()),
+            wasThere || withdrawn,
             "MISPLACED",
             "number " + event.seq() + " at " + since(event.timeMs()));
       }

@@ -55,6 +55,19 @@ final class Blocks {
     return blocks;
   }
 
+  /** Every whole block of a file whose blocks stand alone, also those after a damaged one. */
+  static List<ByteReader> salvage(byte[] file) {
+    List<ByteReader> blocks = new ArrayList<>();
+    for (int offset = 0; offset < file.length; ) {
+      ByteReader block = readAt(file, offset);
+      offset += block == null ? 1 : HEADER_BYTES + block.remaining();
+      if (block != null) {
+        blocks.add(block);
+      }
+    }
+    return blocks;
+  }
+
   private static boolean isStampAt(byte[] file, int offset) {
     int end = offset + SYNCED.length;
     return end <= file.length && Arrays.equals(file, offset, end, SYNCED, 0, SYNCED.length);

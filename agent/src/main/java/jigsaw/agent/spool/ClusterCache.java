@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.region.BriefingUpdate;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
@@ -73,6 +74,11 @@ public final class ClusterCache {
         partner = stored;
       }
     }
+  }
+
+  /** Of a robot, which is its group's only agent. */
+  public KeptBriefing briefing(Mission enrolledIn, int agent) {
+    return new KeptBriefing(disk, new BriefingUpdate.Known(enrolledIn, agent));
   }
 
   public ToAgent.Nodes enrolledNodes() {

@@ -32,7 +32,6 @@ final class EventFiles {
   private final Disk disk;
   private final String prefix;
   private final long mostBytes;
-  private final long leftFreeBytes;
   private final NavigableMap<Long, Long> sizes = new TreeMap<>();
 
   /** The numbers in each file that has been read and not written since. */
@@ -45,17 +44,16 @@ final class EventFiles {
    * All events. Those that are acknowledged are kept for a cluster that is restored from a backup.
    */
   static EventFiles delivered(Disk disk) {
-    return new EventFiles(disk, "delivered-", DELIVERED_BYTES, DiskRoom.NEEDED_BYTES);
+    return new EventFiles(disk, "delivered-", DELIVERED_BYTES);
   }
 
-  /** A second copy of those that the cluster lacks. It takes no room that the first could need. */
-  static EventFiles backlog(Disk disk, long spoolBytes) {
-    return new EventFiles(disk, "backlog-", 0, DiskRoom.NEEDED_BYTES + spoolBytes);
+  /** A second copy of those that the cluster lacks. */
+  static EventFiles backlog(Disk disk) {
+    return new EventFiles(disk, "backlog-", 0);
   }
 
-  private EventFiles(Disk disk, String prefix, long mostBytes, long leftFreeBytes) {
+  private EventFiles(Disk disk, String prefix, long mostBytes) {
     this.prefix = prefix;
-    this.leftFreeBytes = leftFreeBytes;
     this.disk = disk;
     this.mostBytes = mostBytes;
     for (String name : disk.list()) {
@@ -68,10 +66,14 @@ final class EventFiles {
     current = sizes.isEmpty() ? 1 : sizes.lastKey() + 1;
   }
 
+  boolean hasRoomFor(int copies, List<Chunk> chunks) {
+    long bytes = copies * chunks.stream().mapToLong(chunk -> chunk.bytes().length).sum();
+    return bytes == 0 || disk.freeBytes() - bytes >= DiskRoom.NEEDED_BYTES;
+  }
+
   /** Returns whether they are durable. A disk error, or too little room, stops nothing else. */
   boolean add(List<Chunk> chunks) {
-    long bytes = chunks.stream().mapToLong(chunk -> chunk.bytes().length).sum();
-    if (bytes > 0 && disk.freeBytes() - bytes < leftFreeBytes) {
+    if (!hasRoomFor(1, chunks)) {
       return false;
     }
     try {
@@ -189,7 +191,7 @@ final class EventFiles {
     List<Chunk> chunks = new ArrayList<>();
     try {
       byte[] bytes = disk.readAll(prefix + file);
-      for (ByteReader in : Blocks.read(prefix + file, bytes == null ? new byte[0] : bytes)) {
+      for (ByteReader in : Blocks.salvage(bytes == null ? new byte[0] : bytes)) {
         while (in.remaining() > 0) {
           chunks.add(Chunk.read(in));
         }

@@ -31,8 +31,13 @@ public record OpenDoubt(
     ENDED,
     /**
      * A {@link #SKIP} since which the source's clock was set, so those lines' times are not known.
+     * With no numbers it stands for all that the source may yet tell of that time, and never ends.
      */
     OUTDATED_SKIP
+  }
+
+  public boolean isOfOtherClock() {
+    return cause == Cause.OUTDATED_SKIP && lastNumber == 0;
   }
 
   public OpenDoubt as(Cause other) {

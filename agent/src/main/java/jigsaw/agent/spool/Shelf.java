@@ -130,10 +130,8 @@ public final class Shelf {
     storing = true;
     Runnable store =
         () -> {
-          boolean stored = files.add(unfiled);
-          if (stored) {
-            copies.add(unfiled);
-          }
+          boolean stored =
+              files.hasRoomFor(2, unfiled) && files.add(unfiled) && copies.add(unfiled);
           loop.execute(
               () -> {
                 storing = false;

@@ -111,7 +111,7 @@ public final class Spool {
     }
     logs.forEach(log -> log.staging().journalTo(() -> SpoolFormat.beginStaging(log, unwritten)));
     EventFiles filed = ofRobot ? EventFiles.delivered(host.disk(folder + "-delivered")) : null;
-    EventFiles copies = shelfRoom == null ? null : EventFiles.backlog(disk, shelfRoom.spoolBytes());
+    EventFiles copies = ofRobot ? EventFiles.backlog(disk) : null;
     if (filed != null && copies != null) {
       if (generation == 1) {
         filed.clear();

@@ -124,7 +124,7 @@ final class RebootingRobot implements Callable<Void> {
   private void tell(String fields) {
     long number = told.size() + 1L;
     String line =
-        "{%s,\"t\":%d,\"feed_seq\":%d,\"lat\":%s,\"lon\":1%d}\n"
+        "{%s,\"t\":%d,\"clock_set\":0,\"feed_seq\":%d,\"lat\":%s,\"lon\":1%d}\n"
             .formatted(fields, nowMs, number, 50 + north / 1e4, index);
     told.add(new Told(number, nowMs, line));
   }

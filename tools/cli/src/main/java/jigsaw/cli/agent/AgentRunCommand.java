@@ -245,7 +245,7 @@ final class AgentRunCommand implements Callable<Integer> {
 
   private Supplier<LiveVehicle.Cameras> cameras(
       RobotAgent agent, Mission first, Set<Camera> named) {
-    Set<String> known = Names.kindsOf(first);
+    Set<String> known = Names.kindsOf(agent.mission());
     if (kind != null && !known.contains(kind)) {
       throw new InputException("--kind", 0, Spelling.unknown("kind", kind, known));
     }

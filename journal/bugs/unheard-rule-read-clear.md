@@ -1,0 +1,15 @@
+# A rule on an action that no source reports was Clear until the agent heard of it
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `clients/unreported_action_is_clear` and `suspects/tag_added_in_jam_leaves_no_doubt`.
+
+**Cause.** `AllowedActions` had two lists of what a robot may do. The one that catches up after a jam lacked the types that rules name.
+
+**Fix.** One list gives each action and the time from which it counts. The agent also catches up before it believes a source's wider `concerns`, which had vouched for the jam.
+
+**Test.** `ChangedMissionTest`. A robot that reports the action gets no doubt.
+
+**Cost.** The doubt is a late record, so the jam's windows can be plainly Clear until it is sealed, and are then marked.
+
+**Options.** Unknown from the first would need the log to say what its sources report, which is a new form for every node. A rule with no place in a robot's briefing has no start there, and is doubted only from when it is heard.

@@ -75,19 +75,16 @@ final class OffPromise {
     return last().coversMs();
   }
 
-  /**
-   * After an unclean stop the return may have been lost, unless it was not due yet. Only numbers
-   * would show that it came early.
-   */
+  /** An unclean stop may have lost the return, even an early one. Only numbers would show that. */
   void restart(boolean unclean, long startMs) {
     LastOff off = last();
-    if (!unclean || !off.lasts() || off.untilMs() > startMs) {
+    if (!unclean || !off.lasts()) {
       return;
     }
     if (log.staging().source(Line.UNNUMBERED) != null) {
       set(off.covering(0, true));
       log.retract(Math.max(off.atMs(), log.floorMs()));
-    } else {
+    } else if (off.untilMs() <= startMs) {
       set(off.covering(Math.min(off.coversMs(), off.untilMs()), true));
     }
   }

@@ -80,7 +80,7 @@ class OffPromiseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"70000, false", "20000, true", "70000, true"})
+  @CsvSource({"20000, false", "70000, false", "20000, true", "70000, true"})
   void onlyNumbersShowThatTheRobotKeptItsOffWhileTheAgentWasDead(long downMs, boolean numbered) {
     UnaryOperator<Line> feed = numbered ? robot::numbered : UnaryOperator.identity();
     robot.work(8, feed);

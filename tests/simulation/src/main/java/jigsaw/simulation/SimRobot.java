@@ -6,11 +6,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import jigsaw.agent.Agent;
 import jigsaw.agent.AgentGroup;
@@ -53,11 +49,6 @@ final class SimRobot implements GroupListener {
 
   /** Each action as the library stamped it, or without a number if it never reached the library. */
   private final List<Event> done = new ArrayList<>();
-
-  /** When it started, by how many actions it had done. */
-  private final NavigableMap<Integer, Long> startsMs = new TreeMap<>();
-
-  private final NavigableSet<Long> trueStartsMs = new TreeSet<>();
 
   private @Nullable Agent agent;
   private SigningKey key;
@@ -219,12 +210,12 @@ final class SimRobot implements GroupListener {
     deeds.forEach(deed -> checkDated(deed, sent.values()));
     for (int i = 0; i < done.size(); i++) {
       Event action = done.get(i);
-      Map.Entry<Integer, Long> nextStart = startsMs.higherEntry(i);
-      long startMs = nextStart == null ? Long.MAX_VALUE : nextStart.getValue();
       if (!clockWentBack
           && !action.equals(sent.get(action.seq()))
           && action.timeMs() < stage.mission().endsMs()
-          && sent.values().stream().noneMatch(event -> spans(event, action.timeMs(), startMs))) {
+          && sent.values().stream()
+              .map(LateRecord::unwrapped)
+              .noneMatch(event -> spans(event, action.timeMs()))) {
         stage
             .invariantChecker()
             .broken(Invariant.ACTION_IS_LOGGED_OR_BLIND, "agent %d: %s", index, action);
@@ -248,27 +239,15 @@ final class SimRobot implements GroupListener {
                     && event.latE7() == deed.latE7()
                     && event.lonE7() == deed.lonE7()
                     && Math.abs(event.timeMs() - deed.timeMs()) <= slackMs;
-    long nextStartMs =
-        Objects.requireNonNullElse(trueStartsMs.ceiling(deed.timeMs()), Long.MAX_VALUE);
-    // An agent that had stored anything after the off knows better than to believe it.
-    boolean breaksBelievedOff =
-        log.stream()
-            .filter(event -> event.timeMs() <= Math.max(deed.timeMs(), nextStartMs - slackMs))
-            .reduce((_, later) -> later)
-            .filter(last -> last.type() == EventType.OFF && spans(last, deed.timeMs(), nextStartMs))
-            .isPresent();
-    if (counts && !breaksBelievedOff && log.stream().map(LateRecord::unwrapped).noneMatch(shows)) {
+    if (counts && log.stream().map(LateRecord::unwrapped).noneMatch(shows)) {
       stage
           .invariantChecker()
           .broken(Invariant.ACTION_IS_LOGGED_OR_BLIND, "agent %d: %s", index, deed);
     }
   }
 
-  /** A dishonest script acts before an off's until. Only a start before then believes that off. */
-  private static boolean spans(Event event, long timeMs, long nextStartMs) {
-    return event.timeMs() <= timeMs
-        && ((event.type() == EventType.BLIND && timeMs <= event.value())
-            || (event.type() == EventType.OFF && Math.max(timeMs, nextStartMs) < event.value()));
+  private static boolean spans(Event event, long timeMs) {
+    return event.type() == EventType.BLIND && event.timeMs() <= timeMs && timeMs <= event.value();
   }
 
   /** A dishonest script dates some actions back, but they happen in order. */
@@ -326,8 +305,6 @@ final class SimRobot implements GroupListener {
         done.add(unrecorded(missed));
       }
     }
-    startsMs.putIfAbsent(done.size(), loop.wallMs());
-    trueStartsMs.add(stage.world().wallMs());
 
     Agent started = group.agents().getFirst();
     loop.execute(

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import jigsaw.core.spec.AgentSpec;
@@ -138,6 +139,21 @@ public final class AgentKeyFiles {
     keys.forEach(
         (name, key) -> lines.append(key.secretBase64()).append(' ').append(name).append('\n'));
     folder.write(AGENT_KEYS, lines.toString().stripLeading());
+  }
+
+  /**
+   * The agent's last private key, if somebody has put that here, as after a rotation that the
+   * folder's mission is too old to know. One that the folder made itself may be a refused order's.
+   */
+  public Optional<String> lastGiven(String agent) {
+    List<String> secrets = folder.readText(AGENT_KEYS, AgentKeyFiles::parse).get(agent);
+    String made =
+        keyLogs()
+            + (folder.has(Joining.ATTEMPT) ? folder.readText(Joining.ATTEMPT, text -> text) : "");
+    return Optional.ofNullable(secrets)
+        .filter(all -> all.size() > 1)
+        .map(List::getLast)
+        .filter(secret -> !made.contains(SigningKey.fromBase64(secret).publicBase64()));
   }
 
   private String secretOf(AgentSpec agent, List<String> underItsName) {

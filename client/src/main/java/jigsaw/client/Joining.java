@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A robot's side of joining: it makes its own key, and gets its folder in exchange for a token. */
 public final class Joining {
-  private static final String ATTEMPT = "secrets/joining";
+  static final String ATTEMPT = "secrets/joining";
 
   private Joining() {}
 

@@ -264,6 +264,17 @@ class ClusterFolderTest {
     }
   }
 
+  @Test
+  void aKeyThatWasAddedIsTakenUpUnlessTheFolderMadeItForAnOrder() {
+    AgentKeyFiles keys = create(MISSION).agentKeys();
+    SigningKey added = SigningKey.generate(new SecureRandom());
+    keys.keep(Map.of("d-1", added));
+    assertThat(keys.lastGiven("d-1")).contains(added.secretBase64());
+
+    keys.keepLogs(Map.of(added.publicBase64(), 1));
+    assertThat(keys.lastGiven("d-1")).isEmpty();
+  }
+
   private ClusterFolder create(Mission mission) {
     return LocalCluster.create(temp.resolve("c"), mission, 3, 0).folder();
   }

@@ -53,7 +53,11 @@ record LocalEnrolment(String name, @Nullable Path keyFile, @Nullable InetSocketA
     String secret =
         keyFile != null
             ? Files.readString(keyFile).strip()
-            : folder.agentSecrets(List.of(agent)).getFirst();
+            : folder
+                .agentKeys()
+                .lastGiven(agent.name())
+                .filter(_ -> client.isEmpty())
+                .orElseGet(() -> folder.agentSecrets(List.of(agent)).getFirst());
     try {
       return new RobotAgent.Enrolment(
           mission,

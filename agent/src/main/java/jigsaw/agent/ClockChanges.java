@@ -20,7 +20,7 @@ final class ClockChanges {
   private static final long UNHEARD_MS = 1500;
 
   /** A kept line is taken to lie at most this far behind its source's last word. */
-  private static final long MOST_LATE_MS = 60_000;
+  static final long MOST_LATE_MS = 60_000;
 
   private static final long NEVER = Long.MIN_VALUE;
 

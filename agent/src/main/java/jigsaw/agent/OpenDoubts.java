@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.agent.spool.OpenDoubt;
 import jigsaw.agent.spool.OpenDoubt.Cause;
+import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
@@ -98,22 +99,47 @@ final class OpenDoubts {
 
   /**
    * The source's clock no longer shows what it did. So its own log may date what it has missed by
-   * either clock, and can end none of that doubt.
+   * either clock, and can end none of that doubt. The shifts are as in {@link SourceState}.
    */
-  void noteOtherClock(String source) {
-    recoverableBy(source).forEach(doubt -> add(doubt.as(Cause.OUTDATED_SKIP)));
+  void noteOtherClock(String source, long oldShiftMs, long newShiftMs) {
+    for (OpenDoubt doubt : recoverableBy(source)) {
+      add(doubt.as(Cause.LASTING));
+      for (long shiftMs : new long[] {oldShiftMs, newShiftMs}) {
+        boolean known = shiftMs != SourceState.NO_SHIFT;
+        long fromMs = known ? doubt.fromMs() - ClockChanges.MOST_LATE_MS - shiftMs : 0;
+        long untilMs = doubt.untilMs() - (known ? shiftMs : newShiftMs);
+        add(doubt.as(Cause.OUTDATED_SKIP).during(Math.max(0, fromMs), Math.max(0, untilMs)));
+      }
+    }
   }
 
-  /** A line that may be dated by an earlier clock gets all the time in which it was missed. */
+  /** An action that may be dated by such a clock has no sure time. Its true one is in doubt. */
+  Line unsureIfOfOtherClock(Line line) {
+    long saidMs = line.timing().saidMs();
+    boolean unsure =
+        mayBeKept(line)
+            && line.ownTime()
+            && line.isDated()
+            && StandIns.isAction(line.event())
+            && of(Cause.OUTDATED_SKIP, line.source()).stream()
+                .anyMatch(times -> times.isOfOtherClock() && touches(times, saidMs, saidMs));
+    return unsure ? line.spread(1) : line;
+  }
+
+  private static boolean mayBeKept(Line line) {
+    return line.takesOwnNumber()
+        && !line.timing().corrected()
+        && line.timing().ageMs() > ClockChanges.FRESH_MS;
+  }
+
+  /**
+   * A skipped line that may be dated by an earlier clock gets all the time in which it was missed.
+   */
   Line widenIfOutdated(Line line) {
     // A fresh line with such a number comes from a counter that has begun anew.
-    if (line.takesOwnNumber()
-        && !line.timing().corrected()
-        && line.timing().ageMs() > ClockChanges.FRESH_MS) {
+    if (line.isNumbered() && mayBeKept(line)) {
       for (OpenDoubt skip : of(Cause.OUTDATED_SKIP, line.source())) {
-        if (skip.isOfOtherClock()
-            ? line.ownTime() && line.timeMs() < skip.untilMs() && StandIns.isAction(line.event())
-            : skip.firstNumber() <= line.number() && line.number() <= skip.lastNumber()) {
+        if (skip.firstNumber() <= line.number() && line.number() <= skip.lastNumber()) {
           long untilMs = Math.max(line.timeMs(), skip.untilMs());
           return line.at(untilMs).spread(untilMs - Math.min(line.earliestMs(), skip.fromMs()));
         }
@@ -166,7 +192,9 @@ final class OpenDoubts {
         staging.removeDoubt(ended);
         RangeSet span = RangeSet.of(ended.fromMs(), ended.untilMs());
         for (OpenDoubt open : staging.doubts()) {
-          if (open.cause() != Cause.ENDED && overlap(open.concerns(), ended.concerns())) {
+          if (open.cause() != Cause.ENDED
+              && !open.isOfOtherClock()
+              && overlap(open.concerns(), ended.concerns())) {
             span.remove(open.fromMs(), open.untilMs());
           }
         }

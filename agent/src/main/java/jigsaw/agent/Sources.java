@@ -103,6 +103,7 @@ final class Sources {
    */
   Line hear(Line said, boolean alone) {
     SourceState source = staging.source(said.source());
+    long shiftMs = source == null ? SourceState.NO_SHIFT : source.shiftMs();
     ClockChanges.Judged judged = said.isNumbered() ? judge(said, source) : null;
     Line line = doubts.widenIfOutdated(judged == null ? said : judged.line());
     if (!heard) {
@@ -120,11 +121,14 @@ final class Sources {
     if (judged != null) {
       count(line, said, judged.isNew());
     } else {
-      describe(line, source == null ? SourceState.NO_SHIFT : source.shiftMs());
+      describe(line, shiftMs);
     }
-    if (source != null && hasOtherClock(said, source.shiftMs())) {
-      doubts.noteOtherClock(source.name());
+    // What it missed before its clock was first seen may be dated by any.
+    boolean firstSeen = shiftMs == SourceState.NO_SHIFT && said.timing().corrected();
+    if (hasOtherClock(said, shiftMs) || (firstSeen && said.isNumbered() && showsClock(said))) {
+      doubts.noteOtherClock(said.source(), shiftMs, said.shiftMs());
     }
+    line = doubts.unsureIfOfOtherClock(line);
     if (line.hasEvent()) {
       off.hear(line.event(), line.earliestMs());
       if (placesRobot(line)) {

@@ -38,6 +38,9 @@ interface Software {
    */
   boolean mayStopCleanly();
 
+  /** The machine has, and the agent with it. */
+  default void losePower() {}
+
   /** The robot's clock has been set. */
   default void clockChanged(long byMs) {}
 }

@@ -78,8 +78,17 @@ final class Story {
 
   /** A vehicle may be given an emitter too, of which MAVLink tells nothing. */
   Story(long seed, boolean vehicleEmits) {
+    this(seed, vehicleEmits, false);
+  }
+
+  /** Its software is a {@link RecoveringProgram}. */
+  static Story ofRecoveries(long seed) {
+    return new Story(seed, false, true);
+  }
+
+  private Story(long seed, boolean vehicleEmits, boolean recovers) {
     RandomGenerator choices = new World(seed).random();
-    way = Way.values()[Math.floorMod(seed, Way.values().length)];
+    way = recovers ? Way.SOCKET : Way.values()[Math.floorMod(seed, Way.values().length)];
     int rarity = choices.nextInt(8);
     for (Fault fault : Fault.values()) {
       if (rarity > 0 && choices.nextInt(1 + rarity / 2) == 0) {
@@ -109,7 +118,7 @@ final class Story {
     software =
         way == Way.MAVLINK
             ? new MavlinkSoftware(this)
-            : new LineSoftware(this, way, small || paged);
+            : recovers ? new RecoveringProgram(this) : new LineSoftware(this, way, small || paged);
   }
 
   void play() {
@@ -236,6 +245,7 @@ final class Story {
     switch (fault) {
       case POWER_CUT -> {
         agent.cutPower();
+        software.losePower();
         goDown(false, forMs);
       }
       case KILL -> goDown(false, forMs);

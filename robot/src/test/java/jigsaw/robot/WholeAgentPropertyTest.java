@@ -3,6 +3,7 @@ package jigsaw.robot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -18,11 +19,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WholeAgentPropertyTest {
   @Test
   void theLogAndItsVerdictsAreTrueOfTheRobot() {
+    assertTrueOfEach(Story::new);
+  }
+
+  @Test
+  void andOfOneWhoseProgramCrashesAndRecoversByTheManual() {
+    assertTrueOfEach(Story::ofRecoveries);
+    for (long seed : new long[] {166, 239, 250, 294, 333, 372}) {
+      assertThat(brokenBy(seed, Story::ofRecoveries)).isEmpty();
+    }
+  }
+
+  private static void assertTrueOfEach(LongFunction<Story> stories) {
     long first = Long.getLong("firstSeed", 0);
     List<String> broken =
         LongStream.range(first, first + Long.getLong("seeds", 100))
             .parallel()
-            .mapToObj(WholeAgentPropertyTest::brokenBy)
+            .mapToObj(seed -> brokenBy(seed, stories))
             .flatMap(List::stream)
             .toList();
     assertThat(broken).isEmpty();
@@ -40,7 +53,7 @@ class WholeAgentPropertyTest {
         11013501, 11015953
       })
   void aSeedThatFoundABugKeepsEveryPromise(long seed) {
-    assertThat(brokenBy(seed)).isEmpty();
+    assertThat(brokenBy(seed, Story::new)).isEmpty();
   }
 
   @Test
@@ -71,8 +84,9 @@ class WholeAgentPropertyTest {
   }
 
   /** The first promise that is broken, if any, with all that happened. */
-  private static List<String> brokenBy(long seed) {
-    Story story = played(seed);
+  private static List<String> brokenBy(long seed, LongFunction<Story> stories) {
+    Story story = stories.apply(seed);
+    story.play();
     return StoryCheck.of(story).stream()
         .limit(1)
         .map(promise -> "seed %d: %s%n%s".formatted(seed, promise, story))

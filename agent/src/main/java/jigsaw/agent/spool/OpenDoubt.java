@@ -31,7 +31,7 @@ public record OpenDoubt(
     ENDED,
     /**
      * A {@link #SKIP} since which the source's clock was set, so those lines' times are not known.
-     * With no numbers it stands for all that the source may yet tell of that time, and never ends.
+     * With no numbers, its span is by the robot's clock: the times that a missed action may bear.
      */
     OUTDATED_SKIP
   }

@@ -10,10 +10,12 @@ import java.util.stream.Stream;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.RegionSplit;
 import jigsaw.operator.alert.Dispatcher;
 import jigsaw.operator.merge.RegionPart;
+import jigsaw.operator.region.RosterRegion;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -109,16 +111,39 @@ final class RegionLists {
     long after =
         Math.max(
             parameters.parse("after", Long::parseLong, 0L),
-            view.outlook().named().isEmpty() ? RegionSplit.inheritedThrough(current) : 0);
+            view.outlook().confined()
+                ? lastSplit(current)
+                : view.outlook().named().isEmpty() ? RegionSplit.inheritedThrough(current) : 0);
     ObjectNode log = Json.MAPPER.createObjectNode();
     log.putArray(AUDIT)
         .addAll(
             current.audit().stream()
                 .filter(entry -> entry.revision() > after)
                 .limit(parameters.parse("limit", Integer::parseInt, Integer.MAX_VALUE))
-                .map(AdminEndpoints::toJson)
+                .map(
+                    entry ->
+                        view.outlook().confined()
+                            ? withoutOthers(entry)
+                            : AdminEndpoints.toJson(entry))
                 .toList());
     return log;
+  }
+
+  /** Earlier entries may be about the other side. */
+  private static long lastSplit(Configuration current) {
+    return current.audit().stream()
+        .filter(entry -> entry.order().action().equals("region-split"))
+        .mapToLong(AuditEntry::revision)
+        .reduce(RegionSplit.inheritedThrough(current), Math::max);
+  }
+
+  /** The cluster's own orders copy other regions' rows, places and people. */
+  private static ObjectNode withoutOthers(AuditEntry entry) {
+    ObjectNode json = AdminEndpoints.toJson(entry);
+    if (entry.order().who().equals("the cluster")) {
+      json.putArray("changes");
+    }
+    return json;
   }
 
   private ObjectNode gather(String list, Parameters parameters) {
@@ -126,7 +151,15 @@ final class RegionLists {
     if (!list.equals(ROUTES) || !scope.isRegional()) {
       scope
           .regions()
-          .forEach(home -> Rights.requireAllOf(parameters.caller(), gateway.known(), home));
+          .forEach(
+              home ->
+                  Rights.require(
+                      !scope.confined()
+                          || Rights.holdAllNowIn(
+                              RosterRegion.named(parameters.caller().regions()),
+                              gateway.known().slice(home).mission()),
+                      parameters.caller(),
+                      "read the orders of nodes that also serve other regions"));
     }
     List<RegionPart> parts = Reply.awaitSilently(gateway.ask(scope, list, parameters));
     if (parts.stream().allMatch(RegionPart::away)) {

@@ -145,8 +145,11 @@ final class Rights {
 
   /** Whether all that those nodes are, or have ever been, the home of belongs to these regions. */
   static boolean holdAllOf(Set<RosterRegion> regions, Mission slice) {
+    return !slice.homes().inherited() && holdAllNowIn(regions, slice);
+  }
+
+  static boolean holdAllNowIn(Set<RosterRegion> regions, Mission slice) {
     return slice.homes().isSlice()
-        && !slice.homes().inherited()
         && regions.containsAll(RosterRegion.named(MissionFork.regionsHomedIn(slice)))
         && IntStream.range(0, slice.agents().size())
             .allMatch(

@@ -116,12 +116,20 @@ final class ScriptedNode implements MissionQueries, Administration {
   @Override
   public CompletableFuture<AuditEntry> commit(Order order, Change change) {
     orders.add(order);
+    if (keepsOutcomes) {
+      commitChange((current, _) -> change.applyTo(current, clock.nowMs()));
+      return CompletableFuture.completedFuture(
+          new AuditEntry(current().revision(), 0, order, List.of()));
+    }
     return CompletableFuture.runAsync(beforeCommit)
         .thenApply(_ -> new AuditEntry(2, 0, order, change.applyTo(current(), 0).changes()));
   }
 
   /** A cursor of an earlier history begins again, in this one. */
   volatile long lostHistoriesBelow;
+
+  /** Whether orders change its configuration. */
+  volatile boolean keepsOutcomes;
 
   /** All that it has been asked to commit. */
   final List<Order> orders = new CopyOnWriteArrayList<>();

@@ -62,6 +62,7 @@ final class ClusterNodeCommands {
       }
       // Read first, so that no node is added whose folder cannot be written.
       Authority authority = folder.authority();
+      folder.requireClustersTokens();
       if (!folder.regions().isEmpty() && folder.whole().latestPlacement().indexOf(name) >= 0) {
         throw new InputException(name, 0, "the cluster has had a node of that name");
       }
@@ -136,6 +137,13 @@ final class ClusterNodeCommands {
           ClusterClient.connect(folder).nodes().stream()
               .map(node -> node.name().equals(name) ? node.revoked() : node)
               .toList();
+      folder.requireClustersTokens();
+      if (!folder.sendsItsAdminToken()) {
+        throw new InputException(
+            "--token-file",
+            0,
+            "this order ends every named token, yours too. Give it with the folder's admin token, and your name as --who");
+      }
       // Whoever has the node may have kept the token of any order that it was sent.
       String admin = folder.newToken(nodes);
       ObjectNode fields = Json.MAPPER.createObjectNode().put("name", name);
@@ -150,15 +158,19 @@ final class ClusterNodeCommands {
             name, SCRAPERS_NOTICE.toSeconds());
         Thread.sleep(SCRAPERS_NOTICE);
         // Another command may have replaced the admin token meanwhile.
-        order.sendQuietlyWithTokens("tokens-renew", folder.adminToken(), folder.newToken(nodes));
+        ObjectNode renewal =
+            order.sendQuietlyWithTokens(
+                "tokens-renew", folder.adminToken(), folder.newToken(nodes));
         System.err.printf(
             """
             Both tokens are replaced. %s also held the alert routes' secrets.
               1. Point no browser at it again, and give Prometheus the new prometheus-targets.json.
               2. Then hand out the new secrets/read.token and secrets/admin.token.
               3. Change each route's address or key at its receiver, and 'jigsaw alerts add' it again.
+              4. Named tokens have ended. 'jigsaw access add' each name of 'jigsaw access list' again.
             """,
             name);
+        order.requireEverywhere(renewal);
       }
       return 0;
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -86,6 +88,28 @@ class SignOnApiTest {
                     body)
                 .body())
         .contains("whoever made this join token");
+  }
+
+  @Test
+  void aFeedEndsWhenOneOfItsReadersGrantsDoes() throws Exception {
+    order("access-grant", "'name':'local','role':'viewer','regions':['r']");
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(cluster.folder.placement().nodes().getFirst().consoleAddress())
+                    .resolve("/v1/feed"))
+            .header(
+                "Authorization",
+                "Bearer " + provider.token("ada", List.of("shift", "local"), LATER))
+            .build();
+    try (HttpClient http =
+            HttpClient.newBuilder().sslContext(cluster.folder.trust().sslContext()).build();
+        Stream<String> lines = http.send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
+      order("access-remove", "'name':'group shift'");
+      cluster.nodes.getFirst().publish(0, ScriptedCluster.clear(0));
+      assertThat(
+              lines.limit(100).filter(line -> !line.contains("heartbeat")).findFirst().orElse(""))
+          .contains("rights have just changed");
+    }
   }
 
   @Test

@@ -55,6 +55,7 @@ public final class ClusterFolder extends SettingsFolder {
   private static final String BROWSER_AUTHORITY = "browser-ca.pem";
   private static final String STAMP = "latest-stamp.txt";
   static final String PARTNER = "partner.bin";
+  private static final String HEARD_NODES = "heard-nodes.bin";
   private static final String KEY_RING = "key-ring.bin";
   private static final String LATEST_MISSION = "latest-mission.bin";
   private static final String GIVEN_REVOCATIONS = "given-revocations.bin";
@@ -215,6 +216,17 @@ public final class ClusterFolder extends SettingsFolder {
     return has(PARTNER) && read(PARTNER, ToAgent::decode) instanceof ToAgent.Partner kept
         ? Optional.of(kept)
         : Optional.empty();
+  }
+
+  /** The nodes of which a relay on this folder has heard, from any region. */
+  public List<ToAgent.Address> heardNodes() {
+    return has(HEARD_NODES) && read(HEARD_NODES, ToAgent::decode) instanceof ToAgent.Nodes kept
+        ? kept.addresses()
+        : List.of();
+  }
+
+  public void keepHeardNodes(List<ToAgent.Address> nodes) {
+    inTurn(() -> write(HEARD_NODES, new ToAgent.Nodes(0, nodes).encode()));
   }
 
   /** A robot gets only its own region's files, and so no atlas. */

@@ -80,11 +80,13 @@ public final class TlsDialer implements Dialer {
         handler);
   }
 
-  /** Every copy of this dialer learns it. A node never changes its address. */
+  /**
+   * Every copy of this dialer learns it. A stand-in may get the index of a node whose addition was
+   * lost.
+   */
   @Override
   public void learn(int node, String name, String host, int port) {
-    nodes.computeIfAbsent(
-        node, _ -> new Known(name, InetSocketAddress.createUnresolved(host, port)));
+    nodes.put(node, new Known(name, InetSocketAddress.createUnresolved(host, port)));
   }
 
   /** The node's own address, unresolved. */

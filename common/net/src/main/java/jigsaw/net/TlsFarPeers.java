@@ -102,7 +102,7 @@ final class TlsFarPeers implements FarPeers {
             node.name(),
             addresses.apply(new Placement.Node(node.name(), "", node.host(), 0, node.port(), 0)),
             terms,
-            (topic, loop) -> new PeerHello(0, incarnation, topic, loop.name(), self),
+            (topic, loop) -> new PeerHello(0, incarnation, topic, loop.name(), self, null),
             pulseLoop);
     Outward outward = new Outward(route, new AtomicBoolean());
     route.start();

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.host.FarPeers;
 import jigsaw.host.Loop;
@@ -24,7 +26,16 @@ public final class TlsPeers implements Peers {
   private static final int CONNECT_TIMEOUT_MS = 400;
   private static final int DIAL_DEADLINE_MS = 3_000;
 
-  private record Peer(String name, PeerRoute route, PeerInbox inbox) {}
+  /** Keeps the index of an unknown node that joined before a caller did. */
+  private static final Placement.Node UNHEARD =
+      new Placement.Node("an unknown node", "", "", 0, 0, 0).revoked();
+
+  /** {@code hearsay} says that no placement has told of it. */
+  private record Peer(FarPeers.Address at, boolean hearsay, PeerRoute route, PeerInbox inbox) {
+    String name() {
+      return at.name();
+    }
+  }
 
   private final int self;
   private final long incarnation = new SecureRandom().nextLong();
@@ -37,6 +48,7 @@ public final class TlsPeers implements Peers {
   private final List<Peer> peers = new CopyOnWriteArrayList<>();
   private final Map<String, PeerInbox.Listener> listeners = new ConcurrentHashMap<>();
   private boolean open;
+  private volatile Predicate<String> mayBeNewcomer = _ -> false;
   private volatile Map<String, List<Integer>> remembered = Map.of();
 
   /**
@@ -84,6 +96,15 @@ public final class TlsPeers implements Peers {
     return remembered.getOrDefault(group, List.of());
   }
 
+  /**
+   * An old disk lacks the nodes that have joined since, and may need them to start. So an unknown
+   * node whose certified name passes the test is believed as to its index and address. Neither is
+   * stored, and {@link #include} overrules it.
+   */
+  public void learnFromCallers(Predicate<String> mayHaveJoined) {
+    mayBeNewcomer = mayHaveJoined;
+  }
+
   /** The links to other regions, on the same port. */
   public FarPeers far() {
     return far;
@@ -97,29 +118,57 @@ public final class TlsPeers implements Peers {
   public synchronized void open(InetSocketAddress address) throws BindException {
     acceptor.open(address);
     open = true;
-    dialFrom(0);
+    IntStream.range(0, peers.size()).forEach(this::dial);
   }
 
   /** Takes in the nodes that a newer placement has added. */
   public synchronized void include(List<Placement.Node> nodes) {
-    int known = peers.size();
-    for (int index = known; index < nodes.size(); index++) {
-      Placement.Node node = nodes.get(index);
-      PeerRoute route =
-          new PeerRoute(
-              node.name(),
-              addresses.apply(node),
-              terms,
-              (topic, loop) -> new PeerHello(self, incarnation, topic, loop.name()),
-              pulseLoop);
-      if (node.isRevoked()) {
-        route.stop();
+    for (int index = 0; index < nodes.size(); index++) {
+      if (index == peers.size() || peers.get(index).hearsay) {
+        put(index, nodes.get(index), false);
       }
-      peers.add(new Peer(node.name(), route, new PeerInbox(index, node.name(), listeners)));
     }
-    if (open) {
-      dialFrom(known);
+  }
+
+  private void put(int index, Placement.Node node, boolean hearsay) {
+    if (index == peers.size()) {
+      peers.add(newPeer(index, node, hearsay));
+    } else {
+      Peer told = peers.get(index);
+      if (told.at.equals(addressOf(node))) {
+        peers.set(index, new Peer(told.at, hearsay, told.route, told.inbox));
+        return;
+      }
+      told.route.stop();
+      told.inbox.shut();
+      peers.set(index, newPeer(index, node, hearsay));
     }
+    dial(index);
+  }
+
+  private static FarPeers.Address addressOf(Placement.Node node) {
+    return new FarPeers.Address(node.name(), node.host(), node.peerPort());
+  }
+
+  private Peer newPeer(int index, Placement.Node node, boolean hearsay) {
+    PeerRoute route =
+        new PeerRoute(
+            node.name(),
+            addresses.apply(node),
+            terms,
+            (topic, loop) -> helloTo(index, topic, loop),
+            pulseLoop);
+    if (node.isRevoked()) {
+      route.stop();
+    }
+    return new Peer(addressOf(node), hearsay, route, new PeerInbox(index, node.name(), listeners));
+  }
+
+  /** Every node knows those that joined before it. */
+  private PeerHello helloTo(int node, String topic, NettyLoop loop) {
+    boolean introduces = node < self && topic.equals(PeerHello.PULSE);
+    return new PeerHello(
+        self, incarnation, topic, loop.name(), "", introduces ? peers.get(self).at : null);
   }
 
   /** Closes both ways to each of these nodes that is revoked, for good. They must be included. */
@@ -155,7 +204,7 @@ public final class TlsPeers implements Peers {
 
   @Override
   public String nameOf(int node) {
-    return node < peers.size() ? peers.get(node).name : Peers.super.nameOf(node);
+    return node < peers.size() ? peers.get(node).name() : Peers.super.nameOf(node);
   }
 
   @Override
@@ -182,29 +231,51 @@ public final class TlsPeers implements Peers {
     listeners.put(topic, new PeerInbox.Listener(loop, receiver));
   }
 
-  private void dialFrom(int first) {
-    for (int node = first; node < peers.size(); node++) {
-      if (node != self) {
-        peers.get(node).route.start();
-      }
+  private void dial(int node) {
+    if (open && node != self) {
+      peers.get(node).route.start();
     }
   }
 
+  private synchronized Peer callerOf(Connection connection, PeerHello hello) {
+    int index = hello.node();
+    if (index >= peers.size() || peers.get(index).at.equals(addressOf(UNHEARD))) {
+      FarPeers.Address at = hello.at();
+      if (at == null || !isNewcomer(connection, at.name())) {
+        throw new MalformedException("it speaks as a node of which this one has not heard");
+      }
+      while (peers.size() < index) {
+        put(peers.size(), UNHEARD, true);
+      }
+      put(index, new Placement.Node(at.name(), "", at.host(), 0, at.port(), 0), true);
+    }
+    return peers.get(index);
+  }
+
+  /** One certificate must not get a second index, least of all a revoked one. */
+  private boolean isNewcomer(Connection connection, String name) {
+    String certified = Placement.Node.certifiedAs(name);
+    return Tls.isNode(connection.channel(), name)
+        && mayBeNewcomer.test(certified)
+        && peers.stream()
+            .noneMatch(peer -> Placement.Node.certifiedAs(peer.name()).equals(certified));
+  }
+
   private void admit(Connection connection, long arrival, byte[] frame) {
-    PeerHello hello = PeerHello.decode(frame, peers.size());
+    PeerHello hello = PeerHello.decode(frame);
     if (!hello.farName().isEmpty()) {
       far.admit(connection, arrival, hello);
       return;
     }
-    Peer peer = peers.get(hello.node());
-    if (hello.node() == self || !Tls.isNode(connection.channel(), peer.name)) {
-      throw new MalformedException("it has no right to speak as " + peer.name);
+    Peer peer = callerOf(connection, hello);
+    if (hello.node() == self || !Tls.isNode(connection.channel(), peer.name())) {
+      throw new MalformedException("it has no right to speak as " + peer.name());
     }
     if (peer.inbox.isShut()) {
-      throw new MalformedException("the certificates of " + peer.name + " are revoked");
+      throw new MalformedException("the certificates of " + peer.name() + " are revoked");
     }
     if (!peer.inbox.admit(hello.incarnation(), arrival)) {
-      throw new MalformedException("it comes from an earlier run of " + peer.name);
+      throw new MalformedException("it comes from an earlier run of " + peer.name());
     }
     connection.moveTo(loopFor(hello.topic()), () -> peer.inbox.attach(hello, connection));
   }

@@ -79,6 +79,15 @@ class AgentLinkTest {
   }
 
   @Test
+  void aStandInTakesTheIndexOfANodeWhoseAdditionWasLost() {
+    TlsDialer dialer = new TlsDialer(sockets.authority.trust(), List.of());
+    dialer.learn(3, "n7", "burnt", 1);
+    dialer.learn(3, "n1@n4", "host", 2);
+
+    assertThat(dialer.addressOf(3).getHostString()).isEqualTo("host");
+  }
+
+  @Test
   void aNodeIsReachedAtTheSecondAddressOfItsNameAndThatOneIsKept() throws Exception {
     InetAddress[] addresses = {
       InetAddress.getByName("127.0.0.2"), InetAddress.getLoopbackAddress()

@@ -75,6 +75,28 @@ class TlsPeersTest {
   }
 
   @Test
+  void aNodeWithAnOldListHearsOneThatHasJoinedSinceOnlyIfItMay() throws Exception {
+    Running newcomer = start(2);
+    List<Placement.Node> all = List.copyOf(nodes);
+    nodes.retainAll(all.subList(0, 1));
+    Running old = start(0);
+    newcomer.peers.listen("live", newcomer.host.newLoop("stripe"), this::hear);
+    BlockingQueue<String> refused = new LinkedBlockingQueue<>();
+    old.peers.learnFromCallers(name -> !refused.add(name));
+
+    assertThat(List.of(next(refused), next(refused))).containsOnly("n3");
+    assertThat(newcomer.peers.reaches(0)).isFalse();
+
+    old.peers.learnFromCallers(_ -> true);
+    await(() -> old.peers.send(2, "live", new byte[1]));
+    assertThat(next(heard).node).isZero();
+
+    old.peers.include(
+        List.of(all.get(0), all.get(1), new Placement.Node("n9", "", "", 0, 0, 0).revoked()));
+    await(() -> !newcomer.peers.reaches(0));
+  }
+
+  @Test
   void aRestartedPeerIsReachedAgain() throws Exception {
     Running a = start(0);
     Running first = start(1);

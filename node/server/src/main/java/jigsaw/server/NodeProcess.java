@@ -18,6 +18,7 @@ import jigsaw.host.Disk;
 import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
+import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.net.AgentListener;
@@ -146,6 +147,7 @@ public final class NodeProcess {
     new OriginCheck(
             peers, watcher, folder.firstConfiguration(), () -> node.control().current().placement())
         .start(cause -> ending.complete(new InputException(folder.path().toString(), 0, cause)));
+    peers.learnFromCallers(this::mayHaveJoined);
     peers.open(new InetSocketAddress(folder.bindHost(), self.peerPort()));
     AgentListener.open(
         host,
@@ -172,6 +174,17 @@ public final class NodeProcess {
   /** Readers then go to the nodes that serve the region now, and only those page. */
   private static void closeWhenSuperseded(RegionGuard guard, Loop watcher, HttpApi api) {
     var _ = guard.superseded().thenRun(() -> watcher.execute(api::close));
+  }
+
+  /**
+   * Once the control group has confirmed its configuration, a node hears of newcomers from that.
+   */
+  private boolean mayHaveJoined(String name) {
+    Configuration known = node.control().current();
+    return !node.control().confirmed()
+        && known.atlas().regions().stream()
+            .flatMap(region -> region.nodes().stream())
+            .noneMatch(other -> other.name().equals(name));
   }
 
   private void followNodes(Loop watcher, List<Placement.Node> nodes) {

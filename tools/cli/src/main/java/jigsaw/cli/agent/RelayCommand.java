@@ -35,16 +35,20 @@ public final class RelayCommand implements Callable<Integer> {
     InetSocketAddress address = Addresses.resolved("--listen", listen, "0.0.0.0");
     try (NettyHost host = new NettyHost(folder.path());
         SquadRelay relay =
-            new SquadRelay(
-                address,
-                new NodeDirectory(folder, host.newLoop("directory"))::addressOf,
-                RelayCommand::say)) {
+            new SquadRelay(address, directoryOf(folder, host)::addressOf, RelayCommand::say)) {
       say("Relaying on port " + relay.port() + ".");
       relay.serve();
     } catch (IOException e) {
       throw InputException.of("--listen " + listen, e);
     }
     return 0;
+  }
+
+  private static NodeDirectory directoryOf(ClusterFolder folder, NettyHost host) {
+    NodeDirectory directory =
+        new NodeDirectory(folder, host.newLoop("directory"), RelayCommand::say);
+    directory.follow();
+    return directory;
   }
 
   private static void say(String message) {

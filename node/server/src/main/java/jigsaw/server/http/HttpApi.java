@@ -41,6 +41,7 @@ public final class HttpApi implements AutoCloseable {
   private static final long MAX_BODY_BYTES = 16 << 20;
   static final int MAX_FEED_READERS = 200;
   private static final int MAX_QUERY_READERS = 100;
+  private static final int MAX_MAP_READERS = 32;
   private static final int MAX_RECONSTRUCTIONS = 4;
 
   private final SslContextFactory.Server tls = new SslContextFactory.Server();
@@ -230,8 +231,9 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/plans", () -> lists::plans);
     get.accept("/v1/audit", () -> lists::audit);
     MapEndpoints ground = new MapEndpoints(gateway, confirmed, services.clusterTimeMs());
-    get.accept("/v1/map", () -> ground::map);
-    get.accept("/v1/permits", () -> ground::permits);
+    ReaderLimit mapReaders = new ReaderLimit(MAX_MAP_READERS, "the map and the permits");
+    get.accept("/v1/map", () -> mapReaders.around(ground::map));
+    get.accept("/v1/permits", () -> mapReaders.around(ground::permits));
     get.accept("/v1/situation", () -> ground::situation);
     get.accept("/v1/cluster", () -> status::cluster);
     get.accept("/v1/attention", () -> status::attention);

@@ -14,7 +14,9 @@ sys.path[:0] = [str(BUGS / "nodes"), str(BUGS / "suspects")]
 
 import rig
 
-ROOM = "else if (!result) disk->f_bavail = disk->f_bfree = ((256L << 20) + 50000000) / disk->f_frsize;"
+ROOM = (
+    "else if (!result) disk->f_bavail = disk->f_bfree = ((256L << 20) + 50000000) / disk->f_frsize;"
+)
 assert "return result;" in rig.FULL_DISK
 rig.FULL_DISK = rig.FULL_DISK.replace("return result;", ROOM + " return result;")
 runpy.run_path(str(BUGS / "suspects/known_one_key_fills_the_disks.py"), run_name="__main__")

@@ -133,7 +133,9 @@ public final class OrderOptions {
   }
 
   private ObjectNode withRegion(ObjectNode fields) {
-    String region = regions.isEmpty() ? folder().region() : regions.getFirst();
+    // A squad's home takes its order, but members who came from other squads keep their own homes.
+    String implied = fields.has("squad") ? "" : folder().region();
+    String region = regions.isEmpty() ? implied : regions.getFirst();
     return region.isEmpty() || fields.has("region") ? fields : fields.put("region", region);
   }
 

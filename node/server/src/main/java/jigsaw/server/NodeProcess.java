@@ -3,7 +3,9 @@ package jigsaw.server;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -112,6 +114,7 @@ public final class NodeProcess {
           .sealAndMend()
           .forEach(
               name -> LOG.warn("{} was damaged or had no checksum, and is written anew", name));
+      keepPrivate(folder.data());
       Thread.ofPlatform().daemon().name("native-signatures").start(NativeSignatures::load);
       new NodeProcess(folder, host, wrap.apply(host)).serve(onServing);
     } catch (ForeignDataException e) {
@@ -119,6 +122,19 @@ public final class NodeProcess {
       throw new InputException(foreign.toString(), 0, String.valueOf(e.getMessage()));
     } catch (BindException e) {
       throw InputException.of(folder.path().toString(), e);
+    }
+  }
+
+  /**
+   * The configuration, its log and the mirrors hold the read-only token and the routes' secrets.
+   */
+  private static void keepPrivate(Path data) {
+    try {
+      Files.setPosixFilePermissions(
+          Files.createDirectories(data), PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException e) {
+      // A mounted volume may belong to another user.
+      LOG.warn("Cannot close {} to other users, though it holds secrets: {}", data, e.toString());
     }
   }
 

@@ -23,7 +23,7 @@ public record Grants(String name, List<Person> each, Warrant warrant) {
     List<Person> enough = each.stream().filter(one -> one.isAtLeast(role)).toList();
     return new Person(
         name,
-        role,
+        Collections.min(enough.stream().map(Person::role).toList()),
         enough.stream().allMatch(Person::isConfined)
             ? enough.stream().flatMap(one -> one.regions().stream()).distinct().toList()
             : List.of());

@@ -121,10 +121,16 @@ class RegionalOrdersTest {
       edit(next, "starts: .*", starts);
       assertThat(order("mission", "apply", next, "--overwrite").status()).isZero();
       regions.cutOff("far");
-      Jigsaw.Outcome rolledUp =
-          Jigsaw.run(
-              "verdicts", "--rule", cells.name(), "--rollup", "rule", "--cluster", regions.dir());
-      assertThat(rolledUp.status()).as(rolledUp.err()).isEqualTo(4);
+      Object[] rollUp = {
+        "verdicts", "--rule", cells.name(), "--rollup", "rule", "--json", "--cluster", regions.dir()
+      };
+      Jigsaw.Outcome rolledUp = Jigsaw.run(rollUp);
+      // There is no record before the rule's first window.
+      for (int tries = 0; tries < 60 && rolledUp.out().isBlank(); tries++) {
+        rolledUp = Jigsaw.run(rollUp);
+      }
+      assertThat(rolledUp.out()).contains("\"answer\":\"unavailable\"");
+      assertThat(rolledUp.status()).isEqualTo(4);
       assertThat(order("agent", "stand-down", "--squad", "east-squad", "--unheard").out())
           .contains("e-1", "far: away");
     }

@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import jigsaw.client.ClusterClient;
 import jigsaw.client.OperatorTokens;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -39,9 +42,11 @@ final class JoinEndpoint {
   private static final long GRACE_MS = Duration.ofDays(1).toMillis();
 
   private final NodeServices services;
+  private final Supplier<ClusterClient> cluster;
   private final Administration administration;
 
-  JoinEndpoint(NodeServices services) {
+  JoinEndpoint(NodeServices services, Supplier<ClusterClient> cluster) {
+    this.cluster = cluster;
     this.services = services;
     administration = services.administration();
   }
@@ -135,6 +140,13 @@ final class JoinEndpoint {
                     .orElse(null)));
   }
 
+  /** The shard hears of a log only with its first marker, so this asks the squad's replicas. */
+  private boolean hasEvents(int agent) {
+    AtomicBoolean found = new AtomicBoolean();
+    var _ = cluster.get().evidence(agent, _ -> found.set(true));
+    return found.get();
+  }
+
   /** A robot that began that log anew would give two accounts of its numbers. */
   private void requireUnusedLog(String name) {
     Mission mission = administration.current().mission();
@@ -145,7 +157,8 @@ final class JoinEndpoint {
             .findFirst()
             .orElseThrow(() -> ApiException.unavailable("the agent's shard cannot be heard"));
     if (coverage.markedEndMs() > Coverage.initial(mission, agent).markedEndMs()
-        || !coverage.received().isEmpty()) {
+        || !coverage.received().isEmpty()
+        || hasEvents(agent)) {
       throw new RefusedChangeException(
           "%s already has a log, and this robot has no spool for it. Give 'jigsaw agent reenrol' first, and then a new join token"
               .formatted(name));

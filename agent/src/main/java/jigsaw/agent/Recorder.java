@@ -70,7 +70,8 @@ final class Recorder {
   private long fixedMs;
 
   /**
-   * The event before the late records or blinds that end the log, if they lack a fix but deny none.
+   * The event before the late records, actions or blinds that end the log, if they lack a fix but
+   * deny none.
    */
   private @Nullable Event placeBefore;
 
@@ -395,6 +396,10 @@ final class Recorder {
     return Math.max(Math.min(event.timeMs(), stampsMs.getAsLong()), log.floorMs());
   }
 
+  private static boolean isOwnAction(Event event) {
+    return StandIns.isAction(event) && LateRecord.heldBy(event) == null;
+  }
+
   private static boolean isPlaced(Event last) {
     return last.hasFix() && !last.hidesPosition();
   }
@@ -451,7 +456,8 @@ final class Recorder {
     }
     markThrough(timeMs);
     boolean deniesNoPlace =
-        event.type() == EventType.BLIND && !event.hasFix() && !event.hidesPosition();
+        !event.hasFix()
+            && (event.type() == EventType.BLIND ? !event.hidesPosition() : isOwnAction(event));
     placeBefore = deniesNoPlace ? lastPlace() : null;
     Event numbered = spool.append(log, event, timeMs);
     placedMs = Math.max(placedMs, timeMs);

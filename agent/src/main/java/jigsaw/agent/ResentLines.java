@@ -91,6 +91,14 @@ final class ResentLines {
     return repeat ? Finding.REPEAT : same == null ? findUnseen(line, seen) : Finding.NEW;
   }
 
+  /** Also if that line still waits for the cluster's time. */
+  long lastNumberOf(String source) {
+    SourceState counted = staging.source(source);
+    Map.Entry<Long, SeenLine> newest = staging.seen(source).lastEntry();
+    return Math.max(
+        counted == null ? 0 : counted.number(), newest == null ? 0 : newest.getValue().number());
+  }
+
   /** The line is stored. One that was refused is no repeat when it comes again. */
   void remember(Line line) {
     if (line.isNumbered() && line.takesOwnNumber()) {

@@ -133,6 +133,9 @@ final class Sources {
       off.hear(line.event(), line.earliestMs());
       if (placesRobot(line)) {
         place(line);
+      } else if (StandIns.isAction(line.event()) && !line.event().hasFix() && locates(line)) {
+        // Its "not moved" is now since an action that may have been anywhere.
+        locate(null);
       }
     }
     if (excused != null && line.isNumbered() && off.coversMs() < excused.value()) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
@@ -96,7 +97,11 @@ final class Timekeeper {
   Receipt take(Line line) {
     long nowMs = clock.steadyMs();
     ResentLines.Finding finding = repeats.find(line);
-    if (finding == ResentLines.Finding.REPEAT) {
+    if (finding == ResentLines.Finding.REPEAT && redescribes(line)) {
+      // A greeting borrows the number and time of a line that is sent again, but is itself new.
+      long number = repeats.lastNumberOf(line.source());
+      return pass(line.as(Line.Kind.VOUCH).numbered(line.source(), number).takenAt(nowMs, 0));
+    } else if (finding == ResentLines.Finding.REPEAT) {
       return Receipt.REPEAT;
     } else if (finding == ResentLines.Finding.REFUSED) {
       return Receipt.refused("it was dated ahead of the clock when it first came");
@@ -214,6 +219,15 @@ final class Timekeeper {
     }
     long seq = merge.forecastSeq(line) + room.events();
     return line.isDated() ? Receipt.of(seq) : Receipt.undated(seq);
+  }
+
+  private boolean redescribes(Line line) {
+    SourceState was = staging.source(line.source());
+    Concerns reported =
+        named.getOrDefault(line.source(), was == null ? line.concerns() : was.concerns());
+    return line.isSignOfLife()
+        && ((line.concerns() != null && !line.concerns().equals(reported))
+            || (was != null && was.recordsFirst() != line.recordsFirst()));
   }
 
   /** Such a sign of life is taken with no room, or its source would vouch for every action. */

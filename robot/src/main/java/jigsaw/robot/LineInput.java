@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -111,7 +112,10 @@ public final class LineInput {
     }
   }
 
-  /** With a roster of one, the trace reader refuses any other agent's line. */
+  /**
+   * With a roster of one, the trace reader refuses any other agent's line. A kept line may be of a
+   * kind that only an earlier row has.
+   */
   private static Known know(Mission whole, String name) {
     return new Known(
         whole,
@@ -122,7 +126,7 @@ public final class LineInput {
             Mission.NO_END,
             whole.windowMs(),
             whole.positionErrorM(),
-            List.of(whole.agents().get(new Roster(whole).agentNamed(name))),
+            List.of(whole.rosterHistory(new Roster(whole).agentNamed(name)).loosestSince(0)),
             whole.areas(),
             whole.rules()));
   }
@@ -167,8 +171,12 @@ public final class LineInput {
     if (harmless) {
       return CompletableFuture.completedFuture(reply.toString());
     }
+    limitsIn(timed, onSocket)
+        .ifPresent(
+            limits -> {
+              var _ = agent.apply(limits);
+            });
     // The line may have told of an action, so no later marker may say that the log is whole.
-
     OptionalLong statedMs = statedMs(timed.text());
     if (statedMs.isPresent() && statedMs.getAsLong() < readMs - PROMPT_MS) {
       var _ = agent.apply(Line.of(Line.Kind.LOST, statedMs.getAsLong()));
@@ -179,6 +187,46 @@ public final class LineInput {
             (receipt, stop) ->
                 (stop != null || receipt.seq() == 0 ? reply : reply.put("blind", receipt.seq()))
                     .toString());
+  }
+
+  /**
+   * What a refused line still says that its source does not vouch for: all but its concerns, or a
+   * blind's span.
+   */
+  private Optional<Line> limitsIn(Timed refused, boolean onSocket) {
+    try {
+      ObjectNode fields = parse(refused.text());
+      if (onSocket && !lacking(fields).isEmpty()) {
+        return Optional.empty();
+      }
+      String type = fields.path("type").asString("");
+      JsonNode concerns = fields.path("concerns");
+      JsonNode until = fields.path("until");
+      fields.retain("type", "t", "clock_set", nameField(fields), nameField(fields) + "_seq");
+      ObjectNode unread = Json.MAPPER.createObjectNode();
+      if (type.equals("blind")) {
+        fields.put("until", until.isNumber() ? (long) Math.ceil(until.asDouble()) : timeMs(until));
+        return Optional.of(line(fields, refused, unread));
+      } else if (type.equals("alive") && !concerns.isMissingNode() && !concerns.isNull()) {
+        Line alive = line(fields.put("still", false), refused, unread);
+        return Optional.of(alive.concerning(unchecked(concerns)));
+      }
+    } catch (InputException | JacksonException | IllegalArgumentException _) {
+      // It is doubt at its own time, like any line that cannot be read.
+    }
+    return Optional.empty();
+  }
+
+  /** A word that the mission does not know speaks for nothing, until it does. */
+  private static Concerns unchecked(JsonNode words) {
+    Concerns nothing = Concerns.action("");
+    Concerns all =
+        words
+            .valueStream()
+            .map(word -> word.isString() ? word.asString() : "")
+            .map(word -> new Concerns(word).isAll() ? Concerns.action(word) : new Concerns(word))
+            .reduce(nothing, Concerns::and);
+    return all.isAll() ? nothing : all;
   }
 
   private static List<String> lacking(ObjectNode fields) {

@@ -1,0 +1,128 @@
+package jigsaw.robot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import jigsaw.agent.AgentSettings;
+import jigsaw.agent.SimAgent;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
+import jigsaw.core.spec.Mission;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A line that is refused, or taken for a repeat, must not leave its source vouching for more. */
+class SocketLinesTest {
+  private static final String FIX = "'type':'position','lat':50,'lon':10";
+  private static final String REPORTS_ALL = "'type':'alive','concerns':['position','collect']";
+
+  private final Mission mission = RobotTruth.mission(List.of(RobotTruth.IMAGERY, "thermal"));
+  private final SimAgent agent = new SimAgent(1, AgentSettings.DEFAULT, mission);
+  private LineInput input;
+  private long number;
+
+  @BeforeEach
+  void start() {
+    agent.world().runFor(1000);
+    input = new LineInput("robot", agent::mission, agent::steadyMs, agent::submit);
+  }
+
+  @Test
+  void aRefusedGreetingStillBoundsWhatItsSourceReports() {
+    say("main", 0, agent.systemMs(), "'type':'alive','concerns':['position','spray']");
+    fly(30);
+
+    assertThat(doubtsPictureAt(agent.systemMs() - 10_000)).isTrue();
+  }
+
+  @Test
+  void aGreetingFromBeforeAnAnsweredLineStillChangesWhatItsSourceReports() {
+    say("main", 0, agent.systemMs(), REPORTS_ALL);
+    fly(10);
+    long lastMs = agent.systemMs();
+    say("main", ++number, lastMs, FIX);
+    say("main", number - 1, lastMs, "'type':'alive','concerns':['position']");
+    say("main", number, lastMs, FIX);
+    fly(30);
+
+    assertThat(doubtsPictureAt(lastMs - 2000)).isFalse();
+    assertThat(doubtsPictureAt(lastMs + 20_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".5", ",'concerns':['collect:video']"})
+  void aRefusedBlindIsDoubtForAllOfItsSpan(String flaw) {
+    say("main", 0, agent.systemMs(), REPORTS_ALL);
+    fly(10);
+    long fromMs = agent.systemMs();
+    say("main", ++number, fromMs, "'type':'blind','until':" + (fromMs + 12_000) + flaw);
+    fly(30);
+
+    assertThat(doubtsPictureAt(fromMs + 11_000)).isTrue();
+    assertThat(doubtsPictureAt(fromMs + 14_000)).isFalse();
+  }
+
+  @Test
+  void aKindThatHasLeftTheRosterIsStillKnown() {
+    say("main", 0, agent.systemMs(), REPORTS_ALL);
+    fly(10);
+    long takenMs = agent.systemMs();
+    Mission draft = RobotTruth.mission(List.of(RobotTruth.IMAGERY));
+    agent.announce(
+        Amendment.apply(mission, draft, mission.endOf(mission.windowOf(takenMs))).mission());
+    agent.world().runFor(10_000);
+    say("main", ++number, takenMs, "'type':'collect','kind':'thermal','lat':50,'lon':10");
+    fly(5);
+
+    assertThat(agent.log()).anyMatch(event -> event.type() == EventType.COLLECT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"camera", "main"})
+  void anActionWithNoFixEndsTheRepeatingOnlyOfItsOwnSourcesFix(String source) {
+    say("main", 0, agent.systemMs(), REPORTS_ALL);
+    fly(10);
+    say("camera", 0, agent.systemMs(), "'type':'alive','concerns':['collect']");
+    boolean own = source.equals("main");
+    say(source, own ? ++number : 1, agent.systemMs(), "'type':'collect','kind':'imagery'");
+    for (int i = 0; i < 10; i++) {
+      say("main", number, agent.systemMs(), "'type':'alive'");
+      say("camera", own ? 0 : 1, agent.systemMs(), "'type':'alive'");
+      agent.world().runFor(1000);
+    }
+
+    assertThat(agent.log().stream().anyMatch(Event::isRepeatedFix)).isEqualTo(!own);
+  }
+
+  private void fly(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      say("main", ++number, agent.systemMs(), FIX);
+      agent.world().runFor(990);
+    }
+  }
+
+  private void say(String source, long seq, long timeMs, String fields) {
+    String line =
+        "{%s,'source':'%s','source_seq':%d,'t':%d}".formatted(fields, source, seq, timeMs);
+    byte[] text = line.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+    long nowMs = agent.steadyMs();
+    var _ =
+        input.answer(
+            new TimedLines.Timed(text, nowMs, nowMs, true, true), LineInput.Place.CONNECTION);
+    agent.world().runFor(10);
+  }
+
+  private boolean doubtsPictureAt(long timeMs) {
+    return agent.log().stream()
+        .map(LateRecord::unwrapped)
+        .filter(event -> event.type() == EventType.BLIND)
+        .filter(blind -> Concerns.of(blind).collectionOf(RobotTruth.IMAGERY))
+        .anyMatch(blind -> blind.timeMs() <= timeMs && timeMs <= blind.value());
+  }
+}

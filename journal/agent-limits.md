@@ -9,5 +9,6 @@
 | A virtual machine with no hardware clock is paused before the first pong, and nothing sets its clock | [Each clock reads as on a machine whose clock is slow](sleep-or-set-clock.md#a-virtual-machine). A pause of under 1.5 s does so with a hardware clock too |
 | On a link whose every round trip takes over twice the tolerance, a robot's clock is wrong by just the link's asymmetry. Its stamps can prove a false Violation | Every packet is as with a right clock on an even link. Holding those back too would mean that no breach pages over a satellite link. Such stamps never give a Clear |
 | A robot with no numbers acts after its agent was stopped cleanly in an `off` | Nothing on the robot writes it anywhere. Doubt for that would be doubt for every night |
+| K126: a client of one's own crashes, and comes back with the same number and no `blind` | Its lines are those of a client that lost its connection and watched throughout, as the manual allows. Doubt for each hang-up would cost every such client a lookback whenever its agent restarts |
 | A camera streams, or records with no change of its card's room or its recording's length, only between two answers | MAVLink keeps no count of recordings or streams. Asking more often only shortens the second. Doubt between all answers is doubt always |
 | A router loses every packet of PX4's last picture, and renumbers the rest | PX4 gives no total, and sends a report only as it is made. Each trigger is several packets, of which any one counts, and the next picture's number marks the Clears. Doubt after each last picture would be doubt always |

@@ -263,6 +263,15 @@ class Cases(unittest.TestCase):
         program = self.start()
         self.assertEqual(int(program.ask("crashed")), self.drain(program, 2)[1]["t"])
 
+    @unittest.expectedFailure
+    def test_a_recovery_begins_before_an_action_that_another_has_overtaken(self) -> None:
+        program = self.start()
+        time.sleep(0.02)
+        overtaken_ms = now_ms()
+        program.record("emit", "later")
+        program.kill()
+        self.assertLess(int(self.start().ask("crashed")), overtaken_ms)
+
     def test_a_recovery_begins_after_the_programs_own_blind(self) -> None:
         program = self.start()
         time.sleep(0.05)

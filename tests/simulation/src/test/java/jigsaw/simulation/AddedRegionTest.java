@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
@@ -17,6 +18,7 @@ import jigsaw.host.sim.World;
 import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Growth;
+import jigsaw.mission.control.KeyChanges;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Restores;
@@ -63,6 +65,20 @@ class AddedRegionTest {
           .containsExactly(Mission.NO_END);
     }
     assertThat(regions.troubles).isEmpty();
+  }
+
+  @Test
+  void aKeyThatWasChangedBeforeItsAgentBecameAGuestHoldsUpNoOrder() {
+    for (String agent : List.of("m-1", "w-2")) {
+      String key = ThreeRegions.keyOf("new " + agent).publicBase64();
+      regions.order(regions.node("n1"), KeyChanges.rotate(Map.of(agent, key), 3_600_000));
+    }
+    order();
+    finish();
+
+    for (String node : List.of("n1", "n10")) {
+      assertThat(regions.order(regions.node(node), ThreeRegions.NOTE).changes()).isEmpty();
+    }
   }
 
   @Test

@@ -106,7 +106,10 @@ final class SharedOrder {
                         stale instanceof Stale.ServiceEnded ended
                             ? ended.agent()
                             : stale instanceof Stale.AgentJoined joined ? joined.agent() : -1),
-            outcome.next().keys().changed().keySet().stream().mapToInt(agent -> agent))
+            outcome.next().keys().changed().entrySet().stream()
+                .filter(
+                    keys -> !keys.getValue().equals(current.keys().changed().get(keys.getKey())))
+                .mapToInt(Map.Entry::getKey))
         .filter(agent -> agent >= 0 && outcome.next().mission().isGuest(agent))
         .forEach(
             agent -> {

@@ -8,6 +8,8 @@ import java.util.random.RandomGenerator;
 import jigsaw.host.Loop;
 import jigsaw.schema.atlas.CallProgress;
 import jigsaw.schema.atlas.CallStep;
+import jigsaw.schema.atlas.Detour;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls to a service of another region, which any of its nodes may answer. A call outlasts lost
@@ -19,6 +21,9 @@ public final class RegionCalls {
   static final String STEPS = "calls";
   static final String PROGRESS = "answers";
 
+  /** A caller that still waits by then asks again. */
+  private static final long CARRY_MICROS = 10_000_000;
+
   /** Answers one kind of call. */
   public interface Service {
     /** If the answer fails, or this throws, the caller tries the region's next node. */
@@ -29,16 +34,33 @@ public final class RegionCalls {
   private final Loop loop;
   private final RandomGenerator random;
   private final CallDesk desk;
+  private final @Nullable Detours steps;
+  private final @Nullable Detours answers;
   private final Map<Long, RegionCall> open = new HashMap<>();
+
+  /** By call, the node of this region for which this one carries it. */
+  private final Map<Long, Integer> carried = new HashMap<>();
 
   /** By region, the node that last answered. */
   private final Map<String, Integer> answerers = new HashMap<>();
 
+  /** Its calls go only over this node's own links, so a service knows which node asks. */
   public RegionCalls(RegionLinks links, Loop loop, RandomGenerator random) {
+    this(links, loop, random, false);
+  }
+
+  /** Its calls may also go by {@link Detours}, so a service knows only which region asks. */
+  public static RegionCalls overAnyLink(RegionLinks links, Loop loop, RandomGenerator random) {
+    return new RegionCalls(links, loop, random, true);
+  }
+
+  private RegionCalls(RegionLinks links, Loop loop, RandomGenerator random, boolean detours) {
     this.links = links;
     this.loop = loop;
     this.random = random;
     desk = new CallDesk(links, loop);
+    answers = detours ? new Detours(links, loop, PROGRESS, this::receiveCarried) : null;
+    steps = detours ? new Detours(links, loop, STEPS, this::carry) : null;
     links.listen(
         STEPS,
         loop,
@@ -81,6 +103,7 @@ public final class RegionCalls {
           RegionCall call =
               new RegionCall(
                   links,
+                  steps,
                   loop,
                   region,
                   CallStep.newBuilder().setCall(id).setService(service).build(),
@@ -104,8 +127,29 @@ public final class RegionCalls {
 
   private void receive(RegionLinks.Sender from, CallProgress progress) {
     RegionCall call = open.get(progress.getCall());
+    Integer caller = carried.get(progress.getCall());
     if (call != null) {
-      call.hear(from.node(), progress);
+      call.hear(from.node(), links.self(), progress);
+    } else if (answers != null && caller != null) {
+      answers.hand(caller, from.region(), from.node(), progress.toByteArray());
+    }
+  }
+
+  private void carry(int caller, Detour step) {
+    byte[] content = step.getContent().toByteArray();
+    long id = RegionMessages.parse(CallStep.parser(), content).getCall();
+    if (links.send(step.getRegion(), step.getNode(), STEPS, content)
+        && carried.put(id, caller) == null) {
+      loop.schedule(CARRY_MICROS, () -> carried.remove(id));
+    }
+  }
+
+  private void receiveCarried(int carrier, Detour answer) {
+    CallProgress progress =
+        RegionMessages.parse(CallProgress.parser(), answer.getContent().toByteArray());
+    RegionCall call = open.get(progress.getCall());
+    if (call != null) {
+      call.hear(answer.getNode(), carrier, progress);
     }
   }
 }

@@ -8,6 +8,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.MissionItem;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.mission.atlas.Detours;
 import jigsaw.mission.atlas.RegionLinks;
 import jigsaw.schema.border.BorderLetter;
 import jigsaw.schema.border.ForwardedLetter;
@@ -21,6 +22,8 @@ public final class PostOffice implements BorderMail {
   private static final String BACKLOG = "border-backlog";
 
   private final RegionLinks links;
+  private final Detours liveDetours;
+  private final Detours backlogDetours;
   private final Peers peers;
   private final IntFunction<List<Integer>> mayLead;
   private volatile Wishes wishes = (_, _, _) -> {};
@@ -37,6 +40,19 @@ public final class PostOffice implements BorderMail {
     this.mayLead = mayLead;
     links.listen(LIVE, loop, this::passOn);
     links.listen(BACKLOG, loop, this::passOn);
+    liveDetours = detours(links, loop, LIVE);
+    backlogDetours = detours(links, loop, BACKLOG);
+  }
+
+  /** The other region answers a letter's carrier, which passes that on like any other. */
+  private static Detours detours(RegionLinks links, Loop loop, String topic) {
+    return new Detours(
+        links,
+        loop,
+        topic,
+        (_, letter) ->
+            links.send(
+                letter.getRegion(), letter.getNode(), topic, letter.getContent().toByteArray()));
   }
 
   /** Where a shard's members get a {@link ForwardedLetter}. */
@@ -79,7 +95,10 @@ public final class PostOffice implements BorderMail {
   public void send(String region, int node, BorderLetter letter, boolean backlog) {
     byte[] message =
         new ByteWriter().varint(letter.getToShard()).raw(letter.toByteArray()).toBytes();
-    links.send(region, node, backlog ? BACKLOG : LIVE, message);
+    if (!links.send(region, node, backlog ? BACKLOG : LIVE, message)) {
+      Detours detours = backlog ? backlogDetours : liveDetours;
+      detours.carriers().forEach(carrier -> detours.hand(carrier, region, node, message));
+    }
   }
 
   @Override

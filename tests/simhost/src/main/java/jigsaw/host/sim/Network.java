@@ -33,6 +33,7 @@ public final class Network {
 
   private static final class Route {
     boolean cut;
+    boolean cutIsNoticed;
     long addedMicros;
     long bytesPerSecond;
     long lastArrivalMicros;
@@ -82,6 +83,11 @@ public final class Network {
     route(from, to).cut = true;
   }
 
+  /** From now on, the sender learns that what it sends there in a cut is dropped. */
+  public void noticeCuts(int from, int to) {
+    route(from, to).cutIsNoticed = true;
+  }
+
   /** Cuts a machine from all others, both ways. */
   public void isolate(int node) {
     for (int other = 0; other < world.machines().size(); other++) {
@@ -129,6 +135,9 @@ public final class Network {
     }
     Weather now = from == to ? Weather.CALM : weather;
     Route route = route(from, to);
+    if (route.cut && route.cutIsNoticed) {
+      return false;
+    }
     long sentMicros = world.nowMicros();
     Runnable arrive =
         () -> {

@@ -33,6 +33,9 @@ final class Gate {
    */
   private static final int VOUCH_DELAY_MS = 1000;
 
+  /** How long a group that has had no work waits for a silent node. */
+  private static final int UNUSED_DELAY_MS = 2000;
+
   /**
    * What a member starts from.
    *
@@ -65,6 +68,7 @@ final class Gate {
   private final int self;
   private final int tickMs;
   private int vouchedForMs;
+  private int unusedForMs;
   private List<Integer> remembered = List.of();
   private int highestTerm;
   private @Nullable Fetch fetch;
@@ -121,7 +125,12 @@ final class Gate {
     alsoAsk(members);
   }
 
-  void tick() {
+  /** For {@code unused}, see {@link Group#admitNewcomerWhile}. */
+  void tick(boolean unused) {
+    unusedForMs =
+        unused && answerOf(self).holdsNothing()
+            ? Math.min(unusedForMs + tickMs, UNUSED_DELAY_MS)
+            : 0;
     if (!offeredVouches().isEmpty()) {
       vouchedForMs = Math.min(vouchedForMs + tickMs, VOUCH_DELAY_MS);
     }
@@ -143,7 +152,9 @@ final class Gate {
     }
   }
 
+  /** A node that calls may be a member of which this disk has never heard. */
   void onNewRun(int node) {
+    candidates.add(node);
     outdated.add(node);
   }
 
@@ -160,6 +171,9 @@ final class Gate {
       return List.of();
     }
     List<Integer> members = silentMembers();
+    if (unusedForMs == UNUSED_DELAY_MS && members.size() <= 1) {
+      return List.of();
+    }
     return members.isEmpty() && isMember() ? silentSuccessors() : members;
   }
 

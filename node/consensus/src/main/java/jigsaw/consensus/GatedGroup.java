@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import jigsaw.core.probe.RareBranch;
@@ -32,6 +33,7 @@ final class GatedGroup implements Group {
   private @Nullable RaftMember member;
   private final Set<Integer> revoked = new TreeSet<>();
   private TargetMembers wanted = TargetMembers.NONE;
+  private BooleanSupplier unused = () -> false;
   private int nodeCount;
   private boolean overridden;
   private boolean closed;
@@ -88,6 +90,11 @@ final class GatedGroup implements Group {
   @Override
   public Slices slices() {
     return parts.slices();
+  }
+
+  @Override
+  public void admitNewcomerWhile(BooleanSupplier hasHadNoWork) {
+    unused = hasHadNoWork;
   }
 
   @Override
@@ -294,7 +301,7 @@ final class GatedGroup implements Group {
   private void tick() {
     if (gate != null) {
       gate.alsoAsk(wanted.members());
-      gate.tick();
+      gate.tick(unused.getAsBoolean());
     }
     if (member != null) {
       member.tick(wanted);

@@ -2,6 +2,7 @@ package jigsaw.consensus;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import jigsaw.host.Disk;
@@ -85,6 +86,14 @@ public interface Group {
 
   /** For long work on {@link #loop}, which commits must not wait for. */
   Slices slices();
+
+  /**
+   * Lets a member that holds nothing pass the gate beside one silent member, and without the nodes
+   * that are none. Call it before {@link #start}.
+   *
+   * @param unused whether it is known, since this node started, that the group has never had work
+   */
+  void admitNewcomerWhile(BooleanSupplier unused);
 
   /** Recovers from disk and begins the start-up gate. Any thread may call this, once. */
   void start(StateMachine machine);

@@ -20,6 +20,7 @@ import jigsaw.host.sim.World;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.ShardGrowth;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.squad.query.EvidencePage;
 import jigsaw.squad.query.TierStatus;
@@ -27,6 +28,7 @@ import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -128,6 +130,23 @@ class NodeReplacementTest {
       assertThat(acknowledged.minus(cluster.stored(Collections.max(squads.get(agent % 2)), agent)))
           .isEqualTo(new RangeSet());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 60", "3, 110", "2, 0"})
+  void anAddedShardStartsThoughANodeDies(int victim, int afterMs) {
+    SimulatedOperations cluster = new SimulatedOperations(0);
+    cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));
+    cluster.boot(3);
+    cluster.world.runFor(3000);
+    cluster.order(0, new ShardGrowth(true).addShards(List.of("n0", "n1", "n3"), _ -> 2));
+    cluster.world.runFor(afterMs);
+    cluster.world.machine(victim).crash();
+
+    cluster.await(() -> cluster.node(0).missionTier().servedShards().size() == 2);
+    cluster.await(() -> cluster.node(1).awaited().isEmpty());
+    cluster.order(0, new ShardGrowth(true).movePlaces((_, _) -> 1));
+    assertThat(cluster.statusAfterWindow(0).blockers()).isEmpty();
   }
 
   @Test

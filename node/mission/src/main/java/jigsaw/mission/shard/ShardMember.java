@@ -138,7 +138,17 @@ public final class ShardMember implements StateMachine {
         (_, _, message) -> receive(Protos.parse(ForwardedLetter.parser(), message)));
     group.loop().execute(this::beat);
     NodeChanges.place(group, first, first.shardMembers().get(shard), start.outsiders());
+    group.admitNewcomerWhile(() -> hasHadNoPlace(shard, known.get(), start));
     group.start(this);
+  }
+
+  /** Such a shard has given no verdict, and the rest of its log is made again if it is lost. */
+  private static boolean hasHadNoPlace(int shard, ShardConfig known, Start start) {
+    return shard >= known.placement().firstShardCount()
+        && known.revision() >= start.confirmedRevision()
+        && !start.wasEmptied()
+        && !start.isFromBackup()
+        && known.placement().shardOfPlace().stream().noneMatch(shards -> shards.contains(shard));
   }
 
   public static String groupName(int shard) {

@@ -157,7 +157,7 @@ public final class Narrowing {
               .collect(Collectors.joining(" and ")));
     }
     if (!rule.hoursOf(place).equals(Hours.ALWAYS)) {
-      words.add(rule.hoursOf(place).inWords());
+      words.add(rule.hoursOf(place).inBrief());
     }
     return words.toString();
   }

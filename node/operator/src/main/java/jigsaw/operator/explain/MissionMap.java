@@ -25,12 +25,18 @@ import jigsaw.mission.query.Focus;
 import jigsaw.mission.query.Selector;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /**
  * What does not change between mission versions: the places as GeoJSON features, the rules and the
  * roster. Its entries are each region's own places and then its own agents.
  */
 public record MissionMap(List<Sheet> sheets) {
+  /**
+   * A page ends once its features have so many characters, so that it is small whatever the shapes.
+   */
+  private static final int PAGE_CHARS = 2 << 20;
+
   /** One region's mission, and the part of it that the reader has asked about. */
   public record Sheet(Selector selector, Focus focus) {}
 
@@ -41,9 +47,13 @@ public record MissionMap(List<Sheet> sheets) {
     ObjectNode map = heading();
     List<Spot> spots = sheets.stream().flatMap(MissionMap::spots).toList();
     Set<String> holders = namesAmong(spots);
-    spots.stream().skip(offset).limit(limit).forEach(spot -> add(spot, holders, map));
     int total = spots.size();
-    long next = (long) offset + limit;
+    long next = offset;
+    for (long chars = 0;
+        next < Math.min(total, (long) offset + limit) && chars < PAGE_CHARS;
+        next++) {
+      chars += add(spots.get((int) next), holders, map);
+    }
     return map.put("total", total).put("next_offset", next < total ? Long.valueOf(next) : null);
   }
 
@@ -146,7 +156,8 @@ public record MissionMap(List<Sheet> sheets) {
         .filter(spot -> sheet.focus.holds(spot.rule, spot.place));
   }
 
-  private static void add(Spot spot, Set<String> holders, ObjectNode map) {
+  /** Returns the length of its feature, if it has one. */
+  private static int add(Spot spot, Set<String> holders, ObjectNode map) {
     Mission mission = spot.selector.mission();
     if (spot.rule == Verdict.LIMITS) {
       AgentSpec agent = mission.agents().get(spot.place);
@@ -156,12 +167,13 @@ public record MissionMap(List<Sheet> sheets) {
       }
       row.put("squad", agent.squad()).put("region", agent.region());
       addShard(spot, Names.LIMITS, agent.name(), map);
-      return;
+      return 0;
     }
     RuleSpec rule = mission.rules().get(spot.rule);
     PlaceSpec place = rule.places().get(spot.place);
     ObjectNode named =
         Json.MAPPER.createObjectNode().put("rule", rule.name()).put("place", place.name());
+    addShard(spot, rule.name(), place.name(), map);
     if (place.span().open()) {
       named
           .put("rule_type", rule.type())
@@ -176,15 +188,19 @@ public record MissionMap(List<Sheet> sheets) {
           .permits()
           .forEach(
               permit -> named.withArrayProperty("permits").add(jsonOf(permit.onlyFor(holders))));
-      map.withArrayProperty("features")
-          .addObject()
-          .put("type", "Feature")
-          .set("geometry", GeoJson.of(place.shape()))
-          .set("properties", named);
-    } else {
-      map.withArrayProperty("former_places").add(named.put("to_ms", place.span().toMs()));
+      // As text, a corner takes a tenth of the room that it does in a tree.
+      String feature =
+          Json.MAPPER
+              .createObjectNode()
+              .put("type", "Feature")
+              .set("geometry", GeoJson.of(place.shape()))
+              .set("properties", named)
+              .toString();
+      map.withArrayProperty("features").addRawValue(new RawValue(feature));
+      return feature.length();
     }
-    addShard(spot, rule.name(), place.name(), map);
+    map.withArrayProperty("former_places").add(named.put("to_ms", place.span().toMs()));
+    return 0;
   }
 
   /** Shard 0 is left out, which on three nodes is all. A name goes by its latest use. */

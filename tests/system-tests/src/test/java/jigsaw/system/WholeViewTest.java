@@ -126,7 +126,10 @@ class WholeViewTest {
     regions.heal(Set.of("east", "far"));
     await(() -> document(FAR, "overview").at("/regions/1/open").isObject());
     JsonNode card = document(FAR, "overview").at("/regions/1");
-    assertThat(card.path("answer").asString()).isEqualTo("clear");
+    assertThat(card.path("answer").asString())
+        .as("as its own status, since the border awaits it")
+        .isEqualTo("unknown")
+        .isEqualTo(document(FAR, "overview", "region", "east").path("answer").asString());
     assertThat(card.path("all_clear").asBoolean()).as("while its breach is pending").isFalse();
     regions.cutOff("east");
 

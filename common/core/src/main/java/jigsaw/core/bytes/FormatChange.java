@@ -28,6 +28,11 @@ public enum FormatChange {
   PLANNED_COPIES(3),
   /** A permit's name may have spaces, or say whether it is an agent's or a squad's. */
   PERMIT_NAMES(3),
+
+  /**
+   * An alert's id names the region that sends it, and regions keep copies of each other's routes.
+   */
+  REGIONAL_ALERTS(3),
   ;
 
   private final int format;

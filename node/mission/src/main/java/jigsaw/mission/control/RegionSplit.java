@@ -44,6 +44,12 @@ public final class RegionSplit {
         .orElse(0);
   }
 
+  /** When these nodes left those of another region, or 0. */
+  public static long foundedMs(Configuration current) {
+    long inherited = inheritedThrough(current);
+    return inherited == 0 ? 0 : current.entryAt(inherited + 1).orElseThrow().atMs();
+  }
+
   /** For the nodes that stay. It commits only as the very next revision after that halt. */
   public static Administration.Change after(long halt, long position) {
     return (current, _) -> {

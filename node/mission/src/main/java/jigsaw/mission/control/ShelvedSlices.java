@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.AgentSpec;
@@ -32,9 +33,16 @@ public final class ShelvedSlices {
   public static StoredSlice encode(Configuration own, boolean whole) {
     Mission mission = own.mission();
     Stream<String> names =
-        Stream.concat(
-            mission.agents().stream().map(AgentSpec::name),
-            mission.rules().stream().flatMap(rule -> rule.places().stream()).map(PlaceSpec::name));
+        Stream.of(
+                mission.agents().stream().map(AgentSpec::name),
+                mission.rules().stream()
+                    .flatMap(rule -> rule.places().stream())
+                    .map(PlaceSpec::name),
+                IntStream.range(0, mission.agents().size())
+                    .filter(agent -> !mission.isGuest(agent))
+                    .mapToObj(agent -> ownAgentIn(mission.agents().get(agent).region()))
+                    .distinct())
+            .flatMap(some -> some);
     Mission told = whole ? mission : mission.withHomes(mission.homes().withFarSites(List.of()));
     ByteWriter placement = new ByteWriter();
     own.placement().write(placement);
@@ -58,6 +66,11 @@ public final class ShelvedSlices {
                 .mapToInt(key -> key.isRevoked() ? 2 : 1)
                 .sum())
         .build();
+  }
+
+  /** Among a slice's names if it is the home of an agent in that region of the roster. */
+  public static String ownAgentIn(String region) {
+    return "agent in " + region;
   }
 
   public static int hashOf(String name) {

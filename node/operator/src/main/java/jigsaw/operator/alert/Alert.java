@@ -30,13 +30,16 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
   private static final int MISSED_HEARTBEATS = 3;
 
   /** Only for Alertmanager: an incident gains regions, but a label must not change. */
-  private static final String REGION_LABEL = "region";
+  static final String REGION_LABEL = "region";
 
   static final String SEVERITY = "severity";
   static final String MEMBERS = "covers";
 
   /** Marks the content of an alert that first fired without that label. No receiver gets it. */
   private static final String NO_CLUSTER_LABEL = "no_cluster_label";
+
+  /** In the content, the id that receivers get in place of {@link #id}, if that is another. */
+  private static final String SENT_AS = "sent_as";
 
   /** Receivers drop an id that they have seen, so each episode of an incident has its own. */
   static String idOf(Incident incident, int episode) {
@@ -92,13 +95,16 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
         content, true, route.addedMs(), nowMs + MISSED_HEARTBEATS * route.heartbeatMs());
   }
 
-  /** Tells a webhook which of its alerts from before a restore still fire. */
-  static Alert reset(String id, long restoredMs, Collection<String> firing, long nowMs) {
+  /** Tells a webhook which of the sender's alerts from before a restore still fire. */
+  static Alert reset(
+      String id, long restoredMs, List<String> regions, Collection<String> firing, long nowMs) {
     ObjectNode content = Json.MAPPER.createObjectNode().put("id", id).put("kind", "reset");
     content.put("restored", Times.format(restoredMs)).put("resolved", Times.format(nowMs));
     content.put(
         "summary",
-        "The cluster was restored. Close its alerts from before then, except those that are still firing");
+        (regions.isEmpty() ? "The cluster" : "The region of this message's sent_by")
+            + " was restored. Close its alerts from before then, except those that are still firing");
+    regions.forEach(region -> content.withArrayProperty("regions").add(region));
     firing.forEach(content.putArray("still_firing")::add);
     return new Alert(content, false, restoredMs, nowMs);
   }
@@ -122,6 +128,16 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
     return new Alert(content.deepCopy().put(REGION_LABEL, region), firing, startsMs, endsMs);
   }
 
+  Alert sentAs(String sentId) {
+    return sentId.equals(id())
+        ? this
+        : new Alert(content.deepCopy().put(SENT_AS, sentId), firing, startsMs, endsMs);
+  }
+
+  String sentId() {
+    return content.path(SENT_AS).asString(id());
+  }
+
   List<String> members() {
     return content.path(MEMBERS).valueStream().map(JsonNode::asString).toList();
   }
@@ -139,14 +155,16 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
     return firing ? "firing" : content.hasNonNull("resolved") ? "resolved" : "acknowledged";
   }
 
-  ObjectNode forWebhook(String mission, String console) {
-    return content
-        .deepCopy()
-        .without(List.of(REGION_LABEL, NO_CLUSTER_LABEL))
+  ObjectNode forWebhook(AlertOrigin origin) {
+    ObjectNode message =
+        content.deepCopy().without(List.of(REGION_LABEL, NO_CLUSTER_LABEL, SENT_AS));
+    return origin
+        .signed(message)
+        .put("id", sentId())
         .put("version", 1)
         .put("state", state())
-        .put("mission", mission)
-        .put("link", link(console));
+        .put("mission", origin.mission())
+        .put("link", link(origin.console()));
   }
 
   /** The labels are the alert's identity, so they hold nothing that changes while it fires. */
@@ -159,14 +177,18 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
       labels.put("cluster", origin.cluster());
     }
     ObjectNode annotations = alert.putObject("annotations").set("summary", content.get("summary"));
-    annotations.put(AlertOrigin.CLUSTER_ANNOTATION, origin.cluster());
+    origin.signed(annotations).put(AlertOrigin.CLUSTER_ANNOTATION, origin.cluster());
+    if (content.has(SENT_AS)) {
+      origin.signed(labels);
+    }
     if (!kind.equals("heartbeat")) {
-      Stream.of("id", "rule", "place", "squad", "node", "shard", SEVERITY)
+      labels.put("id", sentId());
+      Stream.of("rule", "place", "squad", "node", "shard", SEVERITY, REGION_LABEL)
           .filter(content::has)
           .forEach(label -> labels.put(label, content.get(label).asString()));
     }
     if (content.has("incident")) {
-      labels.set(REGION_LABEL, content.get(REGION_LABEL));
+
       annotations.put("agents", joined("agents"));
     }
     if (!content.path("to_do").isEmpty()) {

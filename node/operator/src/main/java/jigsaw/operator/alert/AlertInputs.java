@@ -14,6 +14,7 @@ import jigsaw.operator.incident.ToDo;
  * @param nodes by name, since when each has not served, or 0 if it does. One that has not been
  *     watched long enough is left out
  * @param shards the same for each shard, by number, and whether it decides
+ * @param regions the same for the other regions that this one watches, and whether they answer
  * @param loneNode this node's name if it may be cut off, so that the others only seem down; or
  *     empty
  * @param judging whether some shard is heard, and may decide
@@ -26,6 +27,7 @@ record AlertInputs(
     IncidentAcknowledgements acknowledgements,
     Map<String, Long> nodes,
     Map<Integer, Long> shards,
+    Map<String, Long> regions,
     String loneNode,
     List<Integer> unheardShards,
     boolean judging,

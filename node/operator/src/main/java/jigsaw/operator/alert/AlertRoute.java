@@ -1,6 +1,7 @@
 package jigsaw.operator.alert;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
@@ -63,7 +64,7 @@ public record AlertRoute(
   private static final String ALERTMANAGER_HOLD = "6m";
 
   private static final String USUAL_WAIT = "60s";
-  private static final String SETTING = "alert-route-1/";
+  static final String SETTING = "alert-route-1/";
 
   /** What the receiver speaks. */
   public enum Format {
@@ -73,9 +74,12 @@ public record AlertRoute(
 
   /** The routes in force, with the names that those in their filters may have become. */
   public static List<AlertRoute> in(Configuration configuration) {
-    RouteHistory history = new RouteHistory(configuration);
-    Mission mission = configuration.mission();
-    return storedUnder(SETTING, configuration)
+    return in(configuration.settings(), configuration.mission());
+  }
+
+  private static List<AlertRoute> in(Map<String, String> settings, Mission mission) {
+    RouteHistory history = new RouteHistory(settings);
+    return storedUnder(SETTING, settings)
         .map(
             route ->
                 route.following(
@@ -105,22 +109,29 @@ public record AlertRoute(
         List.of());
   }
 
-  /** Those, and the ended ones that may still have alerts to end. */
+  /** Those, the ended ones that may still have alerts to end, and other regions' of both sorts. */
   static List<AlertRoute> served(Configuration configuration) {
-    List<AlertRoute> present = in(configuration);
+    List<AlertRoute> own = served(configuration.settings(), configuration.mission());
+    return Stream.concat(own.stream(), LentRoutes.servedBy(configuration, own)).toList();
+  }
+
+  static List<AlertRoute> served(Map<String, String> settings, Mission mission) {
+    List<AlertRoute> present = in(settings, mission);
     return Stream.concat(
-            present.stream(), new RouteHistory(configuration).leftBehindBy(present).stream())
+            present.stream(), new RouteHistory(settings).leftBehindBy(present).stream())
         .toList();
   }
 
-  static Stream<AlertRoute> storedUnder(String prefix, Configuration configuration) {
-    return configuration.settings().entrySet().stream()
+  static Stream<AlertRoute> storedUnder(String prefix, Map<String, String> settings) {
+    return settings.entrySet().stream()
         .filter(setting -> setting.getKey().startsWith(prefix) && !setting.getValue().isEmpty())
         .map(setting -> read(setting.getValue()));
   }
 
   private static Optional<AlertRoute> stored(String name, Configuration configuration) {
-    return storedUnder(SETTING, configuration).filter(was -> was.name.equals(name)).findFirst();
+    return storedUnder(SETTING, configuration.settings())
+        .filter(was -> was.name.equals(name))
+        .findFirst();
   }
 
   private AlertRoute following(Mission mission, List<AlertRoute> before) {
@@ -156,6 +167,29 @@ public record AlertRoute(
         serial,
         atMs,
         List.of());
+  }
+
+  /** As another region serves it, which may have a route of the same name. */
+  AlertRoute lentBy(String home, long sinceMs) {
+    return new AlertRoute(
+        name + " of " + home,
+        format,
+        url,
+        options,
+        rules,
+        regions,
+        unknownAfterMs,
+        heartbeatMs,
+        Math.max(addedMs, sinceMs),
+        holdMs,
+        serial,
+        endedMs,
+        earlier.stream().map(was -> was.lentBy(home, sinceMs)).toList());
+  }
+
+  /** Whether one order made both. */
+  boolean hasTermsOf(AlertRoute other) {
+    return key().equals(other.key()) && addedMs == other.addedMs && regions.equals(other.regions);
   }
 
   boolean hasEnded() {
@@ -244,9 +278,11 @@ public record AlertRoute(
   }
 
   boolean carries(Incident incident) {
-    return (incident.kind().isProved() || incident.waitedMs() >= unknownAfterMs)
+    return (incident.isUrgent() || incident.waitedMs() >= unknownAfterMs)
         && (rules.isEmpty() || incident.rule().isEmpty() || rules.contains(incident.rule()))
-        && (regions.isEmpty() || incident.concerns(regions));
+        && (regions.isEmpty()
+            || incident.kind() == Incident.Kind.CONTRADICTION
+            || incident.concerns(regions));
   }
 
   Receiver receiver() {

@@ -50,7 +50,7 @@ final class AlertSender {
 
   AlertSender(AlertRoute route, Deliveries deliveries, AlertOrigin origin) {
     this.route = route;
-    this.outbox = new PendingAlerts(route, deliveries);
+    this.outbox = new PendingAlerts(route, origin.region(), deliveries);
     this.receiver = isWebhook() ? route.receiver() : route.receiver().under("/api/v2/alerts");
     this.forgotten = new ForgottenAlerts(route, receiver, deliveries, origin);
     this.origin = origin;
@@ -62,6 +62,10 @@ final class AlertSender {
         .max(Comparator.comparingLong(Failure::atMs))
         .map(Failure::cause)
         .orElse("");
+  }
+
+  SendingRegion region() {
+    return origin.region();
   }
 
   /** False if another node might do better. */
@@ -141,8 +145,8 @@ final class AlertSender {
       Alert alert = alerts.getFirst();
       status =
           receiver.post(
-              alert.forWebhook(origin.mission(), origin.console()),
-              Map.of("Idempotency-Key", alert.id() + "-" + alert.state()),
+              alert.forWebhook(origin),
+              Map.of("Idempotency-Key", alert.sentId() + "-" + alert.state()),
               nowMs);
     } else {
       ArrayNode body = Json.MAPPER.createArrayNode();

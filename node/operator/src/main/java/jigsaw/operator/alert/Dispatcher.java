@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.files.text.Json;
 import jigsaw.host.Disk;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Growth;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.Succession;
 import jigsaw.operator.SavedState;
@@ -53,6 +55,7 @@ public final class Dispatcher {
   private static final long UNSETTLED_EVERY_MS = 1000;
   private static final long CHECK_NODES_EVERY_MS = 4000;
   private static final long SAVE_EVERY_MS = 10_000;
+  private static final String FAILURES = "failures";
 
   private final int self;
   private final long clusterId;
@@ -64,6 +67,7 @@ public final class Dispatcher {
   private final Map<AlertRoute, AlertSender> alertSenders = new ConcurrentHashMap<>();
   private final Map<Integer, DeliveryCopier> copiers = new ConcurrentHashMap<>();
   private final NodeWatch nodes = new NodeWatch();
+  private final RegionWatch regions;
   private final Senders others = new Senders();
   private final TwinWaits twinWaits = new TwinWaits();
 
@@ -71,6 +75,9 @@ public final class Dispatcher {
   private final Map<Integer, Thread> questions = new HashMap<>();
 
   private final LongSupplier clockMs;
+
+  /** By node and route, why that node last said that it fails. */
+  private final Map<Integer, JsonNode> othersFailures = new ConcurrentHashMap<>();
 
   private record Routes(long revision, List<AlertRoute> all) {}
 
@@ -85,8 +92,16 @@ public final class Dispatcher {
       IncidentTracker tracker,
       Supplier<Configuration> configuration,
       Supplier<ClusterClient> cluster,
+      UnaryOperator<List<String>> regionsAway,
       LongSupplier clockMs,
       Disk disk) {
+    // Nobody answers an epoch that has been superseded, so nothing else would end its alerts.
+    regions =
+        new RegionWatch(
+            asked ->
+                Succession.stoppedMs(configuration.get()).isPresent()
+                    ? List.of()
+                    : regionsAway.apply(asked));
     this.clockMs = clockMs;
     this.self = self;
     this.clusterId = clusterId;
@@ -101,16 +116,27 @@ public final class Dispatcher {
     ObjectNode document = Json.MAPPER.createObjectNode();
     ArrayNode routes = document.putArray("routes");
     ArrayNode served = document.putArray("served");
-    for (AlertRoute route : routesIn(configuration.get())) {
+    ObjectNode failures = document.putObject(FAILURES);
+    alertSenders.forEach((route, sender) -> failures.put(route.key(), sender.failure()));
+    Configuration now = configuration.get();
+    List<String> stored =
+        AlertRoute.storedUnder(AlertRoute.SETTING, now.settings()).map(AlertRoute::key).toList();
+    for (AlertRoute route : routesIn(now)) {
       if (isAble(route)) {
         served.add(route.key());
       }
-      if (route.hasEnded()) {
-        continue;
+      String failure =
+          Stream.concat(
+                  Stream.of(failures),
+                  othersFailures.values().stream().filter(_ -> !own.contains(route)))
+              .map(byRoute -> byRoute.path(route.key()).asString(""))
+              .filter(cause -> !cause.isEmpty())
+              .findFirst()
+              .orElse("");
+      // Its home lists a lent route, but cannot know that it fails here.
+      if (!route.hasEnded() && (stored.contains(route.key()) || !failure.isEmpty())) {
+        routes.add(route.describe().put("failure", failure).put("able", isAble(route)));
       }
-      AlertSender alertSender = alertSenders.get(route);
-      String failure = alertSender == null ? "" : alertSender.failure();
-      routes.add(route.describe().put("failure", failure).put("able", isAble(route)));
     }
     tracker.unheardShards().forEach(document.putArray(ClusterClient.UNHEARD_SHARDS)::add);
     deliveries.describeAfter(after, document.put("cursor", tracker.cursor().text()));
@@ -133,15 +159,16 @@ public final class Dispatcher {
       Thread.sleep(ROUND_MS);
       Configuration now = configuration.get();
       List<AlertRoute> routes = routesIn(now).stream().filter(own::contains).toList();
+      SendingRegion region = routes.isEmpty() ? SendingRegion.NONE : SendingRegion.of(now);
       alertSenders.forEach(
           (route, sender) -> {
-            if (!routes.contains(route)) {
+            if (!routes.contains(route) || !sender.region().equals(region)) {
               alertSenders.remove(route);
               sender.stop();
             }
           });
       if (!routes.isEmpty()) {
-        startRounds(routes, now);
+        startRounds(routes, now, region);
       }
     }
   }
@@ -197,13 +224,18 @@ public final class Dispatcher {
     }
   }
 
-  /** Checks the nodes, while this one sends to a route, until the thread is interrupted. */
+  /**
+   * Checks the nodes and regions, while this one sends to a route, until the thread is interrupted.
+   */
   public void watchNodes() throws InterruptedException {
     while (true) {
       if (own.isEmpty()) {
         nodes.forget();
+        regions.forget();
       } else {
         nodes.check(cluster.get(), clockMs.getAsLong());
+        Configuration now = configuration.get();
+        regions.check(now.atlas().names(), now.region(), clockMs.getAsLong());
       }
       Thread.sleep(CHECK_NODES_EVERY_MS);
     }
@@ -238,13 +270,18 @@ public final class Dispatcher {
     return (sender == null || sender.isAble()) && tracker.isCaughtUp();
   }
 
-  private void startRounds(List<AlertRoute> routes, Configuration now) {
+  private void startRounds(List<AlertRoute> routes, Configuration now, SendingRegion region) {
     long nowMs = clockMs.getAsLong();
     // A shard that is away must not silence the others' breaches, nor the news of dead nodes.
     List<Incident> incidents =
         tracker.isCaughtUp()
             ? twinWaits.withoutHeld(tracker.recentIncidents(), now.mission(), nowMs)
             : List.of();
+    if (Growth.in(now).filter(Growth::split).isPresent()) {
+      // A risk that has gone to the new region fires here until that one runs, and can page it.
+      incidents =
+          incidents.stream().filter(one -> one.isUrgent() || one.resolvedMs() == 0).toList();
+    }
     // An epoch that has been superseded is never resumed, so nothing would end that alert.
     long doubtSinceMs =
         Succession.stoppedMs(now).isPresent() ? 0 : Restores.doubtSinceMs(now).orElse(0);
@@ -257,6 +294,7 @@ public final class Dispatcher {
             tracker.acknowledgements(),
             nodes.nodes(nowMs),
             others.shards(steadyMs(), nowMs),
+            regions.regions(nowMs),
             others.mayBeCutOff(steadyMs()) ? now.placement().nodes().get(self).name() : "",
             unheard,
             tracker.isCaughtUp()
@@ -266,11 +304,11 @@ public final class Dispatcher {
             Restores.history(now),
             nowMs);
     for (AlertRoute route : routes) {
-      alertSenders.computeIfAbsent(route, _ -> newAlertSender(route, now)).deliver(news);
+      alertSenders.computeIfAbsent(route, _ -> newAlertSender(route, now, region)).deliver(news);
     }
   }
 
-  private AlertSender newAlertSender(AlertRoute route, Configuration now) {
+  private AlertSender newAlertSender(AlertRoute route, Configuration now, SendingRegion region) {
 
     List<String> consoles =
         now.placement().nodes().stream().map(Placement.Node::consoleAddress).toList();
@@ -278,7 +316,11 @@ public final class Dispatcher {
         route,
         deliveries,
         new AlertOrigin(
-            now.mission().name(), "%016x".formatted(clusterId), consoles.get(self), consoles));
+            now.mission().name(),
+            "%016x".formatted(clusterId),
+            region,
+            consoles.get(self),
+            consoles));
   }
 
   /** A receiver that fails for all three members is not tried by every other node too. */
@@ -322,6 +364,7 @@ public final class Dispatcher {
               .copyFrom(
                   after -> cluster.get().documentOf(node, "alerts", "after", Long.toString(after)));
       others.noteStopped(node, false);
+      othersFailures.put(node, page.path(FAILURES));
       return Optional.of(
           new Senders.Word(
               askedMs,
@@ -333,6 +376,7 @@ public final class Dispatcher {
               Cursor.parse(page.path("cursor").asString())));
     } catch (IOException | RefusedException | MalformedException away) {
       others.noteStopped(node, wasRefused(away));
+      othersFailures.remove(node);
       return Optional.empty();
     }
   }

@@ -1,5 +1,7 @@
 package jigsaw.operator.alert;
 
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import tools.jackson.databind.node.ObjectNode;
@@ -101,6 +103,32 @@ sealed interface MonitorFault {
     @Override
     public String ended() {
       return "Shard " + shard + " decides again";
+    }
+  }
+
+  /** Another region says this, since one whose nodes are all dead can say nothing. */
+  record OfRegion(String region) implements MonitorFault {
+    @Override
+    public String name() {
+      return "region-" + URLEncoder.encode(region, StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public ObjectNode content(String id) {
+      ObjectNode content = about(id, "region", "critical").put(Alert.REGION_LABEL, region);
+      content.putArray("regions").add(region);
+      return content;
+    }
+
+    @Override
+    public String began(long sinceMs) {
+      return "No node of region %s has answered since %s. It is cut off, or else it is down and judges nothing"
+          .formatted(region, Times.format(sinceMs));
+    }
+
+    @Override
+    public String ended() {
+      return "Region " + region + " answers again";
     }
   }
 

@@ -28,7 +28,9 @@ public final class PageRehearsal {
   public PageRehearsal(Mission mission) {
     this.mission = mission;
     names = new Names(mission);
-    pending = new PendingAlerts(AlertRoute.usual(mission.startsMs()), new Deliveries());
+    pending =
+        new PendingAlerts(
+            AlertRoute.usual(mission.startsMs()), SendingRegion.NONE, new Deliveries());
   }
 
   public void accept(Verdict record, long decidedMs) {
@@ -55,6 +57,7 @@ public final class PageRehearsal {
                 incidents,
                 () -> toDo,
                 notes,
+                Map.of(),
                 Map.of(),
                 Map.of(),
                 "",

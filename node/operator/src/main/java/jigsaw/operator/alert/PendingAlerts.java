@@ -2,6 +2,7 @@ package jigsaw.operator.alert;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentAcknowledgements;
+import jigsaw.operator.incident.NewsId;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what one route has not been told yet. It does no I/O. One thread at a time asks. */
@@ -31,6 +33,9 @@ final class PendingAlerts {
 
   private long seenMark;
 
+  /** The news that the other side of a split has told of, and whose alerts it ends. */
+  private final Set<String> toldBeforeSplit = new HashSet<>();
+
   /** By id, the outages' alerts that have fallen due. An outage may end before one is delivered. */
   private final Map<String, Alert> outages = new HashMap<>();
 
@@ -42,10 +47,10 @@ final class PendingAlerts {
   /** Since when every shard has been judging, or 0. */
   private long judgingSinceMs;
 
-  PendingAlerts(AlertRoute route, Deliveries deliveries) {
+  PendingAlerts(AlertRoute route, SendingRegion sender, Deliveries deliveries) {
     this.route = route;
     this.deliveries = deliveries;
-    sent = new RouteDeliveries(route, deliveries);
+    sent = new RouteDeliveries(route, sender, deliveries);
     risks = new RiskPages(sent);
   }
 
@@ -73,15 +78,14 @@ final class PendingAlerts {
         addUnfired(incident, news.acknowledgements(), due, untoldRisks);
       }
     }
-    risks.addDue(
-        untoldRisks,
-        news,
-        (id, incident, firedMs) -> endOf(id, incident, firedMs, news.acknowledgements()),
-        due);
+    risks.addDue(untoldRisks, news, due);
     addOutages(news, due);
     addReset(news, due);
     Alert heartbeat = Alert.heartbeat(route, news.unheardShards(), news.nowMs());
-    if (news.judging() && !route.hasEnded() && !sent.hasFired(heartbeat.id())) {
+    if (news.judging()
+        && !route.hasEnded()
+        && sent.sender().isHomeOf(route)
+        && !sent.hasFired(heartbeat.id())) {
       due.add(heartbeat);
     }
     due.replaceAll(sent::withFirstLabels);
@@ -95,10 +99,19 @@ final class PendingAlerts {
 
   private void followDeliveries() {
     long mark = deliveries.mark();
-    List<String> changed =
-        deliveries.changedSince(seenMark).reversed().stream()
-            .flatMap(key -> sent.idIn(key).stream())
-            .toList();
+    List<String> changed = new ArrayList<>();
+    for (String key : deliveries.changedSince(seenMark).reversed()) {
+      sent.sentIdIn(key)
+          .ifPresent(
+              sentId -> {
+                String id = NewsId.withoutSender(sentId);
+                if (sent.sentAs(id).equals(sentId)) {
+                  changed.add(id);
+                } else {
+                  toldBeforeSplit.addAll(sent.newsIn(sentId));
+                }
+              });
+    }
     changed.forEach(risks::follow);
     firing.addAll(changed);
     firing.removeIf(id -> !sent.isFiring(id));
@@ -106,27 +119,12 @@ final class PendingAlerts {
   }
 
   private void addFired(String id, Incident incident, AlertInputs news, List<Alert> due) {
-    long endsMs = endOf(id, incident, sent.firedMs(id), news.acknowledgements());
+    long endsMs = AlertEnds.of(id, incident, sent.firedMs(id), news);
     if (endsMs != 0 && sent.mayEnd(id, news.nowMs())) {
       due.add(Alert.ended(incident, Alert.episodeOf(id), endsMs));
     } else if (sent.needsRefresh(id, news.nowMs())) {
       due.add(Alert.firing(incident, Alert.episodeOf(id)));
     }
-  }
-
-  /**
-   * 0 while it goes on. An earlier episode is over only if evidence or, for the kinds that a note
-   * ends, a note has followed it: being replaced is no recovery.
-   */
-  private static long endOf(
-      String id, Incident incident, long firedMs, IncidentAcknowledgements notes) {
-    long closedMs = notes.closedMs(incident);
-    if (closedMs != 0 || Alert.episodeOf(id) >= notes.episode(incident)) {
-      return closedMs;
-    }
-    long notedMs = incident.kind().resolves() ? 0 : notes.notedSince(incident, firedMs);
-    long returnedMs = incident.course().returnedMs();
-    return notedMs == 0 && firedMs < returnedMs ? returnedMs : notedMs;
   }
 
   private void addUnfired(
@@ -137,8 +135,11 @@ final class PendingAlerts {
     int episode = notes.episode(incident);
     String id = Alert.idOf(incident, episode);
     long closedMs = notes.closedMs(incident);
+    // The other side ends its copy of a risk at a place that it has given up.
+    boolean handedOver = closedMs == 0 && incident.kind().resolves() && !incident.isUrgent();
     boolean untold =
         !incident.isMerged()
+            && (handedOver || !toldBeforeSplit.contains(id))
             && !notes.wasAcknowledgedElsewhere(incident)
             && route.carries(incident)
             && !sent.hasFired(id)
@@ -169,7 +170,8 @@ final class PendingAlerts {
                             && closedMs >= was.addedMs()
                             && newsMs <= was.endedMs())
             && route.earlier().stream()
-                .allMatch(was -> !new RouteDeliveries(was, deliveries).hasFired(id)));
+                .allMatch(
+                    was -> !new RouteDeliveries(was, sent.sender(), deliveries).hasFired(id)));
   }
 
   /**
@@ -178,11 +180,21 @@ final class PendingAlerts {
    */
   private void addOutages(AlertInputs news, List<Alert> due) {
     boolean inTouch = news.loneNode().isEmpty();
+    news.regions()
+        .forEach(
+            (home, sinceMs) ->
+                addOutage(
+                    new MonitorFault.OfRegion(home),
+                    sinceMs,
+                    inTouch && sent.sender().reliesOn(route, home),
+                    news,
+                    due));
+    boolean atHome = sent.sender().isHomeOf(route);
     news.nodes()
         .forEach(
             (node, sinceMs) -> {
               if (!node.equals(news.loneNode())) {
-                addOutage(new MonitorFault.OfNode(node), sinceMs, inTouch, news, due);
+                addOutage(new MonitorFault.OfNode(node), sinceMs, inTouch && atHome, news, due);
                 if (sinceMs == 0 && sent.isAlertmanager()) {
                   addOutage(new MonitorFault.Alone(node, true), 0, false, news, due);
                 }
@@ -191,17 +203,17 @@ final class PendingAlerts {
     news.shards()
         .forEach(
             (shard, sinceMs) ->
-                addOutage(new MonitorFault.OfShard(shard), sinceMs, inTouch, news, due));
+                addOutage(new MonitorFault.OfShard(shard), sinceMs, inTouch && atHome, news, due));
     long aloneSinceMs = news.shards().values().stream().reduce(0L, Math::max);
     if (!inTouch && aloneSinceMs != 0) {
       addOutage(
           new MonitorFault.Alone(news.loneNode(), sent.isAlertmanager()),
           aloneSinceMs,
-          true,
+          atHome,
           news,
           due);
     }
-    addOutage(new MonitorFault.AfterRestore(), news.doubtSinceMs(), true, news, due);
+    addOutage(new MonitorFault.AfterRestore(), news.doubtSinceMs(), atHome, news, due);
   }
 
   /**
@@ -252,7 +264,13 @@ final class PendingAlerts {
         && !sent.hasEnded(id)) {
       Set<String> standing = new TreeSet<>(firing);
       due.stream().filter(Alert::firing).map(Alert::id).forEach(standing::add);
-      due.add(Alert.reset(id, news.restoredMs(), standing, news.nowMs()));
+      due.add(
+          Alert.reset(
+              id,
+              news.restoredMs(),
+              sent.sender().rosterRegions(),
+              standing.stream().map(sent::sentAs).toList(),
+              news.nowMs()));
     }
   }
 

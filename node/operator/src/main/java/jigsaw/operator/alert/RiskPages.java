@@ -22,11 +22,8 @@ final class RiskPages {
   /** A page that is not yet delivered keeps its members, and so its id, for this long. */
   private static final long RETRIED_MS = 60_000;
 
-  /** A member that this node does not know may only be ahead of its feed, but not for this long. */
-  private static final long FORGOTTEN_AFTER_MS = 3_600_000;
-
   /** When a piece of an incident's news ended, or 0. */
-  interface Ends {
+  private interface Ends {
     long of(String id, Incident incident, long firedMs);
   }
 
@@ -81,7 +78,7 @@ final class RiskPages {
    *
    * @param untold by the id of its news, oldest first
    */
-  void addDue(Map<String, Incident> untold, AlertInputs news, Ends ends, List<Alert> due) {
+  void addDue(Map<String, Incident> untold, AlertInputs news, List<Alert> due) {
     offers.values().removeIf(offer -> !untold.keySet().containsAll(offer.page().members()));
     if (news.incidents().isEmpty() || (firing.isEmpty() && untold.isEmpty())) {
       return;
@@ -93,7 +90,7 @@ final class RiskPages {
     if (told.size() > 2 * known.size() + 10_000) {
       told.removeIf(id -> !known.containsKey(Alert.incidentOf(id)));
     }
-    firing.values().forEach(page -> addFired(page, known, news, ends, due));
+    firing.values().forEach(page -> addFired(page, known, news, due));
     untold.keySet().stream()
         .collect(
             Collectors.groupingBy(
@@ -104,13 +101,14 @@ final class RiskPages {
   }
 
   private void addFired(
-      RiskPage page, Map<String, Incident> known, AlertInputs news, Ends ends, List<Alert> due) {
+      RiskPage page, Map<String, Incident> known, AlertInputs news, List<Alert> due) {
+    Ends ends = (id, incident, atMs) -> AlertEnds.of(id, incident, atMs, news);
     long nowMs = news.nowMs();
     long firedMs = sent.firedMs(page.id());
     Map<String, Incident> members = membersOf(page.members(), known);
     boolean accounted =
         members.size() == page.members().size()
-            || (!page.isOfOne() && news.judgesAll() && nowMs - firedMs > FORGOTTEN_AFTER_MS);
+            || (!page.isOfOne() && AlertEnds.isForgotten(firedMs, news));
     boolean goesOn =
         members.entrySet().stream()
             .anyMatch(one -> ends.of(one.getKey(), one.getValue(), firedMs) == 0);
@@ -197,7 +195,7 @@ final class RiskPages {
 
   /** An incident of several regions is told once, under the first that the route is for. */
   private String regionOf(Incident incident) {
-    return Stream.of(incident.firstRegions(), incident.regions())
+    return Stream.of(incident.firstRegions(), incident.regions(), incident.possibleRegions())
         .flatMap(List::stream)
         .filter(region -> route.regions().isEmpty() || route.regions().contains(region))
         .findFirst()

@@ -2,9 +2,13 @@ package jigsaw.operator.alert;
 
 import java.util.List;
 import java.util.Optional;
+import jigsaw.operator.incident.NewsId;
 
-/** What one route has been told, read from the deliveries of all. */
-record RouteDeliveries(AlertRoute route, Deliveries all) {
+/**
+ * What one region has told one route, read from the deliveries of all. Ids here name no sender, but
+ * for that of {@link #sentAs}.
+ */
+record RouteDeliveries(AlertRoute route, SendingRegion sender, Deliveries all) {
   /** Alertmanager forgets its alerts when it restarts. */
   private static final long REFRESH_MS = 60_000;
 
@@ -24,8 +28,8 @@ record RouteDeliveries(AlertRoute route, Deliveries all) {
     all.add(key(alert.id(), FIRED), dueMs, takenMs, alert.region());
   }
 
-  /** The alert that an entry is about, if it is this route's and no heartbeat. */
-  Optional<String> idIn(String key) {
+  /** The id that the receiver got, if the entry is this route's and no heartbeat. */
+  Optional<String> sentIdIn(String key) {
     int length = key.length() - route.key().length() - 1;
     return length > 0
             && key.endsWith(route.key())
@@ -40,7 +44,13 @@ record RouteDeliveries(AlertRoute route, Deliveries all) {
     return split(all.label(key(id, MEMBERS)));
   }
 
-  /** The same, whichever route it went to. */
+  /** The news in an alert of any region. */
+  List<String> newsIn(String sentId) {
+    List<String> members = split(all.label(sentId + MEMBERS + route.key()));
+    return members.isEmpty() ? List.of(NewsId.withoutSender(sentId)) : members;
+  }
+
+  /** The news that a page told of, whichever route it went to. */
   static List<String> members(Deliveries all, String id) {
     return split(all.labelOfAny(id + MEMBERS));
   }
@@ -93,13 +103,27 @@ record RouteDeliveries(AlertRoute route, Deliveries all) {
   /** With any other labels it would be another alert, and the first would never end. */
   Alert withFirstLabels(Alert alert) {
     String region = region(alert.id());
-    Alert placed = region.isEmpty() ? alert : alert.inRegion(region);
+    Alert placed = (region.isEmpty() ? alert : alert.inRegion(region)).sentAs(sentAs(alert.id()));
     long firedMs = firedMs(alert.id());
     Alert rated = firedMs == Deliveries.UNDATED ? placed.unrated() : placed;
     return firedMs <= all.upgradedMs() ? rated.withoutClusterLabel() : rated;
   }
 
+  /**
+   * The id under which the receiver knows this region's alert. One that began unsigned stays so,
+   * with the nodes that sent it: a region that has left those has only a copy of their deliveries.
+   */
+  String sentAs(String id) {
+    if (!sender.signsIds()) {
+      return id;
+    }
+    long unsignedMs = all.atMs(id + FIRED + route.key());
+    return unsignedMs != Deliveries.NEVER && unsignedMs >= sender.foundedMs()
+        ? id
+        : sender.signed(id);
+  }
+
   private String key(String id, String matter) {
-    return id + matter + route.key();
+    return sentAs(id) + matter + route.key();
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import jigsaw.files.text.Json;
 import jigsaw.mission.control.Configuration;
@@ -13,14 +14,14 @@ import jigsaw.mission.control.Configuration;
  * still owed, and what it fired at Alertmanager must still be ended there.
  */
 final class RouteHistory {
-  private static final String SETTING = "alert-route-past-1/";
+  static final String SETTING = "alert-route-past-1/";
 
   /** Newest first. */
   private final List<AlertRoute> past;
 
-  RouteHistory(Configuration configuration) {
+  RouteHistory(Map<String, String> settings) {
     past =
-        AlertRoute.storedUnder(SETTING, configuration)
+        AlertRoute.storedUnder(SETTING, settings)
             .sorted(Comparator.comparingLong(AlertRoute::addedMs).reversed())
             .toList();
   }

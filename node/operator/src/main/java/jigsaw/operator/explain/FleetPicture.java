@@ -18,6 +18,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The fleet, as JSON. */
 public final class FleetPicture {
+  /** After its end, every reader takes a window as due within this time. */
+  private static final long DUE_WITHIN_MS = 5000;
+
   private FleetPicture() {}
 
   public static ObjectNode situation(
@@ -30,6 +33,7 @@ public final class FleetPicture {
             situation.agents().stream()
                 .filter(agent -> !mission.service(agent.agent()).isOverBy(agent.sealedThroughMs()))
                 .filter(agent -> !isStoodDown(mission, agent, nowMs))
+                .filter(agent -> !isLongStoodDown(mission, agent, nowMs))
                 .map(agent -> agent(mission, agent))
                 .toList());
     ArrayNode warnings = document.putArray("warnings");
@@ -45,6 +49,13 @@ public final class FleetPicture {
   public static boolean isStoodDown(Mission mission, Coverage agent, long timeMs) {
     return mission.service(agent.agent()).standDowns().holds(timeMs)
         && agent.sealedThroughMs() > timeMs;
+  }
+
+  /** Whatever it still owes is then for no window that has lately fallen due. */
+  private static boolean isLongStoodDown(Mission mission, Coverage agent, long nowMs) {
+    long dueFromMs = nowMs - 2 * mission.windowMs() - DUE_WITHIN_MS;
+    return mission.service(agent.agent()).standDowns().all().stream()
+        .anyMatch(one -> one.fromMs() <= dueFromMs && nowMs < one.untilMs());
   }
 
   /** An agent, how far it is sealed, and its last sealed fix. */

@@ -53,7 +53,8 @@ final class Blockages {
         .map(
             held -> {
               long nowMs = heardMs.applyAsLong(held.shard());
-              return held.having(nowMs - oldestMs.getOrDefault(new Party(held), nowMs));
+              return held.on(held.grounds().withOnlyMissingAgents())
+                  .having(nowMs - oldestMs.getOrDefault(new Party(held), nowMs));
             });
   }
 
@@ -64,13 +65,13 @@ final class Blockages {
     Wait held = bySquad.get(squad);
     bySquad.put(squad, new Wait(held == null ? firstEndMs : held.firstEndMs(), unknown.toMs()));
     placesWaiting.merge(squad, held == null ? 1 : 0, Integer::sum);
-    // Those awaited in the latest window come first, and those of earlier ones are dropped.
+    // Those awaited in the latest window come first, and only they are shown until it ends.
     open.merge(
         squad,
         fresh,
         (was, _) ->
             fresh.toMs() > was.toMs()
-                ? was.including(fresh).on(fresh.grounds())
+                ? was.including(fresh).on(fresh.grounds().withAgentsOf(was.grounds()))
                 : was.including(fresh));
   }
 

@@ -21,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param shard for a squad's matter, the shard that found it; otherwise 0
  * @param firstRegions those of the agents in its first record, which never change
  * @param regions those of the agents in all its records
- * @param possibleRegions those whose agents may have a part that its records do not name
+ * @param possibleRegions the rest of its {@link Audience}
  */
 public record Incident(
     String id,
@@ -189,6 +189,17 @@ public record Incident(
     return grounds.plus(other.grounds).agents().size() > grounds.agents().size();
   }
 
+  /**
+   * With the other's later losses of the same agents, which no note from before them covers. They
+   * take no number, so that a node which reads the feed again counts as the notes' writers did.
+   */
+  Incident withLossesOf(Incident other) {
+    IncidentBasis later = kind == Kind.LOST ? grounds.withLaterGapsOf(other.grounds) : grounds;
+    return later.equals(grounds)
+        ? this
+        : on(later).with(course.renewedAt(other.course.newsMs(), 0));
+  }
+
   public boolean involves(String agent) {
     return grounds.agents().contains(agent) || (kind == Kind.LIMITS && place.equals(agent));
   }
@@ -345,13 +356,22 @@ public record Incident(
       matter += ", at a zone that spans regions";
     }
     if (course.renewedMs() > foundMs()) {
-      matter += ", and again at " + Times.format(course.renewedMs());
+      matter += ", and again at " + Times.format(againMs());
     }
     List<String> agents = grounds.agents();
     if (kind == Kind.LIMITS || summed || agents.isEmpty()) {
       return matter;
     }
     return "%s (%s)".formatted(matter, someOf(agents));
+  }
+
+  /** When a breach happened again, which may be long before that was found. */
+  private long againMs() {
+    long latestMs =
+        covered.findings().stream()
+            .mapToLong(Covered.Finding::fromMs)
+            .reduce(grounds.atMs(), Math::max);
+    return kind == Kind.BREACH && latestMs > fromMs ? latestMs : course.renewedMs();
   }
 
   static String someOf(List<String> agents) {

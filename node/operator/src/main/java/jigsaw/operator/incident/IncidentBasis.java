@@ -1,5 +1,6 @@
 package jigsaw.operator.incident;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,12 @@ public record IncidentBasis(
   public record Gap(String agent, Missing.Cause cause, long sinceMs, long untilMs) {
     public Optional<Remedy> remedy(long nowMs) {
       return Remedy.of(cause, nowMs - sinceMs);
+    }
+
+    private boolean follows(Gap other) {
+      return agent.equals(other.agent)
+          && Comparator.comparingLong(Gap::sinceMs).thenComparing(Gap::cause).compare(this, other)
+              > 0;
     }
   }
 
@@ -71,6 +78,31 @@ public record IncidentBasis(
             atMs,
             first(Stream.concat(agents.stream(), other.agents.stream())),
             onePerAgent(Stream.concat(missing.stream(), other.missing.stream())));
+  }
+
+  /**
+   * If the other has a later gap of one of these agents: with that gap, and the other's verdict.
+   */
+  IncidentBasis withLaterGapsOf(IncidentBasis other) {
+    List<Gap> latest =
+        missing.stream()
+            .map(
+                held ->
+                    other.missing.stream().filter(gap -> gap.follows(held)).findAny().orElse(held))
+            .toList();
+    return latest.equals(missing)
+        ? this
+        : new IncidentBasis(other.rule, other.place, other.atMs, agents, latest);
+  }
+
+  /** The same gaps, with the other's agents after its own. */
+  IncidentBasis withAgentsOf(IncidentBasis other) {
+    return new IncidentBasis(
+        rule, place, atMs, first(Stream.concat(agents.stream(), other.agents.stream())), missing);
+  }
+
+  IncidentBasis withOnlyMissingAgents() {
+    return new IncidentBasis(rule, place, atMs, missing.stream().map(Gap::agent).toList(), missing);
   }
 
   IncidentBasis at(long timeMs) {

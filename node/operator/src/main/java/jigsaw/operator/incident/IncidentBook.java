@@ -42,7 +42,7 @@ public final class IncidentBook {
   private final Blockages blockages = new Blockages();
   private final CloseCalls closeCalls = new CloseCalls(archive);
   private final LostWindows losses = new LostWindows();
-  private final EmitterRegions emitters = new EmitterRegions();
+  private final Audience audience = new Audience();
 
   public void accept(Mission mission, Names names, int shard, Verdict record, long decidedMs) {
     String rule = names.rule(record.rule());
@@ -70,13 +70,15 @@ public final class IncidentBook {
     Set<String> relieved = record.settled() ? losses.replace(record) : Set.of();
     if (record.contradicted()) {
       join(
-          fresh.apply(Incident.Kind.CONTRADICTION).covering(Covered.of(rule, record), List.of()),
+          fresh
+              .apply(Incident.Kind.CONTRADICTION)
+              .covering(Covered.of(rule, record), audience.of(mission, record)),
           0);
     } else if (record.answer() == Answer.VIOLATION) {
       breaches.violated(
           fresh
               .apply(Incident.Kind.BREACH)
-              .covering(Covered.of(rule, record), answerable(mission, record)),
+              .covering(Covered.of(rule, record), audience.of(mission, record)),
           RuleTypes.of(spec).lastingPieces(record.events()),
           spec.places().get(record.place()).span());
       breaches
@@ -135,7 +137,7 @@ public final class IncidentBook {
         agents.forEach((remedy, names) -> all.add(new ToDo(remedy, incident, names, verdicts)));
       } else if (incident.kind() == Incident.Kind.LOST) {
         losses
-            .heldMs(incident)
+            .heldMs(incident, places::readsActions)
             .forEach(
                 (loss, heldMs) ->
                     Remedy.of(loss.cause(), 0)
@@ -175,11 +177,14 @@ public final class IncidentBook {
                 Math::min));
   }
 
-  /**
-   * Ends what waits for a Clear that will never come, and forgets the oldest of the closed
-   * incidents.
-   */
+  /** Does {@link #endOutOfForce}, and forgets the oldest of the closed incidents. */
   public void tidy(Mission mission, Predicate<Incident> isPending, long nowMs) {
+    endOutOfForce(mission, nowMs);
+    archive.forgetOldest(incidents(nowMs).stream().filter(isPending.negate()).toList());
+  }
+
+  /** Ends what waits for a Clear that will never come. */
+  void endOutOfForce(Mission mission, long nowMs) {
     follow(mission);
     blockages.endOutOfForce(mission, null, nowMs, this::keepIfLong);
     closeCalls.end(
@@ -188,7 +193,6 @@ public final class IncidentBook {
                 || places.isForeign(one.ruleAndPlace())
                 || nowMs - Breaches.QUIET_MS > mission.endsMs(),
         nowMs);
-    archive.forgetOldest(incidents(nowMs).stream().filter(isPending.negate()).toList());
   }
 
   /** Newest first, with those that have been merged into others. */
@@ -246,7 +250,7 @@ public final class IncidentBook {
                 names.rule(unknown.rule()) + "/" + names.place(unknown.rule(), unknown.place());
             Covered marked =
                 unknown.answer() == Answer.CLEAR ? Covered.of(clears, unknown) : Covered.NOTHING;
-            join(fresh.covering(marked, List.of()), SquadIncidents.LOST_GAP_MS);
+            join(fresh.covering(marked, fresh.possibleRegions()), SquadIncidents.LOST_GAP_MS);
             if (unknown.answer() == Answer.UNKNOWN) {
               missing.forEach(
                   one ->
@@ -262,7 +266,7 @@ public final class IncidentBook {
         });
   }
 
-  private static Incident ofGaps(
+  private Incident ofGaps(
       Incident.Kind kind,
       String rule,
       String place,
@@ -272,14 +276,15 @@ public final class IncidentBook {
       List<Missing> missing,
       long decidedMs) {
     return Incident.opened(
-        kind,
-        rule,
-        place,
-        regionsOf(mission, unknown, missing.stream().mapToInt(Missing::agent)),
-        unknown.fromMs(),
-        unknown.toMs(),
-        IncidentBasis.ofGaps(names, unknown, missing),
-        decidedMs);
+            kind,
+            rule,
+            place,
+            regionsOf(mission, unknown, missing.stream().mapToInt(Missing::agent)),
+            unknown.fromMs(),
+            unknown.toMs(),
+            IncidentBasis.ofGaps(names, unknown, missing),
+            decidedMs)
+        .covering(Covered.NOTHING, audience.of(mission, unknown));
   }
 
   /** A contradicted Clear names nobody. The limits record that follows it does. */
@@ -322,7 +327,7 @@ public final class IncidentBook {
         || (fresh.kind() != Incident.Kind.LIMITS && whole.lacksAgentsOf(fresh))) {
       whole = whole.renewedAt(nowMs);
     }
-    Incident joined = whole.including(fresh);
+    Incident joined = whole.withLossesOf(fresh).including(fresh);
     archive.put(
         fresh.kind() == Incident.Kind.LIMITS ? archive.underFirstId(joined, fresh) : joined);
   }
@@ -385,18 +390,5 @@ public final class IncidentBook {
     saved.getArchiveList().stream().map(IncidentCodec::decode).forEach(book.archive::put);
     saved.getCloseCallsList().stream().map(IncidentCodec::decode).forEach(book.closeCalls::noted);
     return Optional.of(book);
-  }
-
-  /** No other region may know of a joint breach, so its owner's routes must pass it. */
-  private List<String> answerable(Mission mission, Verdict violation) {
-    List<String> emitting = emitters.of(mission, violation);
-    return !mission.homes().isSlice()
-        ? emitting
-        : Stream.concat(
-                emitting.stream(),
-                Stream.of(mission.homeOfPlace(violation.rule(), violation.place())))
-            .distinct()
-            .sorted()
-            .toList();
   }
 }

@@ -44,6 +44,7 @@ public final class IncidentTracker {
   private List<ToDo> ranked = List.of();
   private long rankedAtMs;
   private boolean listOutdated = true;
+  private Map<String, String> homes;
   private volatile Cursor cursor;
   private volatile long caughtUpAtMs;
   private volatile long currentAtMs;
@@ -66,6 +67,7 @@ public final class IncidentTracker {
       Disk disk) {
     this.queries = queries;
     this.mission = mission;
+    this.homes = mission.get().homes().ofRegion();
     this.names = names;
     this.acknowledgements = acknowledgements;
     this.clockMs = clockMs;
@@ -117,6 +119,14 @@ public final class IncidentTracker {
 
   /** The same, and older as the list gets longer, so that asking often costs a bounded share. */
   public synchronized List<Incident> recentIncidents() {
+    Mission now = mission.get();
+    if (!now.homes().ofRegion().equals(homes)) {
+      // Neither side of a split may page what is now the other's.
+      homes = now.homes().ofRegion();
+      book.endOutOfForce(now, clockMs.getAsLong());
+      listOutdated = true;
+      return incidents();
+    }
     return Math.abs(clockMs.getAsLong() - listedAtMs) < listed.size() / LISTED_EACH_MS
         ? listed
         : incidents();

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.verdict.Missing;
@@ -70,11 +71,16 @@ final class LostWindows {
                         && held.getValue().intersects(lost.fromMs(), lost.toMs() - 1));
   }
 
-  /** The time that each of the incident's losses keeps Unknown, added up over places. */
-  Map<Loss, Long> heldMs(Incident lost) {
+  /**
+   * The time that each of the incident's losses keeps Unknown, added up over places. A blind counts
+   * only under the rules that a sensor's record can settle.
+   */
+  Map<Loss, Long> heldMs(Incident lost, IntPredicate readsActions) {
     Map<Loss, Long> total = new HashMap<>();
     for (Map.Entry<Key, RangeSet> held : ofSquad(lost)) {
-      if (held.getValue().intersects(lost.fromMs(), lost.toMs() - 1)) {
+      if (held.getValue().intersects(lost.fromMs(), lost.toMs() - 1)
+          && (held.getKey().loss().cause() != Missing.Cause.BLIND
+              || readsActions.test(HotPlaces.ruleOf(held.getKey().place())))) {
         long lengthMs = held.getValue().within(lost.fromMs(), lost.toMs() - 1).size();
         total.merge(held.getKey().loss(), lengthMs, Long::sum);
       }

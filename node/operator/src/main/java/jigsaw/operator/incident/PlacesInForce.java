@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import jigsaw.core.filter.FarSiteNames;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
@@ -17,6 +19,9 @@ final class PlacesInForce {
   private final Map<List<String>, RangeSet> times = new HashMap<>();
   private final Set<List<String>> foreign = new HashSet<>();
   private @Nullable Mission known;
+
+  /** By rule. A rule that changes gets a new index. */
+  private List<Concerns> reads = List.of();
 
   @SuppressWarnings("ReferenceEquality") // Comparing two missions costs more than it saves.
   void follow(Mission mission) {
@@ -38,6 +43,14 @@ final class PlacesInForce {
         }
       }
     }
+  }
+
+  /** False for a rule about positions alone, whose doubts no sensor's record lifts. */
+  boolean readsActions(int rule) {
+    if (known != null && rule >= reads.size() && rule < known.rules().size()) {
+      reads = new Rulebook(known).rules().stream().map(one -> one.filter().reads()).toList();
+    }
+    return rule >= reads.size() || !reads.get(rule).equals(Concerns.POSITION);
   }
 
   boolean isForeign(List<String> ruleAndPlace) {

@@ -25,11 +25,6 @@ public record ToDo(Remedy remedy, Incident incident, List<String> agents, long v
     document.putArray("to_do").addAll(bestFirst.limit(MOST_LISTED).map(ToDo::toJson).toList());
   }
 
-  /** Empty is the whole mission. */
-  public boolean concerns(String region) {
-    return region.isEmpty() || incident.concerns(List.of(region));
-  }
-
   public String summary() {
     return summary(remedy.words(Incident.someOf(agents)), verdicts);
   }

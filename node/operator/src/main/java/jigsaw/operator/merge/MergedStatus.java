@@ -184,7 +184,8 @@ public final class MergedStatus {
             .put("available", !part.away())
             .put("answer", answer);
     row.put("all_clear", answer.equals("clear") && isCalm(part))
-        .set("open", part.document().get("open"));
+        .set("open", part.document().get("open"))
+        .set("ended_unacknowledged", part.document().get("ended_unacknowledged"));
     row.put("chase", ShortLists.totalOf(part.document(), "chase")).putArray("rules").addAll(rules);
     row.set(
         ClusterClient.UNAVAILABLE_SHARDS,

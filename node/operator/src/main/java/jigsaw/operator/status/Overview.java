@@ -33,8 +33,8 @@ import tools.jackson.databind.node.ObjectNode;
  * Answers "is everything all right now?": each rule's state in the latest window, what is open, and
  * whom to chase. Older windows count only through their incidents.
  *
- * @param pending the open incidents, and the breaches that ended unacknowledged; null if this
- *     node's incidents are not current for the available shards
+ * @param pending the open incidents in the reader's list, and the breaches that ended
+ *     unacknowledged; null if this node's incidents are not current for the available shards
  */
 public record Overview(
     LatestWindow moment,
@@ -63,10 +63,7 @@ public record Overview(
         "phase",
         !hasWindow() ? "not_begun" : moment.nowMs() < mission.endsMs() ? "running" : "ended");
     document.put("from", Times.format(moment.fromMs())).put("to", Times.format(moment.toMs()));
-    List<Incident> concerning =
-        Objects.requireNonNullElse(pending, List.<Incident>of()).stream()
-            .filter(one -> region.isEmpty() || one.concerns(List.of(region)))
-            .toList();
+    List<Incident> concerning = Objects.requireNonNullElse(pending, List.of());
     List<Incident> own = concerning.stream().filter(one -> one.resolvedMs() == 0).toList();
     Map<String, Collection<State>> rules = states(region, own);
     String answer = answerOf(rules.values().stream().flatMap(Collection::stream).toList());
@@ -96,7 +93,7 @@ public record Overview(
             && concerning.isEmpty()
             && chase.isEmpty());
     addLosses(region, document.putArray("lost"));
-    ToDo.addTo(document, toDo.stream().filter(one -> one.concerns(region)));
+    ToDo.addTo(document, toDo.stream());
     return document;
   }
 

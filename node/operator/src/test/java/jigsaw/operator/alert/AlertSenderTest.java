@@ -413,7 +413,11 @@ class AlertSenderTest {
 
   static AlertOrigin origin(String node) {
     return new AlertOrigin(
-        "m", "ours", "https://" + node + "/", List.of("https://n1/", "https://n2/"));
+        "m",
+        "ours",
+        SendingRegion.NONE,
+        "https://" + node + "/",
+        List.of("https://n1/", "https://n2/"));
   }
 
   private static ObjectNode annotated(ObjectNode alert, @Nullable String cluster) {
@@ -540,6 +544,7 @@ class AlertSenderTest {
             shift.notes(),
             nodes.nodes(nowMs),
             shards,
+            Map.of(),
             loneNode,
             shards.keySet().stream().filter(shard -> shards.getOrDefault(shard, 0L) != 0).toList(),
             restoredMs != 0 && doubtSinceMs == 0,

@@ -129,7 +129,8 @@ class PagingTest {
                 .map(
                     cluster ->
                         alert
-                            .forAlertmanager(new AlertOrigin("m", cluster, "", List.of()), 0)
+                            .forAlertmanager(
+                                new AlertOrigin("m", cluster, SendingRegion.NONE, "", List.of()), 0)
                             .path("labels")))
         .doesNotHaveDuplicates();
   }

@@ -26,8 +26,14 @@ final class ScriptedPager {
   final Map<List<Object>, Alert> active = new HashMap<>();
 
   Deliveries deliveries = new Deliveries();
+  SendingRegion sender = SendingRegion.NONE;
+  Map<String, Long> regionsAway = Map.of();
+  Map<Integer, Long> shards = Map.of();
+  List<Integer> unheardShards = List.of();
+  boolean judging;
+  long restoredMs;
   private final Map<List<Object>, PendingAlerts> senders = new HashMap<>();
-  private Configuration configuration =
+  Configuration configuration =
       new Configuration(
           ScriptedShift.MISSION,
           new Placement(1, List.of(), 1, List.of(), List.of(), List.of(), List.of()));
@@ -60,7 +66,8 @@ final class ScriptedPager {
     for (AlertRoute route : AlertRoute.served(configuration)) {
       PendingAlerts pending =
           senders.computeIfAbsent(
-              List.of(route, deliveries), _ -> new PendingAlerts(route, deliveries));
+              List.of(route, sender, deliveries),
+              _ -> new PendingAlerts(route, sender, deliveries));
       for (Alert alert :
           pending.due(
               new AlertInputs(
@@ -68,18 +75,18 @@ final class ScriptedPager {
                   shift::toDo,
                   shift.notes(),
                   Map.of(),
-                  Map.of(),
+                  shards,
+                  regionsAway,
                   "",
-                  List.of(),
-                  false,
+                  unheardShards,
+                  judging,
                   0,
-                  0,
+                  restoredMs,
                   nowMs))) {
-        messages.add(alert.forWebhook("m", ""));
+        AlertOrigin origin = new AlertOrigin("m", "ours", sender, "", List.of());
+        messages.add(alert.forWebhook(origin));
         List<Object> identity =
-            List.of(
-                route.url(),
-                alert.forAlertmanager(AlertSenderTest.origin("n1"), nowMs).path("labels"));
+            List.of(route.url(), alert.forAlertmanager(origin, nowMs).path("labels"));
         active.compute(identity, (_, _) -> alert.firing() ? alert : null);
         pending.delivered(alert, nowMs, nowMs);
       }

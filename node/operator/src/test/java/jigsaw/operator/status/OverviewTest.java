@@ -76,6 +76,14 @@ class OverviewTest {
   }
 
   @Test
+  void anyBreachInARegionsListPreventsItsAllClear() {
+    ScriptedShift shift = new ScriptedShift();
+    shift.hear(ScriptedShift.crowded(0, 1), ScriptedShift.clear(2));
+    assertThat(beside(shift, "south").path("ended_unacknowledged").asInt()).isEqualTo(1);
+    assertThat(beside(shift, "south").path("all_clear").asBoolean()).isFalse();
+  }
+
+  @Test
   void regionsShareThePlacesBesideOneDepotAndNoneGoesWithout() {
     int farE7 = 1_000_000;
     RuleSpec cells = ScriptedShift.MISSION.rules().getFirst();
@@ -109,8 +117,12 @@ class OverviewTest {
     return new AgentSpec(region, "s", region, new Fix(0, latE7, 1), 1, List.of(), 0, 1, -1, "");
   }
 
-  /** The latest window is Clear. */
   private static JsonNode beside(ScriptedShift shift) {
+    return beside(shift, "");
+  }
+
+  /** The latest window is Clear. */
+  private static JsonNode beside(ScriptedShift shift, String region) {
     MissionStatus.Latest latest =
         new MissionStatus.Latest(NOW.toMs(), List.of(ScriptedShift.clear(10)), List.of());
     return new Overview(
@@ -119,7 +131,7 @@ class OverviewTest {
             new MissionStatus(List.of(), List.of(), List.of(), latest),
             shift.incidents().stream().filter(shift.notes()::isPending).toList(),
             shift.toDo())
-        .describe("");
+        .describe(region);
   }
 
   private static String answer(Verdict... verdicts) {

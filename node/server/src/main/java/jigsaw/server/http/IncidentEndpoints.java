@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.core.spec.Unicode;
 import jigsaw.files.text.Json;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Outcome;
@@ -79,9 +80,27 @@ final class IncidentEndpoints {
             "limit");
     Paging paging = Paging.of(parameters);
     ReaderScope scope = gateway.scope(parameters);
+    requireNamed(scope, parameters);
     CompletableFuture<ObjectNode> page = page(scope, parameters, paging);
     reply.document(
         scope.isRegional() ? reply.awaitDocument(page) : Reply.awaitSilently(page, PATIENCE_MS));
+  }
+
+  /** An empty list would tell a confined reader that all is calm in another region. */
+  private void requireNamed(ReaderScope scope, Parameters parameters) {
+    KnownRegions known = gateway.known();
+    if (!parameters.text("agent").isEmpty()) {
+      Rights.requireAgent(parameters.caller(), parameters.text("agent"), known);
+    }
+    if (scope.confined()
+        && scope.regions().stream()
+            .flatMap(home -> known.slice(home).mission().agents().stream())
+            .noneMatch(
+                row ->
+                    scope.named().contains(row.region())
+                        && Unicode.same(row.squad(), parameters.text("place")))) {
+      gateway.requirePlace(scope, parameters);
+    }
   }
 
   /** The incident of that id, as this reader's list has it. It blocks, and fails with 404. */
@@ -96,8 +115,9 @@ final class IncidentEndpoints {
   }
 
   /**
-   * Two regions may have an incident of that id. The note goes to one that the reader can have seen
-   * and that still needs it, and {@link TwinKeeper} brings it to the other.
+   * Two regions may have an incident of that id. The note goes to the alert's sender, or else to
+   * one that the reader can have seen and that still needs it, and {@link TwinKeeper} brings it to
+   * the other.
    */
   private void addressToKeeper(ObjectNode body, Context request) {
     String seen = AdminEndpoints.text(body, "incident");
@@ -110,6 +130,7 @@ final class IncidentEndpoints {
     if (!scope.isRegional() && !parameters.caller().isConfined()) {
       return;
     }
+    String news = NewsId.withoutSender(seen);
     JsonNode kept =
         Reply.awaitSilently(gateway.ask(scope, ROUTE, parameters)).stream()
             .flatMap(
@@ -119,7 +140,10 @@ final class IncidentEndpoints {
                         part.rows(TwinIncidents.BORROWED)
                             .filter(one -> one.path("wanted").asBoolean())))
             .min(
-                Comparator.comparing((JsonNode one) -> !one.path("latest").asString().equals(seen))
+                Comparator.comparing(
+                        (JsonNode one) ->
+                            !NewsId.sentBy(news, one.path("kept_by").asString("")).equals(seen))
+                    .thenComparing(one -> !one.path("latest").asString().equals(news))
                     .thenComparing(one -> one.has("acknowledged"))
                     .thenComparing(one -> one.has("home")))
             .orElseThrow(

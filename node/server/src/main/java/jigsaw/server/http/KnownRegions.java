@@ -90,6 +90,10 @@ final class KnownRegions {
     return current.get().atlas();
   }
 
+  List<String> others() {
+    return atlas().names().stream().filter(region -> !region.equals(own())).toList();
+  }
+
   SliceShelf shelf() {
     return shelf;
   }
@@ -189,7 +193,14 @@ final class KnownRegions {
     List<String> homes = named.stream().map(this::homeOf).distinct().toList();
     List<String> owners =
         atlas().names().stream()
-            .filter(owner -> homes.stream().anyMatch(home -> mentioned(home).homes.contains(owner)))
+            .filter(
+                owner ->
+                    homes.stream().anyMatch(home -> mentioned(home).homes.contains(owner))
+                        || named.stream()
+                            .anyMatch(
+                                one ->
+                                    homesAbout(owner, ShelvedSlices.ownAgentIn(one))
+                                        .hasOwnAgentIn(one)))
             .toList();
     return new ReaderScope(named, homes, startingWith(homes, owners));
   }
@@ -235,8 +246,7 @@ final class KnownRegions {
   /** Runs until the thread is interrupted. */
   void keepUp(Runnable eachRound) throws InterruptedException {
     for (int round = 0; ; round++) {
-      List<String> others =
-          atlas().names().stream().filter(region -> !region.equals(own())).toList();
+      List<String> others = others();
       List<String> unheard =
           new ArrayList<>(
               others.stream()

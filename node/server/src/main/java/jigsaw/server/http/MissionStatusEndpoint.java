@@ -2,6 +2,7 @@ package jigsaw.server.http;
 
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,7 @@ import jigsaw.mission.query.AwaitedAgents;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.operator.incident.NamedHomes;
 import jigsaw.operator.merge.MergedStatus;
+import jigsaw.operator.merge.RegionCards;
 import jigsaw.operator.merge.RegionPart;
 import jigsaw.operator.status.Overview;
 import jigsaw.server.far.KnownSlice;
@@ -63,7 +65,7 @@ final class MissionStatusEndpoint {
     this.twins = twins;
     this.cluster = cluster;
     this.current = current;
-    define(OVERVIEW, (view, _) -> overviews.describe(view, overviews.of(view, false).join()));
+    define(OVERVIEW, (view, _) -> describe(view, overviews.of(view, false).join()));
     define(STATUS, (view, _) -> statusOf(view));
     define(CLUSTER, (view, _) -> clusterOf(view));
     define(
@@ -82,19 +84,24 @@ final class MissionStatusEndpoint {
     ReaderScope scope = gateway.scope(parameters);
     reply.document(
         reply.awaitDocument(
-            merged(scope, OVERVIEW, parameters, parts -> merging(scope, parts).overview())));
+            merged(
+                scope,
+                OVERVIEW,
+                parameters,
+                parts -> withCards(scope, merging(scope, parts).overview()))));
   }
 
   void status(Context request, Reply reply) throws IOException {
-    reply.document(reply.awaitDocument(status(request)));
+    reply.document(reply.awaitDocument(withNow(STATUS, request, true)));
   }
 
+  /** With no rows for the regions. */
   CompletableFuture<ObjectNode> status(Context request) {
-    return withNow(STATUS, request);
+    return withNow(STATUS, request, false);
   }
 
   void cluster(Context request, Reply reply) throws IOException {
-    reply.document(reply.awaitDocument(withNow(CLUSTER, request)));
+    reply.document(reply.awaitDocument(withNow(CLUSTER, request, true)));
   }
 
   /** What every open console asks for again and again. It reads no history. */
@@ -109,15 +116,37 @@ final class MissionStatusEndpoint {
                 parts -> MergedStatus.attention(gateway.known().atlas(), parts))));
   }
 
-  private CompletableFuture<ObjectNode> withNow(String route, Context request) {
+  private CompletableFuture<ObjectNode> withNow(String route, Context request, boolean withCards) {
     Parameters parameters = new Parameters(request, Gateway.REGION, "limit");
     ReaderScope scope = gateway.scope(parameters);
     return merged(
         scope,
         route,
         parameters,
-        parts ->
-            merging(scope, parts.stream().map(part -> part.within("now")).toList()).status(parts));
+        parts -> {
+          ObjectNode whole =
+              merging(scope, parts.stream().map(part -> part.within("now")).toList()).status(parts);
+          ObjectNode now = whole.withObjectProperty("now");
+          return whole.set("now", withCards ? withCards(scope, now) : now.without("regions"));
+        });
+  }
+
+  private ObjectNode withCards(ReaderScope scope, ObjectNode overview) {
+    Map<String, String> named = new HashMap<>();
+    scope.named().forEach(one -> named.putIfAbsent(gateway.known().homeOf(one), one));
+    RegionCards.correct(
+        overview,
+        named,
+        region -> {
+          ReaderScope wide = gateway.known().scopeOf(List.of(region));
+          ReaderScope its =
+              new ReaderScope(wide.named(), wide.provers(), wide.regions(), scope.confined());
+          return its.equals(scope)
+              ? CompletableFuture.completedFuture(overview)
+              : merged(
+                  its, OVERVIEW, new Parameters(Map.of()), parts -> merging(its, parts).overview());
+        });
+    return overview;
   }
 
   private void define(String route, Gateway.Part whole) {
@@ -174,16 +203,40 @@ final class MissionStatusEndpoint {
     return new MergedStatus(gateway.known().atlas(), nows, twins.among(scope, nows));
   }
 
+  private ObjectNode describe(Viewpoint view, Overview now) {
+    ObjectNode document = overviews.describe(view, now);
+    if (view.outlook().named().isEmpty() && document.path("about") instanceof ObjectNode row) {
+      gateway
+          .known()
+          .scopeOf(List.of(view.region()))
+          .regions()
+          .forEach(row.putArray(RegionCards.NEIGHBOURS)::add);
+    }
+    return document;
+  }
+
   private ObjectNode statusOf(Viewpoint view) {
     Overview now = overviews.of(view, true).join();
     MissionStatus status = now.status();
     VerdictJson json = view.slice().json();
     ObjectNode document = Json.MAPPER.createObjectNode().put("mission", view.mission().name());
-    document.set("now", overviews.describe(view, now));
-    FeedHead.marking(document, now.unavailableShards()).put("answer", answerOf(status.rules()));
-    document
-        .putArray("rules")
-        .addAll(status.rules().stream().map(rule -> rule(rule, json)).toList());
+    document.set("now", describe(view, now));
+    // A rule may have no place in the reader's region. With no verdict at all, nothing is Clear.
+    List<MissionStatus.Rule> judged =
+        status.rules().stream()
+            .filter(
+                rule ->
+                    rule.clear()
+                            + rule.violation()
+                            + rule.unknown()
+                            + rule.contradicted()
+                            + rule.unavailable()
+                        > 0)
+            .toList();
+    List<MissionStatus.Rule> rules =
+        judged.isEmpty() || view.outlook().named().isEmpty() ? status.rules() : judged;
+    FeedHead.marking(document, now.unavailableShards()).put("answer", answerOf(rules));
+    document.putArray("rules").addAll(rules.stream().map(rule -> rule(rule, json)).toList());
     return add(view, status.blockers(), status.shards(), document);
   }
 

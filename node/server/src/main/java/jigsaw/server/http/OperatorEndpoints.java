@@ -84,13 +84,21 @@ final class OperatorEndpoints implements AutoCloseable {
             services.queries(), () -> current.get().mission(), names, notes, clockMs, disk);
     dispatcher =
         new Dispatcher(
-            node.index(), node.trust().clusterId(), tracker, current, cluster, clockMs, disk);
+            node.index(),
+            node.trust().clusterId(),
+            tracker,
+            current,
+            cluster,
+            known::lookAt,
+            clockMs,
+            disk);
     gateway = new Gateway(services, far, known, tracker);
     twins = new TwinFinder(gateway, tracker);
     access = new SharedAccess(gateway, services.administration());
     threads =
         List.of(
             thread("people", access::share),
+            thread("lent-routes", new SharedRoutes(gateway, services.administration())::share),
             thread(
                 "twin-incidents",
                 new TwinKeeper(

@@ -1,6 +1,7 @@
 package jigsaw.server.http;
 
 import io.javalin.http.HttpStatus;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -61,7 +62,40 @@ final class OrderRound {
     return merged(send(orders, false));
   }
 
-  /** The same, but that a region with nothing to change is passed over. */
+  /**
+   * The same, while each other region where the giver has something to undo gets that order.
+   *
+   * @param isEverywhere whether one that is away is known to have some, and so holds up the order
+   */
+  ObjectNode undoneElsewhere(
+      Map<String, ObjectNode> fields, String undo, ObjectNode undoFields, boolean isEverywhere) {
+    Map<String, RoutedOrder> orders = ordersWith(fields);
+    RoutedOrder undoing = orderWith(undoFields).toBuilder().setAction(undo).build();
+    calls.links().atlas().names().forEach(region -> orders.putIfAbsent(region, undoing));
+    List<String> unasked = new ArrayList<>();
+    send(orders, true)
+        .forEach(
+            (region, answer) -> {
+              HttpStatus status = HttpStatus.forStatus(answer.getStatus());
+              boolean away = status == HttpStatus.SERVICE_UNAVAILABLE && !isEverywhere;
+              if (fields.containsKey(region)
+                  || !(away || status == HttpStatus.CONFLICT || status == HttpStatus.FORBIDDEN)) {
+                requireDone(region, answer);
+                return;
+              }
+              orders.remove(region);
+              if (away) {
+                unasked.add(
+                    region
+                        + " does not answer. If it has one of that name, give this order again later");
+              }
+            });
+    ObjectNode entry = merged(send(orders, false));
+    unasked.forEach(entry.withArrayProperty("changes")::add);
+    return entry;
+  }
+
+  /** As {@link #inAll}, but that a region with nothing to change is passed over. */
   ObjectNode whereItIsNews(Map<String, ObjectNode> fields) {
     Map<String, RoutedOrder> orders = ordersWith(fields);
     if (orders.size() > 1) {

@@ -29,6 +29,7 @@ import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.neighbour.MissionDivision;
 import jigsaw.mission.neighbour.MissionSurvey;
+import jigsaw.operator.alert.AlertRoute;
 import jigsaw.schema.orders.StoredShare;
 import jigsaw.schema.orders.SurveyAnswer;
 import tools.jackson.databind.JsonNode;
@@ -115,7 +116,7 @@ final class OrderRouter {
     } else if (name.equals("region-add")) {
       return round.inAll(Map.of(homeOf(body.path("name").asString("")), body));
     } else if (name.equals("alerts-add") && !body.path("regions").isEmpty()) {
-      return round.inAll(split(body, "regions", this::homeOf));
+      return addRoute(round, body);
     } else if (name.equals("tokens-renew") && addressed.isEmpty()) {
       // One region commits new tokens, and the others take them from it.
       round.requireAll(all);
@@ -125,6 +126,19 @@ final class OrderRouter {
       return round.whereItFits(all, name.equals("mission-cancel"));
     }
     return round.inAll(Map.of(fallback, body));
+  }
+
+  /** It replaces its namesake also in the homes that it is not for. */
+  private ObjectNode addRoute(OrderRound round, ObjectNode body) {
+    String name = body.path("name").asString("");
+    boolean wasForAll =
+        AlertRoute.in(local.administration().current()).stream()
+            .anyMatch(route -> route.name().equals(name) && route.regions().isEmpty());
+    return round.undoneElsewhere(
+        split(body, "regions", this::homeOf),
+        "alerts-remove",
+        body.deepCopy().without(AlertRoute.FIELDS).put("name", name),
+        wasForAll);
   }
 
   private ObjectNode apply(

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import jigsaw.mission.query.MissionStatus;
+import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentTracker;
 import jigsaw.operator.merge.MergedStatus;
 import jigsaw.operator.status.LatestWindow;
@@ -51,8 +52,18 @@ final class Overviews {
       if (!view.away()) {
         MirrorEndpoints.describe(services, document.withObjectProperty("about"));
         // The region's row says whether its own operators have work, whichever node is asked.
-        if (view.isAnotherSide() && tracker.pending().stream().anyMatch(view::withholds)) {
-          document.withObjectProperty("about").put("all_clear", false);
+        List<Incident> withheld =
+            view.isAnotherSide()
+                ? tracker.pending().stream().filter(view::withholds).toList()
+                : List.of();
+        if (!withheld.isEmpty()) {
+          document
+              .withObjectProperty("about")
+              .put("all_clear", false)
+              .put(
+                  "ended_unacknowledged",
+                  document.path("ended_unacknowledged").asLong(0)
+                      + withheld.stream().filter(one -> one.resolvedMs() != 0).count());
         }
       }
       ArrayNode rows = document.putArray(MergedStatus.BROKEN);

@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,11 +30,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class SharedAccess {
   private static final String SHARE = "people";
   private static final String SURE = "sure";
-  private static final Duration LOOK_EVERY = Duration.ofMillis(200);
-  private static final Duration PATIENCE = Duration.ofSeconds(8);
 
-  /** A region that has been restored may have forgotten what it took. */
-  private static final int LOOKS_BETWEEN_REPEATS = 50;
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
 
   private final Gateway gateway;
   private final Administration administration;
@@ -70,29 +67,13 @@ final class SharedAccess {
 
   /** Runs until the thread is interrupted. */
   void share() throws InterruptedException {
-    Map<String, Map<String, String>> offered = new ConcurrentHashMap<>();
-    for (long look = 0; ; look++) {
-      Thread.sleep(LOOK_EVERY);
-      if (!hasBeenConfirmed()) {
-        continue;
-      }
-      if (look % LOOKS_BETWEEN_REPEATS == 0) {
-        offered.clear();
-      }
-      Map<String, String> own = people().settings();
-      for (String region : others()) {
-        if (!own.isEmpty() && !own.equals(offered.put(region, own))) {
-          var _ =
-              CompletableFuture.runAsync(() -> exchangeWith(region), Thread::startVirtualThread)
-                  .whenComplete(
-                      (_, failure) -> {
-                        if (failure != null) {
-                          offered.remove(region, own);
-                        }
-                      });
-        }
-      }
-    }
+    RegionOffers.keepOffering(
+        gateway.known(),
+        () ->
+            hasBeenConfirmed()
+                ? Optional.of(people().settings()).filter(own -> !own.isEmpty())
+                : Optional.empty(),
+        this::exchangeWith);
   }
 
   /**
@@ -101,7 +82,7 @@ final class SharedAccess {
    */
   void spread(ObjectNode entry) {
     Map<String, CompletableFuture<Boolean>> told = new LinkedHashMap<>();
-    for (String region : others()) {
+    for (String region : gateway.known().others()) {
       told.put(
           region,
           SharedTokens.offer(calls.join(), region, administration.current().settings())
@@ -111,12 +92,6 @@ final class SharedAccess {
     }
     told.values().removeIf(CompletableFuture::join);
     told.keySet().forEach(region -> entry.withArrayProperty("unreached_regions").add(region));
-  }
-
-  private List<String> others() {
-    return gateway.known().atlas().names().stream()
-        .filter(region -> !region.equals(gateway.known().own()))
-        .toList();
   }
 
   private void exchangeWith(String region) {

@@ -183,8 +183,18 @@ record Viewpoint(
   /** Whether the reader gets this incident of the region. */
   boolean lists(Incident incident) {
     return !withholds(incident)
+        && !isLeftOver(incident)
         && (outlook.named().isEmpty()
             || outlook.named().stream().anyMatch(named -> isOf(named, incident)));
+  }
+
+  /** Whether a split has left a copy of it here, though it concerns no region of these nodes. */
+  private boolean isLeftOver(Incident incident) {
+    return outlook.named().isEmpty()
+        && mission().homes().inherited()
+        && slice().get(NamedHomes.class, NamedHomes::new).isBorrowed(incident)
+        && mission().homes().ofRegion().entrySet().stream()
+            .noneMatch(one -> one.getValue().equals(region) && isOf(one.getKey(), incident));
   }
 
   /** Whether it is a breach at another's place, which this reader gets only from the owner. */

@@ -57,8 +57,8 @@ public final class AuditCommand implements Callable<Integer> {
             entry.path("revision").asLong(),
             entry.path("at").asString(),
             entry.path("action").asString(),
-            entry.path("who").asString(),
-            entry.path("reason").asString(),
+            Output.printable(entry.path("who").asString()),
+            Output.printable(entry.path("reason").asString()),
             changesOf(entry));
   }
 
@@ -66,7 +66,7 @@ public final class AuditCommand implements Callable<Integer> {
     return entry
         .path("changes")
         .valueStream()
-        .map(change -> "\n    " + change.asString())
+        .map(change -> Output.DETAIL + Output.printable(change.asString()))
         .collect(Collectors.joining());
   }
 }

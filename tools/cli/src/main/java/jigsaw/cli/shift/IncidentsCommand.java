@@ -141,7 +141,7 @@ public final class IncidentsCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static String describe(JsonNode incident) {
+  static String describe(JsonNode incident) {
     String state =
         incident.path("open").asBoolean()
             ? "OPEN"
@@ -154,7 +154,7 @@ public final class IncidentsCommand implements Callable<Integer> {
                 .formatted(
                     incident.path("latest").asString(),
                     state,
-                    incident.path("summary").asString()));
+                    Output.printable(incident.path("summary").asString())));
     if (incident.path("kind").asString().equals("lost")) {
       for (JsonNode gap : incident.path("missing")) {
         text.append(
@@ -174,9 +174,9 @@ public final class IncidentsCommand implements Callable<Integer> {
           "%sacknowledged by %s at %s: %s"
               .formatted(
                   Output.DETAIL,
-                  note.path("who").asString(),
+                  Output.printable(note.path("who").asString()),
                   note.path("at").asString(),
-                  note.path("note").asString()));
+                  Output.printable(note.path("note").asString())));
     }
 
     return text.toString();

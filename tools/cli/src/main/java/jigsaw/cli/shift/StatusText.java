@@ -146,13 +146,20 @@ public final class StatusText {
                     region.hasNonNull("open") ? counts(region.path("open")) : "NOT KNOWN",
                     region.path("chase").asInt())
             : "it gives no answer, and may be cut off";
-    return "%-11s  %-16s  %s".formatted(answer(region), region.path("region").asString(), detail);
+    int unseen = region.path("ended_unacknowledged").asInt(0);
+    return "%-11s  %-16s  %s"
+        .formatted(
+            needsAttention(region) ? "ATTENTION" : answer(region),
+            region.path("only_for").asString(region.path("region").asString()),
+            detail + (unseen > 0 ? "; unseen breaches: " + unseen : ""));
+  }
+
+  private static boolean needsAttention(JsonNode now) {
+    return answer(now).equals("CLEAR") && !now.path("all_clear").asBoolean(false);
   }
 
   private static String headline(JsonNode now) {
-    return answer(now).equals("CLEAR") && !now.path("all_clear").asBoolean(false)
-        ? "NEEDS ATTENTION, though no rule is broken"
-        : answer(now);
+    return needsAttention(now) ? "NEEDS ATTENTION, though no rule is broken" : answer(now);
   }
 
   private static String ruleNow(JsonNode rule) {

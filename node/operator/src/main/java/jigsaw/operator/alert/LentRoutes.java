@@ -1,0 +1,91 @@
+package jigsaw.operator.alert;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import jigsaw.files.text.Json;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.Restores;
+
+/**
+ * One home's routes for its own regions, as the other homes keep them. An incident that concerns a
+ * region may be in any home's book, and that home must be able to page it by itself. Only a route's
+ * own home changes it, so a cut holds up no order.
+ *
+ * @param history that of the home's configuration, which with its revision tells the later copy
+ * @param settings the routes and their earlier versions, as the home stores them
+ * @param sinceMs when the keeper first had any of that home's. It owes them nothing from before
+ */
+public record LentRoutes(
+    String home, long history, long revision, Map<String, String> settings, long sinceMs) {
+  private static final String SETTING = "alert-routes-lent-1/";
+
+  /** What that region lends. */
+  public static LentRoutes of(Configuration own) {
+    SendingRegion region = SendingRegion.of(own);
+    Map<String, String> lent = new TreeMap<>();
+    own.settings()
+        .forEach(
+            (key, text) -> {
+              if (Stream.of(AlertRoute.SETTING, RouteHistory.SETTING)
+                  .flatMap(prefix -> AlertRoute.storedUnder(prefix, Map.of(key, text)))
+                  .anyMatch(route -> !route.regions().isEmpty() && region.isHomeOf(route))) {
+                lent.put(key, text);
+              }
+            });
+    return new LentRoutes(own.region(), Restores.history(own), own.revision(), lent, 0);
+  }
+
+  public static LentRoutes parse(String text) {
+    return Json.MAPPER.readValue(text, LentRoutes.class);
+  }
+
+  public String text() {
+    return Json.MAPPER.writeValueAsString(this);
+  }
+
+  public boolean isNewsTo(Configuration keeper) {
+    return heldBy(keeper)
+        .map(
+            held ->
+                !held.settings.equals(settings)
+                    && (history != held.history
+                        ? history > held.history
+                        : revision > held.revision))
+        .orElse(!settings.isEmpty());
+  }
+
+  public Outcome keptBy(Configuration keeper, long nowMs) {
+    LentRoutes kept =
+        new LentRoutes(
+            home,
+            history,
+            revision,
+            settings,
+            heldBy(keeper).map(LentRoutes::sinceMs).orElse(nowMs));
+    return isNewsTo(keeper)
+        ? new Outcome(
+            keeper.withSetting(SETTING + home, kept.text()),
+            List.of("alerts for " + home + " follow its routes"))
+        : new Outcome(keeper, List.of());
+  }
+
+  private Optional<LentRoutes> heldBy(Configuration keeper) {
+    return Optional.ofNullable(keeper.settings().get(SETTING + home)).map(LentRoutes::parse);
+  }
+
+  /** All that a region serves for others, but for those that a split has left among its own. */
+  static Stream<AlertRoute> servedBy(Configuration keeper, List<AlertRoute> own) {
+    return keeper.settings().entrySet().stream()
+        .filter(setting -> setting.getKey().startsWith(SETTING))
+        .map(setting -> parse(setting.getValue()))
+        .flatMap(
+            lent ->
+                AlertRoute.served(lent.settings, keeper.mission()).stream()
+                    .filter(route -> own.stream().noneMatch(route::hasTermsOf))
+                    .map(route -> route.lentBy(lent.home, lent.sinceMs)));
+  }
+}

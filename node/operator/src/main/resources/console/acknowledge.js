@@ -61,7 +61,7 @@ async function send(incident, of) {
     const { status, message } = /** @type {Failure} */ (thrown);
     let failure = `It may not have been recorded: ${message}. Sending it again is safe`;
     if (status === 403)
-      failure = "This token is read-only. Sign in with admin.token; your note is kept";
+      failure = "This token is read-only. Copy your note, and sign in with an operator's";
     else if (status >= 400 && status < 500) failure = `It was not recorded: ${message}`;
     attempts.set(incident, { of, failure });
   }

@@ -56,16 +56,15 @@ function view(now, agent) {
   const skew = (/** @type {number} */ ms) =>
     `${Math.abs(ms) < 10_000 ? `${figure(Math.abs(ms))} ms` : age(Math.abs(ms))} ${ms < 0 ? "behind" : "ahead"}`;
   const heard = state !== "never_heard";
+  const silence =
+    state === "unavailable" ? "not known" : heard ? "not since its nodes started" : "never";
   return [
     h("p", null, agentBadge(agent), broken && badge("violation", "Beyond its limits")),
     facts([
       ["Squad", [link({ squad }, squad), `, ${agent.region}`]],
       ["Stood down", stoodDown(agent)],
       ["Link", agent.connected ? "connected" : "not connected"],
-      [
-        "Last contact",
-        contactMs ? ago(contactMs) : heard ? "not since its nodes started" : "never",
-      ],
+      ["Last contact", contactMs ? ago(contactMs) : silence],
       [
         "Sealed through",
         heard &&

@@ -2,6 +2,7 @@
 
 import { badge, section } from "./parts.js";
 import { pagedRows } from "./rows.js";
+import { stoodDown } from "./stints.js";
 import { age, clock, nowMs } from "./time.js";
 import { causeWords, counted } from "./words.js";
 
@@ -36,13 +37,14 @@ export function agentBadge({ state }) {
 /** @param {Roll} agent @returns {Row} */
 export function agentRow(agent) {
   const { agent: name, squad, state, last_contact_ms: contactMs, sealed_ms } = agent;
+  const stint = stoodDown(agent);
   const heard = contactMs ? `heard ${age(nowMs() - contactMs)} ago, ` : "";
   return {
     key: name,
     title: [agentBadge(agent), `${name} of ${squad}`],
     text: ["never_heard", "unavailable"].includes(state)
       ? agent.region
-      : `${heard}sealed through ${clock(sealed_ms)}`,
+      : `${heard}sealed through ${clock(sealed_ms)}${stint ? `, stood down ${stint}` : ""}`,
     subject: { agent: name },
   };
 }

@@ -9,7 +9,7 @@ import { msSince, nowMs } from "./time.js";
 
 /** A verdict is due this long after its window's end; the feed has named it Unknown by then. */
 const DUE_MS = 2500;
-const STALE_MS = 3000;
+export const STALE_MS = 3000;
 const FIRST_RETRY_MS = 500;
 const LAST_RETRY_MS = 8000;
 

@@ -72,7 +72,7 @@ export function history(now, subject, atMs, startMs = NaN) {
         "div",
         { class: "timeline" },
         Array.from({ length: CELLS }, (_, i) =>
-          cell(last.runs, last.from + i * cellMs, cellMs, atMs, last.dueMs),
+          cell(last.runs, last.from + i * cellMs, cellMs, atMs, last.dueMs, ends),
         ),
       ),
       h(
@@ -122,8 +122,9 @@ function chooseScale({ target }) {
  * Shows the worst of its windows, and leads to the first such.
  * @param {Verdict[]} runs @param {number} fromMs @param {number} cellMs @param {number} atMs
  * @param {number} dueMs a later window is not Unknown for want of anything
+ * @param {number} endsMs the mission's end
  */
-function cell(runs, fromMs, cellMs, atMs, dueMs) {
+function cell(runs, fromMs, cellMs, atMs, dueMs, endsMs) {
   const toMs = fromMs + cellMs;
   const inside = runs.filter((run) => Date.parse(run.from) < toMs && Date.parse(run.to) > fromMs);
   // Without its blockers an Unknown does not say whether it is at risk.
@@ -134,12 +135,18 @@ function cell(runs, fromMs, cellMs, atMs, dueMs) {
   const state = worstOf(inside.map(shade)) ?? "open";
   const worst = inside.find((run) => shade(run) === state);
   if (!worst) return h("span", { key: fromMs });
-  const title = `${period(fromMs, toMs)} ${STATES[state] ?? "Not due yet"}`;
+  const decidedMs = inside
+    .filter((run) => shade(run) !== "open")
+    .reduce((ms, run) => Math.max(ms, Date.parse(run.to)), fromMs);
+  const soFar = state === "clear" && decidedMs < Math.min(toMs, endsMs);
+  const title = soFar
+    ? `${period(fromMs, decidedMs)} Clear, and the rest is not decided`
+    : `${period(fromMs, toMs)} ${STATES[state] ?? "Not due yet"}`;
   return h(
     "a",
     {
       key: fromMs,
-      class: `state ${state}`,
+      class: `state ${soFar ? "open" : state}`,
       href: at(Math.max(fromMs, Date.parse(worst.from))),
       title,
       "aria-label": title,

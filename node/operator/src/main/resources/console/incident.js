@@ -28,7 +28,7 @@ export function incidentPage(now, id, chosenMs) {
   const atMs = chosenMs ?? new Date(about?.at ?? 0).getTime();
   const evidence = about && verdictAt(now, about.rule, about.place, atMs, !chosenMs);
   const agents = incident?.missing?.map(({ agent }) => ({ agent, ...now.agent(agent) }));
-  const past = incident && playback(id, now.mission.window_ms);
+  const past = incident && playback(id, now);
   return {
     content: [
       h(
@@ -93,7 +93,8 @@ function summary(now, incident) {
 }
 
 /** @param {Incident} incident */
-function missingSection({ kind, missing = [], open }) {
+function missingSection({ kind, missing = [], agents, open }) {
+  const earlier = agents.filter((name) => missing.every(({ agent }) => agent !== name));
   const lost = kind === "lost";
   return section(
     lost ? "Whose evidence is lost" : open ? "Whom to chase" : "Who was awaited",
@@ -105,5 +106,13 @@ function missingSection({ kind, missing = [], open }) {
         : `sealed through ${ago(since)}`,
       subject: { agent, at: since },
     })),
+    earlier.map((agent) =>
+      row({
+        key: agent,
+        title: [h("b", null, agent)],
+        text: "came back earlier",
+        subject: { agent },
+      }),
+    ),
   );
 }

@@ -45,7 +45,8 @@ function connection() {
       if (showsRegions()) return null;
       return answer.version === board?.mission.version ? board.mission : await loadMission();
     },
-    pauseMs: () => 3000,
+    // The board has no feed, so this is its sign of life.
+    pauseMs: () => (showsRegions() ? TICK_MS : 3000),
   });
 }
 

@@ -11,18 +11,23 @@ import { clock, parseTime } from "./time.js";
 import { plainTimes } from "./verdict.js";
 import { counted, sentence } from "./words.js";
 
+/** @import { Present } from "./present.js" */
+
 /** A period that is chosen by a moment begins this long before it. */
 const LEAD_MS = 30_000;
 const PERIOD_MS = 600_000;
+const FOLLOW_MS = 10_000;
+/** Only late evidence changes a period that is over and decided. */
+const RECHECK_MS = 60_000;
 
 /** Of each sort, so that a fleet's jams do not bury the pieces. */
 const MOST_ROWS = 20;
 
 /**
  * Reconstructing reads much evidence, so it waits until the operator asks.
- * @param {string} id @param {number} windowMs
+ * @param {string} id @param {Present} now
  */
-export function playback(id, windowMs) {
+export function playback(id, { board, mission }) {
   const play = field("play");
   if (!play) {
     const open = h("a", { class: "button", href: changed({ play: "yes" }) }, "Play it back");
@@ -31,16 +36,25 @@ export function playback(id, windowMs) {
   const chosenMs = parseTime(play);
   const answer = poll(["reconstruction", id, play], {
     load: async () =>
-      new Scene(await ask("reconstruction", { incident: id, from: chosenMs - LEAD_MS || "" })),
-    pauseMs: () => Infinity,
+      new Scene(
+        await ask("reconstruction", { incident: id, from: chosenMs - LEAD_MS || "" }),
+        board.dueMs,
+      ),
+    pauseMs: ({ told, verdicts }) =>
+      told.incident.open || verdicts.some(({ evidence }) => evidence === "incomplete")
+        ? FOLLOW_MS
+        : RECHECK_MS,
   });
   const scene = answer.value;
   return {
-    content: section("What happened", answered(answer, story)),
+    content: section(
+      "What happened",
+      answered({ ...answer, problem: board.problem || answer.problem }, story),
+    ),
     playing: scene && {
       key: `${id} ${play}`,
       scene,
-      startMs: chosenMs || scene.provedMs(windowMs),
+      startMs: chosenMs || scene.provedMs(mission.window_ms),
     },
   };
 }
@@ -56,7 +70,7 @@ function story(scene) {
   return [
     hint(
       `${counted(scene.movers.length, "agent")}: those that it names in colour, and in grey those that came within ${told.near_m} m. `,
-      "A hollow dot is a last known position. Verdicts are as they now stand.",
+      `A hollow dot is a last known position. Verdicts are as they stood at ${clock(scene.readMs)}.`,
     ),
     told.omitted.map(({ why, text }) =>
       h(

@@ -113,6 +113,7 @@ export class Player extends Component {
 
   render() {
     const { scene } = this.props;
+    this.ms = this.within(this.ms);
     const state = scene.stateAt(this.ms);
     const valueOf = (/** @type {Event} */ { target }) =>
       Number(/** @type {HTMLInputElement} */ (target).value);
@@ -144,7 +145,7 @@ export class Player extends Component {
           SPEEDS.map((value) => h("option", { value }, `${value}×`)),
         ),
         h("b", { id: "moment" }, clock(this.ms, true).slice(0, -2)),
-        state && badge(state),
+        state ? badge(state) : this.ms >= scene.dueMs && "Not due yet",
       ),
       h(
         "div",

@@ -2,14 +2,14 @@
 
 import { regionAddress } from "./address.js";
 import { ask } from "./api.js";
-import { LIMITS } from "./board.js";
+import { LIMITS, STALE_MS } from "./board.js";
 import { faultyNodes } from "./nodes.js";
 import { badge, facts, hint, unavailable } from "./parts.js";
 import { poll } from "./poll.js";
 import { h } from "./preact.js";
 import { health } from "./present.js";
 import { nodeLink, signOut } from "./signin.js";
-import { age, clock, nowMs } from "./time.js";
+import { age, clock, msSince, nowMs } from "./time.js";
 import { counted, figure, someOf } from "./words.js";
 
 /** @import { Answer } from "./poll.js" */
@@ -23,7 +23,8 @@ export function regionBoard(cluster, link) {
     load: async () => /** @type {Region[]} */ ((await ask("overview")).regions),
     pauseMs: () => 2000,
   });
-  const problem = now.problem || link.problem;
+  const silent = link.answeredAt > 0 && msSince(link.answeredAt) > STALE_MS;
+  const problem = now.problem || link.problem || (silent ? "this node has stopped answering" : "");
   const status = health().fresh;
   const away = now.value?.some(({ unavailable_shards }) => unavailable_shards.length);
   const words = problem
@@ -62,16 +63,17 @@ function stateOf({ answer, all_clear, rules }, healthy) {
 
 /** @param {Region} one @param {boolean} live @param {Cluster} cluster @param {Status} [status] */
 function card(one, live, cluster, status) {
-  const { region, available, open, chase, host, nodes } = one;
+  const { region, available, open, chase, host, nodes, ended_unacknowledged: unseen } = one;
   const down = status && faultyNodes(status).filter((node) => node.region === region);
   const [state, word] = live ? stateOf(one, down?.length === 0) : ["unavailable"];
-  const address = regionAddress(region);
+  const name = one.only_for ?? region;
+  const address = regionAddress(name);
   const incidents = open && Object.values(open).reduce((sum, count) => sum + count, 0);
   const plans = status?.plans?.filter((plan) => plan.region === region).length;
   return h(
     "section",
-    { key: region, class: state, "aria-label": region },
-    h("h2", null, h("a", { href: address }, region), badge(state, word)),
+    { key: region, class: state, "aria-label": name },
+    h("h2", null, h("a", { href: address }, name), badge(state, word)),
     !available &&
       h(
         "p",
@@ -81,6 +83,10 @@ function card(one, live, cluster, status) {
     counts(one),
     facts([
       ["Open incidents", incidents === null ? "not known" : figure(incidents)],
+      [
+        "Unseen",
+        unseen && badge("violation", unseen === 1 ? "1 breach" : `${figure(unseen)} breaches`),
+      ],
       ["To chase", chase > 0 && counted(chase, "agent")],
       ["Unavailable", available && someOf(one.unavailable_shards.map((shard) => `shard ${shard}`))],
       ["Node faults", available && (down ? someOf(down.map(({ node }) => node)) : "not known")],

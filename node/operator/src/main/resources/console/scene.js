@@ -1,6 +1,6 @@
 // An incident's reconstruction, and what it says of any moment.
 
-import { age } from "./time.js";
+import { age, nowMs } from "./time.js";
 import { STATES, causeWords, figure, stateOf } from "./words.js";
 
 /** @import { Reconstruction, Told } from "./types.js" */
@@ -21,8 +21,11 @@ function pointsOf(geometry) {
 }
 
 export class Scene {
-  /** @param {Reconstruction} told */
-  constructor(told) {
+  /**
+   * @param {Reconstruction} told
+   * @param {number} dueMs a later window is not Unknown for want of anything
+   */
+  constructor(told, dueMs) {
     const parts = told.features.map(({ geometry, properties }) => ({
       ...properties,
       geometry,
@@ -33,10 +36,12 @@ export class Scene {
     /** @param {string} kind @returns {Part[]} */
     const all = (kind) => parts.filter(({ feature }) => feature === kind);
     this.told = told;
+    this.readMs = nowMs();
     this.fromMs = Date.parse(told.from);
     this.toMs = Date.parse(told.to);
     this.places = all("place");
-    this.verdicts = all("verdict");
+    this.verdicts = all("verdict").filter((one) => one.answer !== "unknown" || one.fromMs < dueMs);
+    this.dueMs = dueMs;
     this.pieces = all("piece");
     this.jams = all("jam");
     this.doubts = all("doubt");

@@ -83,6 +83,9 @@ export function signOut() {
   if (!session.token) return;
   const message = { ended: session.id };
   if (!session.refused) endSession();
+  // The next person must find no draft and no name.
+  sessionStorage.clear();
+  localStorage.clear();
   useToken("");
   siblings.postMessage(message);
   offspring.forEach((targetOrigin, tab) => tab.postMessage(message, { targetOrigin }));

@@ -67,6 +67,9 @@ export interface Region {
   answer: string;
   all_clear: boolean;
   open: Record<string, number> | null;
+  ended_unacknowledged: number | null;
+  /** The reader's own region of the roster, if the row says nothing of the rest on these nodes. */
+  only_for?: string;
   chase: number;
   rules: Totals["rules"];
   unavailable_shards: Shard[];
@@ -192,6 +195,7 @@ export interface ToDo {
   commands: string[];
 }
 export interface Incident {
+  agents: string[];
   id: string;
   kind: string;
   rule?: string;

@@ -3,6 +3,7 @@ package jigsaw.system;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import java.nio.file.Path;
@@ -118,7 +119,8 @@ class ConsoleAttentionTest {
       page.click("header button:has-text('Sign out')");
       page.fill("#login input", shift.folder().adminToken());
       page.press("#login input", "Enter");
-      assertThat(page.getByLabel("Note")).hasValue("Only reading");
+      assertThat(page.getByLabel("Note")).hasValue("");
+      assertThat(page.getByLabel("Your name")).hasValue("");
       assertThat(page.locator("#acknowledge")).not().containsText("read-only");
       acknowledge(page, "x".repeat(501));
       assertThat(page.locator("#acknowledge")).containsText("at most 500 characters");
@@ -180,6 +182,42 @@ class ConsoleAttentionTest {
         page.reload();
         assertThat(page.locator("#list")).containsText("Unavailable");
       }
+    }
+  }
+
+  @Test
+  void aPlaybackFollowsItsBreachAndSaysWhenItCannot() throws Exception {
+    try (Chromium chromium = new Chromium();
+        Shift shift = new Shift(temp)) {
+      shift.start();
+      emit(shift, System.currentTimeMillis(), "a4", "b4");
+      ScriptedAgent.await(() -> !incidents(shift, "breach").isEmpty());
+      Page page =
+          open(
+              chromium,
+              shift,
+              "play=yes&incident=" + incidents(shift, "breach").path(0).path("id").asString());
+      assertThat(page.locator("#moments")).containsText("a4 emitted");
+      Locator slider = page.locator("#slider");
+      String firstLength = String.valueOf(slider.getAttribute("max"));
+      assertThat(slider).not().hasAttribute("max", firstLength);
+
+      shift.cluster.down();
+      assertThat(page.locator(".stale > #moments")).isAttached();
+    }
+  }
+
+  @Test
+  void aHistoryCallsOnlyDecidedTimeClear() throws Exception {
+    try (Chromium chromium = new Chromium();
+        Shift shift = new Shift(temp)) {
+      shift.start();
+      shift.agents().forEach(shift::seal);
+      Page page = open(chromium, shift, "rule=radio&place=post-4");
+      assertThat(page.locator(".timeline .clear")).hasCount(3);
+      page.getByLabel("Period").selectOption("180");
+      assertThat(page.locator(".timeline a").nth(2)).not().isAttached();
+      assertThat(page.locator(".timeline a").last().getAttribute("class")).isEqualTo("state open");
     }
   }
 

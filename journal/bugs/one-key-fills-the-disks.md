@@ -6,9 +6,10 @@
 
 **Cause.** The allowance for the past took no account of the disk.
 
-**Fix.** An agent may run ahead of its rate by an eighth of the room that is left, and the burst. The rest waits in its spool.
+**Fix.** An agent may run ahead of its rate by an eighth of the room that is left, through all its nodes together. The rest waits in its spool.
 
-**Options.** A fixed cap would slow honest backlogs on disks with room to spare.
+**Options.** A fixed cap would slow honest backlogs on disks with room to spare. The first fix capped only sparse frames, at an eighth for each node, and the disks still filled:
+an agent has a quota at each of three nodes, and three bursts alone are 48 MiB.
 
 **Test.** `QuotaTest`. The script's disk claims ample room until it is full, which no node can foresee, so `tests/known/replaced/` has it with a disk that tells the
 truth.

@@ -48,8 +48,7 @@ class QuotaTest {
 
   @Test
   void oneBacklogLeavesMostOfANearlyFullDiskToOthers() {
-    roomBytes = 64_000_000;
-    // An eighth of the room, and the burst.
-    assertThat(framesTaken(100_000, 50_000, 0)).isEqualTo(500 + 1048);
+    roomBytes = 24L * 200 * FRAME_BYTES;
+    assertThat(framesTaken(100_000, 50_000, 0)).isEqualTo(200);
   }
 }

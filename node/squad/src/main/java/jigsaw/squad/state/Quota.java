@@ -13,22 +13,28 @@ public final class Quota {
   /** For what an agent records before the mission begins. */
   private static final long HEAD_START_MS = 3_600_000;
 
-  private static final int PARTS_OF_THE_ROOM = 8;
+  /** An agent has a quota at each of its three nodes, and each stores all: an eighth together. */
+  private static final int PARTS_OF_THE_ROOM = 24;
 
-  private final Bucket sparse = new Bucket();
+  private static final long LEAST_PART_BYTES = 1 << 20;
+
+  private final Bucket all = new Bucket();
   private final Bucket dense = new Bucket();
   private long sparseBytes;
 
   /** Counts frames whose events span that long; false, and counts nothing, if there is no room. */
   public boolean take(int bytes, long spanMs, long missionAgeMs, long diskRoomBytes, long nowMs) {
+    if (!all.take(bytes, Math.max(LEAST_PART_BYTES, diskRoomBytes / PARTS_OF_THE_ROOM), nowMs)) {
+      return false;
+    }
     long earnedBytes = BYTES_PER_MS * (Math.max(0, missionAgeMs) + HEAD_START_MS);
-    if (bytes / BYTES_PER_MS < spanMs
-        && sparseBytes + bytes <= earnedBytes
-        && sparse.take(bytes, diskRoomBytes / PARTS_OF_THE_ROOM, nowMs)) {
+    if (bytes / BYTES_PER_MS < spanMs && sparseBytes + bytes <= earnedBytes) {
       sparseBytes += bytes;
       return true;
     }
-    return dense.take(bytes, BURST_BYTES, nowMs);
+    boolean fits = dense.take(bytes, BURST_BYTES, nowMs);
+    all.usedBytes -= fits ? 0 : bytes;
+    return fits;
   }
 
   /** It drains at the rate. */

@@ -58,7 +58,9 @@ class RegionBoardTest {
           "--cluster",
           dir);
       assertThat(Jigsaw.succeed("alerts", "list", "--cluster", dir)).hasLineCount(1);
-      ScriptedAgent.await(() -> west.audit().toString().contains("alerts-copy"));
+      // Each region watches the next.
+      ClusterClient east = ClusterClient.connect(regions.folder().region("east"));
+      ScriptedAgent.await(() -> east.audit().toString().contains("alerts-copy"));
       regions.processes("far").down();
       assertThat(
               Polling.until(
@@ -66,7 +68,7 @@ class RegionBoardTest {
                   () ->
                       pager.accepted.stream()
                           .anyMatch(
-                              one -> one.path("id").asString().matches("region-far-.*~west"))))
+                              one -> one.path("id").asString().matches("region-far-.*~east"))))
           .isTrue();
     }
   }

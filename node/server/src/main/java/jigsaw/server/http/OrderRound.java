@@ -113,10 +113,6 @@ final class OrderRound {
     return merged(send(forEach(homes), false));
   }
 
-  void requireAll(List<String> regions) {
-    send(forEach(regions), true).forEach(OrderRound::requireDone);
-  }
-
   /**
    * With {@code onlyOne}, the order names something by a number that each region gives out for
    * itself.

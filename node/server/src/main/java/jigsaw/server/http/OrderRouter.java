@@ -117,9 +117,7 @@ final class OrderRouter {
       return round.inAll(Map.of(homeOf(body.path("name").asString("")), body));
     } else if (name.equals("alerts-add") && !body.path("regions").isEmpty()) {
       return addRoute(round, body);
-    } else if (name.equals("tokens-renew") && addressed.isEmpty()) {
-      // One region commits new tokens, and the others take them from it.
-      round.requireAll(all);
+
     } else if (FOR_ALL.contains(name) && addressed.isEmpty()) {
       return round.inAll(all.stream().collect(Collectors.toMap(region -> region, _ -> body)));
     } else if (WHERE_THEY_FIT.contains(name) && addressed.isEmpty()) {

@@ -12,3 +12,4 @@
 **Test.** `ConfinementTest`.
 
 **Cost.** A mixed squad must be ordered by its agents' names. Her route with no filter gets her region as one.
+She can add none where nodes of her region's name serve others, since it would get their breaches. Narrowing such routes would take promised pages from them.

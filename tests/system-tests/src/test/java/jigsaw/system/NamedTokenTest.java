@@ -95,7 +95,7 @@ class NamedTokenTest {
     as("wendy", 0, "mission export " + files + " --region west");
     assertThat(files.resolve("roster.csv")).content().contains("w-1").doesNotContain("e-1");
     as("wendy", 0, "key rotate w-1 --region west --reason -");
-    as("wendy", 0, "alerts add hers " + pagerAddress + " --region west --reason -");
+    as("ada", 0, "alerts add hers " + pagerAddress + " --region west --reason -");
     assertThat(as("wendy", 0, "alerts list --region west").out())
         .contains("hers")
         .doesNotContain("east");

@@ -45,7 +45,8 @@ record Confinement(Set<RosterRegion> regions) {
       // First, since the order's own refusal could name a squad's other members.
       if (body.has("squad")) {
         giver.requireSquad(current.mission(), AdminEndpoints.text(body, "squad"));
-      } else if (order.equals("restore-resume")) {
+      } else if (order.equals("restore-resume")
+          || (order.equals("alerts-add") && giver.pagesForHome(current))) {
         giver.require(RosterRegion.named(MissionFork.regionsHomedIn(current.mission())));
       }
       Outcome outcome = change.applyTo(current, nowMs);
@@ -56,6 +57,12 @@ record Confinement(Set<RosterRegion> regions) {
       giver.requireRoutes(outcome.next(), current);
       return outcome;
     };
+  }
+
+  /** A route of the region after which nodes are named gets the breaches of all that they serve. */
+  private boolean pagesForHome(Configuration home) {
+    return regions.stream()
+        .anyMatch(region -> Unicode.same(region.name(), home.mission().homes().own()));
   }
 
   private void requireSquad(Mission mission, String squad) {

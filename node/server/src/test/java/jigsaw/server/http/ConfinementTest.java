@@ -51,6 +51,16 @@ class ConfinementTest {
   }
 
   @Test
+  void sheAddsNoRouteThatWouldGetAHostedRegionsBreaches() {
+    ObjectNode body = (ObjectNode) route("\"west\"");
+    Confinement.write(WENDY, body);
+    Administration.Change order = Confinement.around("alerts-add", body, AlertRoute.adding(body));
+    assertThat(order.applyTo(ClusterShape.REGIONAL.homesOf(MISSION).getFirst(), 1).changes())
+        .isNotEmpty();
+    requireRefused(() -> order.applyTo(ClusterShape.HOSTING.homesOf(MISSION).getFirst(), 1));
+  }
+
+  @Test
   void aSquadIsHersOnlyIfAllItsMembersAre() {
     Mission mixed =
         MISSION.withAgents(

@@ -20,6 +20,6 @@ Two simulated clusters run the production code in step. Whole files go to the pl
 Each window of each place, and each `limits` Violation, must end alike. A marked Clear may stand for a Violation only in a run with both a stray and a cut.
 No region may show a proof that its owner does not.
 
-On the code of 0.6.0, 14 of its first 30 seeds failed, and 9 of the 11 fixed schedules that it then had.
+On the code of 0.6.0, 14 of its first 30 seeds failed, and 9 of the 11 fixed schedules that it then had. With the fixes, its first 40 seeds pass.
 
 It draws no retention, permits or orders about agents, and compares neither pages nor merged roll-ups. Those have tests of their own. A seed takes some seconds, so `./run-tests` has only a few.

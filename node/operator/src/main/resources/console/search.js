@@ -59,7 +59,7 @@ function indexOf(now) {
 
 /** A closed incident is in no list here, so a whole id is taken at its word. @param {Present} now @param {string} wanted */
 function incidentRows(now, wanted) {
-  const id = wanted.replace(/-\d+$/, "");
+  const id = wanted.replace(/(-\d+)?(~.*)?$/, "");
   const open =
     /^[0-9a-f]{4,12}$/.test(id) && now.open.value?.filter((one) => one.id.startsWith(id));
   if (open && open.length) return open.map(incidentRow);

@@ -272,17 +272,24 @@ public record AlertRoute(
               .orElseThrow(
                   () -> new RefusedChangeException(Spelling.unknown("route", name, names)));
       return new Outcome(
-          RouteHistory.ending(removed, current, nowMs).withSetting(SETTING + name, ""),
-          List.of("alerts no longer go to " + name));
+          removed.removedFrom(current, nowMs), List.of("alerts no longer go to " + name));
     };
+  }
+
+  Configuration removedFrom(Configuration current, long nowMs) {
+    return RouteHistory.ending(this, current, nowMs).withSetting(SETTING + name, "");
   }
 
   boolean carries(Incident incident) {
     return (incident.isUrgent() || incident.waitedMs() >= unknownAfterMs)
         && (rules.isEmpty() || incident.rule().isEmpty() || rules.contains(incident.rule()))
-        && (regions.isEmpty()
-            || incident.kind() == Incident.Kind.CONTRADICTION
-            || incident.concerns(regions));
+        && isForRegionsOf(incident);
+  }
+
+  boolean isForRegionsOf(Incident incident) {
+    return regions.isEmpty()
+        || incident.kind() == Incident.Kind.CONTRADICTION
+        || incident.concerns(regions);
   }
 
   Receiver receiver() {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import jigsaw.files.text.Json;
+import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Restores;
@@ -17,7 +18,7 @@ import jigsaw.mission.control.Restores;
  *
  * @param history that of the home's configuration, which with its revision tells the later copy
  * @param settings the routes and their earlier versions, as the home stores them
- * @param sinceMs when the keeper first had any of that home's. It owes them nothing from before
+ * @param sinceMs the keeper owes them nothing that was over by then
  */
 public record LentRoutes(
     String home, long history, long revision, Map<String, String> settings, long sinceMs) {
@@ -65,12 +66,34 @@ public record LentRoutes(
             history,
             revision,
             settings,
-            heldBy(keeper).map(LentRoutes::sinceMs).orElse(nowMs));
+            heldBy(keeper).map(LentRoutes::sinceMs).orElseGet(() -> lendingSinceMs(keeper)));
     return isNewsTo(keeper)
         ? new Outcome(
-            keeper.withSetting(SETTING + home, kept.text()),
+            withoutEndedCopies(keeper, nowMs).withSetting(SETTING + home, kept.text()),
             List.of("alerts for " + home + " follow its routes"))
         : new Outcome(keeper, List.of());
+  }
+
+  /** Before an upgrade no route was lent, and before a split each was the keeper's own. */
+  private static long lendingSinceMs(Configuration keeper) {
+    return keeper.audit().stream()
+        .filter(entry -> entry.order().action().matches("finalize|region-.*"))
+        .mapToLong(AuditEntry::atMs)
+        .max()
+        .orElse(0);
+  }
+
+  /** A split leaves every route on both sides, and an order with a region reaches only one. */
+  private Configuration withoutEndedCopies(Configuration keeper, long nowMs) {
+    RouteHistory ended = new RouteHistory(settings);
+    Configuration next = keeper;
+    for (AlertRoute own : AlertRoute.storedUnder(AlertRoute.SETTING, keeper.settings()).toList()) {
+      if (!SendingRegion.of(keeper).isHomeOf(own)
+          && ended.named(own.name()).stream().anyMatch(own::hasTermsOf)) {
+        next = own.removedFrom(next, nowMs);
+      }
+    }
+    return next;
   }
 
   private Optional<LentRoutes> heldBy(Configuration keeper) {

@@ -141,10 +141,10 @@ final class PendingAlerts {
         !incident.isMerged()
             && (handedOver || !toldBeforeSplit.contains(id))
             && !notes.wasAcknowledgedElsewhere(incident)
-            && route.carries(incident)
+            && route.isForRegionsOf(incident)
             && !sent.hasFired(id)
             && !sent.hasEnded(id)
-            && (closedMs == 0 || isOwed(incident, id, closedMs));
+            && (closedMs == 0 ? route.carries(incident) : isOwed(incident, id, closedMs));
     // A close call stays Unknown when its incident ends. The other risks are then gone.
     boolean gone = incident.resolvedMs() != 0 && incident.kind() != Incident.Kind.TOO_CLOSE;
     if (untold && incident.isUrgent()) {
@@ -162,7 +162,7 @@ final class PendingAlerts {
       return false;
     }
     long newsMs = incident.course().newsMs();
-    return closedMs >= route.addedMs()
+    return (route.carries(incident) && closedMs >= route.addedMs())
         || (route.earlier().stream()
                 .anyMatch(
                     was ->

@@ -181,6 +181,15 @@ class PagingTest {
   }
 
   @Test
+  void aRouteThatIsAddedAgainForAnotherRuleStillGetsWhatItWasOwed() {
+    pager.add(route -> route.putArray("rules").add("crowding"));
+    shift.hear(crowded(0, 1), clear(2));
+    pager.add(route -> route.putArray("rules").add("jigsaw"));
+    pager.round();
+    assertThat(pager.states()).containsExactly("firing");
+  }
+
+  @Test
   void aRouteFollowsItsRuleOrRegionToANewName() {
     pager.add(route -> route.putArray("rules").add("crowding"));
     RuleSpec was = MISSION.rules().getFirst();

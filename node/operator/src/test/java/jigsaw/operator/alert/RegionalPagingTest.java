@@ -134,6 +134,25 @@ class RegionalPagingTest {
   }
 
   @Test
+  void aRouteThatIsLentAfterACutGetsWhatEndedMeanwhile() {
+    north.add(route -> route.putArray("regions").add("north"));
+    hear(south, crowded(0, 1), clear(2));
+    lend(LentRoutes.of(north.configuration));
+    south.round();
+    assertThat(south.states()).containsExactly("firing");
+  }
+
+  @Test
+  void aRouteThatASplitLeftOnBothSidesEndsWhenItsHomeRemovesIt() {
+    north.add(route -> route.putArray("regions").add("north"));
+    south.configuration = north.configuration.withMission(south.shift.mission);
+    north.remove();
+    lend(LentRoutes.of(north.configuration));
+    hear(south, crowded(0, 1));
+    assertThat(south.messages).isEmpty();
+  }
+
+  @Test
   void thePlacesRegionHearsOfARiskAndOfAMarkedClearAtOnce() {
     Mission mission = south.shift.mission;
     RuleSpec cells = mission.rules().getFirst();

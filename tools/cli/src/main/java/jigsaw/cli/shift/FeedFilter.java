@@ -30,7 +30,7 @@ final class FeedFilter {
       names = "--answer",
       paramLabel = "ANSWER",
       split = ",",
-      description = "Some of violation, unknown and clear. A contradicted Clear always passes.")
+      description = "Some of violation, unknown and clear. A marked Clear always passes.")
   private List<Answer> answers = new ArrayList<>();
 
   @Option(names = "--agent", paramLabel = "A", description = "Only records that name this agent.")
@@ -60,7 +60,10 @@ final class FeedFilter {
   boolean passes(Verdict verdict, VerdictJson names) {
     return (rule.isEmpty() || rule.equals(names.ruleName(verdict.rule())))
         && (place.isEmpty() || place.equals(names.placeName(verdict.rule(), verdict.place())))
-        && (answers.isEmpty() || answers.contains(verdict.answer()) || verdict.contradicted())
+        && (answers.isEmpty()
+            || answers.contains(verdict.answer())
+            || verdict.contradicted()
+            || (verdict.answer() == Answer.CLEAR && !verdict.isAllClear()))
         && (agent.isEmpty() || named(verdict, names).anyMatch(one -> one.name().equals(agent)));
   }
 

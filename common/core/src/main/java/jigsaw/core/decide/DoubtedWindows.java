@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import jigsaw.core.bytes.ByteReader;
@@ -112,9 +113,21 @@ final class DoubtedWindows {
         changed.addAll(lift.windows(rule).within(0, savedTo - 1));
       }
     }
+    if (!lifts.isEmpty()) {
+      joinBlinds();
+    }
     changed = changed.sharedWith(suspect).within(0, settledTo - 1);
     lifted.addAll(changed);
     return !changed.isEmpty();
+  }
+
+  /** Only once their lifts have counted, as those speak of single spells. */
+  private void joinBlinds() {
+    if (inMemory.hasTooManyBlinds(rule)) {
+      BitSet lifting = new BitSet();
+      awaited.agents().forEach(lifting::set);
+      inMemory.joinBlinds(agent -> !lifting.get(agent), rule);
+    }
   }
 
   void setRecalled(ArchivedPages.@Nullable Results results) {
@@ -230,6 +243,7 @@ final class DoubtedWindows {
       return null;
     }
     SpellBook taken = inMemory.takeBefore(window, rule);
+    joinBlinds();
     taken
         .spells()
         .forEach(own -> archivedAgents.add(own.getFirst().agent(), own.getFirst().agent()));

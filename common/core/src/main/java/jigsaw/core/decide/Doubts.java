@@ -43,6 +43,10 @@ final class Doubts {
   private final LateCloseCalls closeCalls;
   private Mission mission;
 
+  // Nearly all blinds have the same terms, whose parts their spells then share.
+  private @Nullable DoubtTerms lastTerms;
+  private List<DoubtTerms> lastByConcern = List.of();
+
   Doubts(
       Rulebook rulebook,
       Rule rule,
@@ -167,7 +171,11 @@ final class Doubts {
       loseForGood(doubt, open, to);
       return;
     }
-    for (DoubtTerms terms : byConcern(doubt.terms())) {
+    if (!doubt.terms().equals(lastTerms)) {
+      lastTerms = doubt.terms();
+      lastByConcern = byConcern(doubt.terms());
+    }
+    for (DoubtTerms terms : lastByConcern) {
       doubted.add(
           new Spell(
               doubt.agent(),
@@ -201,7 +209,7 @@ final class Doubts {
         && doubted.isCrowded(
             doubt.agent(),
             arrivalMs + (doubt.throughMs() - arrivalMs) / 2,
-            Math.max(LEAST_CROWD, MOST_BLIND_PAIRS / rule.spec().places().size()));
+            Math.max(LEAST_CROWD, MOST_BLIND_PAIRS / rule.places().shapeCount()));
   }
 
   /** One span stands for many agents, so no lift and no end of a service may shorten it. */

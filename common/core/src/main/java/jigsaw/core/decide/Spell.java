@@ -39,11 +39,13 @@ record Spell(
     return cause == other.cause && terms.identity().equals(other.terms.identity());
   }
 
+  boolean isOfOneDoubtWith(Spell other) {
+    return firstSeq == other.firstSeq && lastSeq == other.lastSeq && sinceMs == other.sinceMs;
+  }
+
   /** Whether the other tells of the same doubt, as another report had it. */
   boolean repeats(Spell other) {
-    return firstSeq == other.firstSeq
-        && lastSeq == other.lastSeq
-        && sinceMs == other.sinceMs
+    return isOfOneDoubtWith(other)
         && isOfOneSortWith(other)
         && (firstSeq == lastSeq || terms.equals(other.terms));
   }
@@ -53,6 +55,16 @@ record Spell(
    */
   boolean isWeighed() {
     return terms instanceof DoubtTerms.Unplaced;
+  }
+
+  boolean isBlind() {
+    return terms instanceof DoubtTerms.Hidden;
+  }
+
+  /** Whether no window lies between its own and those of a later one. Neither is wholly lifted. */
+  boolean runsInto(Spell later, Rule rule) {
+    long first = Math.max(later.firstWindow, rule.mission().windowOf(later.remaining().first(0)));
+    return first <= lastWindowOf(remaining().max(), rule) + 1;
   }
 
   RangeSet remaining() {

@@ -9,12 +9,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.BreachFinder.Proof;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
-import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +29,12 @@ final class SpellBook {
 
   /** A joined amount counts in full for longer, so these are kept apart for longer. */
   private static final int MOST_AMOUNTS = 1024;
+
+  /** A rule's places, times the spells of blinds that each keeps apart. */
+  private static final int MOST_BLINDS_OF_A_RULE = 1 << 20;
+
+  /** An agent's latest doubts are the likeliest to be lifted. */
+  private static final int LATEST_KEPT_APART = 2;
 
   /** By agent, in the order in which they came. */
   private final NavigableMap<Integer, List<Spell>> spells = new TreeMap<>();
@@ -64,10 +70,23 @@ final class SpellBook {
   void add(Spell spell) {
     List<Spell> own = merge(spell);
     int most = spell.terms().amount() > 0 ? MOST_AMOUNTS : MOST_OF_A_SORT;
-    if (own.size() > most && own.stream().filter(spell::isOfOneSortWith).count() > most) {
+    if (own.size() > most
+        && doubtsIn(own) > most
+        && own.stream().filter(spell::isOfOneSortWith).count() > most) {
       RareBranch.SPELLS_ARE_JOINED.reached();
       joinOlder(own, spell, most);
     }
+  }
+
+  /** One doubt has a spell for each of its concerns, and those lie together. */
+  private static int doubtsIn(List<Spell> own) {
+    int count = 0;
+    Spell before = null;
+    for (Spell spell : own) {
+      count += before != null && spell.isOfOneDoubtWith(before) ? 0 : 1;
+      before = spell;
+    }
+    return count;
   }
 
   /** Returns its agent's spells. */
@@ -108,6 +127,55 @@ final class SpellBook {
     own.addAll(all.subList(older.size(), all.size()));
   }
 
+  /** Whether it has more than its share of the rule's blinds. */
+  boolean hasTooManyBlinds(Rule rule) {
+    int most = MOST_BLINDS_OF_A_RULE / rule.places().shapeCount();
+    int count = 0;
+    for (List<Spell> own : spells.values()) {
+      count += own.size();
+    }
+    return count > most
+        && spells.values().stream().flatMap(List::stream).filter(Spell::isBlind).count() > most;
+  }
+
+  /**
+   * Joins those of these agents' older blinds whose windows touch, which puts no further window in
+   * doubt. But only a recovery that also spans the times between them is then sure to lift them.
+   */
+  void joinBlinds(IntPredicate agents, Rule rule) {
+    spells.replaceAll(
+        (agent, own) ->
+            doubtsIn(own) > LATEST_KEPT_APART + 1 && agents.test(agent)
+                ? withBlindsJoined(own, rule)
+                : own);
+  }
+
+  private static List<Spell> withBlindsJoined(List<Spell> own, Rule rule) {
+    own.sort(Comparator.comparingLong(Spell::sinceMs));
+    List<Spell> kept = new ArrayList<>();
+    int older = own.size();
+    while (older > 0 && doubtsIn(own.subList(older - 1, own.size())) <= LATEST_KEPT_APART) {
+      older--;
+    }
+    for (Spell spell : own.subList(0, older)) {
+      if (!spell.isBlind()) {
+        kept.add(spell);
+      } else if (!spell.remaining().isEmpty()) {
+        int before = kept.size() - 1;
+        while (before >= 0 && !kept.get(before).isOfOneSortWith(spell)) {
+          before--;
+        }
+        if (before >= 0 && kept.get(before).runsInto(spell, rule)) {
+          kept.set(before, kept.get(before).joined(spell));
+        } else {
+          kept.add(spell);
+        }
+      }
+    }
+    kept.addAll(own.subList(older, own.size()));
+    return kept;
+  }
+
   /**
    * Whether so many agents were blind here at that time, lifted or not, and this one is not among
    * them.
@@ -121,7 +189,10 @@ final class SpellBook {
 
   private static boolean wasBlind(List<Spell> own, long timeMs) {
     for (Spell spell : own) {
-      if (spell.terms() instanceof DoubtTerms.Hidden && spell.times().contains(timeMs)) {
+      // A joined spell also spans times at which its agent saw.
+      if (spell.firstSeq() == spell.lastSeq()
+          && spell.times().contains(timeMs)
+          && spell.isBlind()) {
         return true;
       }
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
@@ -11,6 +12,7 @@ import jigsaw.core.log.EventView;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Unicode;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * Finds one rule's places by name or position. An event is in no place that had ended by its time.
@@ -22,7 +24,13 @@ public final class Places {
   private static final int BOXED = 5;
   private static final int SUMMARY = 7;
 
+  /** The grid is made coarser until it has at most so many entries for each shape and place. */
+  private static final int ENTRIES_FOR_A_SHAPE = 64;
+
+  private static final int ENTRIES_FOR_A_PLACE = 4;
+
   private final Shape[] shapes;
+  private final int shapeCount;
   private final int[][] alone;
   private final long[] endsMs;
 
@@ -42,13 +50,19 @@ public final class Places {
   private final int[][] grid;
 
   public Places(List<PlaceSpec> specs) {
-    shapes = specs.stream().map(spec -> new Shape(spec.shape())).toArray(Shape[]::new);
+    // Each change of a place's terms adds a place, with the shape that it had.
+    Map<Geometry, Shape> distinct = new HashMap<>();
+    shapes =
+        specs.stream()
+            .map(spec -> distinct.computeIfAbsent(spec.shape(), Shape::new))
+            .toArray(Shape[]::new);
     bounds = Arrays.stream(shapes).map(Shape::box).reduce(Box::union).orElse(Box.EVERYWHERE);
-    side = Math.clamp((long) (4 * Math.sqrt(shapes.length)), 1, 512);
+    shapeCount = distinct.size();
+    side = sideFor(shapes, shapeCount, bounds);
     rowsPerUnit = side / (bounds.north() - bounds.south() + 1);
     columnsPerUnit = side / (bounds.east() - bounds.west() + 1);
     grid = new int[side * side][];
-    Arrays.fill(grid, NONE);
+
     alone = new int[shapes.length][];
     endsMs = specs.stream().mapToLong(spec -> spec.span().toMs()).toArray();
     changesMs =
@@ -61,11 +75,57 @@ public final class Places {
       alone[place] = new int[] {place};
       String name = specs.get(place).name();
       byName.put(Unicode.composed(name).intern(), with(named(name), place));
+    }
+    fillGrid();
+  }
+
+  private static int sideFor(Shape[] shapes, int distinct, Box bounds) {
+    double lengths = 0;
+    double areas = 0;
+    for (Shape shape : shapes) {
+      Box box = shape.box();
+      double height = (box.north() - box.south()) / (bounds.north() - bounds.south() + 1);
+      double width = (box.east() - box.west()) / (bounds.east() - bounds.west() + 1);
+      lengths += height + width;
+      areas += height * width;
+    }
+    double most =
+        (double) ENTRIES_FOR_A_SHAPE * distinct + (double) ENTRIES_FOR_A_PLACE * shapes.length;
+    int side = Math.clamp((long) (4 * Math.sqrt(distinct)), 1, 512);
+    while (side > 1 && shapes.length + side * (lengths + side * areas) > most) {
+      side--;
+    }
+    return side;
+  }
+
+  private void fillGrid() {
+    int[] free = new int[grid.length];
+    for (Shape shape : shapes) {
+      forEachSquare(shape.box(), square -> free[square] += BOXED);
+    }
+    Arrays.setAll(grid, square -> free[square] == 0 ? NONE : new int[free[square]]);
+    for (int place = 0; place < shapes.length; place++) {
       Box box = shapes[place].box();
-      for (int row = row(box.south()); row <= row(box.north()); row++) {
-        for (int column = column(box.west()); column <= column(box.east()); column++) {
-          grid[row * side + column] = withBoxed(grid[row * side + column], place, box);
-        }
+      int[] entry = {
+        place,
+        (int) Math.floor(box.south()),
+        (int) Math.ceil(box.north()),
+        (int) Math.floor(box.west()),
+        (int) Math.ceil(box.east())
+      };
+      forEachSquare(
+          box,
+          square -> {
+            System.arraycopy(entry, 0, grid[square], grid[square].length - free[square], BOXED);
+            free[square] -= BOXED;
+          });
+    }
+  }
+
+  private void forEachSquare(Box box, IntConsumer square) {
+    for (int row = row(box.south()); row <= row(box.north()); row++) {
+      for (int column = column(box.west()); column <= column(box.east()); column++) {
+        square.accept(row * side + column);
       }
     }
   }
@@ -90,6 +150,11 @@ public final class Places {
 
   public int count() {
     return shapes.length;
+  }
+
+  /** How many different shapes they have. Unlike their count, it stays as their terms change. */
+  public int shapeCount() {
+    return shapeCount;
   }
 
   public Shape shape(int place) {
@@ -218,17 +283,6 @@ public final class Places {
     Box box = bounds(place);
     return (row == firstRow || row == row(box.south()))
         && (column == firstColumn || column == column(box.west()));
-  }
-
-  private static int[] withBoxed(int[] square, int place, Box box) {
-    int at = square.length;
-    int[] longer = Arrays.copyOf(square, at + BOXED);
-    longer[at] = place;
-    longer[at + 1] = (int) Math.floor(box.south());
-    longer[at + 2] = (int) Math.ceil(box.north());
-    longer[at + 3] = (int) Math.floor(box.west());
-    longer[at + 4] = (int) Math.ceil(box.east());
-    return longer;
   }
 
   int[] with(int[] places, int place) {

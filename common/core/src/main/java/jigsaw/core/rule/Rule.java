@@ -59,13 +59,15 @@ public final class Rule {
         withinMs == 0 ? 0 : withinMs + 2000 * Math.ceilDiv(filter.stampErrorMs(), 1000);
     this.sinceMsAfterChangeNumber = new long[mission.changeNumber() + 1];
     Arrays.fill(sinceMsAfterChangeNumber, Mission.NO_END);
-    for (Span span : spans) {
-      for (int before = 0; before < span.changeNumber(); before++) {
-        sinceMsAfterChangeNumber[before] =
-            Math.min(sinceMsAfterChangeNumber[before], span.fromMs() - lookbackMs());
-      }
+    for (int place : addedPlaces) {
+      int before = spans[place].changeNumber() - 1;
+      sinceMsAfterChangeNumber[before] =
+          Math.min(sinceMsAfterChangeNumber[before], spans[place].fromMs() - lookbackMs);
     }
-
+    for (int before = mission.changeNumber() - 1; before >= 0; before--) {
+      sinceMsAfterChangeNumber[before] =
+          Math.min(sinceMsAfterChangeNumber[before], sinceMsAfterChangeNumber[before + 1]);
+    }
     this.most =
         spec.places().stream().mapToLong(place -> type.bound(spec, place.limit()).most()).toArray();
     this.summary = type.summary(this);

@@ -357,11 +357,16 @@ final class BreachFinder {
       long end = Math.min(limit, Math.min(due.nextAbsent(from), broken.nextPresent(from)));
       end = Math.min(end, foreign.nextChange(from));
       PlaceState.Finding shown = foreign.at(from);
-      PlaceState.Finding finding = shown != null ? shown : state.judge(from);
+      // The events of settled windows decide who is blamed, so no later ones may join them.
+      PlaceState.Run run =
+          shown != null
+              ? new PlaceState.Run(shown, end)
+              : state.judgeFrom(from, from < settledTo ? Math.min(end, settledTo) : end);
+      PlaceState.Finding finding = run.finding();
       to =
           finding instanceof PlaceState.Counted(EventRequest eventRequest)
               ? request(eventRequest, Math.min(end, limit - LIVE_WINDOWS), settledTo)
-              : alikeTo(from, end);
+              : run.to();
       if (finding != null) {
         broken.add(from, to - 1);
         unbroken.remove(from, to - 1);
@@ -443,10 +448,6 @@ final class BreachFinder {
         : spares.without(window, squads);
   }
 
-  private long alikeTo(long window, long end) {
-    return end == window + 1 ? end : Math.min(end, state.alikeTo(window));
-  }
-
   /** Opens a request for a run of windows that ends by {@code end}, and returns where it ends. */
   private long request(EventRequest ofFirst, long end, long settledTo) {
     long first = ofFirst.window();
@@ -477,13 +478,18 @@ final class BreachFinder {
       return false;
     }
     for (long window = changed.nextPresent(0); window < limit; window = changed.nextPresent(0)) {
-      if (window < residentFrom || (!broken.contains(window) && state.judge(window) != null)) {
+      if (window < residentFrom) {
         return false;
       }
       long end = Math.min(limit, changed.nextAbsent(window));
-      long to =
-          broken.contains(window) ? Math.min(end, broken.nextAbsent(window)) : alikeTo(window, end);
-      changed.remove(window, to - 1);
+      PlaceState.Run run =
+          broken.contains(window)
+              ? new PlaceState.Run(null, Math.min(end, broken.nextAbsent(window)))
+              : state.judgeFrom(window, end);
+      if (run.finding() != null) {
+        return false;
+      }
+      changed.remove(window, run.to() - 1);
     }
     return true;
   }

@@ -69,6 +69,13 @@ public interface PlaceState {
     return window + 1;
   }
 
+  /** Judges a window, and as many of the next before {@code end} as its finding also holds for. */
+  default Run judgeFrom(long window, long end) {
+    Finding finding = judge(window);
+    boolean alone = end == window + 1 || finding instanceof Counted;
+    return new Run(finding, alone ? window + 1 : Math.min(end, alikeTo(window)));
+  }
+
   /**
    * For the request of a {@link Counted} window: one whose answer proves that window and as many as
    * possible of the next before {@code toWindow}. It bears the last one's number.
@@ -153,6 +160,9 @@ public interface PlaceState {
 
   /** An agent that may have made unseen pieces from the given time on. */
   record Suspect(int agent, long sinceMs) {}
+
+  /** The finding holds for each of the judged windows before {@code to}. */
+  record Run(@Nullable Finding finding, long to) {}
 
   /** The rule is broken. */
   sealed interface Finding {}

@@ -127,6 +127,11 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState,
   }
 
   @Override
+  public Run judgeFrom(long window, long end) {
+    return logged.judgeFrom(window, end);
+  }
+
+  @Override
   public long alikeTo(long window) {
     return logged.alikeTo(window);
   }

@@ -21,11 +21,14 @@ import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.SettingValue;
+import jigsaw.core.spec.Settings;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -46,6 +49,79 @@ class LongSpanTest {
 
     assertThat(allocatedBy(() -> shard.decide(daysInSeconds(days)))).isLessThan(STEP_BYTES);
     assertBroken(shard, 0, daysInSeconds(days), new EventRange(0, 1, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"for, 30, 0", "seconds, 29, -1"})
+  void soIsOneUnderARuleThatLooksBack(String form, int firstBroken, int lastBroken) {
+    int seconds = daysInSeconds(3);
+    ScriptedShard shard = form.equals("for") ? loitering(0, 30) : timeSpent(30, 30);
+    shard.record(0, Event.position(at(0), lat(0), lon(0)));
+    shard.decide(seconds);
+    shard.record(0, Event.position(at(seconds), lat(0), lon(0)));
+
+    assertThat(allocatedBy(() -> shard.decide(seconds))).isLessThan(STEP_BYTES);
+    assertBroken(shard, firstBroken, seconds + lastBroken, new EventRange(0, 1, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 700, 1_000_000})
+  void aBacklogOfShortStaysIsWeighedOnceAndNotForEachWindow(int budget) {
+    ScriptedShard shard = timeSpent(budget, 3600);
+    shard.decide(1200);
+    for (int fix = 0; fix < 4800; fix++) {
+      shard.record(0, Event.position(at(0) + 250L * fix, lat(0), lon(9.5 + fix % 2)));
+    }
+    shard.seal(1200, 0);
+
+    assertThat(allocatedBy(() -> shard.decide(1203))).isLessThan(16 * STEP_BYTES);
+    assertThat(shard.verdict(0, 1100).answer() == Answer.VIOLATION).isEqualTo(budget == 300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"for", "seconds"})
+  void aRunOfLookbacksHasTheAnswerAndTheEventsOfEachOfItsWindows(String form) {
+    Random random = new Random(1);
+    int[] inRuns = new int[2];
+    for (int round = 1; round <= 100; round++) {
+      ScriptedShard shard =
+          form.equals("for")
+              ? loitering(round % 2, 1 + round % 20)
+              : timeSpent(1 + random.nextInt(2 * round), round);
+      PlaceState state =
+          new Rulebook(shard.mission()).rules().getFirst().summary().newPlaceState(0);
+      shard.reportAs(
+          report -> {
+            report.facts().forEach(fact -> state.merge(fact, (_, _) -> {}));
+            return report;
+          });
+      for (long ms = at(0); ms < at(300); ms += 250 * random.nextInt(60) + random.nextInt(2)) {
+        int eastM = random.nextInt(3) == 0 ? 11 : 9;
+        shard.record(random.nextInt(2), Event.position(ms, lat(0), lon(eastM)));
+      }
+      shard.decide(400);
+
+      long end = shard.mission().windowOf(at(400));
+      List<PlaceState.Run> runs = new ArrayList<>();
+      for (long from = shard.mission().firstWindow(); from < end; from = runs.getLast().to()) {
+        runs.add(state.judgeFrom(from, end));
+      }
+      long window = shard.mission().firstWindow();
+      for (PlaceState.Run run : runs) {
+        inRuns[run.finding() == null ? 0 : 1] += (int) (run.to() - window - 1);
+        for (; window < run.to(); window++) {
+          PlaceState.Finding own = state.judge(window);
+          assertThat(own == null).isEqualTo(run.finding() == null);
+          if (own instanceof PlaceState.Proved(List<EventRange> needed)
+              && run.finding() instanceof PlaceState.Proved(List<EventRange> named)) {
+            List<EventRange> both = new ArrayList<>(named);
+            both.addAll(needed);
+            assertThat(EventRange.joined(both)).isEqualTo(named);
+          }
+        }
+      }
+    }
+    assertThat(Math.min(inRuns[0], inRuns[1])).isGreaterThan(5000);
   }
 
   @ParameterizedTest
@@ -200,18 +276,35 @@ class LongSpanTest {
     }
   }
 
-  private static long allocatedBy(Runnable step) {
+  static long allocatedBy(Runnable step) {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
     step.run();
     return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
+  private static ScriptedShard loitering(long atMost, int seconds) {
+    return shardWith(
+        ruleOf("occupancy", atMost, 0)
+            .with(Settings.FOR, new SettingValue.Length(1000L * seconds)));
+  }
+
+  private static ScriptedShard timeSpent(long under, int seconds) {
+    return shardWith(
+        ruleOf("budget", under, seconds).with("sum", new SettingValue.Word("seconds")));
+  }
+
   private static ScriptedShard shardWith(String type, long limit, int seconds, String... kinds) {
+    return shardWith(ruleOf(type, limit, seconds, kinds));
+  }
+
+  private static RuleSpec ruleOf(String type, long limit, int seconds, String... kinds) {
     PlaceSpec place = new PlaceSpec("here", Field.square(-10, -10, 20), limit);
-    RuleSpec rule =
-        new RuleSpec(
-            "rule", type, RuleSpec.Scope.REACH, List.of(place), 1000L * seconds, List.of(kinds));
+    return new RuleSpec(
+        "rule", type, RuleSpec.Scope.REACH, List.of(place), 1000L * seconds, List.of(kinds));
+  }
+
+  private static ScriptedShard shardWith(RuleSpec rule) {
     return new ScriptedShard(
         new Mission(
             "m",

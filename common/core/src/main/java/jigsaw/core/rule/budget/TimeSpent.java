@@ -21,12 +21,16 @@ record TimeSpent(long withinMs) implements StayMeasure {
     Headcount heads = new Headcount(inside);
     for (long endMs = fromMs - Math.floorMod(fromMs, 1000) + 1000; endMs < toMs + 1000; ) {
       long lackingMs = budgetMs - heads.totalMs(endMs - withinMs, endMs);
+      // The total changes by no more than a second for each agent and second.
+      long sameMs =
+          Math.max(
+              Math.abs(lackingMs) / Math.max(1, inside.size()),
+              heads.steadyForMs(endMs - withinMs, endMs));
+      long stepMs = Math.clamp(sameMs, 1000, Math.max(1000, toMs + 1000 - endMs)) / 1000 * 1000;
       if (lackingMs <= 0) {
-        broken.add(endMs - 1000, endMs - 1);
+        broken.add(endMs - 1000, endMs + stepMs - 1001);
       }
-      // The total grows by no more than a second for each agent and second.
-      long stepMs = Math.clamp(lackingMs / Math.max(1, inside.size()), 1000, toMs - fromMs + 2000);
-      endMs += stepMs - stepMs % 1000;
+      endMs += stepMs;
     }
     return broken;
   }
@@ -39,6 +43,11 @@ record TimeSpent(long withinMs) implements StayMeasure {
   @Override
   public long restsToMs(long brokenMs) {
     return restsFromMs(brokenMs) + withinMs;
+  }
+
+  @Override
+  public long lastRestingOnMs(long presenceToMs) {
+    return Math.floorDiv(presenceToMs + withinMs - 1, 1000) * 1000 - 1;
   }
 
   @Override

@@ -30,6 +30,11 @@ record Dwell(long forMs) implements StayMeasure {
   }
 
   @Override
+  public long lastRestingOnMs(long presenceToMs) {
+    return presenceToMs + forMs - 1;
+  }
+
+  @Override
   public PlaceState.Usage usage(Collection<RangeSet> inside, Bound bound, long nowMs) {
     long heads = inside.stream().filter(times -> times.contains(nowMs)).count();
     return new PlaceState.Usage(heads, bound.breaksAt(), bound.isBrokenBy(heads));

@@ -43,6 +43,8 @@ final class CellState implements PlaceState, Outlook {
   /** Whether its stays are only possible. */
   private final boolean near;
 
+  private long revision;
+
   CellState(Rule rule, int cell, boolean near) {
     this.near = near;
     this.rule = rule;
@@ -55,6 +57,7 @@ final class CellState implements PlaceState, Outlook {
   public void follow(Rule next) {
     rule = next;
     mission = next.mission();
+    revision++;
   }
 
   @Override
@@ -70,6 +73,7 @@ final class CellState implements PlaceState, Outlook {
         }
         changed.accept(newFromMs(held, stay), stay.toMs() - 1);
         Stay.addTo(held, stay);
+        revision++;
       }
     }
   }
@@ -104,6 +108,7 @@ final class CellState implements PlaceState, Outlook {
 
   @Override
   public boolean withdraw(Hindsight hindsight, int changeNumber) {
+    revision++;
     boolean amended = rule.narrowing().narrows(cell) && withdrawAmended(hindsight, changeNumber);
     return shorten(
             mission.history().revocations()::containsKey,
@@ -127,6 +132,7 @@ final class CellState implements PlaceState, Outlook {
 
   @Override
   public boolean endServices() {
+    revision++;
     return shorten(agent -> mission.service(agent).isEverExcused(), this::inService);
   }
 
@@ -151,6 +157,7 @@ final class CellState implements PlaceState, Outlook {
 
   @Override
   public void boundStays(IntFunction<Coverage> coverageOf) {
+    revision++;
     agents.forEach(
         (agent, stays) -> {
           Coverage coverage = coverageOf.apply(agent);
@@ -318,6 +325,7 @@ final class CellState implements PlaceState, Outlook {
 
   @Override
   public void forget(long fromMs, long toMs) {
+    revision++;
     agents
         .values()
         .forEach(stays -> stays.removeIf(stay -> stay.fromMs() >= fromMs && stay.toMs() < toMs));
@@ -354,6 +362,7 @@ final class CellState implements PlaceState, Outlook {
 
   @Override
   public void restore(ByteReader in) {
+    revision++;
     Columns columns = new Columns();
     for (int left = in.count(); left > 0; left--) {
       agents.put(in.index(), in.list(from -> Stay.read(columns, from)));
@@ -393,6 +402,18 @@ final class CellState implements PlaceState, Outlook {
   List<Visit> visits(long fromMs, long toMs, Set<Integer> ignored) {
     List<Visit> whole = wholeVisits(fromMs, toMs, ignored);
     return rule.narrowing().narrows(cell) ? counted(whole, fromMs, toMs) : whole;
+  }
+
+  /** It differs whenever its visits may. */
+  long revision() {
+    return revision;
+  }
+
+  /** A later time, before which the cell's hours neither begin nor end. */
+  long nextChangeOfHoursMs(long timeMs) {
+    return agents.isEmpty()
+        ? Mission.NO_END
+        : rule.narrowing().nextChangeMs(agents.firstKey(), cell, timeMs);
   }
 
   /** The last stay of each agent that was still inside at its last event. */

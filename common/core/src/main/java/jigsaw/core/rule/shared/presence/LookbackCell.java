@@ -2,10 +2,8 @@ package jigsaw.core.rule.shared.presence;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
@@ -16,7 +14,6 @@ import jigsaw.core.rule.TolerantState;
 import jigsaw.core.rule.UnplacedPiece;
 import jigsaw.core.rule.shared.presence.CellState.Visit;
 import jigsaw.core.verdict.EventRange;
-import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
 /** A place whose rule weighs the stays of a whole lookback, by its {@link StayMeasure}. */
@@ -24,6 +21,42 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
 
   private final int cell;
   private final StayMeasure measure;
+
+  /** What a stretch of windows rests on, kept while one run after the other is judged. */
+  private record Survey(long revision, long from, long to, Visits visits, RangeSet broken) {}
+
+  private @Nullable Survey survey;
+
+  /** The instants at which suspects could break the rule, kept while a stretch is taken apart. */
+  private final class Risk {
+    private List<Object> given = List.of();
+    private RangeSet asked = new RangeSet();
+    private RangeSet breakable = new RangeSet();
+
+    boolean isIn(
+        long fromMs,
+        long toMs,
+        List<Suspect> suspects,
+        List<UnplacedPiece> unplaced,
+        Supplier<List<Visit>> known) {
+      List<Object> now =
+          List.of(logged.revision(), near.revision(), List.copyOf(suspects), List.copyOf(unplaced));
+      if (!now.equals(given) || !asked.containsAll(fromMs, toMs - 1)) {
+        List<Visit> visits = known.get();
+        for (Suspect suspect : suspects) {
+          long sinceMs = Math.max(suspect.sinceMs(), fromMs - rule.withinMs());
+          visits.addAll(supposed(suspect.agent(), 0, sinceMs, toMs));
+        }
+        given = now;
+        asked = RangeSet.of(fromMs, toMs - 1);
+        breakable = breaches(visits, fromMs, toMs);
+      }
+      return breakable.intersects(fromMs, toMs - 1);
+    }
+  }
+
+  private final Risk loggedRisk = new Risk();
+  private final Risk nearRisk = new Risk();
 
   LookbackCell(Rule rule, int cell, StayMeasure measure) {
     super(rule, new CellState(rule, cell, false), new CellState(rule, cell, true));
@@ -38,19 +71,7 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
 
   @Override
   public @Nullable Finding judge(long window) {
-    long fromMs = mission.startOf(window);
-    long toMs = mission.endOf(window);
-    List<Visit> visits = bearingOn(logged, fromMs, toMs);
-    RangeSet broken = breaches(visits, fromMs, toMs);
-    if (broken.isEmpty()) {
-      return null;
-    }
-    return new Proved(
-        EventRange.joined(
-            behind(broken.first(0), broken.first(0), visits)
-                .map(
-                    one -> new EventRange(one.agent(), one.stay().firstSeq(), one.stay().lastSeq()))
-                .toList()));
+    return judgeFrom(window, window + 1).finding();
   }
 
   @Override
@@ -58,9 +79,66 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
     return window + 1;
   }
 
+  /** To weigh a lookback costs as much as its stays, so that is done once for a whole stretch. */
+  @Override
+  public Run judgeFrom(long window, long end) {
+    Survey known = survey;
+    if (known == null
+        || known.revision != logged.revision()
+        || window < known.from
+        || window >= known.to) {
+      known = surveyOf(window, end);
+    }
+    long to = Math.min(end, known.to);
+    long brokenMs =
+        Math.min(known.broken.nextPresent(mission.startOf(window)), mission.startOf(to));
+    Run run =
+        brokenMs < mission.endOf(window)
+            ? brokenRun(known, brokenMs, to)
+            : new Run(null, mission.windowOf(brokenMs));
+    survey = run.to() < known.to ? known : null;
+    return run;
+  }
+
+  /** It ends where the hours change, since a long span has too many of those to list. */
+  private Survey surveyOf(long from, long end) {
+    long fromMs = mission.startOf(from);
+    long to = Math.clamp(mission.windowOf(logged.nextChangeOfHoursMs(fromMs)), from + 1, end);
+    long toMs = mission.startOf(to);
+    Visits visits = new Visits(bearingOn(logged, fromMs, toMs));
+    return new Survey(logged.revision(), from, to, visits, breaches(visits, fromMs, toMs));
+  }
+
+  /**
+   * One proof serves the broken windows that follow, for half a lookback or until another stay
+   * begins. So a stay is in few proofs, and a proof has few stays that its first window lacks.
+   */
+  private Run brokenRun(Survey known, long firstMs, long end) {
+    long limitMs =
+        Math.min(
+            mission.startOf(end) - 1,
+            Math.max(
+                firstMs + rule.withinMs() / 2,
+                known.visits.nextBeginningMs(measure.restsToMs(firstMs)) - 1));
+    long lastMs = firstMs;
+    long to = mission.windowOf(firstMs) + 1;
+    for (long nextMs = known.broken.nextPresent(mission.startOf(to));
+        nextMs <= limitMs && nextMs < mission.endOf(to);
+        nextMs = known.broken.nextPresent(mission.startOf(to))) {
+      to = mission.windowOf(Math.min(limitMs, known.broken.nextAbsent(nextMs) - 1)) + 1;
+      lastMs = Math.max(nextMs, mission.startOf(to - 1));
+    }
+    List<EventRange> events =
+        behind(firstMs, lastMs, known.visits).stream()
+            .map(one -> new EventRange(one.agent(), one.stay().firstSeq(), one.stay().lastSeq()))
+            .toList();
+    return new Run(new Proved(EventRange.joined(events)), to);
+  }
+
   @Override
   public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
-    return couldBreak(bearingOn(logged, fromMs, toMs), suspects, fromMs, toMs);
+    return loggedRisk.isIn(
+        fromMs, toMs, suspects, List.of(), () -> bearingOn(logged, fromMs, toMs));
   }
 
   @Override
@@ -71,16 +149,7 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
   @Override
   public boolean mayComeClose(
       long fromMs, long toMs, List<Suspect> suspects, List<UnplacedPiece> unplaced) {
-    return couldBreak(possible(fromMs, toMs, unplaced), suspects, fromMs, toMs);
-  }
-
-  private boolean couldBreak(List<Visit> visits, List<Suspect> suspects, long fromMs, long toMs) {
-    for (Suspect suspect : suspects) {
-      visits.addAll(
-          supposed(
-              suspect.agent(), 0, Math.max(suspect.sinceMs(), fromMs - rule.withinMs()), toMs));
-    }
-    return !breaches(visits, fromMs, toMs).isEmpty();
+    return nearRisk.isIn(fromMs, toMs, suspects, unplaced, () -> possible(fromMs, toMs, unplaced));
   }
 
   @Override
@@ -91,23 +160,21 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
   @Override
   public void tooClose(
       long fromWindow, long toWindow, List<UnplacedPiece> unplaced, CloseWindows found) {
-    List<Visit> visits = possible(mission.startOf(fromWindow), mission.startOf(toWindow), unplaced);
-    RangeSet broken = breaches(visits, mission.startOf(fromWindow), mission.startOf(toWindow));
-    for (long atMs = broken.nextPresent(0), toMs;
-        atMs < mission.startOf(toWindow);
-        atMs = broken.nextPresent(toMs)) {
-      toMs = Math.min(broken.nextAbsent(atMs), mission.endOf(mission.windowOf(atMs)));
-      List<Missing> pieces =
-          behind(atMs, toMs - 1, visits)
-              .map(
-                  one ->
-                      piece(
-                          one.agent(),
-                          one.stay().firstSeq(),
-                          one.stay().lastSeq(),
-                          one.stay().fromMs()))
-              .toList();
-      name(pieces, atMs, toMs - 1, fromWindow, toWindow, found);
+    long fromMs = mission.startOf(fromWindow);
+    long toMs = mission.startOf(toWindow);
+    Visits visits = new Visits(possible(fromMs, toMs, unplaced));
+    RangeSet broken = breaches(visits, fromMs, toMs);
+    for (int i = 0; i < broken.rangeCount(); i++) {
+      for (Visit one : behind(broken.first(i), broken.last(i), visits)) {
+        Stay stay = one.stay();
+        name(
+            List.of(piece(one.agent(), stay.firstSeq(), stay.lastSeq(), stay.fromMs())),
+            Math.max(broken.first(i), stay.fromMs()),
+            Math.min(broken.last(i), measure.lastRestingOnMs(stay.toMs())),
+            fromWindow,
+            toWindow,
+            found);
+      }
     }
   }
 
@@ -137,28 +204,19 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
     return stays.visits(fromMs - rule.withinMs(), toMs, Set.of());
   }
 
-  private Stream<Visit> behind(long firstBrokenMs, long lastBrokenMs, List<Visit> visits) {
-    return visits.stream()
-        .filter(
-            one ->
-                one.stay().toMs() > measure.restsFromMs(firstBrokenMs)
-                    && one.stay().fromMs() < measure.restsToMs(lastBrokenMs));
+  private List<Visit> behind(long firstBrokenMs, long lastBrokenMs, Visits visits) {
+    return visits.during(measure.restsFromMs(firstBrokenMs), measure.restsToMs(lastBrokenMs));
   }
 
   private RangeSet breaches(List<Visit> visits, long fromMs, long toMs) {
-    return visits.isEmpty()
-        ? new RangeSet()
-        : measure.breaches(byAgent(visits), rule.bound(cell), fromMs, toMs);
+    return visits.isEmpty() ? new RangeSet() : breaches(new Visits(visits), fromMs, toMs);
   }
 
-  private static Collection<RangeSet> byAgent(List<Visit> visits) {
-    Map<Integer, RangeSet> inside = new TreeMap<>();
-    visits.forEach(
-        one ->
-            inside
-                .computeIfAbsent(one.agent(), _ -> new RangeSet())
-                .add(one.stay().fromMs(), one.stay().toMs() - 1));
-    return inside.values();
+  private RangeSet breaches(Visits visits, long fromMs, long toMs) {
+    Collection<RangeSet> inside = visits.inside();
+    return inside.isEmpty()
+        ? new RangeSet()
+        : measure.breaches(inside, rule.bound(cell), fromMs, toMs);
   }
 
   @Override
@@ -196,7 +254,7 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
 
   @Override
   public Usage usage(long nowMs) {
-    return measure.usage(byAgent(expected(nowMs, nowMs + 1)), rule.bound(cell), nowMs);
+    return measure.usage(new Visits(expected(nowMs, nowMs + 1)).inside(), rule.bound(cell), nowMs);
   }
 
   @Override

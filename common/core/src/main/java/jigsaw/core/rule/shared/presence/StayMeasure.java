@@ -19,5 +19,8 @@ public interface StayMeasure {
   /** And its end. */
   long restsToMs(long brokenMs);
 
+  /** The last instant at which a breach can rest on presence that ends then. */
+  long lastRestingOnMs(long presenceToMs);
+
   PlaceState.Usage usage(Collection<RangeSet> inside, Bound bound, long nowMs);
 }

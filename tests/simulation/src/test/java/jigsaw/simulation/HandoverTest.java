@@ -6,9 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.stream.Stream;
 import jigsaw.core.change.StatedMission;
+import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
@@ -102,6 +105,49 @@ class HandoverTest {
           .filteredOn(entry -> entry.changes().contains("nothing is left on it"))
           .hasSize(3);
     }
+  }
+
+  @Test
+  void aViolationIsLeftOnTheOldNodesIfItsPlaceIsAddedAgainTooLate() {
+    Administration.Change addZone =
+        (current, nowMs) -> {
+          Mission stated = StatedMission.latest(current.mission());
+          List<RuleSpec> rules = new ArrayList<>(stated.rules());
+          rules.replaceAll(
+              rule ->
+                  !rule.name().equals("radio")
+                      ? rule
+                      : rule.withPlaces(
+                          Stream.concat(
+                                  rule.places().stream(),
+                                  Stream.of(Borderland.place("added", 40, 5).inRegion("west")))
+                              .toList()));
+          return MissionChanges.apply(stated.withRules(rules), MissionChanges.SOON)
+              .applyTo(current, nowMs);
+        };
+    regions.cutOff("west");
+    orderBehindTheCut(addZone);
+    regions.intoNextWindow(22_000);
+    regions.robot("w-3").emit(10);
+    regions.world.runFor(1000);
+    assertThat(regions.verdict("west", "added", regions.world.wallMs()))
+        .map(Verdict::answer)
+        .contains(Answer.VIOLATION);
+    regions.takeOver("west", regions.node("n4"));
+    regions.order("west", Restores.resume());
+    regions.await(
+        regions
+            .any("west")
+            .control()
+            .commit(new Order("again", "a test", "change", "to see"), addZone));
+
+    regions.world.network().heal();
+    regions.world.runFor(25_000);
+
+    assertThat(regions.configuration("west").audit())
+        .filteredOn(entry -> entry.order().action().equals("region-handed-over"))
+        .isNotEmpty()
+        .noneMatch(entry -> entry.changes().contains("nothing is left on it"));
   }
 
   private static Configuration mirroredByWest(Configuration east) {

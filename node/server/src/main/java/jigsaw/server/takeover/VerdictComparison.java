@@ -104,12 +104,6 @@ final class VerdictComparison {
     List<Verdict> named = lines.stream().flatMap(line -> read(json, line)).toList();
     List<Verdict> ofPlaces = named.stream().filter(run -> run.rule() != Verdict.LIMITS).toList();
     Set<Verdict> left = new HashSet<>();
-    Consumer<Overlap> noteIfLeft =
-        overlap -> {
-          if (overlap.leavesMark()) {
-            left.add(overlap.former);
-          }
-        };
     // A Violation from before its shard knew of the Clear is found only by looking again.
     return commit(known, named.stream().filter(run -> run.rule() == Verdict.LIMITS).toList())
         .thenCompose(_ -> compare(known, json, ofPlaces, Overlap::toTake))
@@ -118,11 +112,26 @@ final class VerdictComparison {
             _ ->
                 Steps.each(
                     worker,
-                    ofPlaces.stream()
-                        .filter(run -> run.answer() == Answer.CLEAR && !run.isAllClear())
-                        .iterator(),
-                    run -> overlaps(run, json, noteIfLeft)))
+                    ofPlaces.stream().filter(run -> !run.isAllClear()).iterator(),
+                    run -> noteIfLeft(run, json, left)))
         .thenApply(_ -> (long) lines.size() - named.size() + left.size());
+  }
+
+  /** A place of the same name may not have existed in all of the record's windows. */
+  private CompletableFuture<Void> noteIfLeft(Verdict former, VerdictJson json, Set<Verdict> left) {
+    List<Overlap> found = new ArrayList<>();
+    return overlaps(former, json, found::add)
+        .thenRun(
+            () -> {
+              long shownMs =
+                  found.stream()
+                      .filter(overlap -> !overlap.leavesMark())
+                      .mapToLong(overlap -> overlap.present.toMs() - overlap.present.fromMs())
+                      .sum();
+              if (shownMs < former.toMs() - former.fromMs()) {
+                left.add(former);
+              }
+            });
   }
 
   private static Stream<Verdict> read(VerdictJson json, String line) {

@@ -168,7 +168,7 @@ public final class Node {
     Loop follower = host.newWorker("placement");
 
     regionCalls =
-        new RegionCalls(
+        RegionCalls.overAnyLink(
             regionLinks, host.newLoop("regions"), new SplittableRandom(peers.incarnation()));
     upgrades =
         new Upgrades(

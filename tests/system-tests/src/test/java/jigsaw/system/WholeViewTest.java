@@ -216,7 +216,16 @@ class WholeViewTest {
                     entry ->
                         entry.contains("radio turned down")
                             && entry.contains("covers 1 of its 1")));
-    await(() -> document(EAST, "overview").at("/regions/1/open/breach").asInt() == 0);
+    await(
+        () ->
+            pager.accepted.stream()
+                .anyMatch(
+                    one ->
+                        one.path("rule").asString("").equals("radio")
+                            && one.path("sent_by").asString().equals("east")
+                            && one.path("state").asString().equals("resolved")));
+    // The joint breach at west's site goes on, and is east's concern too.
+    await(() -> document(EAST, "overview").at("/regions/1/open/breach").asInt() == 1);
     assertThat(
             document(EAST, "incidents", "rule", "radio", "pending", "true").path("total").asInt())
         .isZero();

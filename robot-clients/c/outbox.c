@@ -102,9 +102,8 @@ static int64_t bounds_recovery_ms(const jr_line *line) {
   if (has_type(line, "blind")) {
     static const char name[] = ",\"until\":";
     const char *field = strstr(line->text, name);
-    int64_t now_ms = jr_now().ms;
     int64_t until_ms = field ? strtoll(field + strlen(name), NULL, 10) : 0;
-    return until_ms > 0 && until_ms < now_ms ? until_ms : now_ms;
+    return until_ms > 0 ? until_ms : jr_now().ms;
   }
   bool acts = !has_type(line, "position") && !has_type(line, "off") && !has_type(line, "recovered");
   return acts ? line->time.ms : 0;

@@ -174,6 +174,8 @@ int jigsaw_record(jigsaw_source *source, const jigsaw_event *event) {
 
 int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms) {
   if (!is_own(source)) return -ECHILD;
+  /* The crash came within a blind of the program's own, which still lasts. */
+  if (from_ms > until_ms && from_ms == source->crashed_after_ms) return 0;
   if (from_ms <= 0 || from_ms > until_ms) return -EINVAL;
   jr_text fields = {0};
   jr_text_format(&fields, ",\"from\":%" PRId64 ",\"until\":%" PRId64, from_ms, until_ms);

@@ -177,6 +177,16 @@ class Cases(unittest.TestCase):
         # A promise would excuse the skip, which comes from a run that made none.
         self.assertFalse(any(line.get("records_first") for line in lines))
 
+    def test_a_recovery_leaves_a_blind_that_was_declared_ahead(self) -> None:
+        now_ms = time.time_ns() // 1_000_000
+        until_ms = now_ms + 3_600_000
+        program = self.start()
+        self.assertTrue(program.report("record", "blind", "a", until=until_ms))
+        program.kill()
+        program = self.start()
+        self.assertEqual(int(program.ask("crashed")), until_ms)
+        self.assertEqual(program.ask("recovered", until_ms, now_ms), "ok")
+
     def test_it_promises_again_before_it_acts(self) -> None:
         self.start().kill()
         self.listen()

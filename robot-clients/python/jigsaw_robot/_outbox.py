@@ -34,8 +34,8 @@ class Line(NamedTuple):
         """A recovery must not give an action again, nor lift a `blind` of the program's own."""
         fields = json.loads(self.text)
         if fields["type"] == "blind":
-            until_ms, now_ms = fields.get("until"), now_and_lead_ms()[0]
-            return min(until_ms, now_ms) if isinstance(until_ms, int) else now_ms
+            until_ms = fields.get("until")
+            return until_ms if isinstance(until_ms, int) else now_and_lead_ms()[0]
         return 0 if fields["type"] in ("position", "off", "recovered") else self.t_ms
 
 

@@ -185,6 +185,8 @@ class Source:
 
     def recovered(self, from_ms: int, until_ms: int) -> None:
         """Says that each of its actions in that span has now been recorded, which ends doubt."""
+        if until_ms < from_ms == self.crashed_after_ms:
+            return  # The crash came within a `blind` of the program's own, which still lasts.
         if not 0 < from_ms <= until_ms:
             raise ValueError("from_ms must be a time, and not after until_ms")
 

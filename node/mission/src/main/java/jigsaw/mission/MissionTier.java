@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
@@ -208,8 +209,8 @@ public final class MissionTier {
   }
 
   /** See {@link jigsaw.mission.control.Restores#lineage}. */
-  public void followHistories(List<Long> lineage) {
-    queries.followHistories(lineage);
+  public void followHistories(List<Long> lineage, LongToIntFunction shardsKeptSince) {
+    queries.followHistories(lineage, shardsKeptSince);
   }
 
   /** By shard, what it needs of the evidence. It fails if one cannot be reached. */

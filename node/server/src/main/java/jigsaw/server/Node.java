@@ -31,6 +31,7 @@ import jigsaw.mission.control.Growth;
 import jigsaw.mission.control.HistoryStamps;
 import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.Restores;
+import jigsaw.mission.control.ShardGrowth;
 import jigsaw.mission.control.Succession;
 import jigsaw.mission.neighbour.Neighbours;
 import jigsaw.mission.shard.ShardConfig;
@@ -362,7 +363,8 @@ public final class Node {
 
   private void followMission(Configuration latest) {
     stamps.follow(latest);
-    missionTier.followHistories(Restores.lineage(latest));
+    missionTier.followHistories(
+        Restores.lineage(latest), history -> ShardGrowth.shardsKeptSince(latest, history));
     if (latest.mission().changeNumber() != rulebook.mission().changeNumber()) {
       rulebook = new Rulebook(latest.mission());
     }

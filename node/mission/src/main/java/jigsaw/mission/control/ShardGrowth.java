@@ -15,6 +15,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.region.Holders;
@@ -38,6 +39,11 @@ public record ShardGrowth(boolean longLookbacks) {
 
   /** Evidence must outlast a moved place's lookback by this, in case a replica hears of it late. */
   private static final long SPARE_RETENTION_MS = 600_000;
+
+  /**
+   * Followed by a history's number. It holds the number of the first shard that was added in it.
+   */
+  private static final String FIRST_ADDED_IN = "first-shard-added-in/";
 
   /** The facts that a place has in a second. */
   public interface Loads {
@@ -88,8 +94,23 @@ public record ShardGrowth(boolean longLookbacks) {
                         ", ", "+ shard " + (placement.shardCount() + added.size()) + " on ", "")));
         added.add(members);
       }
-      return new Outcome(current.withPlacement(placement.withShards(added)), changes);
+      Configuration next = current.withPlacement(placement.withShards(added));
+      String key = FIRST_ADDED_IN + Restores.history(current);
+      String first = current.settings().getOrDefault(key, Integer.toString(placement.shardCount()));
+      return new Outcome(next.withSetting(key, first), changes);
     };
+  }
+
+  /**
+   * How many of the shards are those of that {@linkplain Restores#history history}. It may have had
+   * others, since lost, under the numbers of those that were added later.
+   */
+  public static int shardsKeptSince(Configuration configuration, long history) {
+    return Restores.lineage(configuration).stream()
+        .filter(later -> later > history)
+        .flatMap(later -> Stream.ofNullable(configuration.settings().get(FIRST_ADDED_IN + later)))
+        .mapToInt(Integer::parseInt)
+        .reduce(configuration.placement().shardCount(), Math::min);
   }
 
   /** Gives each shard that has no place a strip of the map from one of the busiest. */

@@ -2,6 +2,7 @@ package jigsaw.mission.query;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.host.Loop;
@@ -18,11 +19,18 @@ final class HistoryFeed implements Feed {
   private final FeedRouter router;
   private final Loop loop;
   private final Supplier<List<Long>> lineage;
+  private final LongToIntFunction shardsKeptSince;
   private final Cursor first;
   private volatile Cursor cursor;
   private volatile Feed records;
 
-  HistoryFeed(FeedRouter router, Loop loop, Supplier<List<Long>> lineage, Cursor after) {
+  HistoryFeed(
+      FeedRouter router,
+      Loop loop,
+      Supplier<List<Long>> lineage,
+      LongToIntFunction shardsKeptSince,
+      Cursor after) {
+    this.shardsKeptSince = shardsKeptSince;
     this.router = router;
     this.loop = loop;
     this.lineage = lineage;
@@ -52,7 +60,8 @@ final class HistoryFeed implements Feed {
                 ? withinKnownPositions(reached, histories)
                 : Cursor.start(reached.clusterId(), shards))
             .in(present)
-            // A restore may have lost shards that were added.
+            // A restore may have lost shards, and others may have got their numbers since.
+            .ofShards(Math.min(shards, shardsKeptSince.applyAsInt(reached.history())))
             .ofShards(router.shardCount());
     records = router.open(entered);
     return CompletableFuture.completedFuture(passed(new Page(List.of(), entered, List.of())));

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,6 +31,7 @@ public final class QueryService implements MissionQueries {
   private final long clusterId;
   private final Supplier<Placement> placement;
   private volatile List<Long> lineage = List.of(0L);
+  private volatile LongToIntFunction shardsKeptSince = _ -> Integer.MAX_VALUE;
 
   /**
    * Starts the service.
@@ -90,11 +92,13 @@ public final class QueryService implements MissionQueries {
     if (after.clusterId() != clusterId) {
       throw new IllegalArgumentException("the cursor " + after.text() + " is from another cluster");
     }
-    return new HistoryFeed(feeds, loop, () -> lineage, after);
+    return new HistoryFeed(
+        feeds, loop, () -> lineage, history -> shardsKeptSince.applyAsInt(history), after);
   }
 
   /** The histories that the present one continues, and then itself. */
-  public void followHistories(List<Long> next) {
+  public void followHistories(List<Long> next, LongToIntFunction keptSince) {
+    shardsKeptSince = keptSince;
     lineage = next;
   }
 

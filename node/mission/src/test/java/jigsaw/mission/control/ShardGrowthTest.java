@@ -27,6 +27,16 @@ class ShardGrowthTest {
           .toList();
 
   @Test
+  void aShardThatIsAddedAfterARestoreIsNotTheLostOneOfItsNumber() {
+    Configuration restored = Restores.begin(first(), List.of(), LaterState.NONE, NOW_MS);
+    Configuration resumed = Restores.resume().applyTo(restored, NOW_MS).next();
+    Configuration grown = withEmptyShard(new ShardGrowth(false), resumed);
+
+    assertThat(ShardGrowth.shardsKeptSince(grown, 0)).isOne();
+    assertThat(ShardGrowth.shardsKeptSince(grown, Restores.history(grown))).isEqualTo(2);
+  }
+
+  @Test
   void aNewShardGoesToIdleNodesAndTakesHalfTheMeasuredLoad() {
     Configuration grown = withEmptyShard(new ShardGrowth(false), first());
     assertThat(grown.placement().addedShards()).containsExactly(List.of(3, 4, 5));

@@ -37,10 +37,11 @@ record Confinement(Set<RosterRegion> regions) {
 
   /** The same change, which fails with 403 if it touches what is not the giver's. */
   static Administration.Change around(String order, JsonNode body, Administration.Change change) {
-    if (!body.has(FIELD)) {
+    JsonNode regions = body.path(body.has(FIELD) ? FIELD : Rights.CONFINED_TO);
+    if (regions.isMissingNode()) {
       return change;
     }
-    Confinement giver = new Confinement(RosterRegion.named(OrderRouter.namesIn(body.path(FIELD))));
+    Confinement giver = new Confinement(RosterRegion.named(OrderRouter.namesIn(regions)));
     return (current, nowMs) -> {
       // First, since the order's own refusal could name a squad's other members.
       if (body.has("squad")) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.region.MissionFork;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -24,7 +25,7 @@ final class Rights {
   private static final String ORDERS = "/v1/admin/";
 
   /** Nodes of 0.6.0 check only this, by their own region's name. No caller can send it. */
-  private static final String CONFINED_TO = "confined_to";
+  static final String CONFINED_TO = "confined_to";
 
   /** They narrow their answers by {@link #regions}, or tell nothing of any agent or place. */
   private static final Set<String> NARROWED =
@@ -215,6 +216,15 @@ final class Rights {
               .toList();
       require(!agents.isEmpty() || body.has("squad"), caller, "give that order for all agents");
       agents.forEach(name -> requireAgent(caller, name, known));
+      // Until finalizing, the squad's home may run 0.6.0, which leaves this check to the first
+      // node.
+      if (body.has("squad") && Release.current().formatInUse() == Release.BASE_FORMAT) {
+        String squad = AdminEndpoints.text(body, "squad");
+        require(
+            homesOf(caller, known).anyMatch(slice -> ownsSquad(caller, slice.mission(), squad)),
+            caller,
+            "change all of " + squad);
+      }
     }
   }
 
@@ -239,5 +249,14 @@ final class Rights {
 
   private static boolean owns(Person caller, Mission mission, int agent) {
     return Unicode.contains(caller.regions(), mission.agents().get(agent).region());
+  }
+
+  private static boolean ownsSquad(Person caller, Mission mission, String squad) {
+    int[] members =
+        IntStream.range(0, mission.agents().size())
+            .filter(agent -> Unicode.same(mission.agents().get(agent).squad(), squad))
+            .toArray();
+    return members.length > 0
+        && IntStream.of(members).allMatch(agent -> owns(caller, mission, agent));
   }
 }

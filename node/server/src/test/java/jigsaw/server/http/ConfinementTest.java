@@ -61,6 +61,14 @@ class ConfinementTest {
   }
 
   @Test
+  void anOrderThatANodeOfTheLastReleasePassesOnIsConfinedToo() {
+    ObjectNode body = (ObjectNode) route("\"east\"");
+    body.putArray("confined_to").add("west");
+    Administration.Change order = Confinement.around("alerts-add", body, AlertRoute.adding(body));
+    requireRefused(() -> order.applyTo(ClusterShape.HOSTING.homesOf(MISSION).getFirst(), 1));
+  }
+
+  @Test
   void aSquadIsHersOnlyIfAllItsMembersAre() {
     Mission mixed =
         MISSION.withAgents(

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -47,6 +48,10 @@ final class AwaitedLifts {
     if (awaited.size() < MOST) {
       awaited.add(lift);
     }
+  }
+
+  void dropIf(Predicate<Lift> useless) {
+    awaited.removeIf(useless);
   }
 
   IntStream agents() {

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.report.DoubtTerms;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class DoubtedWindows {
   private static final int MOST_RANGES = 64;
+
+  /** Blinds whose lifts are awaited may take this many times a place's share. */
+  private static final int SHARES_WHILE_LIFTING = 2;
+
+  private static final int DOUBTS_JOINED_AT_ONCE = 8;
 
   private Rule rule;
   private final BreachFinder findings;
@@ -69,6 +75,11 @@ final class DoubtedWindows {
   void add(Spell spell, RangeSet open) {
     used = true;
     inMemory.add(spell);
+    if (spell.isBlind()
+        && inMemory.doubtsOf(spell.agent()) % DOUBTS_JOINED_AT_ONCE == 0
+        && inMemory.hasTooManyBlinds(rule, SHARES_WHILE_LIFTING)) {
+      joinUnlifted(spell.agent());
+    }
     RangeSet absent = open.within(0, findings.residentFrom() - 1);
     addSuspects(absent);
     findings.judgeAgain(absent);
@@ -123,11 +134,22 @@ final class DoubtedWindows {
 
   /** Only once their lifts have counted, as those speak of single spells. */
   private void joinBlinds() {
-    if (inMemory.hasTooManyBlinds(rule)) {
+    if (inMemory.hasTooManyBlinds(rule, 1)) {
       BitSet lifting = new BitSet();
       awaited.agents().forEach(lifting::set);
       inMemory.joinBlinds(agent -> !lifting.get(agent), rule);
     }
+  }
+
+  /** A backlog's coverage comes after all its doubts, and the heap cannot wait for that. */
+  private void joinUnlifted(int agent) {
+    inMemory.joinBlinds(one -> one == agent, rule);
+    awaited.dropIf(
+        lift ->
+            lift.agent() == agent
+                && !inMemory.isChangedBy(lift)
+                && (lift.terms() instanceof DoubtTerms.LaterFix
+                    || !archivedAgents.contains(agent)));
   }
 
   void setRecalled(ArchivedPages.@Nullable Results results) {

@@ -61,10 +61,11 @@ record Spell(
     return terms instanceof DoubtTerms.Hidden;
   }
 
-  /** Whether no window lies between its own and those of a later one. Neither is wholly lifted. */
+  /** Whether joining a later one blocks no window between theirs. Neither is wholly lifted. */
   boolean runsInto(Spell later, Rule rule) {
     long first = Math.max(later.firstWindow, rule.mission().windowOf(later.remaining().first(0)));
-    return first <= lastWindowOf(remaining().max(), rule) + 1;
+    return first <= lastWindowOf(remaining().max(), rule) + 1
+        || remaining().rangeCount() + later.remaining().rangeCount() <= MOST_RANGES;
   }
 
   RangeSet remaining() {

@@ -78,6 +78,10 @@ final class SpellBook {
     }
   }
 
+  int doubtsOf(int agent) {
+    return doubtsIn(spells.getOrDefault(agent, List.of()));
+  }
+
   /** One doubt has a spell for each of its concerns, and those lie together. */
   private static int doubtsIn(List<Spell> own) {
     int count = 0;
@@ -127,9 +131,9 @@ final class SpellBook {
     own.addAll(all.subList(older.size(), all.size()));
   }
 
-  /** Whether it has more than its share of the rule's blinds. */
-  boolean hasTooManyBlinds(Rule rule) {
-    int most = MOST_BLINDS_OF_A_RULE / rule.places().shapeCount();
+  /** Whether it has more than so many times its share of the rule's blinds. */
+  boolean hasTooManyBlinds(Rule rule, int shares) {
+    int most = shares * MOST_BLINDS_OF_A_RULE / rule.places().shapeCount();
     int count = 0;
     for (List<Spell> own : spells.values()) {
       count += own.size();
@@ -139,8 +143,8 @@ final class SpellBook {
   }
 
   /**
-   * Joins those of these agents' older blinds whose windows touch, which puts no further window in
-   * doubt. But only a recovery that also spans the times between them is then sure to lift them.
+   * Joins those of these agents' older blinds that {@linkplain Spell#runsInto run into} each other.
+   * But only a recovery that also spans the times between them is then sure to lift them.
    */
   void joinBlinds(IntPredicate agents, Rule rule) {
     spells.replaceAll(

@@ -17,6 +17,8 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Blinds and changes pile up over a shift, and must not be paid for at each place in full. */
 class LongHistoryTest {
@@ -24,8 +26,9 @@ class LongHistoryTest {
   private static final int BLINDS = 100;
   private static final int IN_REACH = 50;
 
-  @Test
-  void blindsThatRunIntoEachOtherTakeLittleRoomAndKeepTheirWindows() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void blindsThatRunIntoEachOtherTakeLittleRoomAndKeepTheirWindows(boolean sealed) {
     List<PlaceSpec> sites =
         IntStream.range(0, 2500)
             .mapToObj(
@@ -45,11 +48,14 @@ class LongHistoryTest {
         shard.record(agent, Event.blind(at(second), lat(0), lon(0), at(second + 1)));
         shard.record(agent, Event.position(at(second + 2), lat(0), lon(0)));
       }
-      shard.seal(2520, agent);
+      if (sealed) {
+        shard.seal(2520, agent);
+      }
       shard.decide(2523);
     }
 
-    assertThat(shard.restart() - emptyBytes).isLessThan(10 * AGENTS * BLINDS * IN_REACH);
+    assertThat(shard.restart() - emptyBytes)
+        .isLessThan((sealed ? 10 : 100) * AGENTS * BLINDS * IN_REACH);
     shard.seal(6180, IntStream.range(0, AGENTS).toArray());
     shard.decide(6183);
     assertThat(shard.verdict(0, 59).answer()).isEqualTo(Answer.CLEAR);

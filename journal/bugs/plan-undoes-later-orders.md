@@ -17,3 +17,4 @@ refused, and says to cancel the plan and make it again: nobody can tell any more
 
 **Options and wrong guesses.** Rewriting the pending plans at each order needs no new format, as the mission before the order can serve as the base. It forgets, though. With plans that
 close a cell, open it and close it again, cancelling the second makes the third look like no change. An order that opens the cell then rewrites it, and the cell is never closed.
+The first fix matched places by name alone. An independent tester (a model) then showed that a planned new name still revived an ended permit, so plans now share `Renamings` with the permits' history.

@@ -14,35 +14,21 @@ import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tolerance;
-import org.locationtech.jts.geom.Geometry;
 
 /**
  * The permits that places have had. A change replaces a place and folds its lookback again, so the
  * new place must permit for that past just what was permitted at the time.
  */
 public final class PermitHistory {
-  /** What a place keeps when it or its rule is renamed. */
-  private record Ground(String ruleType, Geometry shape) {}
-
   private final Map<MissionItem, List<PlaceSpec>> versions;
-  private final Map<Ground, List<MissionItem>> dropped = new HashMap<>();
+  private final Map<MissionItem, MissionItem> formerNames;
   private final long changeMs;
 
   /** For a change that makes the rules those stated, from that time. */
   PermitHistory(Mission current, List<RuleSpec> stated, long changeMs) {
     this.changeMs = changeMs;
     versions = versionsIn(current.rules());
-    Set<MissionItem> kept = versionsIn(stated).keySet();
-    for (RuleSpec rule : current.rules()) {
-      for (PlaceSpec place : rule.places()) {
-        MissionItem item = MissionItem.ofPlace(rule.name(), place.name());
-        if (place.span().open() && !current.homes().isForeign(place) && !kept.contains(item)) {
-          dropped
-              .computeIfAbsent(new Ground(rule.type(), place.shape()), _ -> new ArrayList<>())
-              .add(item);
-        }
-      }
-    }
+    formerNames = Renamings.between(StatedMission.latest(current).rules(), stated);
   }
 
   /** The place with its stated permits from the change on, and its real ones before. */
@@ -56,25 +42,10 @@ public final class PermitHistory {
             .toList());
   }
 
-  /**
-   * Its earlier versions, oldest first. A name that is not in force continues the place on the same
-   * ground that the change drops, if that shares its own name or its rule's, or is the only one.
-   */
+  /** Its earlier versions, oldest first. */
   private List<PlaceSpec> pastOf(RuleSpec rule, PlaceSpec stated) {
     MissionItem own = MissionItem.ofPlace(rule.name(), stated.name());
-    List<PlaceSpec> named = versions.getOrDefault(own, List.of());
-    if (!named.isEmpty() && named.getLast().span().open()) {
-      return named;
-    }
-    List<MissionItem> there =
-        dropped.getOrDefault(new Ground(rule.type(), stated.shape()), List.of());
-    return there.stream()
-        .filter(
-            old ->
-                there.size() == 1 || old.name().equals(own.name()) || old.rule().equals(own.rule()))
-        .findFirst()
-        .map(versions::get)
-        .orElse(named);
+    return versions.getOrDefault(formerNames.getOrDefault(own, own), List.of());
   }
 
   /** Each version's permits for its own time, up to {@code endMs}. */

@@ -13,9 +13,11 @@ import jigsaw.core.spec.RuleSpec;
 public final class PlannedEdit {
   private final Versions<MissionItems> missions;
   private final long fromMs;
+  private final Map<MissionItem, MissionItem> formerNames;
 
-  private PlannedEdit(Versions<MissionItems> missions, long fromMs) {
-    this.missions = missions;
+  private PlannedEdit(Versions<Mission> stated, long fromMs) {
+    missions = stated.of(MissionItems::of);
+    formerNames = Renamings.between(stated.found().rules(), stated.planned().rules());
     this.fromMs = fromMs;
   }
 
@@ -28,7 +30,7 @@ public final class PlannedEdit {
   /** The edit that changes, from that time, just the fields in which it differs from its base. */
   public static MissionEdit on(Mission current, MissionEdit edit, Mission base, long fromMs) {
     Versions<Mission> missions = new Versions<>(base, edit.values(), StatedMission.latest(current));
-    return new PlannedEdit(missions.of(MissionItems::of), fromMs).merge(edit);
+    return new PlannedEdit(missions, fromMs).merge(edit);
   }
 
   private MissionEdit merge(MissionEdit edit) {
@@ -42,7 +44,7 @@ public final class PlannedEdit {
     }
     List<MissionItem> items = new ArrayList<>();
     for (MissionItem item : edit.items()) {
-      Versions<Boolean> exists = missions.of(all -> all.items().contains(item));
+      Versions<Boolean> exists = missions.of(all -> all.items().contains(namedIn(all, item)));
       boolean isPlace = item.kind() == MissionItem.Kind.PLACE;
       if (isPlace && exists.found() && !exists.present()) {
         continue;
@@ -69,10 +71,10 @@ public final class PlannedEdit {
 
   private PlaceSpec placeOf(MissionItem item, RuleSpec rule) {
     PlaceSpec planned = under(rule, item, missions.planned());
-    if (!missions.present().items().contains(item)) {
+    if (!missions.present().items().contains(namedIn(missions.present(), item))) {
       return planned;
     }
-    PlaceSpec present = missions.present().placeOf(item);
+    PlaceSpec present = missions.present().placeOf(namedIn(missions.present(), item));
     if (!isInAll(item)) {
       // Both have added it. The permits that it has been given meanwhile stay.
       return FieldMerge.ofPlace(
@@ -82,26 +84,33 @@ public final class PlannedEdit {
     }
     // A place that has its rule's limit states none, whatever the number.
     boolean setsLimit =
-        missions.of(all -> all.ruleOf(item).type()).isEdited()
+        missions.of(all -> all.ruleOf(namedIn(all, item)).type()).isEdited()
             || missions
                 .of(
                     all ->
-                        all.placeOf(item).limit() == all.ruleOf(item).defaultLimit()
+                        all.placeOf(namedIn(all, item)).limit()
+                                == all.ruleOf(namedIn(all, item)).defaultLimit()
                             ? RuleSpec.NO_LIMIT
-                            : all.placeOf(item).limit())
+                            : all.placeOf(namedIn(all, item)).limit())
                 .isEdited();
     return FieldMerge.ofPlace(
-        missions.of(all -> all.placeOf(item)),
+        missions.of(all -> all.placeOf(namedIn(all, item))),
         (setsLimit ? planned : under(rule, item, missions.present())).limit(),
         fromMs);
   }
 
-  private static PlaceSpec under(RuleSpec rule, MissionItem place, MissionItems source) {
+  private PlaceSpec under(RuleSpec rule, MissionItem item, MissionItems source) {
+    MissionItem place = namedIn(source, item);
     return MissionEdit.moved(source.placeOf(place), source.ruleOf(place), rule);
   }
 
+  /** A place that the plan renames has its former name until then. */
+  private MissionItem namedIn(MissionItems mission, MissionItem item) {
+    return mission.items().contains(item) ? item : formerNames.getOrDefault(item, item);
+  }
+
   private boolean isInAll(MissionItem item) {
-    Versions<Boolean> exists = missions.of(all -> all.items().contains(item));
+    Versions<Boolean> exists = missions.of(all -> all.items().contains(namedIn(all, item)));
     return exists.found() && exists.planned() && exists.present();
   }
 }

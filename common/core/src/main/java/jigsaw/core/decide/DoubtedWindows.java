@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.report.DoubtTerms;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -9,6 +8,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.BreachFinder.Proof;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
+import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;

@@ -8,6 +8,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.Release;
@@ -88,6 +89,22 @@ class PlanAndOrderTest {
   }
 
   @Test
+  void aPlannedNewNameKeepsWhatWasOrderedUnderTheOld() {
+    finalized(
+        () -> {
+          apply(_ -> renamed(first), PLANNED_MS);
+          Set<Edit> meanwhile =
+              edits(Edit.PERMIT_ENDED, Edit.PERMIT_ADDED, Edit.OWN_LIMIT, Edit.OUTLINE);
+          apply(meanwhile, MissionChanges.SOON);
+
+          assertThat(
+                  fromThen(Plans.eventual(known))
+                      .differingFrom(fromThen(renamed(filesWith(meanwhile)))))
+              .isEmpty();
+        });
+  }
+
+  @Test
   void aFieldThatBothSetIsThePlansFromItsTime() {
     finalized(
         () -> {
@@ -123,13 +140,28 @@ class PlanAndOrderTest {
     return new Configuration(first, PlacementPlanner.plan(first, Fleets.nodes(3, 1), 1));
   }
 
-  /** Each configuration passes through its stored form. */
+  private static Mission renamed(Mission files) {
+    return files.withRules(
+        List.of(
+            files
+                .rules()
+                .getFirst()
+                .withEachPlace(
+                    old ->
+                        new PlaceSpec("new-" + old.name(), old.shape(), old.limit())
+                            .withTerms(old.terms()))));
+  }
+
   private void apply(Set<Edit> edits, long fromMs) {
-    if (edits.isEmpty()) {
-      return;
+    if (!edits.isEmpty()) {
+      apply(_ -> filesWith(edits), fromMs);
     }
+  }
+
+  /** Each configuration passes through its stored form. */
+  private void apply(UnaryOperator<Mission> files, long fromMs) {
     Outcome outcome =
-        new MissionApplication(_ -> filesWith(edits), new FilesBasis.Overwrite(), false, fromMs)
+        new MissionApplication(files, new FilesBasis.Overwrite(), false, fromMs)
             .applyTo(known, DAY_MS);
     Order order = new Order("" + known.revision(), "ann", "change", "a test");
     byte[] delta =

@@ -76,6 +76,11 @@ public final class MissionItems {
     return value == null ? ABSENT : digests.computeIfAbsent(item, _ -> digestOf(value));
   }
 
+  /** That of all the items together. */
+  public String digest() {
+    return digestOf(toMission(EMPTY));
+  }
+
   private static String digestOf(Mission value) {
     List<AgentSpec> limits =
         value.agents().stream().map(row -> row.withStart(null).withKey("")).toList();

@@ -51,7 +51,13 @@ public final class Plans {
    * Makes a due plan part of the mission. It needs no fence, as the shards already hold its time.
    */
   public static Administration.Change takeIn(long id) {
-    return (current, _) -> takeInThrough(current, find(current, id).fromMs());
+    return (current, _) -> {
+      // It may have been found due just before the restore's doubt was raised.
+      if (Restores.doubtSinceMs(current).isPresent()) {
+        throw new RefusedChangeException("plans wait while a restore is in doubt");
+      }
+      return takeInThrough(current, find(current, id).fromMs());
+    };
   }
 
   /** The mission as it will be if no plan is cancelled. */

@@ -40,6 +40,16 @@ class RepeatedOrderTest {
   }
 
   @Test
+  void aDuePlanWaitsForItsLostCancellation() {
+    Configuration planned = MissionChanges.retire("a0", 500_000).applyTo(backedUp, FIRST_MS).next();
+    long plan = planned.plans().getFirst().id();
+
+    assertThatThrownBy(
+            () -> Plans.takeIn(plan).applyTo(Restores.doubting(planned, FIRST_MS), AGAIN_MS))
+        .isInstanceOf(RefusedChangeException.class);
+  }
+
+  @Test
   void aResumeNeedsTheBaseThatItFirstHad() {
     assertThatThrownBy(() -> after(restored, AGAIN_MS, stint("a3", 400_000).resume(null, 500)))
         .isInstanceOf(RefusedChangeException.class)

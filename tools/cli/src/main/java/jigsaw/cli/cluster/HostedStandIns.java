@@ -3,9 +3,11 @@ package jigsaw.cli.cluster;
 import java.time.Duration;
 import java.util.List;
 import jigsaw.cli.io.OrderOptions;
+import jigsaw.cli.io.Output;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.NewRegions;
 import jigsaw.client.Polling;
+import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
 import jigsaw.files.text.Json;
 import jigsaw.mission.control.Duties;
@@ -20,7 +22,8 @@ final class HostedStandIns {
    * Revokes each in its own region, which knows whether it can do without. Orders then go to the
    * host's region again.
    *
-   * @param acceptLoss also pass over a region that is away. It revokes its stand-in when it is back
+   * @param acceptLoss also pass over a region that is away or refuses. It revokes its stand-in once
+   *     it can
    */
   static void revoke(OrderOptions order, String host, boolean acceptLoss) {
     ClusterFolder home = order.folder();
@@ -36,12 +39,17 @@ final class HostedStandIns {
                 .put("accept_loss", acceptLoss));
         var _ =
             Polling.until(NEWS_PATIENCE, () -> order.dryRun() || !on(host, home).contains(standIn));
-      } catch (UnreachableException away) {
+      } catch (UnreachableException | RefusedException failure) {
+        String cause =
+            "%s runs %s, which is not revoked: %s"
+                .formatted(host, standIn.name(), failure.getMessage());
         if (!acceptLoss) {
-          throw new UnreachableException(
-              "%s runs %s, whose region takes no order: %s. --accept-loss goes on without it"
-                  .formatted(host, standIn.name(), away.getMessage()));
+          String advice = cause + ". --accept-loss goes on without it";
+          throw failure instanceof RefusedException
+              ? new RefusedException(advice)
+              : new UnreachableException(advice);
         }
+        System.err.println(Output.printable(cause));
       }
       order.in(home);
     }

@@ -156,6 +156,11 @@ public final class OrderOptions {
     return time;
   }
 
+  /** The command that repeats the order gets this option too. */
+  public void repeatWith(String option, String value) {
+    repeat.add(option, value);
+  }
+
   public boolean json() {
     return json;
   }

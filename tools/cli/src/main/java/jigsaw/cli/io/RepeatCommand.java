@@ -30,10 +30,16 @@ final class RepeatCommand {
           "(?m)^\\s*\\+ agent (.*): resumed from \\S+, within \\S+ m of (\\S+), (\\S+)$");
 
   private final Map<String, String> times = new HashMap<>();
+  private final Map<String, String> added = new LinkedHashMap<>();
 
   /** Notes the instant that an option's text stood for. */
   void fix(String option, String time) {
     times.put(option, time);
+  }
+
+  /** Adds an option, unless it was typed. */
+  void add(String option, String value) {
+    added.put(option, value);
   }
 
   /** One line for a shell; or, for a resume, one for each base. */
@@ -62,6 +68,10 @@ final class RepeatCommand {
         .ifPresent(
             option ->
                 timeIn(changes).ifPresent(time -> options.add(option.longestName() + "=" + time)));
+    added.entrySet().stream()
+        .map(Object::toString)
+        .filter(option -> !options.contains(option))
+        .forEach(options::add);
     Map<String, List<String>> bases = agentsByBase(changes);
     if (bases.isEmpty()) {
       return List.of(

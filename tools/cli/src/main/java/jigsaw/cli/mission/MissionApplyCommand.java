@@ -14,6 +14,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.WholeMission;
 import jigsaw.core.change.MissionItem;
+import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.spec.AgentSpec;
@@ -25,6 +26,7 @@ import jigsaw.files.mission.ItemDigests;
 import jigsaw.files.mission.KeptPlaces;
 import jigsaw.files.mission.MissionBundle;
 import jigsaw.files.mission.MissionFiles;
+import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import org.jspecify.annotations.Nullable;
@@ -58,10 +60,24 @@ final class MissionApplyCommand implements Callable<Integer> {
       description = "Apply all that the files say, even where that undoes others' later changes.")
   private boolean overwrite;
 
+  @Option(
+      names = "--same-as",
+      paramLabel = "DIGEST",
+      description = "Refuses files that differ from those of the order that printed this.")
+  private String sameAs = "";
+
   @Override
   public Integer call() {
     ClusterFolder folder = order.folder();
     Mission stated = MissionFiles.read(file, System.err::println);
+    String digest = MissionItems.of(stated).digest();
+    if (!sameAs.isEmpty() && !sameAs.equals(digest)) {
+      throw new InputException(
+          file.toString(),
+          0,
+          "the files have been edited since the order that this repeats. Undo those edits for now, or leave out --same-as");
+    }
+    order.repeatWith("--same-as", digest);
     boolean regional = !folder.regions().isEmpty();
     ObjectNode fields = Json.MAPPER.createObjectNode();
 

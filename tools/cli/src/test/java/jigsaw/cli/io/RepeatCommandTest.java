@@ -51,6 +51,15 @@ class RepeatCommandTest {
   }
 
   @Test
+  void anOptionThatTheOrderAddsComesOnce() {
+    repeat.add("--radius", "9m");
+
+    for (String typed : List.of("agent resume a", "agent resume a --radius 9m")) {
+      assertThat(linesFor("", typed)).singleElement().asString().containsOnlyOnce("--radius=9m");
+    }
+  }
+
+  @Test
   void aFlagIsKept() {
     assertThat(linesFor("version 2 from " + T, "agent stand-down a --unheard"))
         .containsExactly("jigsaw agent stand-down --cluster=c --unheard --from=" + T + " -- a");

@@ -242,15 +242,16 @@ final class PlaceDeciders {
     }
     Roster roster = rulebook.roster();
     BitSet squads = new BitSet();
-    doubts.forEach(doubt -> squads.set(roster.squadOf(doubt.agent())));
+    BitSet agents = new BitSet();
+    doubts.forEach(doubt -> agents.set(doubt.agent()));
     for (int squad = coverage.nextChangedSince(revision, 0);
         squad != FleetCoverage.NO_SQUAD;
         squad = coverage.nextChangedSince(revision, squad + 1)) {
       squads.set(squad);
     }
-    IntPredicate isNews = agent -> squads.get(roster.squadOf(agent));
+    IntPredicate isNews = agent -> agents.get(agent) || squads.get(roster.squadOf(agent));
     for (int i = awaitingLifts.nextSetBit(0);
-        i >= 0 && !squads.isEmpty();
+        i >= 0 && !(agents.isEmpty() && squads.isEmpty());
         i = awaitingLifts.nextSetBit(i + 1)) {
       if (get(i).awaitedLifts().agents().anyMatch(isNews) && toChange(i).admitLifts(isNews)) {
         touch(i);

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.Map;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
@@ -106,6 +107,20 @@ record Spell(
         Math.min(firstWindow, other.firstWindow),
         both,
         NOTHING_LIFTED);
+  }
+
+  /** The same, with any equal parts that are known already. It then takes a third of the room. */
+  Spell sharing(Map<DoubtTerms, DoubtTerms> knownTerms, Map<RangeSet, RangeSet> knownTimes) {
+    return new Spell(
+        agent,
+        cause,
+        knownTerms.computeIfAbsent(terms, same -> same),
+        firstSeq,
+        lastSeq,
+        sinceMs,
+        firstWindow,
+        knownTimes.computeIfAbsent(times, same -> same),
+        lifted);
   }
 
   Spell without(long fromMs, long throughMs) {

@@ -3,6 +3,7 @@ package jigsaw.core.decide;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.BreachFinder.Proof;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
+import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
 import org.jspecify.annotations.Nullable;
@@ -331,7 +333,9 @@ final class SpellBook {
 
   /** Adds what {@link #write} wrote. */
   void restore(ByteReader in) {
-    in.list(Spell::read).forEach(this::merge);
+    Map<DoubtTerms, DoubtTerms> terms = new HashMap<>();
+    Map<RangeSet, RangeSet> times = new HashMap<>();
+    in.list(Spell::read).forEach(spell -> merge(spell.sharing(terms, times)));
     lifts.addAll(in.list(Lift::read));
     proofs.addAll(in.list(Proof::read));
 

@@ -486,6 +486,16 @@ class Python(Cases):
         self.interrupt_a_sync(then="sys.exit(0)")
         self.assert_numbers(self.drain(self.start(), 1), 1, 2, 2)
 
+    def test_a_signal_handlers_record_has_the_time_of_its_call(self) -> None:
+        self.run_script("""
+            import time
+            signal.signal(signal.SIGALRM, lambda *_: source.record("emit", called=time.time()))
+            signal.setitimer(signal.ITIMER_REAL, 0.1)
+            source.end(2)
+        """)
+        line = self.drain(self.start(), 1)[1]
+        self.assertAlmostEqual(line["t"], line["called"] * 1000, delta=1000)
+
     def test_an_action_that_is_awaited_is_timed_to_its_end(self) -> None:
         script = """
             async def main():

@@ -163,6 +163,7 @@ class Source:
         """
         if os.getpid() != self._pid:
             self._lost_in_fork[0] = 1
+        called = now_and_lead_ms()  # Its turn may come much later.
 
         def keep() -> None:
             self._require_open()
@@ -173,7 +174,7 @@ class Source:
                     raise ValueError(f"a source that records first gives a '{type}' to act")
                 if type == "blind":
                     fields.setdefault("concerns", self._concerns)
-                self._keep(type, t, fields)
+                self._keep(type, t, fields, called)
             except BaseException:
                 if self._outbox.last == last:
                     self._outbox.skip()
@@ -194,7 +195,7 @@ class Source:
             self._require_open()
             span = {"from": from_ms, "until": until_ms, "concerns": self._concerns}
             # The agent knows this line by `from`, so a greeting that borrows its time needs that.
-            self._keep("recovered", from_ms, span)
+            self._keep("recovered", from_ms, span, now_and_lead_ms())
             self._link.exchange()
 
         self._in_turn(keep)
@@ -319,8 +320,10 @@ class Source:
             raise ValueError(f"an event has at most {_MAX_LINE_BYTES} bytes")
         return text
 
-    def _keep(self, type: str, t_ms: int | None, fields: dict[str, object]) -> None:
-        now_ms, lead_ms = now_and_lead_ms()
+    def _keep(
+        self, type: str, t_ms: int | None, fields: dict[str, object], called: tuple[int, int]
+    ) -> None:
+        now_ms, lead_ms = called
         t_ms = now_ms if t_ms is None else t_ms
         if not isinstance(t_ms, int) or not 0 < t_ms <= now_ms + 100:
             raise ValueError("t is whole epoch milliseconds, and not in the future")

@@ -23,6 +23,10 @@ struct jigsaw_source {
   jr_forks forks;
 };
 
+static jr_time loaded;
+
+__attribute__((constructor)) static void read_clock_at_load(void) { loaded = jr_now(); }
+
 static void print_trouble(void *context, const char *message) {
   (void)context;
   fprintf(stderr, "jigsaw: %s\n", message);
@@ -136,15 +140,20 @@ static bool is_fix(const jigsaw_event *event) {
          !isnan(event->lat) && !isnan(event->lon);
 }
 
+static bool is_of_this_run(const jigsaw_source *source, jr_time time) {
+  return time.ms - time.lead_ms >= source->opened_at_ms - JR_JITTER_MS;
+}
+
 static int keep(jigsaw_source *source, const char *type, int64_t t_ms, const jr_text *fields) {
   jr_time time = jr_now();
   if (t_ms < 0 || t_ms > time.ms + MOST_AHEAD_MS) return -EINVAL;
   if (t_ms) time.ms = t_ms;
   jr_text line = {0};
   int result = write_line(&line, source, type, source->outbox.last + 1, time.ms, fields);
-  /* How the clock stood at a time before this run is not known, as if on another boot. */
-  bool of_this_run = time.ms - time.lead_ms >= source->opened_at_ms - JR_JITTER_MS;
-  if (!result) result = jr_outbox_keep(&source->outbox, time, of_this_run, &line);
+  bool unchanged = time.ms >= loaded.ms && llabs(time.lead_ms - loaded.lead_ms) <= JR_JITTER_MS;
+  /* How the clock stood at any other time is not known, as if on another boot. */
+  bool known = is_of_this_run(source, time) || unchanged;
+  if (!result) result = jr_outbox_keep(&source->outbox, time, known, &line);
   jr_text_free(&line);
   return result;
 }
@@ -166,7 +175,8 @@ int jigsaw_record(jigsaw_source *source, const jigsaw_event *event) {
   }
   if (!result) result = keep(source, event->type, event->t_ms, &fields);
   if (result) jr_outbox_skip(&source->outbox);
-  source->link.has_fix |= !result && source->outbox.newest->of_this_boot && is_fix(event);
+  source->link.has_fix |=
+      !result && is_of_this_run(source, source->outbox.newest->time) && is_fix(event);
   jr_text_free(&fields);
   jr_link_exchange(&source->link, 0);
   return result;

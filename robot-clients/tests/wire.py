@@ -303,6 +303,15 @@ class Cases(unittest.TestCase):
         program.record("emit", "b")
         self.assert_numbers(self.drain(program, 1), 1, 2, 2)
 
+    def test_it_vouches_for_the_clock_since_the_program_began(self) -> None:
+        program = self.start()
+        before_ms = now_ms()
+        time.sleep(0.05)
+        program.do("reopen")
+        program.report("record", "collect", "early", t=before_ms)
+        _, line, alive = self.drain(program, 1)
+        self.assertEqual((line.get("clock_set"), alive.get("still")), (0, False))
+
     def test_a_forked_process_holds_no_lock(self) -> None:
         program = self.start()
         program.ask("fork", "crashed")

@@ -26,6 +26,7 @@ _MAX_PATH_BYTES = 107
 _NOT_ACTIONS = ("position", "off", "blind")
 _OWN_TYPES = ("alive", "end", "recovered")
 _OWN_FIELDS = {"type", "t", "source", "source_seq", "clock_set"}
+_LOADED_MS, _LOADED_LEAD_MS = now_and_lead_ms()
 
 
 class NotRecordedError(Exception):
@@ -329,9 +330,10 @@ class Source:
             raise ValueError("t is whole epoch milliseconds, and not in the future")
         number = self._outbox.last + 1
         text = self._text(type, number, t_ms, fields)
-        # How the clock stood at a time before this run is not known, as if on another boot.
         of_this_run = t_ms - lead_ms >= self._opened_at_ms - JITTER_MS
-        boot = self._link.boot if of_this_run else "-"
+        unchanged = t_ms >= _LOADED_MS and abs(lead_ms - _LOADED_LEAD_MS) <= JITTER_MS
+        # How the clock stood at any other time is not known, as if on another boot.
+        boot = self._link.boot if of_this_run or unchanged else "-"
         self._outbox.keep(Line(number, t_ms, lead_ms, boot, text))
         self._link.has_fix |= of_this_run and _is_fix(type, fields)
 

@@ -83,12 +83,20 @@ int main(int count, char **arguments) {
   size_t room = 0;
   while (source && getline(&line, &room, stdin) > 0) {
     char *words[WORDS], *rest = line;
-    bool forks = strncmp(line, "fork\t", 5) == 0;
-    if (forks && fork()) continue;
-    if (forks) rest += 5;
+    bool orphan = strncmp(line, "orphan\t", 7) == 0;
+    bool forks = orphan || strncmp(line, "fork\t", 5) == 0;
+    pid_t parent = getpid();
+    if (forks && fork()) {
+      if (orphan) break;
+      continue;
+    }
+    while (orphan && getppid() == parent) poll(NULL, 0, 5);
+    if (forks) strsep(&rest, "\t");
     for (int i = 0; i < WORDS; i++) words[i] = strsep(&rest, "\t\n");
     if (strcmp(words[COMMAND], "crashed") == 0) {
       printf("%" PRId64 "\n", jigsaw_crashed_after_ms(source));
+    } else if (strcmp(words[COMMAND], "reopen") == 0) {
+      puts(jigsaw_close(source) || jigsaw_open(&source, &options) ? "error" : "ok");
     } else {
       puts(run(source, words) ? "error" : "ok");
     }

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import sys
 import time
@@ -53,8 +54,9 @@ def answer(source: Source, command: str, words: list[str]) -> None:
 
 def main() -> None:
     name, concerns, first, tolerance_ms, max_bytes, socket, folder = sys.argv[1:]
-    try:
-        source = Source(
+
+    def open_source() -> Source:
+        return Source(
             name,
             socket=socket,
             folder=folder,
@@ -64,20 +66,32 @@ def main() -> None:
             max_bytes=int(max_bytes),
             on_trouble=lambda message: say(f"trouble {message}"),
         )
+
+    try:
+        source = open_source()
     except (OSError, ValueError):
         say("error")
         return
-    with source:
+    parent = os.getpid()
+    with source, contextlib.ExitStack() as reopened:
         say("ok")
         for line in sys.stdin:
             command, *words = line.rstrip("\n").split("\t")
-            if command != "fork":
+            if command == "reopen":
+                source.close()
+                source = reopened.enter_context(open_source())
+                say("ok")
+            elif command not in ("fork", "orphan"):
                 answer(source, command, words)
             elif not os.fork():
+                while command == "orphan" and os.getppid() == parent:
+                    time.sleep(0.005)
                 answer(source, words[0], words[1:])
                 os.close(sys.stdout.fileno())
                 time.sleep(10)
                 os._exit(0)
+            elif command == "orphan":
+                return
 
 
 if __name__ == "__main__":

@@ -1,0 +1,15 @@
+# An action from just before its source was opened lost its time
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `action_before_open_loses_its_time`: a picture, taken 50 ms before a new source was opened and before the agent's start, was Unknown and never a Violation.
+
+**Cause.** Both clients withheld `clock_set` for any time before the opening, and the agent cannot date a new source's first lines without it.
+
+**Fix.** They read the clock's lead as they are loaded, and vouch for any time since if it is unchanged. "Not moved" still needs a fix since the opening.
+
+**Test.** `test_it_vouches_for_the_clock_since_the_program_began` in `robot-clients/tests/wire.py`.
+
+**Cost.** None. An action from before the client was loaded is still doubt if its source is new and the agent began later.
+
+**Options.** A second of grace would be a guess, and vouching for every past time brings back the misdated recovery.

@@ -1,7 +1,10 @@
 #include "forks.h"
 
 #include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
 #include <pthread.h>
+#include <stdio.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -24,13 +27,27 @@ static void release_in_child(void) {
   unlock_list();
 }
 
-int jr_forks_watch(jr_forks *forks, int *lock, int *socket) {
-  void *lost = mmap(NULL, sizeof(bool), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (lost == MAP_FAILED) return -errno;
+static void *map_flag(int file) {
+  if (lseek(file, 0, SEEK_END) == 0 && write(file, "", 1) != 1) return MAP_FAILED;
+  void *flag = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (flag != MAP_FAILED || (errno != ENODEV && errno != EINVAL)) return flag;
+  /* This file system shares no pages, so only this run can hear. */
+  return mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+}
+
+int jr_forks_watch(jr_forks *forks, int folder, const char *name, int *lock, int *socket) {
+  char path[NAME_MAX];
+  snprintf(path, sizeof path, "%s.lost", name);
+  int file = openat(folder, path, O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  if (file < 0) return -errno;
+  void *lost = map_flag(file);
+  int error = errno;
+  close(file);
+  if (lost == MAP_FAILED) return -error;
   lock_list();
   *forks = (jr_forks){.next = watched, .descriptors = {lock, socket}, .lost = lost};
   watched = forks;
-  int error = has_handlers ? 0 : pthread_atfork(lock_list, unlock_list, release_in_child);
+  error = has_handlers ? 0 : pthread_atfork(lock_list, unlock_list, release_in_child);
   has_handlers = !error;
   unlock_list();
   return -error;
@@ -43,13 +60,10 @@ void jr_forks_unwatch(jr_forks *forks) {
   while (*link != forks) link = &(*link)->next;
   *link = forks->next;
   unlock_list();
-  munmap((void *)forks->lost, sizeof(bool));
+  munmap((void *)forks->lost, 1);
 }
 
-void jr_forks_tell_loss(jr_forks *forks) { *forks->lost = true; }
-
-bool jr_forks_take_loss(jr_forks *forks) {
-  if (!*forks->lost) return false;
-  *forks->lost = false;
-  return true;
+void jr_forks_tell_loss(jr_forks *forks) {
+  *forks->lost = 1;
+  msync((void *)forks->lost, 1, MS_SYNC);
 }

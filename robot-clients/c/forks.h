@@ -8,17 +8,15 @@
 typedef struct jr_forks {
   struct jr_forks *next;
   int *descriptors[2];
-  volatile bool *lost; /* Forked processes share it. */
+  volatile char *lost; /* A file's byte, since a child may outlive its parent's run. */
   bool in_child;
 } jr_forks;
 
-/* Each fork closes both in the child. Returns 0 or a negated errno. */
-int jr_forks_watch(jr_forks *forks, int *lock, int *socket);
+/* Each fork closes the lock and the socket in the child. Returns 0 or a negated errno. */
+int jr_forks_watch(jr_forks *forks, int folder, const char *name, int *lock, int *socket);
 /* Also for one that is all zeros. */
 void jr_forks_unwatch(jr_forks *forks);
 /* In a child: an event has gone unrecorded. */
 void jr_forks_tell_loss(jr_forks *forks);
-/* Whether a child has said so since the last call. */
-bool jr_forks_take_loss(jr_forks *forks);
 
 #endif

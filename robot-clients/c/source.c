@@ -68,6 +68,12 @@ static void release(jigsaw_source *source) {
   free(source);
 }
 
+static void skip_for_forks(jigsaw_source *source) {
+  if (!*source->forks.lost) return;
+  jr_outbox_skip(&source->outbox);
+  *source->forks.lost = 0;
+}
+
 int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
   *opened = NULL;
   if (!are_valid(options)) return -EINVAL;
@@ -87,13 +93,17 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
   }
   box->exposed = !options->records_first;
   source->opened_at_ms = jr_uptime_ms();
-  if (!result) result = jr_forks_watch(&source->forks, &box->lock, &source->link.socket);
+  if (!result) {
+    result = jr_forks_watch(&source->forks, box->folder, options->name, &box->lock,
+                            &source->link.socket);
+  }
   if (!result) result = describe(&source->link, options);
   if (!result) result = jr_outbox_rewrite(box);
   if (result) {
     release(source);
     return result;
   }
+  skip_for_forks(source);
   jr_link_exchange(&source->link, 0);
   *opened = source;
   return 0;
@@ -102,7 +112,7 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
 /* Every call begins with this. What a forked process had to refuse becomes doubt. */
 static bool is_own(jigsaw_source *source) {
   if (source->forks.in_child) return false;
-  if (jr_forks_take_loss(&source->forks)) jr_outbox_skip(&source->outbox);
+  skip_for_forks(source);
   return true;
 }
 

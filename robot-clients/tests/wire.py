@@ -312,6 +312,11 @@ class Cases(unittest.TestCase):
         _, line, alive = self.drain(program, 1)
         self.assertEqual((line.get("clock_set"), alive.get("still")), (0, False))
 
+    def test_what_a_fork_records_after_the_close_is_doubt_in_the_next_run(self) -> None:
+        for language in DRIVERS:
+            self.assertFalse(self.start(language).report("orphan\trecord", "emit", "lost"))
+        self.assert_numbers(self.drain(self.start(), 0), len(DRIVERS), len(DRIVERS))
+
     def test_a_forked_process_holds_no_lock(self) -> None:
         program = self.start()
         program.ask("fork", "crashed")

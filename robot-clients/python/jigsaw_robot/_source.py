@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import inspect
 import logging
-import mmap
 import os
 import re
 import threading
@@ -16,6 +15,7 @@ from pathlib import Path
 from typing import Any, Awaitable, Callable, Iterator, Sequence, TypeVar, cast
 
 from ._clock import now_and_lead_ms, uptime_ms
+from ._forks import map_loss_flag
 from ._link import JITTER_MS, Link, encode
 from ._outbox import Line, Outbox
 
@@ -89,7 +89,6 @@ class Source:
         self._unfinished_actions = 0
         self._pid = os.getpid()
         self._opened_at_ms = uptime_ms()
-        self._lost_in_fork = mmap.mmap(-1, 1)  # Forked processes share this byte.
         self._outbox = outbox = Outbox(Path(folder), name, max_bytes)
         try:
             if not outbox.exposed or not outbox.latest_ms:
@@ -98,7 +97,9 @@ class Source:
             if outbox.exposed:
                 outbox.last = outbox.lost = outbox.last + 1
             outbox.exposed = not records_first
+            self._lost_in_fork = map_loss_flag(Path(folder) / f"{name}.lost")
             outbox.rewrite()
+            self._skip_for_forks()
             about: dict[str, object] = {"source": name, "concerns": self._concerns}
             self._link = Link(os.fspath(socket), outbox, about, records_first, on_trouble)
         except BaseException:
@@ -164,6 +165,7 @@ class Source:
         """
         if os.getpid() != self._pid:
             self._lost_in_fork[0] = 1
+            self._lost_in_fork.flush()
         called = now_and_lead_ms()  # Its turn may come much later.
 
         def keep() -> None:
@@ -275,14 +277,17 @@ class Source:
                 return
             try:
                 self._busy = True
-                if self._lost_in_fork[0] and not self._closed:
-                    self._lost_in_fork[0] = 0
-                    self._outbox.skip()
+                self._skip_for_forks()
                 yield True
             finally:
                 self._busy = False
                 if self._deferred:
                     self._in_turn(self._deferred.popleft())
+
+    def _skip_for_forks(self) -> None:
+        if self._lost_in_fork[0] and not self._closed:
+            self._outbox.skip()
+            self._lost_in_fork[0] = 0
 
     def _in_turn(self, step: Callable[[], None]) -> None:
         with self._turn() as free:

@@ -32,6 +32,13 @@ public final class ByteReader {
     return bytes[position++] & 0xFF;
   }
 
+  /** Takes the next byte only if it is that one, and says whether it was. */
+  public boolean skipIfNext(int expected) {
+    boolean found = position < end && (bytes[position] & 0xFF) == expected;
+    position += found ? 1 : 0;
+    return found;
+  }
+
   public boolean bool() {
     return u8() != 0;
   }

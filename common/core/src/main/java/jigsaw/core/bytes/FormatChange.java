@@ -33,6 +33,9 @@ public enum FormatChange {
    * An alert's id names the region that sends it, and regions keep copies of each other's routes.
    */
   REGIONAL_ALERTS(3),
+
+  /** Coverage, doubts and checkpoints say which of its limits an agent's log has disproved. */
+  DISPROVED_LIMITS(3),
   ;
 
   private final int format;

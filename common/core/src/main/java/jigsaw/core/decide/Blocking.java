@@ -8,7 +8,6 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Missing;
@@ -31,8 +30,7 @@ public record Blocking(Rulebook rulebook) {
 
   private long firstInStint(Coverage coverage, Rule rule, int place, long floor, long cap) {
     Mission mission = rulebook.mission();
-    RosterHistory rosterHistory = mission.rosterHistory(coverage.agent());
-    ServicePeriod service = rosterHistory.service();
+    ServicePeriod service = mission.service(coverage.agent());
     long sealedMs = service.standDowns().servesFromMs(coverage.sealedThroughMs());
     // Once it has left or is stood down, an agent reaches no further.
     long byMs = Math.min(mission.startOf(cap), service.stintEndMs(sealedMs));
@@ -47,7 +45,7 @@ public record Blocking(Rulebook rulebook) {
     if (coverage.strayed() || rule.spec().scope() == RuleSpec.Scope.FLEET) {
       return firstUnsealed;
     }
-    AgentSpec spec = rosterHistory.loosestInStint(sealedMs, coverage.anchor());
+    AgentSpec spec = coverage.limitsInStint(mission);
     if (!rule.concerns(spec)) {
       return cap;
     }
@@ -73,11 +71,7 @@ public record Blocking(Rulebook rulebook) {
   private RangeSet countedTimes(Coverage coverage, Rule rule, int place, long sealedMs, long byMs) {
     long fromMs = sealedMs;
     if (!coverage.strayed() && rule.spec().scope() == RuleSpec.Scope.REACH) {
-      AgentSpec spec =
-          rulebook
-              .mission()
-              .rosterHistory(coverage.agent())
-              .loosestSince(fromMs, coverage.anchor());
+      AgentSpec spec = coverage.limitsSince(rulebook.mission(), fromMs);
       if (!rule.concerns(spec) || !rule.narrowing().isWithinHeightOf(spec, place)) {
         return new RangeSet();
       }

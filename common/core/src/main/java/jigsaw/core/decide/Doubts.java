@@ -316,15 +316,17 @@ final class Doubts {
     Fix anchor = doubt.anchor();
     long sinceMs = anchor == null ? doubt.fromMs() : Math.min(doubt.fromMs(), anchor.timeMs());
     long mirroredMs = doubt.late() ? 2 * doubt.fromMs() - sinceMs : 0;
-    return mission
-        .rosterHistory(doubt.agent())
-        .loosestDuring(sinceMs, Math.max(untilMs, mirroredMs));
+    AgentSpec stated =
+        mission.rosterHistory(doubt.agent()).loosestDuring(sinceMs, Math.max(untilMs, mirroredMs));
+    return doubt.disproof().widen(stated, mission, doubt.agent(), doubt.fromMs());
   }
 
   /** Open windows need nothing: they wait for a good key to seal the log. */
   private void questionStolenSeals(Doubt since) {
     AgentSpec agent =
         mission.rosterHistory(since.agent()).loosestSince(since.fromMs(), since.anchor());
+    agent =
+        coverage.of(since.agent()).disproof().widen(agent, mission, since.agent(), since.fromMs());
     boolean everywhere = rule.spec().scope() == RuleSpec.Scope.FLEET;
     long earliestMs =
         everywhere

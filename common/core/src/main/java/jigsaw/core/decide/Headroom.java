@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -32,6 +33,9 @@ final class Headroom {
   private final LongSupplier fenceWindow;
   private final Mission mission;
 
+  /** Whether the log of its agent has disproved the limits that would bound a gap. */
+  private final Predicate<Missing> isDisproved;
+
   /** Windows that were not at risk when their facts were last at hand. */
   private final RangeSet safe = new RangeSet();
 
@@ -40,7 +44,12 @@ final class Headroom {
 
   /** Only the mission's windows are read, which no change alters. */
   Headroom(
-      Mission mission, BreachFinder findings, DoubtedWindows doubted, LongSupplier fenceWindow) {
+      Mission mission,
+      BreachFinder findings,
+      DoubtedWindows doubted,
+      LongSupplier fenceWindow,
+      Predicate<Missing> isDisproved) {
+    this.isDisproved = isDisproved;
     this.mission = mission;
     this.findings = findings;
     this.doubted = doubted;
@@ -100,7 +109,11 @@ final class Headroom {
     long judgedTo = Math.min(Math.min(to, fenceWindow.getAsLong()), findings.nextUnjudged(from));
     boolean outdated =
         missing.stream()
-            .anyMatch(gap -> hasNoBound(gap) || gap.cause() == Missing.Cause.REVOKED_KEY);
+            .anyMatch(
+                gap ->
+                    hasNoBound(gap)
+                        || isDisproved.test(gap)
+                        || gap.cause() == Missing.Cause.REVOKED_KEY);
     return outdated ? new RangeSet() : safe.within(from, judgedTo - 1);
   }
 
@@ -119,7 +132,8 @@ final class Headroom {
     Map<Integer, PlaceState.Suspect> suspects = new TreeMap<>();
     for (Missing range : missing) {
       if (hasNoBound(range)
-          || (range.agent() < mission.agents().size() && mission.isDelegate(range.agent()))) {
+          || (range.agent() < mission.agents().size() && mission.isDelegate(range.agent()))
+          || isDisproved.test(range)) {
         return true;
       }
       suspects.merge(

@@ -9,10 +9,13 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.BreachFinder.Proof;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Disproof;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Awaited;
 import jigsaw.core.verdict.Evidence;
@@ -62,7 +65,24 @@ final class OpenWindows {
     this.violations = violations;
     mission = rule.mission();
     announcedTo = findings.firstWindow();
-    headroom = new Headroom(mission, findings, doubted, fenceWindow);
+    headroom = new Headroom(mission, findings, doubted, fenceWindow, this::isDisproved);
+  }
+
+  /** Whether its agent has shown that it can add more to this rule than the roster says. */
+  private boolean isDisproved(Missing gap) {
+    Disproof disproof = coverage.of(gap.agent()).disproof();
+    if (disproof.isEmpty() || rule.filter().reads().position()) {
+      return false;
+    }
+    AgentSpec stated = mission.rosterHistory(gap.agent()).loosestSince(gap.sinceMs());
+    AgentSpec shown = disproof.widen(stated, mission, gap.agent(), gap.sinceMs());
+    return rule.spec().kinds().isEmpty()
+        ? rule.filter().mostInAWindow(shown) > rule.filter().mostInAWindow(stated)
+        : rule.spec().kinds().stream()
+            .anyMatch(
+                kind ->
+                    Unicode.contains(shown.kinds(), kind)
+                        && !Unicode.contains(stated.kinds(), kind));
   }
 
   Headroom headroom() {

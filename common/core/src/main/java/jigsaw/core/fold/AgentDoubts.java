@@ -4,14 +4,17 @@ import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Concerns;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.EventView;
 import jigsaw.core.log.RecoveredSpan;
+import jigsaw.core.report.Disproof;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Missing;
 
@@ -23,6 +26,7 @@ final class AgentDoubts {
   private final DoubtLimit limit;
   private final LaterFixes laterFixes;
   private final UnplacedActions actions = new UnplacedActions();
+  private Disproof disproof = Disproof.NONE;
 
   /**
    * The stamp of the last late record that could not be read, which may hold any earlier action.
@@ -37,9 +41,34 @@ final class AgentDoubts {
     laterFixes = new LaterFixes(rulebook);
   }
 
+  /** The limits that the log has disproved so far, which excuse it from no doubt. */
+  Disproof disproof() {
+    return disproof;
+  }
+
+  void assume(Disproof known) {
+    disproof = known;
+  }
+
+  void checkLimits(EventView event) {
+    disproof = disproof.after(event, rulebook.mission(), agent);
+  }
+
+  /** The same for a whole run, which lies in one window and so under one row. */
+  void checkLimits(DecodedRun run) {
+    Mission mission = rulebook.mission();
+    AgentSpec row = mission.rosterHistory(agent).at(run.first().timeMs());
+    boolean all = row.maxHeightM() != AgentSpec.ANY_HEIGHT || !disproof.isEmpty();
+    for (int i = 0; i < (all ? run.size() : run.actionCount()); i++) {
+      disproof = disproof.after(all ? run.get(i) : run.action(i), row, mission);
+    }
+  }
+
   /** Whether a blind with these concerns, from that time on, could hide a piece for the rule. */
   boolean hides(Rule rule, Concerns concerns, long timeMs) {
-    AgentSpec limits = rulebook.mission().rosterHistory(agent).loosestSince(timeMs);
+    Mission mission = rulebook.mission();
+    AgentSpec limits =
+        disproof.widen(mission.rosterHistory(agent).loosestSince(timeMs), mission, agent, timeMs);
     return rule.filter()
         .isHiddenBy(
             concerns,

@@ -362,7 +362,8 @@ final class AgentFold {
         mission.changeNumber(),
         lookbacks.isEmpty()
             ? mission.changeNumber()
-            : lookbacks.getFirst().task().afterChangeNumber());
+            : lookbacks.getFirst().task().afterChangeNumber(),
+        sealed.disproof());
   }
 
   private void foldNew(DecodedRun run) {

@@ -5,6 +5,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.report.Disproof;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.StandDowns;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param last the event before it, or null at the log's start
  */
-record Boundary(@Nullable Event last, byte[] digest, @Nullable Fix anchor) {
+record Boundary(@Nullable Event last, byte[] digest, @Nullable Fix anchor, Disproof disproof) {
   long seq() {
     return last == null ? 0 : last.seq();
   }
@@ -39,10 +40,14 @@ record Boundary(@Nullable Event last, byte[] digest, @Nullable Fix anchor) {
 
   void write(ByteWriter out) {
     StoredEvents.writeOptional(last, out);
-    Fix.write(anchor, out.raw(digest));
+    disproof.write(out.raw(digest));
+    Fix.write(anchor, out);
   }
 
   static Boundary read(ByteReader in) {
-    return new Boundary(StoredEvents.readOptional(in), in.raw(DigestChain.BYTES), Fix.read(in));
+    Event last = StoredEvents.readOptional(in);
+    byte[] digest = in.raw(DigestChain.BYTES);
+    Disproof disproof = Disproof.read(in);
+    return new Boundary(last, digest, Fix.read(in), disproof);
   }
 }

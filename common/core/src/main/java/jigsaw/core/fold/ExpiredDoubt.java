@@ -1,10 +1,12 @@
 package jigsaw.core.fold;
 
 import jigsaw.core.log.LogBase;
+import jigsaw.core.report.Disproof;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Missing;
@@ -24,8 +26,10 @@ final class ExpiredDoubt {
     if (base.lastSeq() == 0 || throughMs < fromMs) {
       return;
     }
+    Disproof disproof = Disproof.of(base, mission);
+    AgentSpec stated = mission.rosterHistory(base.agent()).loosestSince(fromMs);
     for (Rule rule : rulebook.rules()) {
-      if (rule.concerns(mission.rosterHistory(base.agent()).loosestSince(fromMs))
+      if (rule.concerns(disproof.widen(stated, mission, base.agent(), fromMs))
           || rule.spec().scope() == RuleSpec.Scope.FLEET) {
         sink.doubt(
             new Doubt(

@@ -253,6 +253,9 @@ final class Lookback {
       }
     }
     firstSeq = before <= floor ? 1 : before;
+    if (firstSeq > 1) {
+      positionTracker.assume(live.positionTracker.disproof());
+    }
     owed.remove(0, firstSeq - 1);
     return true;
   }

@@ -15,6 +15,7 @@ import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Lookalike;
 import jigsaw.core.log.MutableEvent;
 import jigsaw.core.log.RecoveredSpan;
+import jigsaw.core.report.Disproof;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.FoldSink;
@@ -94,6 +95,15 @@ final class PositionTracker {
         : heldUntil(unplacedSince == null ? Mission.NO_END : unplacedSince.timeMs());
   }
 
+  Disproof disproof() {
+    return doubts.disproof();
+  }
+
+  /** For a tracker that begins in the middle of the log. */
+  void assume(Disproof known) {
+    doubts.assume(known);
+  }
+
   /** The last fix, if an off holds the agent there no later than that. Any event ends an off. */
   private Fix heldUntil(long endedMs) {
     long timeMs = Math.min(fixOf(lastFix).timeMs(), Math.max(lastFix.timeMs(), endedMs));
@@ -169,6 +179,7 @@ final class PositionTracker {
     }
     if (run.size() > 1) {
       lastFix.set(run.last());
+      doubts.checkLimits(run);
     }
     doubtLate(run.late());
   }
@@ -206,6 +217,7 @@ final class PositionTracker {
     if (held == null) {
       return;
     }
+    doubts.checkLimits(held);
     Lookalike lookalike = Lookalike.of(held);
     Concerns second = lookalike == null || isOwnAction(held) ? null : lookalike.actions();
     for (Rule rule : rulebook.rules()) {
@@ -253,7 +265,8 @@ final class PositionTracker {
               List.of(),
               place,
               true,
-              termsOf(rule, held, cause));
+              termsOf(rule, held, cause),
+              disproof());
       StintDoubts.partsOf(doubt, rulebook).forEach(sink::doubt);
     }
   }
@@ -311,6 +324,8 @@ final class PositionTracker {
         blindUntilMs = 0;
         unplacedSince = null;
       }
+      // Only now, since the doubt that this fix ends goes by the height before it.
+      doubts.checkLimits(event);
       doubts.fixed(event);
       Mission mission = rulebook.mission();
       if (!isCounted() || mission.windowOf(event.timeMs()) != mission.windowOf(lastFix.timeMs())) {
@@ -320,6 +335,8 @@ final class PositionTracker {
       if (!blind) {
         return;
       }
+    } else {
+      doubts.checkLimits(event);
     }
     if (!event.hasFix() || event.hidesPosition()) {
       losePosition(event);
@@ -513,7 +530,8 @@ final class PositionTracker {
         narrowing,
         place,
         mayBeLate && fromMs < offUntilMs,
-        terms);
+        terms,
+        disproof());
   }
 
   /** There must have been one. */
@@ -536,6 +554,7 @@ final class PositionTracker {
 
   void write(@Nullable EventView tail, ByteWriter out) {
     StoredEvents.write(lastFix, tail, out);
+    disproof().write(out);
     Unplaced unplaced =
         unplacedSince == null
             ? Unplaced.NO
@@ -558,6 +577,7 @@ final class PositionTracker {
 
   void restore(@Nullable EventView tail, ByteReader in) {
     StoredEvents.read(lastFix, tail, in);
+    assume(Disproof.read(in));
     int code = in.index(2 * HAS_DOUBTS);
     if (code >= HAS_DOUBTS) {
       placelessSeq = in.varint();

@@ -54,7 +54,9 @@ final class Sealer {
     this.positionTracker = positionTracker;
     this.chain = new DigestChain(mission.windowMs());
     this.markedEndMs = mission.joinsMs(agent);
-    boundaries.add(new Boundary(null, chain.lastClosed(), positionTracker.anchor()));
+    boundaries.add(
+        new Boundary(
+            null, chain.lastClosed(), positionTracker.anchor(), positionTracker.disproof()));
   }
 
   long nextSeq() {
@@ -170,7 +172,9 @@ final class Sealer {
     hashedSeq = base.lastSeq();
     markedEndMs = mission.endOf(base.marker().window());
     boundaries.clear();
-    boundaries.add(new Boundary(last, base.marker().digest(), positionTracker.anchor()));
+    boundaries.add(
+        new Boundary(
+            last, base.marker().digest(), positionTracker.anchor(), positionTracker.disproof()));
   }
 
   private void closeSegment() {
@@ -181,7 +185,12 @@ final class Sealer {
         // one still can.
         boundaries.removeLast();
       }
-      boundaries.add(new Boundary(latest.toEvent(), chain.close(), positionTracker.anchor()));
+      boundaries.add(
+          new Boundary(
+              latest.toEvent(),
+              chain.close(),
+              positionTracker.anchor(),
+              positionTracker.disproof()));
     }
   }
 

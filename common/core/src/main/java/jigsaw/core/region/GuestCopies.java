@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.change.KeyTheft;
+import jigsaw.core.report.Excuse;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -109,7 +110,7 @@ final class GuestCopies {
       }
       histories.addFirst(new RosterHistory(agents.get(held), service(held)));
     }
-    RosterHistory wanted = histories.stream().reduce(GuestCopies::wider).orElseThrow();
+    RosterHistory wanted = histories.stream().reduce(this::wider).orElseThrow();
     boolean isNew = held == null || (isVoid(service(held)) && !isVoid(wanted.service()));
     int copy = held == null || isNew ? agents.size() : held;
     if (isNew) {
@@ -195,7 +196,7 @@ final class GuestCopies {
   }
 
   /** The first, but that at each time it can reach whatever either can. */
-  private static RosterHistory wider(RosterHistory one, RosterHistory other) {
+  private RosterHistory wider(RosterHistory one, RosterHistory other) {
     long[] changesMs =
         Stream.concat(one.service().earlierRows().stream(), other.service().earlierRows().stream())
             .mapToLong(ServicePeriod.Row::untilMs)
@@ -244,15 +245,15 @@ final class GuestCopies {
             .toList());
   }
 
-  private static AgentSpec wider(AgentSpec one, AgentSpec other) {
+  private AgentSpec wider(AgentSpec one, AgentSpec other) {
     if (!one.squad().equals(other.squad())) {
       // A permit for a squad must follow the agent's move from the moment that it may be made.
       return wider(one.withGroups(other.squad(), one.region()), other);
     }
-    if (Intent.covers(one, other)) {
+    if (Excuse.allCover(one, other, areas)) {
       return one;
     }
-    return Intent.covers(other, one) ? other : RosterHistory.looser(one, other);
+    return Excuse.allCover(other, one, areas) ? other : RosterHistory.looser(one, other);
   }
 
   private ServicePeriod service(int copy) {

@@ -9,6 +9,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.change.MissionItem;
+import jigsaw.core.report.Excuse;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -86,13 +87,6 @@ public record Intent(String id, long fromMs, Mission items) {
         .toList();
   }
 
-  /** Whether the first row lets an agent reach all that the second does. */
-  static boolean covers(AgentSpec wide, AgentSpec narrow) {
-    AgentSpec both = RosterHistory.looser(wide, narrow);
-    // How much it may emit is no part of its reach.
-    return both.ableToDoAll(both.kinds()).equals(wide.ableToDoAll(wide.kinds()));
-  }
-
   private static long widerFromMs(Mission before, Mission after, int agent) {
     if (agent >= before.agents().size()) {
       return after.joinsMs(agent);
@@ -112,7 +106,7 @@ public record Intent(String id, long fromMs, Mission items) {
         .mapToLong(ServicePeriod.Row::untilMs)
         .filter(
             fromMs ->
-                !covers(was.at(fromMs), is.at(fromMs))
+                !Excuse.allCover(was.at(fromMs), is.at(fromMs), after.areas())
                     || changesPermits(after, was.at(fromMs), is.at(fromMs)))
         .reduce(resumedMs, Math::min);
   }

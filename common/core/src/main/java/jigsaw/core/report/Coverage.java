@@ -5,6 +5,7 @@ import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param fault why the agent's markers seal nothing, if they do not
  * @param changeNumber the version of the mission that the replica follows
  * @param pastChangeNumber the latest version for whose places it has folded the agent's past
+ * @param disproof the limits that the sealed events have disproved
  */
 public record Coverage(
     int agent,
@@ -40,7 +42,8 @@ public record Coverage(
     long strayedSeq,
     Missing.@Nullable Cause fault,
     int changeNumber,
-    int pastChangeNumber) {
+    int pastChangeNumber,
+    Disproof disproof) {
   /** Every place that an agent blocks repeats its gaps, so any more are named as one. */
   private static final int MOST_EXACT_GAPS = 96;
 
@@ -68,7 +71,8 @@ public record Coverage(
         0,
         null,
         mission.changeNumber(),
-        mission.changeNumber());
+        mission.changeNumber(),
+        Disproof.NONE);
   }
 
   /** Leaves of a long list only its first ranges and its last. It changes the set. */
@@ -101,11 +105,25 @@ public record Coverage(
             seq,
             fault,
             changeNumber,
-            pastChangeNumber);
+            pastChangeNumber,
+            disproof);
   }
 
   public boolean strayed() {
     return strayedSeq > sealedSeq;
+  }
+
+  /** What bounds its unsealed events, up to the end of their first stint. */
+  public AgentSpec limitsInStint(Mission mission) {
+    long sealedMs = mission.service(agent).standDowns().servesFromMs(sealedThroughMs());
+    AgentSpec stated = mission.rosterHistory(agent).loosestInStint(sealedMs, anchor);
+    return disproof.widen(stated, mission, agent, sealedMs);
+  }
+
+  /** What bounds its unseen events from that time on. */
+  public AgentSpec limitsSince(Mission mission, long timeMs) {
+    return disproof.widen(
+        mission.rosterHistory(agent).loosestSince(timeMs, anchor), mission, agent, timeMs);
   }
 
   /** Whether more markers of the agent are expected. */
@@ -163,7 +181,8 @@ public record Coverage(
         strayedSeq,
         fault,
         changeNumber,
-        pastChangeNumber);
+        pastChangeNumber,
+        disproof);
   }
 
   /** Whether it seals windows of a mission version that its replica did not know. */
@@ -192,7 +211,8 @@ public record Coverage(
         strayedSeq,
         fault != null ? fault : Missing.Cause.REVOKED_KEY,
         changeNumber,
-        pastChangeNumber);
+        pastChangeNumber,
+        disproof);
   }
 
   /** Whether a key that has been revoked may have signed it. */
@@ -217,7 +237,8 @@ public record Coverage(
             strayedSeq,
             fault,
             changeNumber,
-            pastChangeNumber);
+            pastChangeNumber,
+            disproof);
   }
 
   /** All that is not sealed, as one entry. */
@@ -260,6 +281,7 @@ public record Coverage(
 
   void write(Columns columns, ByteWriter out) {
     boolean unusual = (offUntilMs | heldEndMs | heldSeq | strayedSeq) != 0;
+    disproof.write(out);
     out.u8(
         (anchor != null ? ANCHORED : 0)
             | (received.isEmpty() ? 0 : RECEIVED)
@@ -297,6 +319,7 @@ public record Coverage(
   }
 
   static Coverage read(Columns columns, ByteReader in) {
+    Disproof disproof = Disproof.read(in);
     int parts = in.u8();
     int agent = columns.source.readIndex(in);
     long markedEndMs = columns.second.read(in) * 1000;
@@ -323,6 +346,7 @@ public record Coverage(
         unusual ? in.varint() : 0,
         (parts & FAULTY) != 0 ? in.choice(Missing.Cause.values()) : null,
         (parts & AMENDED) != 0 ? in.index() : 0,
-        (parts & AMENDED) != 0 ? in.index() : 0);
+        (parts & AMENDED) != 0 ? in.index() : 0,
+        disproof);
   }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param place the only one that is in doubt, or {@link #ANY_PLACE}
  * @param late whether the agent had vouched for some of the span, so that Clears may have been
  *     given
+ * @param disproof the limits that the log had disproved by then
  */
 public record Doubt(
     int rule,
@@ -32,7 +33,8 @@ public record Doubt(
     List<Fix> earlierAnchors,
     int place,
     boolean late,
-    DoubtTerms terms) {
+    DoubtTerms terms,
+    Disproof disproof) {
   public static final int ANY_PLACE = -1;
 
   /** Added to the stored cause if a place follows it. */
@@ -68,6 +70,34 @@ public record Doubt(
         ANY_PLACE,
         false,
         new DoubtTerms.Lasting());
+  }
+
+  /** One that no limit of its agent has been disproved for. */
+  public Doubt(
+      int rule,
+      int agent,
+      long seq,
+      Missing.Cause cause,
+      long fromMs,
+      long throughMs,
+      @Nullable Fix anchor,
+      List<Fix> earlierAnchors,
+      int place,
+      boolean late,
+      DoubtTerms terms) {
+    this(
+        rule,
+        agent,
+        seq,
+        cause,
+        fromMs,
+        throughMs,
+        anchor,
+        earlierAnchors,
+        place,
+        late,
+        terms,
+        Disproof.NONE);
   }
 
   /** Tells a place that a late record of that span is a piece for it, or nearly one. */
@@ -113,7 +143,8 @@ public record Doubt(
         earlierAnchors,
         newPlace,
         late,
-        terms);
+        terms,
+        disproof);
   }
 
   /** The part in that span, which spreads from another anchor. */
@@ -134,7 +165,8 @@ public record Doubt(
         newEarlierAnchors,
         place,
         isLate,
-        terms);
+        terms,
+        disproof);
   }
 
   public Doubt through(long newThroughMs, DoubtTerms newTerms) {
@@ -149,11 +181,12 @@ public record Doubt(
         earlierAnchors,
         place,
         late,
-        newTerms);
+        newTerms,
+        disproof);
   }
 
   public void write(ByteWriter out) {
-    out.varint(rule).varint(agent).varint(seq);
+    disproof.write(out.varint(rule).varint(agent).varint(seq));
     boolean lasting = terms.isLasting();
     int code = cause.ordinal() | (late ? LATE : 0) | (lasting ? 0 : HAS_TERMS);
     if (place == ANY_PLACE) {
@@ -174,6 +207,7 @@ public record Doubt(
     int rule = in.index();
     int agent = in.index();
     long seq = in.varint();
+    Disproof disproof = Disproof.read(in);
     int code = in.u8();
     if ((code & ~FLAGS) >= Missing.Cause.values().length) {
       throw new MalformedException("a doubt has the unknown cause " + code);
@@ -194,6 +228,7 @@ public record Doubt(
         anchors.subList(Math.min(1, anchors.size()), anchors.size()),
         place,
         (code & LATE) != 0,
-        (code & HAS_TERMS) == 0 ? new DoubtTerms.Lasting() : DoubtTerms.read(in));
+        (code & HAS_TERMS) == 0 ? new DoubtTerms.Lasting() : DoubtTerms.read(in),
+        disproof);
   }
 }

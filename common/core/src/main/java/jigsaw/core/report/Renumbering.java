@@ -74,7 +74,8 @@ public interface Renumbering {
               long strayedSeq,
               var fault,
               int _,
-              int _) ->
+              int _,
+              var disproof) ->
           new Coverage(
               agent(agent),
               markedEndMs,
@@ -87,7 +88,8 @@ public interface Renumbering {
               strayedSeq,
               fault,
               changeNumber(),
-              changeNumber());
+              changeNumber(),
+              disproof);
     };
   }
 

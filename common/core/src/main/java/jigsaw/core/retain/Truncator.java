@@ -14,6 +14,7 @@ import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Disproof;
 import jigsaw.core.rule.Reach;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -56,6 +57,10 @@ public final class Truncator {
   /** The base at the last matched marker, before it is known what stays. */
   private LogBase reached;
 
+  /** What the log had disproved by that marker, and by the last event read. */
+  private Disproof reachedDisproof = Disproof.NONE;
+
+  private Disproof disproof;
   private long seq;
   private long firstMs = Long.MAX_VALUE;
   private long lastMs;
@@ -74,6 +79,7 @@ public final class Truncator {
     outermost = new OutermostFixes(mission, sealed.agent());
     outermost.accept(from);
     reached = from;
+    disproof = Disproof.of(from, mission);
     seq = from.lastSeq();
   }
 
@@ -123,6 +129,7 @@ public final class Truncator {
   private void accept(Event event) {
     chain.add(event);
     carriedEvents.accept(event);
+    disproof = disproof.after(LateRecord.unwrapped(event), mission, sealed.agent());
     outermost.accept(event);
     if (mission.homes().isSlice() && isAbroad(LateRecord.heldBy(event))) {
       lateAbroad.add(event.seq(), event.seq());
@@ -170,6 +177,7 @@ public final class Truncator {
     reached =
         new LogBase(
             marker, throughMs, carriedEvents.at(endMs), from.keptEvents(), from.keptWindows());
+    reachedDisproof = disproof;
     chain.close();
     firstMs = Long.MAX_VALUE;
     lastMs = 0;
@@ -199,6 +207,14 @@ public final class Truncator {
         nameable.add(fixSeq, fixSeq);
       }
     }
+    for (long excessSeq : reachedDisproof.seqs().toArray()) {
+      Event excess = eventOrCarriedEvent(excessSeq);
+      if (excess == null) {
+        return null;
+      }
+      carried.put(excessSeq, excess);
+    }
+
     long earlierMs =
         from.carriedEvents().isEmpty() ? Long.MAX_VALUE : from.carriedEvents().getLast().timeMs();
     for (Step step : steps) {

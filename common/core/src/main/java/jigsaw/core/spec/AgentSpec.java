@@ -120,6 +120,10 @@ public record AgentSpec(
         });
   }
 
+  public AgentSpec withKinds(List<String> newKinds) {
+    return edited(row -> row.kinds = newKinds);
+  }
+
   public AgentSpec withKey(String newKey) {
     return edited(row -> row.key = newKey);
   }

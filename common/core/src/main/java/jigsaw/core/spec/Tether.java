@@ -19,7 +19,7 @@ public record Tether(int baseLatE7, int baseLonE7, double rangeM) {
     return base == null ? null : new Tether(base.latE7(), base.lonE7(), rangeM + base.radiusM());
   }
 
-  boolean sharesBaseWith(Tether other) {
+  public boolean sharesBaseWith(Tether other) {
     return baseLatE7 == other.baseLatE7 && baseLonE7 == other.baseLonE7;
   }
 }

@@ -9,6 +9,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Disproof;
 import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
@@ -83,7 +84,8 @@ class LargeFleetTest {
   private static Coverage sealedFarAway(int agent) {
     long endMs = Field.START_MS + HOUR_MS;
     Fix anchor = new Fix(endMs, Field.lat(0), Field.lon(FAR_M + 100 * agent));
-    return new Coverage(agent, endMs, 0, 1, anchor, new RangeSet(), 0, 0, 0, null, 0, 0);
+    return new Coverage(
+        agent, endMs, 0, 1, anchor, new RangeSet(), 0, 0, 0, null, 0, 0, Disproof.NONE);
   }
 
   private void send(List<Coverage> entries, List<Outline> outlines) {

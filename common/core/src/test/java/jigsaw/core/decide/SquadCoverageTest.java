@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Disproof;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Fix;
@@ -41,6 +42,6 @@ class SquadCoverageTest {
     Fix anchor = new Fix(endMs - 1, lat(0), lon(eastM));
     int changes = mission.changeNumber();
     return new Coverage(
-        agent, endMs, 0, 1, anchor, new RangeSet(), 0, 0, 0, null, changes, changes);
+        agent, endMs, 0, 1, anchor, new RangeSet(), 0, 0, 0, null, changes, changes, Disproof.NONE);
   }
 }

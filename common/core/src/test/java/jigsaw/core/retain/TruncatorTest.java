@@ -15,6 +15,7 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.region.MissionSplit;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Disproof;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
@@ -71,7 +72,8 @@ class TruncatorTest {
             0,
             null,
             0,
-            0);
+            0,
+            Disproof.NONE);
 
     LogBase base =
         Objects.requireNonNull(Truncator.next(west, sealed, null, log, new NeededEvidence()));

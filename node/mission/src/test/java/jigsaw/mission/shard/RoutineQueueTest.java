@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Disproof;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
@@ -161,7 +162,8 @@ class RoutineQueueTest {
               0,
               null,
               0,
-              0);
+              0,
+              Disproof.NONE);
       Report report = new Report(List.of(), List.of(), List.of(), List.of(sealed));
       queue.add(
           new ReportSequencer.Waiting(

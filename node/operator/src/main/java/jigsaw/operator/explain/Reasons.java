@@ -96,10 +96,7 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
   }
 
   private AgentSpec limitsOf(Coverage coverage) {
-    return rulebook
-        .mission()
-        .rosterHistory(coverage.agent())
-        .loosestInStint(coverage.sealedThroughMs(), coverage.anchor());
+    return coverage.limitsInStint(rulebook.mission());
   }
 
   private String reach(Coverage coverage) {

@@ -119,7 +119,7 @@ final class ProofOrders {
     Mission mission = rulebook.mission();
     Rule rule = rulebook.rules().get(clear.rule());
     RosterHistory rosterHistory = mission.rosterHistory(log.agent());
-    AgentSpec loosest = rosterHistory.loosestSince(0);
+    AgentSpec loosest = log.limitsSince(mission, 0);
     boolean couldBlock =
         log.sealedThroughMs() < clear.toMs()
             && rule.concerns(loosest)

@@ -1,0 +1,168 @@
+package jigsaw.core.decide;
+
+import static jigsaw.core.decide.ScriptedShard.CELLS;
+import static jigsaw.core.decide.ScriptedShard.SITES;
+import static jigsaw.core.decide.ScriptedShard.ZONES;
+import static jigsaw.core.decide.ScriptedShard.at;
+import static jigsaw.core.sample.Field.lat;
+import static jigsaw.core.sample.Field.lon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.Release;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.change.StatedMission;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.Height;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.HeightBand;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceTerms;
+import jigsaw.core.verdict.Answer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The roster excuses one agent from each rule: by its kinds, its emitter and its height. */
+class DisprovedExcuseTest {
+  private static final AgentSpec ROW = Edits.harmless("d", 0).withMaxHeight(50);
+
+  @ParameterizedTest
+  @ValueSource(ints = {SITES, ZONES, CELLS})
+  void anHonestAgentBlocksNothingWhileJammedOrBlind(int rule) {
+    play(
+        shard -> {
+          shard.record(0, hover(1, 50));
+          shard.record(0, blind(2, 25));
+          shard.seal(10, 0);
+          shard.decide(33);
+
+          assertThat(shard.verdict(rule, 5).isAllClear()).isTrue();
+          assertThat(shard.verdict(rule, 25).isAllClear()).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SITES, ZONES, CELLS})
+  void oneThatWasSeenToPassALimitBlocksThatRuleAlone(int rule) {
+    play(
+        shard -> {
+          shard.record(0, excess(rule));
+          shard.run(10, 10, 0);
+          shard.restart();
+          shard.decide(43);
+
+          for (int each : List.of(SITES, ZONES, CELLS)) {
+            assertThat(shard.verdict(each, 35).answer())
+                .isEqualTo(each == rule ? Answer.UNKNOWN : Answer.CLEAR);
+          }
+          // One kind of two cannot break the rule for sites.
+          assertThat(shard.verdict(rule, 35).atRisk() || rule == SITES).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SITES, ZONES, CELLS})
+  void itsSealedWindowsAreClearAndItsBlindsAreNot(int rule) {
+    play(
+        shard -> {
+          shard.record(0, excess(rule));
+          shard.run(10, 30, 0);
+          shard.restart();
+          shard.record(0, blind(31, 60));
+          shard.record(0, hover(60, 40));
+          shard.run(70, 70, 0);
+
+          assertThat(shard.verdict(rule, 25).isAllClear()).isTrue();
+          assertThat(shard.verdict(rule, 55).answer()).isEqualTo(Answer.UNKNOWN);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SITES, ZONES, CELLS})
+  void theDisproofOutlivesItsEvents(int rule) {
+    play(
+        shard -> {
+          shard.record(0, excess(rule));
+          for (int second = 10; second <= 300; second += 10) {
+            shard.record(0, Event.position(at(second - 5), lat(0), lon(12)));
+            shard.run(second, second, 0);
+          }
+          shard.expire();
+          assertThat(shard.expired(0).contains(5)).isTrue();
+          shard.refill();
+          shard.decide(343);
+
+          assertThat(shard.verdict(rule, 335).answer()).isEqualTo(Answer.UNKNOWN);
+        });
+  }
+
+  @Test
+  void aHeightCountsAgainOnlyFromASealedFixWithinIt() {
+    play(
+        shard -> {
+          shard.record(0, excess(CELLS));
+          shard.record(0, hover(25, 45));
+          shard.sealLate(10, 0);
+          shard.decide(43);
+          assertThat(shard.verdict(CELLS, 35).answer()).isEqualTo(Answer.UNKNOWN);
+
+          shard.seal(30, 0);
+          shard.decide(44);
+          assertThat(shard.verdict(CELLS, 35).isAllClear()).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SITES, ZONES})
+  void equipmentCountsAgainOnceTheRosterHasHadItAndTakenItAway(int rule) {
+    play(
+        shard -> {
+          shard.record(0, excess(rule));
+          shard.run(10, 10, 0);
+          restate(shard, ROW.ableToDoAll(List.of("a")), 20);
+          restate(shard, ROW, 30);
+          shard.record(0, hover(31, 40));
+          shard.run(40, 40, 0);
+          shard.decide(63);
+
+          assertThat(shard.verdict(rule, 55).isAllClear()).isTrue();
+        });
+  }
+
+  private static void restate(ScriptedShard shard, AgentSpec row, int second) {
+    Mission stated = StatedMission.latest(shard.mission()).withAgents(List.of(row));
+    shard.follow(Amendment.apply(shard.mission(), stated, at(second)));
+  }
+
+  /** It happens just outside the places, and so breaks none. */
+  private static Event excess(int rule) {
+    return switch (rule) {
+      case SITES -> Event.collect(at(1), lat(0), lon(12), "a", "");
+      case ZONES -> Event.emit(at(1), lat(0), lon(12), 1);
+      default -> hover(1, 65);
+    };
+  }
+
+  private static Event hover(int second, double metres) {
+    return Event.position(at(second), lat(0), lon(12)).at(Height.aboveGround(metres));
+  }
+
+  private static Event blind(int second, int until) {
+    return Event.blind(at(second), lat(0), lon(12), at(until));
+  }
+
+  private static void play(Consumer<ScriptedShard> steps) {
+    HeightBand band = HeightBand.of(60, 120, HeightBand.Above.GROUND);
+    PlaceTerms layer = new PlaceTerms(List.of(new PlaceTerms.Layer(band, null)), null, List.of());
+    Mission mission =
+        Edits.withRule(
+            Edits.endless(ROW),
+            CELLS,
+            cells -> cells.withEachPlace(cell -> cell.withLimit(0).withTerms(layer)));
+    Release release = new Release("test", 3);
+    release.use(3);
+    release.run(() -> steps.accept(new ScriptedShard(mission)));
+  }
+}

@@ -492,6 +492,7 @@ public final class Decider {
     boolean newSecond = now.nowMs() / 1000 > before.nowMs() / 1000;
     lateSeals.arrivedBy(now.nowMs());
     exports.extendPromises(now.nowMs());
+    runner.touchBreachesDueBy(now.nowMs());
     if (!now.sameWindows(before)) {
       workQueue.windowEnded();
     }
@@ -574,7 +575,8 @@ public final class Decider {
 
   /** When the time next gives {@link #decide} work, or {@link Long#MAX_VALUE}. */
   public long nextDueMs() {
-    return Math.min(now.nextChangeMs(mission), announceTimer.dueMs());
+    return Math.min(
+        Math.min(now.nextChangeMs(mission), announceTimer.dueMs()), runner.nextBreachMs());
   }
 
   public DeciderView view() {

@@ -281,9 +281,9 @@ final class PlaceDecider {
       findings.state().endServices();
     }
     long unprovedBefore = findings.firstUnproved();
+    long limit = Math.min(now.foreseen(), mission.windowOf(findings.awaitedBreachMs(now)));
     List<Proof> proofs =
-        findings.judge(
-            now.foreseen(), recalled, settlement.settledTo(), now.overdue(), recaller::atHandTo);
+        findings.judge(limit, recalled, settlement.settledTo(), now.overdue(), recaller::atHandTo);
     for (Proof proof : proofs) {
       if (proof.from() < settlement.settledTo()) {
         settlement.overturn(proof, offenders, out);

@@ -62,6 +62,14 @@ public interface PlaceState {
   @Nullable Finding judge(long window);
 
   /**
+   * If the window's breach may rest on the word of an off, the time at which it will have happened.
+   * Until then the agent can still leave. Otherwise 0.
+   */
+  default long promisedBreachMs(long window) {
+    return 0;
+  }
+
+  /**
    * For a window that is unbroken or {@link Proved}: a later one before which all have exactly its
    * finding.
    */

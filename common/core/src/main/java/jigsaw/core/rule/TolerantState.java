@@ -127,6 +127,11 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState,
   }
 
   @Override
+  public long promisedBreachMs(long window) {
+    return logged.promisedBreachMs(window);
+  }
+
+  @Override
   public Run judgeFrom(long window, long end) {
     return logged.judgeFrom(window, end);
   }

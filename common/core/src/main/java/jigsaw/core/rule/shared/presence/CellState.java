@@ -209,6 +209,20 @@ final class CellState implements PlaceState, Outlook {
                 .toList()));
   }
 
+  @Override
+  public long promisedBreachMs(long window) {
+    return hasPromiseIn(window)
+        ? firstCrowd(atMost, mission.startOf(window), mission.endOf(window), Set.of()).stream()
+            .mapToLong(visit -> visit.stay().fromMs())
+            .reduce(0, Math::max)
+        : 0;
+  }
+
+  boolean hasPromiseIn(long window) {
+    return wholeVisits(mission.startOf(window), mission.endOf(window), Set.of()).stream()
+        .anyMatch(visit -> visit.stay().provedToMs() < visit.stay().toMs());
+  }
+
   /** The same stays overlap all those windows. */
   @Override
   public long alikeTo(long window) {

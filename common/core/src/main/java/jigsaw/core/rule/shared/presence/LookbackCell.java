@@ -13,6 +13,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.TolerantState;
 import jigsaw.core.rule.UnplacedPiece;
 import jigsaw.core.rule.shared.presence.CellState.Visit;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,24 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
             : new Run(null, mission.windowOf(brokenMs));
     survey = run.to() < known.to ? known : null;
     return run;
+  }
+
+  @Override
+  public long promisedBreachMs(long window) {
+    if (!logged.hasPromiseIn(window)) {
+      return 0;
+    }
+    Survey known = surveyOf(window, window + 1);
+    if (known.broken.isEmpty()) {
+      return 0;
+    }
+    // A measure may date a breach by the start of its second, and count presence up to the end.
+    long firstMs = known.broken.first(0);
+    Collection<RangeSet> soFar = known.visits.inside();
+    soFar.forEach(times -> times.remove(firstMs + 1, Mission.NO_END));
+    return measure.breaches(soFar, rule.bound(cell), firstMs, firstMs + 1).isEmpty()
+        ? measure.restsToMs(firstMs) - 1
+        : firstMs;
   }
 
   /** It ends where the hours change, since a long span has too many of those to list. */

@@ -23,5 +23,5 @@ With one node dead, every sync on a Violation's path is the slow disk's, and the
 | 9061010350 at `627d7fb4` | A late record was dated after its own stamp, and so could not be read. A later `recovered` then lifted nothing before it | That is by design (`AgentDoubts.noteUnread`). The oracle lacked the rule, and now has it |
 | `--upgrades` 20061030024 at `627d7fb4` | A window of 20 to 22 s became a Violation at 49 s, and names events 30 to 140 of one agent, of which 39 to 46 and 58 to 60 had expired. Probably 140 is a late record, and one range spans both pieces | Open. The guess is not confirmed |
 | `--arrivals` 7061020067 at `627d7fb4` | A Clear was marked as too close once a lost agent's events came, beside another's `no_fix`. The judge finds no ground for the mark | Open. Which of the two is wrong is not known |
-| `--arrivals` 20061030037 at `627d7fb4` | `ARRIVAL_DECIDES_NOTHING` | Not traced |
+| `--arrivals` 20061030037 at `627d7fb4` | `ARRIVAL_DECIDES_NOTHING` | [Traced](bugs/seeds-that-might-hide-a-false-clear.md) to a retired agent's close call |
 | `--retention` 9061010006 at `627d7fb4` | A late emission for second 2 was counted at 11 s, and the window became Clear. That second expired. A new fold met the late record at 18 s, could not count the second again, and marked the Clear | Open; it errs towards doubt. The shard could ignore that doubt if it already has the agent sealed past the record, but a mistake there would hide a true mark |

@@ -7,6 +7,7 @@ import static jigsaw.core.decide.ScriptedShard.at;
 import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -128,6 +129,21 @@ class DisprovedExcuseTest {
           shard.decide(63);
 
           assertThat(shard.verdict(rule, 55).isAllClear()).isTrue();
+        });
+  }
+
+  /** Expected to fail: see the known issues. */
+  @Test
+  void aFixWithNoHeightAfterAHighOneIsUncertain() {
+    play(
+        shard -> {
+          shard.record(0, excess(CELLS));
+          shard.record(0, Event.position(at(5), lat(0), lon(9)));
+          shard.run(10, 20, 0);
+
+          assertThatThrownBy(
+                  () -> assertThat(shard.verdict(CELLS, 15).answer()).isEqualTo(Answer.UNKNOWN))
+              .isInstanceOf(AssertionError.class);
         });
   }
 

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import jigsaw.agent.RulebookCompiler.Own;
 import jigsaw.agent.link.Alarm;
@@ -237,6 +238,10 @@ public final class Agent {
     return time.isSure() && !hasStagedLines();
   }
 
+  OptionalLong clusterMs() {
+    return time.isSure() ? OptionalLong.of(group.robotClock().presentMs()) : OptionalLong.empty();
+  }
+
   /** Once it is settled. The receipt has the number of collects that the log lacked. */
   void recover(SensorRecord record, Consumer<Receipt> answer) {
     if (record.untilMs() > log.floorMs()) {
@@ -247,11 +252,19 @@ public final class Agent {
                   + "; let the agent run first"));
       return;
     }
+    KeptStamps kept =
+        new KeptStamps(
+            record.firstCollectMs() - SensorRecord.slackMs(mission()),
+            record.collects().isEmpty() ? 0 : log.lastSeq());
     Objects.requireNonNull(group.spool().shelf())
         .read(
-            record::needs,
+            event -> {
+              kept.add(event);
+              return record.needs(event);
+            },
             events -> {
               try {
+                kept.requireWhole();
                 List<Event> missing = record.missingFrom(events, rows(), mission());
                 recorder.recover(missing, record.spans());
                 syncedAnswers.add(Receipt.of(missing.size()), answer);

@@ -45,6 +45,7 @@ final class Recorder {
 
   private final OffPromise off;
   private final OpenDoubts doubts;
+  private final ImportedCollects imported;
   private final Spool spool;
   private final SpooledLog log;
   private final AgentMonitor monitor;
@@ -83,6 +84,7 @@ final class Recorder {
     stampsMs = group.robotClock()::nowMs;
     off = new OffPromise(log, group.robotClock().conversionErrorMs());
     doubts = new OpenDoubts(log, mission.countsFromMs(log.agent()));
+    imported = new ImportedCollects(log.staging(), SensorRecord.slackMs(mission));
     spool = group.spool();
     this.log = log;
     this.monitor = monitor;
@@ -129,7 +131,8 @@ final class Recorder {
   Event admit(Event event) {
     long floorMs = floorFor(event);
     if (floorMs - event.timeMs() > RobotClock.SLACK_MS || precedesOff(event)) {
-      return appendLate(event, floorMs);
+      boolean logged = event.type() == EventType.COLLECT && imported.claim(event);
+      return logged ? log.last() : appendLate(event, floorMs);
     }
     long timeMs = Math.max(stampOf(event), floorMs);
 
@@ -174,7 +177,7 @@ final class Recorder {
   void recover(List<Event> missing, List<RecoveredSpan> spans) {
     // They are older than any fix of the log's end, and so deny none.
     fixedMs = Math.max(fixedMs, lastPlace().timeMs() + 1);
-    missing.forEach(action -> appendLate(action, log.floorMs()));
+    missing.forEach(action -> imported.add(action, appendLate(action, log.floorMs()).seq()));
     spans.forEach(this::declare);
   }
 

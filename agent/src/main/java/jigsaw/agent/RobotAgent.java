@@ -327,6 +327,11 @@ public final class RobotAgent implements AutoCloseable {
         : OptionalLong.empty();
   }
 
+  /** The cluster's present time, unless the agent is not sure of it. */
+  public OptionalLong clusterMs() {
+    return ask(agent::clusterMs);
+  }
+
   /** No source will speak again in this run. One that holds up the others is blind at once. */
   public void endInput() {
     loop.execute(agent::endInput);

@@ -45,10 +45,17 @@ public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans) {
     return fromMs() - MARGIN_MS <= timeMs && timeMs <= untilMs() + MARGIN_MS;
   }
 
+  /** How far apart two accounts of one collect may date it. */
+  public static long slackMs(Mission mission) {
+    return ROUNDING_MS + Math.max(RobotClock.SLACK_MS, mission.tolerance().clockMs());
+  }
+
   private long fromMs() {
-    return Math.min(
-        spans.getFirst().fromMs(),
-        collects.isEmpty() ? Long.MAX_VALUE : collects.getFirst().timeMs());
+    return Math.min(spans.getFirst().fromMs(), firstCollectMs());
+  }
+
+  long firstCollectMs() {
+    return collects.isEmpty() ? Long.MAX_VALUE : collects.getFirst().timeMs();
   }
 
   long untilMs() {
@@ -57,9 +64,11 @@ public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans) {
   }
 
   /**
-   * The collects that the log lacks. Each that it has stands for one at most.
+   * The collects that the log lacks. Each that it has stands for one at most. Time and kind tell
+   * which, since a robot is in one place at a time.
    *
-   * @throws IllegalArgumentException if the log shows that the robot was not where one was made
+   * @throws IllegalArgumentException if the log shows that the robot was not where one was made, or
+   *     has one that the record lacks
    */
   List<Event> missingFrom(Collection<Event> log, RosterHistory rows, Mission mission) {
     NavigableMap<Long, Event> fixes = new TreeMap<>();
@@ -73,7 +82,7 @@ public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans) {
         logged.add(LateRecord.unwrapped(event));
       }
     }
-    long slackMs = ROUNDING_MS + Math.max(RobotClock.SLACK_MS, mission.tolerance().clockMs());
+    long slackMs = slackMs(mission);
     List<Event> missing = new ArrayList<>();
     for (Event collect : collects) {
       long timeMs = collect.timeMs();
@@ -97,15 +106,24 @@ public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans) {
           .subSet(collect.stamped(0, timeMs - slackMs), collect.stamped(0, timeMs + slackMs + 1))
           .stream()
           .filter(other -> Unicode.same(other.label(), collect.label()))
-          .filter(
-              other ->
-                  !collect.hasFix()
-                      || (other.hasFix()
-                          && metres(other, collect) <= Math.max(1, mission.tolerance().fixM())))
           .findFirst()
           .ifPresentOrElse(logged::remove, () -> missing.add(collect));
     }
+    logged.forEach(unmatched -> requireOutside(unmatched, slackMs));
     return missing;
+  }
+
+  /** A record that lacks a collect of its own time is not whole, or is by another clock. */
+  private void requireOutside(Event logged, long slackMs) {
+    for (RecoveredSpan span : spans) {
+      if (span.concerns().collectionOf(logged.label())
+          && span.fromMs() + slackMs <= logged.timeMs()
+          && logged.timeMs() <= span.untilMs() - slackMs) {
+        throw new IllegalArgumentException(
+            "it lacks the collect that the log has at %s. Correct its times, add the other sensors' files, or leave that time out with --from and --until"
+                .formatted(Instant.ofEpochMilli(logged.timeMs())));
+      }
+    }
   }
 
   private static double metres(Event one, Event other) {

@@ -1,6 +1,7 @@
 package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,47 @@ class SensorRecordTest {
     assertThat(recover(robot.world.wallMs() + (elsewhere ? -5000 : 5000)).refusal())
         .contains(cause);
     assertThat(robot.stored(EventType.OTHER)).isEmpty();
+  }
+
+  @Test
+  void aRecordThatLacksALoggedCollectIsRefused() {
+    card.replaceAll(picture -> picture.stamped(0, picture.timeMs() - 3000));
+
+    assertThat(recover(robot.world.wallMs() - 5000).refusal()).contains("it lacks the collect");
+  }
+
+  @Test
+  void aCollectIsTheSameWithAnotherReceiversFix() {
+    card.replaceAll(
+        picture ->
+            Event.collect(picture.timeMs(), picture.latE7() + 600, picture.lonE7(), "imagery", ""));
+
+    assertThat(recover(robot.world.wallMs() - 5000)).isEqualTo(Receipt.of(1));
+  }
+
+  @Test
+  void anImportedCollectThatItsSourceRecoversCountsOnce() {
+    recover(robot.world.wallMs() - 5000);
+    robot.reboot(1000, 0);
+    robot.work(5);
+    robot.tell(robot.picture(card.getLast().timeMs() - robot.world.wallMs()));
+    robot.work(15);
+
+    assertThat(robot.squad.events.values())
+        .map(LateRecord::unwrapped)
+        .filteredOn(StandIns::isAction)
+        .hasSize(2);
+  }
+
+  @Test
+  void aLogWithAHoleCannotTellWhatIsNew() {
+    KeptStamps kept = new KeptStamps(5000, 9);
+    kept.add(Event.position(0, 1, 1).stamped(7, 4000));
+    kept.add(Event.position(0, 1, 1).stamped(9, 6000));
+    assertThatThrownBy(kept::requireWhole).hasMessageContaining("no longer has");
+
+    kept.add(Event.position(0, 1, 1).stamped(8, 5000));
+    kept.requireWhole();
   }
 
   private Receipt recover(long untilMs) {

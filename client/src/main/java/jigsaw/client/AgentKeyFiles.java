@@ -1,5 +1,8 @@
 package jigsaw.client;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -154,6 +157,19 @@ public final class AgentKeyFiles {
         .filter(all -> all.size() > 1)
         .map(List::getLast)
         .filter(secret -> !made.contains(SigningKey.fromBase64(secret).publicBase64()));
+  }
+
+  /** The agent's private key in a file that holds either that alone, or lines like a folder's. */
+  public static String secretIn(Path file, AgentSpec agent) throws IOException {
+    String text = Files.readString(file).strip();
+    List<String> named = parse(text).getOrDefault(agent.name(), List.of(text));
+    return named.stream()
+        .filter(
+            secret ->
+                named.size() == 1
+                    || SigningKey.fromBase64(secret).publicBase64().equals(agent.key()))
+        .findFirst()
+        .orElse(named.getLast());
   }
 
   private String secretOf(AgentSpec agent, List<String> underItsName) {

@@ -79,6 +79,7 @@ public final class MavlinkFeed {
   private @Nullable SocketAddress vehicleAddress;
   private long askedMs = Long.MIN_VALUE;
   private Concerns reported = Concerns.ALL;
+  private Supplier<OptionalLong> clockErrorMs = () -> OptionalLong.of(0);
   private boolean begun;
   private boolean ended;
   private long latestMs;
@@ -106,6 +107,11 @@ public final class MavlinkFeed {
     requests = new StatusRequests(link.signing());
     this.cameras = cameras;
     this.notes = notes;
+  }
+
+  /** Gives it the cluster's time, where that is known, since the robot's clock need not be UTC. */
+  public synchronized void takeUtcFrom(Supplier<OptionalLong> clusterMs) {
+    clockErrorMs = () -> clusterMs.get().stream().map(utcMs -> clock.getAsLong() - utcMs).findAny();
   }
 
   /** Listens until the thread is interrupted. It sends only {@link StatusRequests}. */
@@ -168,6 +174,7 @@ public final class MavlinkFeed {
       return List.of();
     }
     askedMs = nowMs;
+    followed.setClockError(clockErrorMs.get());
     if (nowMs - firstHeardMs >= ADVISE_AFTER_MS) {
       followed.advice().stream()
           .filter(advised::add)

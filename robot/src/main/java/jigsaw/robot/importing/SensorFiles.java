@@ -50,7 +50,8 @@ public final class SensorFiles {
     rows.forEach(
         row ->
             collects.add(
-                Event.collect(row.timeMs() + laterMs, row.latE7(), row.lonE7(), kind, "")));
+                Event.collect(row.timeMs() + laterMs, row.latE7(), row.lonE7(), kind, "")
+                    .at(row.height())));
   }
 
   /** Takes a vehicle's events from a log, which vouches for no time that it doubts or lacks. */

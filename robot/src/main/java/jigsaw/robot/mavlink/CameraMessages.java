@@ -113,12 +113,14 @@ final class CameraMessages {
           command(
               order.command(),
               order.targetComponent(),
+              new Shutter(order.confirmation() > 0),
               order.param5() == 1,
               isOnePicture(order.param2(), order.param3()));
       case CommandInt order ->
           command(
               order.command(),
               order.targetComponent(),
+              new Shutter(),
               order.x() == 1,
               isOnePicture(order.param2(), order.param3()));
       // The only sign of a ground station's order.
@@ -194,13 +196,11 @@ final class CameraMessages {
   }
 
   private static List<CameraReport> command(
-      EnumValue<MavCmd> command, int target, boolean shoots, boolean once) {
+      EnumValue<MavCmd> command, int target, Shutter shutter, boolean shoots, boolean once) {
     return switch (command.entry()) {
       case MAV_CMD_IMAGE_START_CAPTURE ->
-          once
-              ? List.of(new Shutter())
-              : List.of(new Shutter(), new Order(target, Activity.PICTURES, true));
-      case MAV_CMD_DO_DIGICAM_CONTROL -> shoots ? List.of(new Shutter()) : List.of();
+          once ? List.of(shutter) : List.of(shutter, new Order(target, Activity.PICTURES, true));
+      case MAV_CMD_DO_DIGICAM_CONTROL -> shoots ? List.of(shutter) : List.of();
       case MAV_CMD_VIDEO_START_CAPTURE, MAV_CMD_DO_CONTROL_VIDEO ->
           List.of(new Order(target, Activity.VIDEO, true));
       case MAV_CMD_VIDEO_STOP_CAPTURE -> List.of(new Order(target, Activity.VIDEO, false));

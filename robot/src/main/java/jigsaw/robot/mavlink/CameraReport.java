@@ -39,8 +39,16 @@ sealed interface CameraReport {
       Counter counter, long index, boolean taken, long bootMs, long unixMs, int latE7, int lonE7)
       implements CameraReport {}
 
-  /** A picture is being taken now, and nothing tells it from another. */
-  record Shutter() implements CameraReport {}
+  /**
+   * A picture is being taken now, and nothing tells it from another.
+   *
+   * @param again whether it is an order that has been sent before
+   */
+  record Shutter(boolean again) implements CameraReport {
+    Shutter() {
+      this(false);
+    }
+  }
 
   /**
    * The sender's word about one of its own activities.

@@ -139,6 +139,10 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
    *     checked only in part, so it is otherwise taken for noise
    */
   static Optional<Frame> decode(byte[] bytes, boolean aligned, Predicate<MavlinkPacket> trusted) {
+    return soundPacket(bytes, aligned).filter(trusted).map(Frame::of);
+  }
+
+  static Optional<MavlinkPacket> soundPacket(byte[] bytes, boolean aligned) {
     MavlinkPacket packet =
         Byte.toUnsignedInt(bytes[0]) == V1
             ? MavlinkPacket.fromV1Bytes(bytes)
@@ -148,18 +152,19 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
         type == null
             ? aligned && IntStream.range(0, CRC_SEEDS).anyMatch(packet::validateCrc)
             : packet.validateCrc(info(type).crc());
-    if (!sound || !trusted.test(packet)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new Frame(
-            packet.getSystemId(),
-            packet.getComponentId(),
-            packet.getSequence(),
-            type != null && TYPES.contains(type)
-                ? PAYLOADS.deserialize(packet.getPayload(), type)
-                : null,
-            Arrays.hashCode(bytes)));
+    return sound ? Optional.of(packet) : Optional.empty();
+  }
+
+  static Frame of(MavlinkPacket packet) {
+    Class<?> type = DIALECT.resolve(packet.getMessageId());
+    return new Frame(
+        packet.getSystemId(),
+        packet.getComponentId(),
+        packet.getSequence(),
+        type != null && TYPES.contains(type)
+            ? PAYLOADS.deserialize(packet.getPayload(), type)
+            : null,
+        Arrays.hashCode(packet.getRawBytes()));
   }
 
   private static MavlinkMessageInfo info(Class<?> type) {

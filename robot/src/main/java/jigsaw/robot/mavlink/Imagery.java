@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
@@ -21,8 +22,6 @@ import jigsaw.robot.mavlink.CameraReport.Word;
 
 /** Turns what a vehicle's cameras report into collections, where and when they were made. */
 final class Imagery {
-  /** PX4 follows each trigger with two orders to the camera, which are the same picture. */
-  private static final long SAME_SHUTTER_MS = 100;
 
   /** A camera's time since boot is taken for the autopilot's only if it is this recent by that. */
   private static final long SHARED_CLOCK_MS = 10_000;
@@ -43,10 +42,13 @@ final class Imagery {
   private final PriorityQueue<Long> unplacedMs = new PriorityQueue<>();
 
   private long lastFilmedMs;
-  private long lastShutterMs = Long.MIN_VALUE;
+  private final Shutters shutters = new Shutters();
 
-  /** From the vehicle's UTC to the receiver's clock. Until it is stated, they are taken as one. */
-  private long unixOffsetMs;
+  /** From UTC to the receiver's clock, by the vehicle's own word. */
+  private OptionalLong statedOffsetMs = OptionalLong.empty();
+
+  /** The same by the receiver's. A log's clock is taken as true. */
+  private OptionalLong ownOffsetMs = OptionalLong.of(0);
 
   Imagery(String kind, PictureCounts counts, CameraStates cameras) {
     this.kind = kind;
@@ -55,7 +57,15 @@ final class Imagery {
   }
 
   void setUnixOffset(long offsetMs) {
-    unixOffsetMs = offsetMs;
+    statedOffsetMs = OptionalLong.of(offsetMs);
+  }
+
+  void setClockError(OptionalLong aheadMs) {
+    ownOffsetMs = aheadMs;
+  }
+
+  private OptionalLong unixOffsetMs() {
+    return statedOffsetMs.isPresent() ? statedOffsetMs : ownOffsetMs;
   }
 
   /** Takes each frame, before all else. */
@@ -100,7 +110,7 @@ final class Imagery {
       switch (report) {
         case Picture picture -> picture(picture, dated, fixed, out);
         case Shutter _ when waited -> out.add(doubt(dated.earliestMs(), nowMs));
-        case Shutter _ -> shutter(nowMs);
+        case Shutter shutter -> shutters.sign(nowMs, shutter.again());
         case Word word when waited -> {
           out.add(doubt(dated.earliestMs(), nowMs));
           boolean ends = word.state() == State.IDLE || word.state() == State.STOPPED;
@@ -110,13 +120,13 @@ final class Imagery {
           boolean wasOff = !cameras.anyRecords();
           cameras.said(from, word);
           if (wasOff && cameras.anyRecords()) {
-            shutter(nowMs);
+            unplacedMs.add(nowMs);
           }
         }
         case Recorded recorded -> {
           long beganMs =
               Math.max(nowMs - recorded.forMs(), Math.max(counts.firstHeardMs(), lastFilmedMs));
-          if (!cameras.anyRecords() && beganMs < cameras.unsettledMs() - SAME_SHUTTER_MS) {
+          if (!cameras.anyRecords() && beganMs < cameras.unsettledMs() - Shutters.SAME_MS) {
             out.add(doubt(beganMs, nowMs));
           }
         }
@@ -141,12 +151,15 @@ final class Imagery {
 
   /** The earliest time at which a collection is still to come, or Long.MAX_VALUE. */
   long awaitedMs() {
-    return unplacedMs.isEmpty() ? Long.MAX_VALUE : unplacedMs.element();
+    return Math.min(
+        shutters.awaitedMs(), unplacedMs.isEmpty() ? Long.MAX_VALUE : unplacedMs.element());
   }
 
   /** Places the pictures that the track has reached. Others up to that time get no fix. */
   void place(long throughMs, List<Event> out) {
-    while (!unplacedMs.isEmpty() && (awaitedMs() <= throughMs || track.reaches(awaitedMs()))) {
+    unplacedMs.addAll(shutters.takeUnreported(Math.max(latestMs, throughMs)));
+    while (!unplacedMs.isEmpty()
+        && (unplacedMs.element() <= throughMs || track.reaches(unplacedMs.element()))) {
       out.add(collectAt(track.at(unplacedMs.remove())));
     }
   }
@@ -174,13 +187,26 @@ final class Imagery {
       return;
     }
     cameras.reportedPicture(dated.frame().component());
+    if (picture.counter().name().equals(CameraReport.Counter.TRIGGERS) && dated.ownClock()) {
+      shutters.trigger(takenMs);
+      return;
+    }
+    shutters.report(takenMs);
     if (place.hasFix()) {
       out.add(collectAt(fixed ? place.stamped(0, takenMs) : Event.position(takenMs, 0, 0)));
     } else if (!dated.ownClock() && picture.unixMs() == 0 && takenMs < dated.timeMs() - PROMPT_MS) {
       // Either the report is late or the camera booted later, and no place tells which.
       out.add(Event.blind(takenMs, 0, 0, dated.timeMs() + 1, Concerns.collect(kind)));
+    } else if (!dated.ownClock()
+        && picture.unixMs() > 0
+        && unixOffsetMs().isEmpty()
+        && !isDatedNow) {
+      // Nothing tells how late the report is.
+      out.add(
+          doubt(
+              Math.max(counts.firstHeardMs(), dated.timeMs() - RecentTrack.LENGTH_MS),
+              dated.timeMs() + 1));
     } else {
-      lastShutterMs = dated.timeMs();
       unplacedMs.add(takenMs);
     }
   }
@@ -190,7 +216,7 @@ final class Imagery {
     long nowMs = dated.timeMs();
     List<Long> timesMs = new ArrayList<>();
     if (picture.unixMs() > 0) {
-      timesMs.add(picture.unixMs() + unixOffsetMs);
+      unixOffsetMs().ifPresent(offsetMs -> timesMs.add(picture.unixMs() + offsetMs));
     }
     if (picture.bootMs() > 0 && dated.epoch() != null) {
       long timeMs = dated.epoch().timeOf(picture.bootMs());
@@ -207,13 +233,6 @@ final class Imagery {
 
   UnreportedCaptures unreportedBy(int camera) {
     return unreported.computeIfAbsent(camera, _ -> new UnreportedCaptures());
-  }
-
-  private void shutter(long nowMs) {
-    if (lastShutterMs < nowMs - SAME_SHUTTER_MS) {
-      lastShutterMs = nowMs;
-      unplacedMs.add(nowMs);
-    }
   }
 
   private Event collectAt(Event position) {

@@ -83,6 +83,11 @@ public final class LiveVehicle {
     vehicle = new Vehicle(cameras.kind(), nowMs, states);
   }
 
+  /** How far the clock by which frames arrive is ahead of UTC, if that is known. */
+  public void setClockError(OptionalLong aheadMs) {
+    vehicle.setClockError(aheadMs);
+  }
+
   public void hear(Frame frame, long nowMs) {
     timeline.hear(frame, nowMs);
   }

@@ -131,6 +131,7 @@ final class LoggedVehicle {
             && last.hasFix();
     return moves
         ? Event.blind(last.timeMs(), last.latE7(), last.lonE7(), event.value(), Concerns.of(event))
+            .at(last.height())
         : event;
   }
 

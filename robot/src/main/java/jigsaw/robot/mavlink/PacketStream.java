@@ -1,5 +1,6 @@
 package jigsaw.robot.mavlink;
 
+import io.dronefleet.mavlink.protocol.MavlinkPacket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,12 +29,12 @@ public final class PacketStream {
       if (end > bytes.length) {
         break;
       }
-      Optional<Frame> frame =
+      Optional<MavlinkPacket> packet =
           end == at
               ? Optional.empty()
-              : Frame.decode(Arrays.copyOfRange(bytes, at, end), aligned, signing::accepts);
-      frame.ifPresent(frames::add);
-      aligned = frame.isPresent();
+              : Frame.soundPacket(Arrays.copyOfRange(bytes, at, end), aligned);
+      packet.filter(signing::accepts).map(Frame::of).ifPresent(frames::add);
+      aligned = packet.isPresent();
       // A packet that lost a piece has swallowed the start of the next.
       at = aligned ? end : at + 1;
     }

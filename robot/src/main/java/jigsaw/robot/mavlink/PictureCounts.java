@@ -34,6 +34,7 @@ final class PictureCounts {
   /** A component's last total, and the pictures that are reported and were not in it. */
   private static final class Tally {
     long timeMs;
+    int first;
     int stated;
     int surplus;
     int sinceTotal;
@@ -76,7 +77,10 @@ final class PictureCounts {
       return Optional.empty();
     }
     lasts.put(counter, new Last(picture.index(), boots, takenMs, heardMs));
-    long expected = counter.first();
+    // A camera numbers on from what its card held, and its totals show any picture since then.
+    Tally tally = tallies.get(counter.component());
+    boolean numbersOn = last == null && counter.component() != Frame.AUTOPILOT;
+    long expected = counter.first() + (numbersOn && tally != null ? (long) tally.first : 0);
     if (last != null && last.boots == boots && picture.index() > last.index) {
       expected = last.index + 1;
     } else if (last != null) {
@@ -98,6 +102,7 @@ final class PictureCounts {
     // Formatting the camera's storage resets its total.
     if (tally == null || stated < tally.stated) {
       tally = new Tally();
+      tally.first = stated;
       tally.doubtedMs = timeMs - 1;
       tallies.put(component, tally);
     } else {

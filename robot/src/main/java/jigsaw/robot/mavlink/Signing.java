@@ -3,8 +3,6 @@ package jigsaw.robot.mavlink;
 import io.dronefleet.mavlink.MavlinkConnection;
 import io.dronefleet.mavlink.protocol.MavlinkPacket;
 import java.io.IOException;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -20,32 +18,30 @@ import org.jspecify.annotations.Nullable;
  * the run cannot answer a TIMESYNC, and so gives no fix.
  */
 public final class Signing {
-  private static final long EPOCH_MS = Instant.parse("2015-01-01T00:00:00Z").toEpochMilli();
-  private static final long TICKS_A_MS = 100;
 
   private record Sender(int system, int component, int link) {}
 
   private final byte @Nullable [] key;
-  private final InstantSource clock;
+
   private final Consumer<String> notes;
   private final Map<Sender, Long> lastStamps = new HashMap<>();
   private final Set<Integer> refusedSystems = new HashSet<>();
   private long latestStamp;
 
   /** With no key it accepts every packet, and signs none. */
-  public Signing(byte @Nullable [] key, InstantSource clock, Consumer<String> notes) {
+  public Signing(byte @Nullable [] key, Consumer<String> notes) {
     this.key = key;
-    this.clock = clock;
+
     this.notes = notes;
   }
 
   public static Signing none() {
-    return new Signing(null, InstantSource.system(), _ -> {});
+    return new Signing(null, _ -> {});
   }
 
   /** The same key for a second reading of the same packets, with no notes. */
   Signing afresh() {
-    return new Signing(key, clock, _ -> {});
+    return new Signing(key, _ -> {});
   }
 
   boolean accepts(MavlinkPacket packet) {
@@ -71,12 +67,15 @@ public final class Signing {
     return true;
   }
 
-  /** An autopilot refuses a stamp far behind its own, and the robot's clock may be unset. */
+  /**
+   * It counts on from the vehicle's stamps. A vehicle takes up any later one that it accepts, and
+   * then refuses senders that have the right time.
+   */
   void send(MavlinkConnection link, int system, Object message) throws IOException {
     if (key == null) {
       link.send2(system, StatusRequests.OWN_COMPONENT, message);
     } else {
-      latestStamp = Math.max(latestStamp + 1, (clock.millis() - EPOCH_MS) * TICKS_A_MS);
+      latestStamp++;
       link.send2(system, StatusRequests.OWN_COMPONENT, message, 0, latestStamp, key);
     }
   }

@@ -9,11 +9,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.Height;
+import jigsaw.core.spec.Tolerance;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one MAVLink system's dated frames into events, which need not come in order. */
@@ -31,7 +34,7 @@ final class Vehicle {
 
   private record Quality(long timeMs, int fixType) {}
 
-  private final Map<Receiver, Quality> receivers = new HashMap<>();
+  private final Map<Receiver, ReceiverFix> receivers = new HashMap<>();
   private final PictureCounts counts;
   private final CameraStates cameras;
   private final Imagery imagery;
@@ -40,6 +43,7 @@ final class Vehicle {
   private int locator = Frame.AUTOPILOT;
 
   private @Nullable TerrainReport terrain;
+  private Event estimate = Event.position(0, 0, 0);
   private boolean believesEstimates;
   private @Nullable Quality firstWord;
 
@@ -77,6 +81,7 @@ final class Vehicle {
     switch (dated.frame().message()) {
       case GlobalPositionInt at when dated.reading() != BootClock.Reading.OLD -> {
         doubtIfUntimed(dated, events);
+        compareWithReceivers(at, timeMs);
         boolean stale = dated.reading() == BootClock.Reading.STALE;
         Event position = position(timeMs, stale ? 0 : at.lat(), stale ? 0 : at.lon());
         position =
@@ -87,9 +92,15 @@ final class Vehicle {
       }
       case TerrainReport report when report.spacing() > 0 -> terrain = report;
       case GpsRawInt gps ->
-          receivers.put(new Receiver(component, 1), new Quality(timeMs, gps.fixType().value()));
+          receivers.merge(
+              new Receiver(component, 1),
+              new ReceiverFix(Event.position(timeMs, gps.lat(), gps.lon()), gps.fixType().value()),
+              ReceiverFix::followedBy);
       case Gps2Raw gps ->
-          receivers.put(new Receiver(component, 2), new Quality(timeMs, gps.fixType().value()));
+          receivers.merge(
+              new Receiver(component, 2),
+              new ReceiverFix(Event.position(timeMs, gps.lat(), gps.lon()), gps.fixType().value()),
+              ReceiverFix::followedBy);
       case SystemTime time
           when dated.ownClock() && dated.epoch() != null && time.timeUnixUsec().signum() > 0 ->
           imagery.setUnixOffset(
@@ -106,13 +117,29 @@ final class Vehicle {
   private Height heightOf(GlobalPositionInt at) {
     // A sender that knows no altitude leaves the field at 0, which a real one hardly ever is.
     double amslM = at.alt() == 0 ? Double.NaN : at.alt() / 1000.0;
+    // A report is of one point. Its spacing is the map's, and does not say how flat the ground is.
     double groundM =
         terrain != null
                 && Geo.distanceM(terrain.lat(), terrain.lon(), at.lat(), at.lon())
-                    <= terrain.spacing() / 2.0
+                    <= Tolerance.DEFAULT.fixM()
             ? terrain.terrainHeight()
             : Double.NaN;
     return new Height(amslM - groundM, amslM).rounded();
+  }
+
+  /**
+   * After a jam an autopilot goes on reckoning for a while, though its receiver has a fix again.
+   */
+  private void compareWithReceivers(GlobalPositionInt at, long timeMs) {
+    Event before = estimate;
+    estimate = Event.position(timeMs, at.lat(), at.lon());
+    receivers
+        .values()
+        .forEach(fix -> fix.compare(before, estimate, Math.hypot(at.vx(), at.vy()) / 100));
+  }
+
+  void setClockError(OptionalLong aheadMs) {
+    imagery.setClockError(aheadMs);
   }
 
   private void doubtIfUntimed(DatedFrame position, List<Event> out) {
@@ -205,14 +232,17 @@ final class Vehicle {
             && firstWord != null
             && firstWord.fixType() >= FIX_2D
             && firstWord.timeMs() - timeMs <= FIRST_WORD_MS;
-    return timed && (believesEstimates || isAboutToVouch || fixType(timeMs) >= FIX_2D);
+    return timed
+        && (believesEstimates
+            || isAboutToVouch
+            || recentFixes(timeMs).anyMatch(fix -> fix.type() >= FIX_2D && fix.agrees()));
   }
 
   private int fixType(long timeMs) {
-    return receivers.values().stream()
-        .filter(quality -> timeMs - quality.timeMs() <= RECEIVER_SILENCE_MS)
-        .mapToInt(Quality::fixType)
-        .max()
-        .orElse(0);
+    return recentFixes(timeMs).mapToInt(ReceiverFix::type).max().orElse(0);
+  }
+
+  private Stream<ReceiverFix> recentFixes(long timeMs) {
+    return receivers.values().stream().filter(fix -> timeMs - fix.timeMs() <= RECEIVER_SILENCE_MS);
   }
 }

@@ -76,6 +76,32 @@ class SensorFilesTest {
         .containsExactly(START_MS + 1500, START_MS + 3500);
   }
 
+  @Test
+  void oneRowWithNoSecondsIsRefused(@TempDir Path folder) {
+    assertThatThrownBy(() -> add(folder, "a.jpg,2027-01-09T03:00Z,54.5,-1.5\n"))
+        .hasMessageContaining("no seconds");
+  }
+
+  @Test
+  void aRowOfNoKnownRobotIsRefused(@TempDir Path folder) {
+    assertThatThrownBy(
+            () -> add(folder, "robot", "d-1,1800000001,54.5,-1.5\nD-1,1800000002,54.5,-1.5\n"))
+        .hasMessageContaining("D-1");
+  }
+
+  @Test
+  void numbersThatMayBeRobotsAreAskedAbout(@TempDir Path folder) {
+    assertThatThrownBy(() -> add(folder, "uav", "7,1800000001,54.5,-1.5\n"))
+        .hasMessageContaining("--column agent=");
+  }
+
+  @Test
+  void aRowKeepsItsHeight(@TempDir Path folder) throws IOException {
+    add(folder, "agl_m", "80,1800000001,54.5,-1.5\n");
+
+    assertThat(files.record().collects().getFirst().height().aglM()).isEqualTo(80);
+  }
+
   private void add(Path folder, String rows) throws IOException {
     add(folder, "name", rows);
   }
@@ -83,6 +109,10 @@ class SensorFilesTest {
   private void add(Path folder, String heading, String rows) throws IOException {
     Path file = Files.writeString(folder.resolve("card.csv"), heading + ",time,lat,lon\n" + rows);
     files.addTable(
-        file, new TrackCsv(Map.of(), null, null), "d-1", List.of("d-1", "d-2")::contains, _ -> {});
+        file,
+        new TrackCsv(Map.of(), null, null),
+        "d-1",
+        List.of("d-1", "d-2", "7")::contains,
+        _ -> {});
   }
 }

@@ -10,7 +10,6 @@ import io.dronefleet.mavlink.common.Timesync;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,7 +53,7 @@ class LinkTest {
     link.send1(1, 1, Flight.position(4, 0));
     link.send2(1, 1, Flight.position(5, 0), 0, 10, key(1));
     link.send2(1, 1, Flight.position(6, 0), 0, 11, key(1));
-    Signing agent = new Signing(key(1), InstantSource.system(), _ -> {});
+    Signing agent = new Signing(key(1), _ -> {});
     out.write(new StatusRequests(agent).of(1, new Question(1, Question.About.GPS, 0)));
 
     assertThat(new PacketStream(agent.afresh()).take(out.toByteArray(), out.size()))

@@ -7,12 +7,15 @@ import io.dronefleet.mavlink.MavlinkConnection;
 import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
 import io.dronefleet.mavlink.common.CameraCaptureStatus;
 import io.dronefleet.mavlink.common.CameraImageCaptured;
+import io.dronefleet.mavlink.common.CameraTrigger;
+import io.dronefleet.mavlink.common.CommandAck;
 import io.dronefleet.mavlink.common.CommandLong;
 import io.dronefleet.mavlink.common.GlobalPositionInt;
 import io.dronefleet.mavlink.common.Gps2Raw;
 import io.dronefleet.mavlink.common.GpsFixType;
 import io.dronefleet.mavlink.common.GpsRawInt;
 import io.dronefleet.mavlink.common.MavCmd;
+import io.dronefleet.mavlink.common.MavResult;
 import io.dronefleet.mavlink.common.TerrainReport;
 import io.dronefleet.mavlink.protocol.MavlinkPacket;
 import java.io.ByteArrayOutputStream;
@@ -22,8 +25,10 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
@@ -180,6 +185,74 @@ class VehicleTest {
         .as("its camera streams")
         .anyMatch(event -> event.label().equals("collect:imagery"));
     assertThat(events.getLast().lonE7()).isEqualTo(-1_246_305_723);
+  }
+
+  @Test
+  void anEstimateThatItsReceiverDeniesIsNoFix() throws IOException {
+    GpsRawInt.Builder gps =
+        GpsRawInt.builder()
+            .timeUsec(BigInteger.ONE)
+            .fixType(GpsFixType.GPS_FIX_TYPE_3D_FIX)
+            .lon(20);
+    hear(0, gps.lat(4500).build());
+    assertThat(hear(1, POSITION).getFirst().hasFix()).isFalse();
+    assertThat(hear(101, POSITION).getFirst().hasFix()).isFalse();
+    hear(200, gps.lat(200).build());
+    assertThat(hear(201, POSITION).getFirst().hasFix()).isTrue();
+  }
+
+  @Test
+  void theGroundIsNotTakenForFlat() throws IOException {
+    hear(1, TerrainReport.builder().lat(10).lon(20).spacing(100).terrainHeight(400).build());
+    Object further = GlobalPositionInt.builder().lat(1600).lon(20).alt(480_000).build();
+    assertThat(hear(900, further).getFirst().height()).isEqualTo(Height.aboveSea(480));
+  }
+
+  @Test
+  void allSignsOfOnePictureAreOneCollect() throws IOException {
+    CommandLong.Builder order =
+        CommandLong.builder().command(MavCmd.MAV_CMD_IMAGE_START_CAPTURE).param3(1);
+    List<Event> events =
+        new ArrayList<>(
+            hear(
+                800,
+                CommandAck.builder()
+                    .command(MavCmd.MAV_CMD_IMAGE_START_CAPTURE)
+                    .result(MavResult.MAV_RESULT_ACCEPTED)
+                    .build()));
+    events.addAll(hear(1000, order.build()));
+    events.addAll(hear(1010, image(0, 1)));
+    Object trigger = CameraTrigger.builder().timeUsec(BigInteger.ONE).build();
+    events.addAll(
+        vehicle.eventsOf(
+            new DatedFrame(Flight.decode(packet(trigger)), 1020, 1020, null, null, true)));
+    for (int again = 1; again <= 3; again++) {
+      events.addAll(hear(1000 + 500L * again, order.confirmation(again).build()));
+    }
+    events.addAll(hear(9000, order.confirmation(1).build()));
+    events.addAll(vehicle.stopWaiting());
+
+    assertThat(events)
+        .filteredOn(event -> event.type() == EventType.COLLECT)
+        .map(Event::timeMs)
+        .containsExactly(1010L, 9000L);
+  }
+
+  @Test
+  void aPicturesUtcIsNotTheRobotsClock() throws IOException {
+    vehicle.setClockError(OptionalLong.of(15_000));
+    Object image =
+        CameraImageCaptured.builder()
+            .timeUtc(BigInteger.valueOf(Flight.START_MS * 1000))
+            .captureResult(1)
+            .build();
+    List<Event> events = new ArrayList<>(hear(Flight.START_MS + 15_100, image));
+    events.addAll(vehicle.stopWaiting());
+
+    assertThat(events)
+        .filteredOn(event -> event.type() == EventType.COLLECT)
+        .map(Event::timeMs)
+        .containsExactly(Flight.START_MS + 15_000);
   }
 
   private List<Event> hear(long timeMs, Object message) throws IOException {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import jigsaw.core.log.Event;
 import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.FileProblem;
@@ -20,6 +21,8 @@ public final class CollectTable {
   /** These say what a row is, or where it counts. */
   private static final List<String> OF_A_MEANING =
       List.of("kind", "type", "event", "action", "sensor", "site", "place");
+
+  private static final Pattern NO_SECONDS = Pattern.compile("(^|[ T])\\d{1,2}:\\d\\d(?![:.,\\d])");
 
   private CollectTable() {}
 
@@ -37,8 +40,22 @@ public final class CollectTable {
       Consumer<FileProblem> notes) {
     CsvTable table = TrackColumns.readTable(file, reader.headings());
     Map<String, String> headings = new HashMap<>(reader.headings());
-    headings.computeIfAbsent("agent", _ -> headingOfAgents(table, isAgent));
-    for (int column : new TrackColumns(file, table, headings).leftOut()) {
+    Predicate<String> mayBeAgent =
+        isAgent.or(
+            cell ->
+                Spelling.plain(cell).equals(Spelling.plain(agent))
+                    && cell.chars().anyMatch(Character::isLetter));
+    headings.computeIfAbsent("agent", _ -> headingOfAgents(table, mayBeAgent));
+    TrackColumns columns = new TrackColumns(file, table, headings);
+    requireSeconds(file, table, columns);
+    boolean mayBeNumbered =
+        !reader.headings().containsKey("agent") && columns.of("agent") == TrackColumns.ABSENT;
+    for (int column : columns.leftOut()) {
+      if (mayBeNumbered && table.stream().map(row -> row.cell(column)).anyMatch(isAgent)) {
+        throw columns.question(
+            "does '%s' number the robots? Add --column agent=HEADING with the column that does, or --column agent=none if every row is this robot's"
+                .formatted(columns.heading(column)));
+      }
       if (OF_A_MEANING.contains(Spelling.plain(table.header().cell(column)))) {
         requireOnlyCollects(file, table, column, kind);
       }
@@ -56,7 +73,27 @@ public final class CollectTable {
           "no row has %s under '%s'. If every row is that robot's all the same, add --column agent=none"
               .formatted(agent, headings.get("agent")));
     }
+    for (CsvTable.Row row : table.rows()) {
+      String name = row.cell(columns.of("agent"));
+      if (tracks.containsKey(name) && !name.equals(agent) && !isAgent.test(name)) {
+        throw new InputException(
+            file.toString(),
+            row.line(),
+            "no robot is known here as '%s'. Write %s if the row is this robot's, and else remove it"
+                .formatted(name, agent));
+      }
+    }
     return own;
+  }
+
+  private static void requireSeconds(Path file, CsvTable table, TrackColumns columns) {
+    for (CsvTable.Row row : table.rows()) {
+      if (NO_SECONDS.matcher(row.cell(columns.of("time"))).find()
+          && NO_SECONDS.matcher(columns.timeText(row)).find()) {
+        throw new InputException(
+            file.toString(), row.line(), "its time has no seconds; save it again with them");
+      }
+    }
   }
 
   private static String headingOfAgents(CsvTable table, Predicate<String> isAgent) {

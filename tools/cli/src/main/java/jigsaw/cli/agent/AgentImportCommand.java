@@ -12,11 +12,13 @@ import jigsaw.agent.RobotAgent;
 import jigsaw.agent.SensorRecord;
 import jigsaw.agent.Trouble;
 import jigsaw.cli.io.OrderOptions;
+import jigsaw.client.AgentKeyFiles;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.HomeFinder;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.text.InputException;
@@ -68,7 +70,7 @@ final class AgentImportCommand implements Callable<Integer> {
     }
     ClusterFolder home = HomeFinder.ofAgent(order.folderOnly(), name);
     RobotAgent.Enrolment robot = new LocalEnrolment(name, keyFile, null).from(home);
-    SensorRecord record = sensors.read(paths, robot);
+    SensorRecord record = sensors.read(paths, robot, home);
     if (!order.dryRun()) {
       sensors.deliver(record, robot, home);
     }
@@ -127,13 +129,19 @@ final class AgentImportCommand implements Callable<Integer> {
 
   private SigningKey key(ClusterFolder cluster, ClusterClient client, int agent)
       throws IOException {
-    return SigningKey.fromBase64(
-        keyFile != null
-            ? Files.readString(keyFile).strip()
-            : cluster
-                .agentSecrets(
-                    List.of(client.keys().withNewestKeys(client.mission()).agents().get(agent)))
-                .getFirst());
+    AgentSpec row = client.keys().withNewestKeys(client.mission()).agents().get(agent);
+    SigningKey key =
+        SigningKey.fromBase64(
+            keyFile != null
+                ? AgentKeyFiles.secretIn(keyFile, row)
+                : cluster.agentSecrets(List.of(row)).getFirst());
+    if (keyFile == null && !key.publicBase64().equals(row.key())) {
+      throw new InputException(
+          name,
+          0,
+          "this folder lacks its latest key. If it joined by token, give --key-file with secrets/agents.keys from the robot's own folder");
+    }
+    return key;
   }
 
   /** The latest log of that name whose service has ended. */

@@ -2,12 +2,12 @@ package jigsaw.cli.agent;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import jigsaw.agent.RobotAgent;
 import jigsaw.cli.io.Output;
+import jigsaw.client.AgentKeyFiles;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.HomeFinder;
@@ -52,7 +52,7 @@ record LocalEnrolment(String name, @Nullable Path keyFile, @Nullable InetSocketA
     AgentSpec agent = spec(mission);
     String secret =
         keyFile != null
-            ? Files.readString(keyFile).strip()
+            ? AgentKeyFiles.secretIn(keyFile, agent)
             : folder
                 .agentKeys()
                 .lastGiven(agent.name())

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jigsaw.agent.AgentSettings;
 import jigsaw.agent.NotRecordedException;
 import jigsaw.agent.RobotAgent;
@@ -76,17 +78,25 @@ final class SensorImport {
       description = "The vehicle's MAVLink system id in a .tlog.")
   private int system;
 
+  @Option(
+      names = "--true-times",
+      description = "The files' times are right, although the robot's clock is not.")
+  private boolean trueTimes;
+
   @Mixin private MavlinkOptions vehicle = new MavlinkOptions();
 
   /** Reads the files, which are .tlog files or tables with a row for each collect. */
-  SensorRecord read(List<Path> files, RobotAgent.Enrolment robot) throws IOException {
+  SensorRecord read(List<Path> files, RobotAgent.Enrolment robot, ClusterFolder folder)
+      throws IOException {
     if (!Names.kindsOf(robot.mission()).contains(kind)) {
       throw new InputException(
           "--kind", 0, Spelling.unknown("kind", kind, Names.kindsOf(robot.mission())));
     }
     Notes notes = new Notes();
     Set<String> roster =
-        robot.mission().agents().stream().map(AgentSpec::name).collect(Collectors.toSet());
+        Stream.concat(robot.mission().agents().stream(), folder.latestMission().agents().stream())
+            .map(AgentSpec::name)
+            .collect(Collectors.toSet());
     try {
       SensorFiles all =
           new SensorFiles(
@@ -131,10 +141,10 @@ final class SensorImport {
             AgentSettings.DEFAULT,
             trouble -> System.err.println(Output.printable(trouble.message())))) {
       agent.endInput();
-      OptionalLong added = agent.recover(record);
+      OptionalLong added = recover(agent, record);
       for (long left = PATIENCE.dividedBy(POLL); added.isEmpty() && left > 0; left--) {
         Thread.sleep(POLL);
-        added = agent.recover(record);
+        added = recover(agent, record);
       }
       if (added.isEmpty() || !agent.awaitAcknowledged(PATIENCE)) {
         throw new UnreachableException("the cluster has not taken it; run this again");
@@ -147,6 +157,24 @@ final class SensorImport {
     } catch (MalformedException | IllegalArgumentException | NotRecordedException e) {
       throw new InputException("the record", 0, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Empty until the agent is ready. A file does not say by which clock it was written. */
+  private OptionalLong recover(RobotAgent agent, SensorRecord record) {
+    OptionalLong clusterMs = agent.clusterMs();
+    if (clusterMs.isEmpty()) {
+      return clusterMs;
+    }
+    long aheadMs = InstantSource.system().millis() - clusterMs.getAsLong();
+    if (!trueTimes && Math.abs(aheadMs) > SensorRecord.slackMs(agent.mission())) {
+      throw new IllegalArgumentException(
+          String.format(
+              Locale.ROOT,
+              "this robot's clock is %.1f s %s. If the files' times are by that clock, correct them. Once they are right, add --true-times",
+              Math.abs(aheadMs) / 1000.0,
+              aheadMs > 0 ? "fast" : "slow"));
+    }
+    return agent.recover(record);
   }
 
   private List<Event> track(Path file, Notes notes) throws IOException {

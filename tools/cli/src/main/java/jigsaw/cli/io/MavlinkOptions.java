@@ -1,7 +1,6 @@
 package jigsaw.cli.io;
 
 import java.nio.file.Path;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -55,6 +54,6 @@ public final class MavlinkOptions {
     if (!digits.matches("\\p{XDigit}{64}") || digits.matches("0*")) {
       throw new InputException(keyFile.toString(), 0, "a key is 64 hex digits, not all 0");
     }
-    return new Signing(HexFormat.of().parseHex(digits), InstantSource.system(), notes);
+    return new Signing(HexFormat.of().parseHex(digits), notes);
   }
 }

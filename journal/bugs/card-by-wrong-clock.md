@@ -1,0 +1,9 @@
+# An imported card was dated by a wrong clock
+
+- **Found by** an independent tester (a model).
+- **Showed.** `clients/import_takes_wrong_clock`: pictures were stored 20 s early, and their true windows became Clear.
+- **Cause.** A file's times were taken as the cluster's.
+- **Fix.** The import refuses a record that lacks a collect which the log has in its span. On a robot whose clock is wrong it also needs `--true-times`.
+- **Test.** SensorRecordTest, for the first refusal.
+- **Cost.** More refusals. A camera's own wrong clock still passes if the log has no collect of that time and the robot hovered.
+- **Options.** Converting by the robot's offset would guess which clock wrote the file.

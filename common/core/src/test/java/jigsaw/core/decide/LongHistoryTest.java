@@ -55,7 +55,7 @@ class LongHistoryTest {
     }
 
     assertThat(shard.restart() - emptyBytes)
-        .isLessThan((sealed ? 10 : 100) * AGENTS * BLINDS * IN_REACH);
+        .isLessThan((sealed ? 10 : 60) * AGENTS * BLINDS * IN_REACH);
     shard.seal(6180, IntStream.range(0, AGENTS).toArray());
     shard.decide(6183);
     assertThat(shard.verdict(0, 59).answer()).isEqualTo(Answer.CLEAR);

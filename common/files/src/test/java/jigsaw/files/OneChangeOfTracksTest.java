@@ -147,6 +147,18 @@ class OneChangeOfTracksTest {
     assertThat(read(columns + ",remark", 90, row)).hasSize(90).allMatch(Event::hasFix);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {",54,-1.50", ",54,-1.508930,2"})
+  void rowsThatLackCellsWhichAllWholeOnesHaveAreTornWithNoJump(String torn) throws IOException {
+    chosen.put("agent", "none");
+    IntFunction<String> row =
+        i -> START_S + 30L * i + (i % 10 == 5 ? torn : ",54,-1.508930,28.5,88");
+    assertThat(read("time,lat,lon,agl,battery", 20, row))
+        .filteredOn(event -> !event.hasFix())
+        .extracting(event -> event.timeMs() / 1000 - START_S)
+        .containsExactly(150L, 450L);
+  }
+
   @Test
   void aCutHeightCostsOnlyItsOwnFix() throws IOException {
     assertThat(read("time,lat,lon,agl", 30, i -> START_S + i + (i == 9 ? ",47,8,1" : ",47,8,120")))

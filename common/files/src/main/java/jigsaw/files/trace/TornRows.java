@@ -1,5 +1,7 @@
 package jigsaw.files.trace;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import jigsaw.core.geo.Geo;
@@ -24,6 +26,23 @@ final class TornRows {
   private final NavigableMap<String, Before> ofAgent = new TreeMap<>();
   private CsvTable.@Nullable Row latest;
 
+  /** By a row's number of cells, the length of the longest cell that ends such a row. */
+  private final Map<Integer, Integer> longestEnd = new HashMap<>();
+
+  TornRows(CsvTable table) {
+    for (CsvTable.Row row : table.rows()) {
+      int cells = row.cells().size();
+      longestEnd.merge(cells, row.cell(cells - 1).length(), Math::max);
+    }
+  }
+
+  /** Whether any row ends after as many cells, in one as long as that of the row before this. */
+  boolean mayEndThere(String agent, CsvTable.Row row) {
+    CsvTable.Row before = rowBefore(agent);
+    int cells = row.cells().size();
+    return before == null || longestEnd.getOrDefault(cells, 0) >= before.cell(cells - 1).length();
+  }
+
   /** Whether the row lacks its line break, or cells that the row before it had. */
   boolean isUnfinished(CsvTable.Row row, boolean ended) {
     return !ended || (latest != null && row.cells().size() < latest.cells().size());
@@ -31,8 +50,7 @@ final class TornRows {
 
   /** Whether it stops short of that agent's row before, or else of the table's. */
   boolean isShorter(String agent, CsvTable.Row row, boolean ended) {
-    Before own = ofAgent.get(agent);
-    CsvTable.Row before = own == null ? latest : own.row;
+    CsvTable.Row before = rowBefore(agent);
     int last = row.cells().size() - 1;
     // Some writers leave out the empty cells at a row's end.
     return before != null
@@ -58,6 +76,11 @@ final class TornRows {
     latest = row;
     ofAgent.compute(
         agent, (_, own) -> new Before(row, event, own == null ? 0 : speedMps(own.event, event)));
+  }
+
+  private CsvTable.@Nullable Row rowBefore(String agent) {
+    Before own = ofAgent.get(agent);
+    return own == null ? latest : own.row;
   }
 
   private static double speedMps(Event from, Event to) {

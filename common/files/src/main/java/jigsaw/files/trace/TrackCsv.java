@@ -95,7 +95,7 @@ public record TrackCsv(
       this.times = times;
       this.notes = notes;
       rivals = columns.leftOut().stream().map(i -> new RivalColumn(columns, i, times)).toList();
-      torn = new TornRows();
+      torn = new TornRows(table);
       lastUsed = columns.lastUsed();
       stem = Compression.unpackedName(file).replaceFirst("\\.[^.]*$", "");
     }
@@ -163,7 +163,10 @@ public record TrackCsv(
       boolean cut =
           mayBeCut
               && unfinished
-              && (!ended || last < columns.lastOfWhere() || row.cell(last).matches(".*[-+.,]"));
+              && (!ended
+                  || last < columns.lastOfWhere()
+                  || !torn.mayEndThere(name, row)
+                  || row.cell(last).matches(".*[-+.,]"));
       Event noFix = Event.position(timeMs, 0, 0);
       Event event = cut || hasNoFix(row) ? noFix : columns.position(timeMs, row);
       if (cut || (mayBeCut && torn.isBeyondReach(name, event))) {

@@ -53,7 +53,7 @@ class NationalZonesTest {
         MissionFiles.read(
                 Files.writeString(
                     folder.resolve("mission.yaml"),
-                    "{name: m, starts: 0, roster: roster.csv, rules: [{name: ban, type: occupancy, at_most: 0, ignore: [validFrom], places: %s}]}"
+                    "{name: m, starts: 2024-01-01T00:00:00Z, roster: roster.csv, rules: [{name: ban, type: occupancy, at_most: 0, places: %s}]}"
                         .formatted(zip)))
             .rules()
             .getFirst();

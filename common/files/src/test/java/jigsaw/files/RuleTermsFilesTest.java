@@ -39,8 +39,7 @@ class RuleTermsFilesTest {
       """)
   void publishedZonesKeepTheirTermsThroughStorageAndExport(String file, int place, String words)
       throws IOException {
-    Mission mission =
-        read(Samples.realData("zones").resolve(file).toAbsolutePath(), "ignore: [validFrom]");
+    Mission mission = read(Samples.realData("zones").resolve(file).toAbsolutePath(), "");
     RuleSpec rule = mission.rules().getFirst();
     assertThat(Narrowing.inWords(rule, rule.places().get(place))).isEqualTo(words);
     assertSurvives(mission);
@@ -102,6 +101,28 @@ class RuleTermsFilesTest {
         .hasMessageContainingAll("permits.csv", "2", cause);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      'units':'km',                    | ""                      | units
+      'metadata':{'radius_unit':'km'}, | ""                      | radius_unit
+      ""                               | 'length_unit':'km',     | length_unit
+      ""                               | 'unit_of_measure':'km', | unit_of_measure
+      """)
+  void aUnitThatMayBeThatOfARadiusIsNotLeftOut(String top, String own, String key)
+      throws IOException {
+    String circle =
+        "{'type':'FeatureCollection',%s'features':[{'id':'p','geometry':{'type':'Point','coordinates':[8,47]},'properties':{%s'radius':2}}]}"
+            .formatted(top, own)
+            .replace('\'', '"');
+    Path file = Files.writeString(folder.resolve("circle.json"), circle);
+    assertThatThrownBy(() -> read(file, "")).hasMessageContaining("'" + key + "' would be left");
+    assertSurvives(read(Files.writeString(file, circle.replace("km", "m")), ""));
+  }
+
   @Test
   void aPermitOutlivesItsAgentsRow() throws IOException {
     permits = "p,ban,yard,a s,0,1799128800000";
@@ -140,7 +161,7 @@ class RuleTermsFilesTest {
     return MissionFiles.read(
         Files.writeString(
             folder.resolve("mission.yaml"),
-            "{name: m, starts: 0, tolerance: {height: 2m}, roster: roster.csv, permits: permits.csv, rules: [{name: ban, type: occupancy, at_most: 0, places: %s, %s}]}"
+            "{name: m, starts: 2019-01-01T00:00:00Z, tolerance: {height: 2m}, roster: roster.csv, permits: permits.csv, rules: [{name: ban, type: occupancy, at_most: 0, places: %s, %s}]}"
                 .formatted(places, keys)));
   }
 }

@@ -51,7 +51,10 @@ final class ForeignMembers {
    * @param hasHeights whether the place has heights of its own
    */
   void ofFeature(JsonNode feature, Set<String> used, List<String> wanted, boolean hasHeights) {
-    boolean measured = hasHeights || feature.path("geometry").findValue("extent") != null;
+    boolean measured =
+        hasHeights
+            || used.stream().map(Spelling::plain).anyMatch("radius"::equals)
+            || feature.path("geometry").findValue("extent") != null;
     anyMeasured |= measured;
     FeatureTerms.overridden(feature).forEach(leftOut::add);
     leave(

@@ -8,6 +8,7 @@ import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
 
 /**
  * Gives a robot's lines the cluster's time. While it is not sure of that, they wait in the spool,
@@ -112,6 +113,12 @@ final class Timekeeper {
       Receipt receipt = line.hasEvent() ? refuse(line.at(nowMs), cause) : Receipt.refused(cause);
       if (line.hasEvent() && !receipt.mayRetry()) {
         repeats.rememberRefused(line);
+      } else if (!line.hasEvent()
+          && line.isSignOfLife()
+          && line.concerns() != null
+          && !line.concerns().equals(named.get(line.source()))) {
+        // It vouches for no time, but still bounds what its source reports.
+        pass(line.as(Line.Kind.VOUCH).takenAt(nowMs, Event.MAX_TIME_MS));
       }
       return receipt;
     }

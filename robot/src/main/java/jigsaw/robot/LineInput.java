@@ -168,14 +168,14 @@ public final class LineInput {
       cause = String.valueOf(e.getMessage());
     }
     reply.put("recorded", false).put("error", cause);
-    if (harmless) {
-      return CompletableFuture.completedFuture(reply.toString());
-    }
     limitsIn(timed, onSocket)
         .ifPresent(
             limits -> {
               var _ = agent.apply(limits);
             });
+    if (harmless) {
+      return CompletableFuture.completedFuture(reply.toString());
+    }
     // The line may have told of an action, so no later marker may say that the log is whole.
     OptionalLong statedMs = statedMs(timed.text());
     if (statedMs.isPresent() && statedMs.getAsLong() < readMs - PROMPT_MS) {
@@ -196,19 +196,35 @@ public final class LineInput {
   private Optional<Line> limitsIn(Timed refused, boolean onSocket) {
     try {
       ObjectNode fields = parse(refused.text());
-      if (onSocket && !lacking(fields).isEmpty()) {
+      String source = nameField(fields);
+      if (onSocket && !(fields.hasNonNull(source) && fields.hasNonNull(source + "_seq"))) {
         return Optional.empty();
       }
       String type = fields.path("type").asString("");
+      if (type.equals("blind") && fields.path("t").isNumber()) {
+        fields.put("t", (long) fields.path("t").asDouble());
+      }
+      if (statedMs(fields).isEmpty()) {
+        fields.remove(List.of("t", "clock_set"));
+      }
       JsonNode concerns = fields.path("concerns");
       JsonNode until = fields.path("until");
-      fields.retain("type", "t", "clock_set", nameField(fields), nameField(fields) + "_seq");
+      fields.retain("type", "t", "clock_set", source, source + "_seq");
       ObjectNode unread = Json.MAPPER.createObjectNode();
       if (type.equals("blind")) {
         fields.put("until", until.isNumber() ? (long) Math.ceil(until.asDouble()) : timeMs(until));
-        return Optional.of(line(fields, refused, unread));
+        // The reader wants a start that is not after its end.
+        boolean dated = fields.putIfAbsent("t", fields.get("until")) != null;
+        Line blind = line(fields, refused, unread);
+        return Optional.of(
+            dated ? blind : blind.writtenBetween(refused.fromMs(), refused.untilMs()));
       } else if (type.equals("alive") && !concerns.isMissingNode() && !concerns.isNull()) {
         Line alive = line(fields.put("still", false), refused, unread);
+        // Kept lines may follow on a socket, so with no time of its own it vouches for none.
+        alive =
+            alive.ownTime() || !onSocket
+                ? alive
+                : alive.writtenBetween(refused.untilMs() - Event.MAX_TIME_MS, refused.untilMs());
         return Optional.of(alive.concerning(unchecked(concerns)));
       }
     } catch (InputException | JacksonException | IllegalArgumentException _) {
@@ -259,7 +275,14 @@ public final class LineInput {
   /** The time of a line that is refused, if that much can be read. */
   private static OptionalLong statedMs(byte[] line) {
     try {
-      ObjectNode fields = parse(line);
+      return statedMs(parse(line));
+    } catch (JacksonException | IllegalArgumentException e) {
+      return OptionalLong.empty();
+    }
+  }
+
+  private static OptionalLong statedMs(ObjectNode fields) {
+    try {
       return fields.hasNonNull("t")
           ? OptionalLong.of(Times.inRange(timeMs(fields.get("t"))))
           : OptionalLong.empty();

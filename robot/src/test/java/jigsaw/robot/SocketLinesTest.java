@@ -15,6 +15,7 @@ import jigsaw.core.spec.Mission;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A line that is refused, or taken for a repeat, must not leave its source vouching for more. */
@@ -39,6 +40,33 @@ class SocketLinesTest {
     fly(30);
 
     assertThat(doubtsPictureAt(agent.systemMs() - 10_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"null,0", "%d,500", "%d.5,-1"})
+  void soDoesOneThatIsRefusedForItsTime(String time, long aheadMs) {
+    String greeting = "'type':'alive','concerns':['position']";
+    say("main", 0, time.formatted(agent.systemMs() + aheadMs), greeting);
+    fly(30);
+    long fromMs = agent.systemMs();
+    say("main", number, fromMs, REPORTS_ALL);
+    fly(10);
+
+    assertThat(doubtsPictureAt(fromMs - 10_000)).isTrue();
+    assertThat(doubtsPictureAt(fromMs + 5000)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "%d.5", "'now'"})
+  void aBlindThatIsRefusedForItsTimeIsDoubtUntilItsEnd(String time) {
+    say("main", 0, agent.systemMs(), REPORTS_ALL);
+    fly(10);
+    long fromMs = agent.systemMs();
+    say("main", ++number, time.formatted(fromMs), "'type':'blind','until':" + (fromMs + 12_000));
+    fly(30);
+
+    assertThat(doubtsPictureAt(fromMs + 11_000)).isTrue();
+    assertThat(doubtsPictureAt(fromMs + 14_000)).isFalse();
   }
 
   @Test
@@ -107,9 +135,8 @@ class SocketLinesTest {
     }
   }
 
-  private void say(String source, long seq, long timeMs, String fields) {
-    String line =
-        "{%s,'source':'%s','source_seq':%d,'t':%d}".formatted(fields, source, seq, timeMs);
+  private void say(String source, long seq, Object time, String fields) {
+    String line = "{%s,'source':'%s','source_seq':%d,'t':%s}".formatted(fields, source, seq, time);
     byte[] text = line.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
     long nowMs = agent.steadyMs();
     var _ =

@@ -23,6 +23,8 @@ public enum FormatChange {
   RETURNED_LOGS(3),
   /** A plan keeps its items as its author found them. */
   PLAN_BASES(3),
+  /** A node carries messages to other regions for one that has lost its uplink. */
+  DETOURS(3),
 
   /** Other regions copy planned places, so a plan is cancelled only once they have heard. */
   PLANNED_COPIES(3),

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.host.Loop;
 import jigsaw.schema.atlas.Detour;
 
@@ -41,6 +42,9 @@ public final class Detours {
 
   /** The nodes to try. They take turns, since more of them may have lost their links. */
   public List<Integer> carriers() {
+    if (!FormatChange.DETOURS.isInUse()) {
+      return List.of();
+    }
     List<Integer> others = new ArrayList<>(links.nodesOf(links.own()));
     others.remove(Integer.valueOf(links.self()));
     Collections.rotate(others, (int) (loop.monotonicNanos() / TURN_NANOS * CARRIERS));

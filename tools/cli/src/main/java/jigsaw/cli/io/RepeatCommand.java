@@ -24,10 +24,10 @@ final class RepeatCommand {
 
   private static final Pattern APPLIES =
       Pattern.compile(
-          "(?m)^\\s*(?:version \\d+|plan \\d+,|- agent .*: (?:lost|retired)) from (\\S+)$");
+          "(?m)^\\s*(?:[^:\\n]+: )?(?:version \\d+|plan \\d+,|- agent .*: (?:lost|retired)) from (\\S+)$");
   private static final Pattern RESUMED =
       Pattern.compile(
-          "(?m)^\\s*\\+ agent (.*): resumed from \\S+, within \\S+ m of (\\S+), (\\S+)$");
+          "(?m)^\\s*(?:[^:\\n]+: )?\\+ agent (.*): resumed from \\S+, within \\S+ m of (\\S+), (\\S+)$");
 
   private final Map<String, String> times = new HashMap<>();
   private final Map<String, String> added = new LinkedHashMap<>();

@@ -60,6 +60,14 @@ class RepeatCommandTest {
   }
 
   @Test
+  void anOrderForSeveralRegionsHasItsTimeToo() {
+    assertThat(linesFor("    west: version 2 from " + T, "agent stand-down a"))
+        .singleElement()
+        .asString()
+        .contains("--from=" + T);
+  }
+
+  @Test
   void aFlagIsKept() {
     assertThat(linesFor("version 2 from " + T, "agent stand-down a --unheard"))
         .containsExactly("jigsaw agent stand-down --cluster=c --unheard --from=" + T + " -- a");

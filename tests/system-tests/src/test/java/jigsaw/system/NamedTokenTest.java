@@ -27,8 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * West and far have nodes, and west's serve the east too. Ada is an admin, and Wendy one of the
- * west.
+ * West and far have nodes, and west's serve the east too. Ada is an admin, Wendy one of the west,
+ * and Fay one of far.
  */
 @Tag("slow")
 class NamedTokenTest {
@@ -86,6 +86,11 @@ class NamedTokenTest {
             .contains("ada")
             .doesNotContain("wendy");
       }
+      add("fay", "admin --region far");
+      assertThat(as("fay", 2, "access add ada --role operator --region far --reason -").err())
+          .contains("may not remove ada");
+      as("fay", 0, "alerts add fays " + pagerAddress + " --region far --reason -");
+      assertThat(as("fay", 0, "alerts list --region far").out()).contains("fays");
       assertThat(add("ada", "admin")).as("it names the revoked node").contains(".");
     }
   }
@@ -95,6 +100,7 @@ class NamedTokenTest {
     as("wendy", 0, "mission export " + files + " --region west");
     assertThat(files.resolve("roster.csv")).content().contains("w-1").doesNotContain("e-1");
     as("wendy", 0, "key rotate w-1 --region west --reason -");
+    as("wendy", 2, "alerts add hers " + pagerAddress + " --region west --reason -");
     as("ada", 0, "alerts add hers " + pagerAddress + " --region west --reason -");
     assertThat(as("wendy", 0, "alerts list --region west").out())
         .contains("hers")

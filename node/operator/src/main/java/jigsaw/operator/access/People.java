@@ -135,16 +135,21 @@ public final class People {
     };
   }
 
-  /** A group has no token. */
-  public static Administration.Change adding(Person person, String tokenSha256) {
+  /**
+   * A group has no token. A name whose token has ended is replaced, after the {@code check} of
+   * {@link #removing}.
+   */
+  public static Administration.Change adding(
+      Person person, String tokenSha256, Consumer<Person> check) {
     return (current, nowMs) -> {
       People known = new People(current.settings());
-      if (known
-          .all()
-          .anyMatch(
-              one -> Unicode.same(one.name(), person.name()) && !known.lacksToken(one.name()))) {
-        throw new RefusedChangeException(
-            "the name " + person.name() + " is in use; remove it first, or choose another");
+      for (Person held :
+          known.all().filter(one -> Unicode.same(one.name(), person.name())).toList()) {
+        if (!known.lacksToken(held.name())) {
+          throw new RefusedChangeException(
+              "the name " + person.name() + " is in use; remove it first, or choose another");
+        }
+        check.accept(held);
       }
       if (known.byDigest.containsKey(tokenSha256)) {
         throw new RefusedChangeException("that token is in use");

@@ -45,19 +45,20 @@ class GrantsTest {
   void endedTokensEndInOtherRegionsAndTheirNamesGetNewOnes() {
     Person ada = new Person("ada", Person.Role.ADMIN, List.of());
     grant("staff", Person.Role.VIEWER);
-    give(People.adding(ada, "first"));
+    give(People.adding(ada, "first", _ -> {}));
     Configuration other = now;
     give(People::endingTokens);
     now = People.learning(people()).applyTo(other, 1).next();
     assertThat(people().withToken("first")).isEmpty();
     assertThat(people().inGroups("sam", List.of("staff"))).isPresent();
-    give(People.adding(ada, "second"));
+    give(People.adding(ada, "second", _ -> {}));
     assertThat(people().withToken("second")).isPresent();
-    assertThatThrownBy(() -> give(People.adding(ada, "third"))).hasMessageContaining("in use");
+    assertThatThrownBy(() -> give(People.adding(ada, "third", _ -> {})))
+        .hasMessageContaining("in use");
   }
 
   private void grant(String group, Person.Role role, String... regions) {
-    give(People.adding(new Person(People.nameOfGroup(group), role, List.of(regions)), ""));
+    give(People.adding(new Person(People.nameOfGroup(group), role, List.of(regions)), "", _ -> {}));
   }
 
   private void give(Administration.Change order) {

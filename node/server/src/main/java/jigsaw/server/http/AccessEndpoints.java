@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import jigsaw.files.text.Json;
 import jigsaw.mission.control.Administration;
 import jigsaw.operator.access.Grants;
@@ -91,6 +92,7 @@ final class AccessEndpoints {
     regions.forEach(body.putArray("regions")::add);
     Person caller = Tokens.callerOf(request);
     Rights.require(caller.holdsAllOf(personIn(body)), caller, "grant more than that");
+    body.set("giver", caller.toJson());
   }
 
   private static Administration.Change add(JsonNode body) {
@@ -101,7 +103,7 @@ final class AccessEndpoints {
       throw new IllegalArgumentException(
           "'name' takes up to 100 letters, digits and ._@+-, and 'sha256' 64 hex digits");
     }
-    return People.adding(person, digest);
+    return People.adding(person, digest, mayRemove(body));
   }
 
   private static Administration.Change grant(JsonNode body) {
@@ -110,7 +112,9 @@ final class AccessEndpoints {
       throw new IllegalArgumentException("a group's name has up to 200 printable characters");
     }
     return People.adding(
-        new Person(People.nameOfGroup(group.name()), group.role(), group.regions()), "");
+        new Person(People.nameOfGroup(group.name()), group.role(), group.regions()),
+        "",
+        mayRemove(body));
   }
 
   /** A mistyped issuer would otherwise show only when somebody signs in. */
@@ -124,10 +128,13 @@ final class AccessEndpoints {
   }
 
   private static Administration.Change remove(JsonNode body) {
-    Person giver = personIn(body.path("giver"));
-    return People.removing(
-        AdminEndpoints.text(body, "name"),
-        person -> Rights.require(giver.holdsAllOf(person), giver, "remove " + person.name()));
+    return People.removing(AdminEndpoints.text(body, "name"), mayRemove(body));
+  }
+
+  /** A node of 0.6.0 does not pass on a grant's giver, who holds at least what is granted. */
+  private static Consumer<Person> mayRemove(JsonNode body) {
+    Person giver = personIn(body.has("giver") ? body.path("giver") : body);
+    return person -> Rights.require(giver.holdsAllOf(person), giver, "remove " + person.name());
   }
 
   private static Person personIn(JsonNode body) {

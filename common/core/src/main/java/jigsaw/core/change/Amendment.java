@@ -69,7 +69,8 @@ public record Amendment(Mission mission, List<String> changes) {
           "'ends' lies before " + Instant.ofEpochMilli(edgeMs) + ", from when the change applies");
     }
     draft.endAt(stated.endsMs());
-    new RuleChanges(draft, edgeMs).apply(stated.rules());
+    new RuleChanges(draft, edgeMs)
+        .apply(stated.rules(), current.homes().withRegionsOf(stated.agents()));
     draft.turn(stated.homes().farSites(), edgeMs);
     new RosterChanges(draft, edgeMs, Math.max(edgeMs, current.edgeFrom(joinMs))).apply(stated);
     return draft;

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 record RuleChanges(MissionDraft draft, long fromMs) {
   private static final String UNSET = "unset";
 
-  void apply(List<RuleSpec> stated) {
+  /** {@code homes} has the regions that the same change adds to the roster. */
+  void apply(List<RuleSpec> stated, Homes homes) {
     Map<String, Integer> inForce = new LinkedHashMap<>();
     for (int rule = 0; rule < draft.rules.size(); rule++) {
       if (draft.rules.get(rule).places().stream().anyMatch(this::isOpen)) {
@@ -38,7 +39,7 @@ record RuleChanges(MissionDraft draft, long fromMs) {
     }
     PermitHistory permits = new PermitHistory(draft.current, stated, fromMs);
     for (RuleSpec rule : stated) {
-      refuseForeignNames(rule);
+      refuseForeignNames(rule, homes);
       Integer held = takeOut(inForce, rule.name());
       if (held != null && termsOf(draft.rules.get(held)).equals(termsOf(rule))) {
         changeDefaultLimit(held, rule.defaultLimit());
@@ -210,8 +211,7 @@ record RuleChanges(MissionDraft draft, long fromMs) {
     return place.span().open() && !draft.current.homes().isForeign(place);
   }
 
-  private void refuseForeignNames(RuleSpec stated) {
-    Homes homes = draft.current.homes();
+  private void refuseForeignNames(RuleSpec stated, Homes homes) {
     Map<String, PlaceSpec> foreign = new HashMap<>();
     draft.current.rules().stream()
         .filter(rule -> Unicode.same(rule.name(), stated.name()))

@@ -270,8 +270,7 @@ public final class MissionDivision {
           "%s is homed in %s, and cannot move. Remove it, and add it again".formatted(item, known));
     }
     homes.put(item, home);
-    // Only this order may know a new region of the roster.
-    return place.inRegion(asked.mission().homes().ofRegion().containsKey(region) ? region : home);
+    return place.inRegion(region);
   }
 
   /**

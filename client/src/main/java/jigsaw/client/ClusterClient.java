@@ -211,7 +211,7 @@ public final class ClusterClient {
   }
 
   /** The same for one who needs only their own part of that mission, and has one. */
-  ClusterClient requireOwnPartConfirmed() {
+  public ClusterClient requireOwnPartConfirmed() {
     if (WithheldMission.isExcerpt(mission()) && mission().agents().isEmpty()) {
       throw new RefusedException("these nodes hold no agent that this name may see");
     }

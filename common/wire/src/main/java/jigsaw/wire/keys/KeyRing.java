@@ -1,5 +1,6 @@
 package jigsaw.wire.keys;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,6 +106,30 @@ public record KeyRing(Map<Integer, List<KeyRing.Key>> changed) {
     Map<Integer, List<Key>> newest = new TreeMap<>();
     changed.forEach((agent, keys) -> newest.put(agent, List.of(keys.getFirst())));
     return new KeyRing(newest);
+  }
+
+  /** Those of the logs that a part of the mission has, by its numbers. */
+  public KeyRing ofPart(Mission mission, Mission part) {
+    record Log(String agent, int number) {
+      Log(Mission in, int index) {
+        this(in.agents().get(index).name(), in.logNumber(index));
+      }
+    }
+    Map<Log, List<Key>> byLog = new HashMap<>();
+    changed.forEach(
+        (agent, keys) -> {
+          if (agent < mission.agents().size()) {
+            byLog.put(new Log(mission, agent), keys);
+          }
+        });
+    Map<Integer, List<Key>> its = new TreeMap<>();
+    for (int agent = 0; agent < part.agents().size(); agent++) {
+      List<Key> keys = byLog.get(new Log(part, agent));
+      if (keys != null) {
+        its.put(agent, keys);
+      }
+    }
+    return new KeyRing(its);
   }
 
   /** All the public keys that any agent has had. */

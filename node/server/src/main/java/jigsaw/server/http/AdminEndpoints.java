@@ -124,7 +124,7 @@ final class AdminEndpoints {
       current.placement().write(placement);
       Mission mission =
           gateway.missionFor(parameters.caller(), parameters.caller().regions(), current.mission());
-      KeyRing keys = Gateway.keysFor(mission, current.keys());
+      KeyRing keys = Gateway.keysFor(mission, current.mission(), current.keys());
       document.put("mission", MissionCodec.encode(mission));
       document.put("placement", placement.toBytes());
       document.put("keys", (oldKeys ? keys : keys.newestOnly()).encode());

@@ -174,8 +174,8 @@ final class Gateway {
   }
 
   /** The keys that go with {@link #missionFor}. A guest's later keys are kept only at its home. */
-  static KeyRing keysFor(Mission told, KeyRing all) {
-    return WithheldMission.isExcerpt(told) ? KeyRing.NONE : all;
+  static KeyRing keysFor(Mission told, Mission slice, KeyRing all) {
+    return WithheldMission.isExcerpt(told) ? all.ofPart(slice, told) : all;
   }
 
   Parameters withFixedTimes(ReaderScope scope, Parameters parameters) {

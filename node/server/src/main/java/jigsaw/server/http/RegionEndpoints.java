@@ -64,11 +64,9 @@ record RegionEndpoints(Gateway gateway, ConfirmedAnswers confirmed) {
         isConfirmed && !region.equals(known.own())
             ? reply.awaitDocument(OperatorEndpoints.inBackground(() -> known.shelf().whole(region)))
             : Optional.empty();
+    Mission slice = whole.orElseGet(() -> known.slice(region)).mission();
     Mission mission =
-        gateway.missionFor(
-            parameters.caller(),
-            gateway.scope(parameters).named(),
-            whole.orElseGet(() -> known.slice(region)).mission());
+        gateway.missionFor(parameters.caller(), gateway.scope(parameters).named(), slice);
     KeyRing keys = whole.map(KnownSlice::keys).orElseGet(() -> known.keys(region));
     boolean isWhole = whole.isPresent() || region.equals(known.own());
     if (known.version(region).getHistory() != history || known.version(region).getVersion() == 0) {
@@ -80,7 +78,7 @@ record RegionEndpoints(Gateway gateway, ConfirmedAnswers confirmed) {
             .put("history", history)
             .put("confirmed", isConfirmed && isWhole)
             .put("whole", isWhole)
-            .put("keys", Gateway.keysFor(mission, keys).encode())
+            .put("keys", Gateway.keysFor(mission, slice, keys).encode())
             .put("mission", MissionCodec.encode(mission)));
   }
 }

@@ -29,7 +29,9 @@ final class ClusterResumeCommand implements Callable<Integer> {
     List<ClusterFolder> inDoubt = parts.size() == 1 ? parts : inDoubt(parts);
     for (ClusterFolder region : inDoubt) {
       order.in(region);
-      ClusterClient client = order.recallRevokedKeys();
+      // The nodes take a resume only from one whose part has all their agents.
+      ClusterClient client =
+          order.recallRevokedKeys(ClusterClient.connect(region).requireOwnPartConfirmed());
       revokeAgain(region, client);
       joinAgain(region, client);
       order.sendAndKeep("restore-resume", Json.MAPPER.createObjectNode());

@@ -239,7 +239,11 @@ public final class OrderOptions {
    * folder may be the only one that has survived with a revocation.
    */
   public ClusterClient recallRevokedKeys() {
-    ClusterClient client = ClusterClient.connect(folder()).requireConfirmed();
+    return recallRevokedKeys(ClusterClient.connect(folder()).requireConfirmed());
+  }
+
+  /** The same for the agents that this client sees. */
+  public ClusterClient recallRevokedKeys(ClusterClient client) {
     RevokedKeys keys = folder().revokedKeys();
     if (keys.unknownTo(client.mission(), client.allKeys()).isEmpty()) {
       return client;

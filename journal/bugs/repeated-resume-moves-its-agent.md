@@ -15,3 +15,4 @@ its times and bases (`RepeatCommand`). Other orders print none: they have no def
 
 **Options and wrong guesses.** The last fix before `--from` is not the first order's base either: that was the last one sealed when the order was given, which may be hours earlier.
 The first fix for stand-downs asked for markers only up to their time. It passed its unit test and failed the script: those markers were lost with the disks, and the robot was off.
+The printed command first had no time for an order in several regions, whose lines begin with a region's name. An independent tester (a model) saw that.

@@ -10,6 +10,6 @@
 
 **Test.** `LostUplinkTest`. The simulated network can now tell a sender of a cut, as heartbeats do on a real one.
 
-**Cost.** Meanwhile letters may cross twice, and a service may be asked twice, which both allow. A node of 0.6.0 carries nothing. That node's own mirror is not carried.
+**Cost.** Meanwhile letters may cross twice, and a service may be asked twice, which both allow. It is a new message, so it waits for `cluster finalize`. That node's own mirror is not carried.
 
 **Options and wrong guesses.** Handing over the lead needs a word on who reaches which region, fails if no member reaches all, and leaves that node's queries and orders cut off. Detours for all calls were wrong: a hand-over goes by which node calls. A call keeps each way apart, or it could mix pieces of two answers.

@@ -82,18 +82,19 @@ export function timeField(ms) {
 }
 
 /** A time such as `-4m` is read once, so that the page does not drift. */
-let chosen = { text: "", ms: NaN };
+let chosen = { address: "", ms: NaN };
 
 /** Each link that is followed counts from its own moment. */
 export function forgetChosenTime() {
-  chosen = { text: "", ms: NaN };
+  chosen = { address: "", ms: NaN };
 }
 
 /** The time that the operator chose, if any; NaN if it cannot be read. */
 export function chosenMs() {
   // In an address, an offset's plus stands for a space.
   const text = field("at").replace(/(?<=\d\d:[\d:.]+) (?=\d\d:\d\d$)/, "+");
-  if (text !== chosen.text) chosen = { text, ms: parseTime(text) };
+  // A redraw can come between a change of the address and its event.
+  if (location.hash !== chosen.address) chosen = { address: location.hash, ms: parseTime(text) };
   return text && text !== "now" ? chosen.ms : undefined;
 }
 

@@ -67,6 +67,29 @@ class AgedStoreTest {
   }
 
   @Test
+  void aStartReadsNoOldSegment() {
+    spoil(rig.files("segment").getFirst());
+    spoil(rig.files("index").getFirst());
+    rig.machine.restart();
+
+    assertThat(rig.world.runUntil(() -> rig.store().isVerified(), 10_000)).isTrue();
+    assertAllHeld();
+    assertThat(rig.reportedLost).isEmpty();
+  }
+
+  @Test
+  void theScrubFindsOldSegmentsThatRotLater() {
+    restart();
+    assertThat(rig.world.runUntil(() -> rig.store().isReadThrough(), 10_000)).isTrue();
+    spoil(rig.files("segment").getFirst());
+    spoil(rig.files("index").getFirst());
+
+    rig.world.runFor(StoreRig.SCRUB_MS * (rig.files("segment").size() + 1));
+    assertThat(rig.lost(1).contains(1)).isTrue();
+    assertThat(rig.verified(1)).isEqualTo(RangeSet.of(1, EVENTS).minus(rig.lost(1)));
+  }
+
+  @Test
   void damageSinceTheStartFailsOneReadingThrough() {
     restart();
     spoil(rig.files("segment").getFirst());

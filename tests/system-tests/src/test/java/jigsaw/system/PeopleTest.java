@@ -182,6 +182,11 @@ class PeopleTest {
         .isEqualTo(
             OF_NODES.contains(route) || (OF_A_HOME.contains(route) && !regional) ? 403 : 200);
     requireNoOtherNames(route, confined.body());
+    if (route.equals("node")) {
+      assertThat(Json.MAPPER.readTree(confined.body()).propertyNames())
+          .as("only what commands need to give her orders")
+          .isSubsetOf("node", "state", "history", "restore_doubt", "restore_doubt_since");
+    }
     if (QUERIES.containsKey(route)) {
       assertThat(
               api.send("edda", target.replace("e-1", "f-1").replace("east", "far"), "")

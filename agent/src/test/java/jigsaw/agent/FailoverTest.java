@@ -1,6 +1,7 @@
 package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,6 +9,8 @@ import jigsaw.agent.FakeSquad.Arrival;
 import jigsaw.core.log.Event;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What an agent does about replicas that are slow, and links that lose packets. */
 class FailoverTest {
@@ -28,6 +31,20 @@ class FailoverTest {
     assertThat(squad.arrivals.size() - framesBefore).isLessThan(4);
     assertThat(squad.arrivalsOf(first.seq())).hasSize(1);
     assertThat(squad.hellos).isEqualTo(hellosBefore);
+  }
+
+  /** That node may have been revoked, and may keep nothing. */
+  @Test
+  @ExpectedToFail(
+      value = "an agent believes the only node that it reaches",
+      withExceptions = MultipleFailuresError.class)
+  void aNodeForWhichNoOtherVouchesAcknowledgesNothing() {
+    rig.world.machine(1).crash();
+    rig.world.machine(2).crash();
+    rig.work(6000);
+
+    assertThat(squad.events).isNotEmpty();
+    assertSoftly(bug -> bug.assertThat(rig.acknowledged.isEmpty()).isTrue());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package jigsaw.squad;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Agent 0 emits 60 of the budget's 100 in the first window, and has a fix in the second. */
 class SquadExpiryTest {
@@ -257,6 +260,28 @@ class SquadExpiryTest {
     for (int node = 0; node < 3; node++) {
       assertThat(cluster.evidence(node, 0)).as("node %d", node).startsWith(first.first());
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica that is cut off lets expire what its peer has counted",
+      withExceptions = MultipleFailuresError.class)
+  void whatAnAddedZoneCountsKeepsTwoCopiesDuringACut() {
+    round(new NeededEvidence());
+    world.runFor(KEEP_MS);
+    Rulebook changed = cluster.addHourlyBudget(50, world.wallMs());
+    world.network().cut(0, 1);
+    world.network().cut(1, 0);
+    cluster.tier(1).apply(changed, cluster.placement);
+    world.runFor(2 * TestCluster.WINDOW_MS);
+    round(new NeededEvidence());
+
+    assertThat(cluster.shard.hasViolation(1)).isTrue();
+    List<CompletableFuture<Optional<LogBase>>> bases =
+        Stream.of(0, 1, 2).map(node -> cluster.tier(node).base(0)).toList();
+    world.runFor(100);
+    long copies = bases.stream().filter(base -> base.join().isEmpty()).count();
+    assertSoftly(bug -> bug.assertThat(copies).isGreaterThan(1));
   }
 
   /** The standby hears of the zone before it is asked, after it has agreed, or after the base. */

@@ -2,6 +2,7 @@ package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,8 +10,10 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.region.Ground;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -19,7 +22,9 @@ import jigsaw.core.verdict.Awaited;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Peers;
 import jigsaw.host.sim.World;
+import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.AuditEntry;
@@ -41,6 +46,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** West's machines are lost, and east takes it over. */
 class TakeOverTest {
@@ -107,6 +114,29 @@ class TakeOverTest {
     assertRefused("through n3");
     IntStream.range(3, 6).forEach(node -> world.network().cut(node, 2));
     assertRefused("through n3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any one node's word of a take-over is believed",
+      withExceptions = MultipleFailuresError.class)
+  void oneNodeOfAnotherRegionCannotAnnounceIt() {
+    Atlas.Region west = regions.entryOf("west");
+    Atlas.Region taken =
+        new Atlas.Region(
+            "west", west.nodes(), west.placementVersion(), "far", world.wallMs(), "east");
+    byte[] word =
+        new ByteWriter().text("n7").raw(new Atlas(List.of(taken), Ground.NONE).encode()).toBytes();
+    Peers sender = regions.machine("n7").host().peers();
+    for (String node : WEST) {
+      assertThat(sender.send(SimProcess.machineOf(node), "former-answers>" + node, word)).isTrue();
+    }
+    world.runFor(3000);
+    long before = regions.robot("w-1").acknowledged.max();
+    world.runFor(10_000);
+
+    assertSoftly(
+        bug -> bug.assertThat(regions.robot("w-1").acknowledged.max()).isGreaterThan(before));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package jigsaw.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * West and far have nodes, and west's serve the east too. Ada is an admin, Wendy one of the west,
@@ -95,6 +98,24 @@ class NamedTokenTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "with no --region they ask about the whole cluster",
+      withExceptions = MultipleFailuresError.class)
+  void aPersonOfOneRegionNeedNotNameIt() throws Exception {
+    try (RunningRegions regions =
+        new RunningRegions(temp.resolve("c"), Borderland.mission(), List.of("west", "far"))) {
+      regions.up();
+      add("fay", "admin --region far");
+      List<Jigsaw.Outcome> bare = new ArrayList<>();
+      for (String command : List.of("audit", "alerts list", "mission plans")) {
+        as("fay", 0, command + " --region far");
+        bare.add(run("fay", command));
+      }
+      assertSoftly(bug -> bug.assertThat(bare).allMatch(outcome -> outcome.status() == 0));
+    }
+  }
+
   private void wendyKeepsToTheWest() throws Exception {
     Path files = pockets.resolve("files");
     as("wendy", 0, "mission export " + files + " --region west");
@@ -149,15 +170,19 @@ class NamedTokenTest {
     return token;
   }
 
-  /** With no name, it sends the folder's tokens. */
   private Jigsaw.Outcome as(String name, int status, String command) throws Exception {
+    Jigsaw.Outcome outcome = run(name, command);
+    assertThat(outcome.status()).as("%s: %s", command, outcome).isEqualTo(status);
+    return outcome;
+  }
+
+  /** With no name, it sends the folder's tokens. */
+  private Jigsaw.Outcome run(String name, String command) throws Exception {
     List<Object> words = new ArrayList<>(List.of(command.split(" ", -1)));
     words.addAll(List.of("--cluster", temp.resolve("c")));
     if (!name.isEmpty()) {
       words.addAll(List.of("--token-file", pockets.resolve(name)));
     }
-    Jigsaw.Outcome outcome = Jigsaw.run(words.toArray());
-    assertThat(outcome.status()).as("%s: %s", command, outcome).isEqualTo(status);
-    return outcome;
+    return Jigsaw.run(words.toArray());
   }
 }

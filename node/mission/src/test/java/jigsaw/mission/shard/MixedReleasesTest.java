@@ -4,6 +4,7 @@ import static jigsaw.core.sample.Field.START_MS;
 import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +37,8 @@ import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * Members that decide differently share one shard. Here the "older release" breaks a budget at 100,
@@ -120,6 +123,19 @@ class MixedReleasesTest {
 
     assertThat(newer.state.isAdopting()).isFalse();
     assertThat(newer.state.snapshot().toBytes()).isEqualTo(older.state.snapshot().toBytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a member that adopts needs all evidence until the next checkpoint",
+      withExceptions = MultipleFailuresError.class)
+  void aMemberThatAdoptsLetsEvidenceExpire() {
+    emit(11, 60);
+    run(10, 2000);
+
+    assertThat(older.state.decider().view().needs().fromMs()).isGreaterThan(at(1000));
+    long neededFromMs = newer.state.decider().view().needs().fromMs();
+    assertSoftly(bug -> bug.assertThat(neededFromMs).isGreaterThan(at(1000)));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static jigsaw.operator.proof.SignedFlight.END;
 import static jigsaw.operator.proof.SignedFlight.FIRST;
 import static jigsaw.operator.proof.SignedFlight.MISSION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +25,8 @@ import jigsaw.files.trace.LogLines;
 import jigsaw.files.verdict.VerdictJson;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -98,6 +101,31 @@ class ProofForgeryTest {
       }
     }
     assertThat(altered).as("harmless cuts that still verify").isGreaterThan(50);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "one node's word that a Clear stands is enough",
+      withExceptions = MultipleFailuresError.class)
+  void oneNodesKeyProvesNoClearThatALateRecordHasBroken() {
+    List<Verdict> proved = new ArrayList<>();
+    for (int seed = 0; seed < 10; seed++) {
+      RestlessFlight flight = new RestlessFlight(new Random(seed));
+      for (int window = FIRST; window < END; window++) {
+        Verdict truth = flight.truth(window);
+        if (truth.answer() == Answer.VIOLATION) {
+          proved.addAll(verify(List.of(opposite(truth)), logsThrough(window + 1, flight)));
+        }
+      }
+    }
+    assertSoftly(bug -> bug.assertThat(proved).isEmpty());
+  }
+
+  private static List<List<String>> logsThrough(int window, RestlessFlight flight) {
+    return IntStream.range(0, AGENTS)
+        .mapToObj(flight::legs)
+        .map(legs -> linesOf(legs.stream().filter(leg -> leg.marker().window() <= window).toList()))
+        .toList();
   }
 
   /** Keeps a beginning of the log, and may skip from there to one of its later markers. */

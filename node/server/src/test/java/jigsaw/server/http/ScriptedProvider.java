@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A sign-on provider on this machine, which publishes its latest key and signs any claims. */
 final class ScriptedProvider implements AutoCloseable {
@@ -51,6 +52,11 @@ final class ScriptedProvider implements AutoCloseable {
   }
 
   String token(String subject, List<String> groups, Instant until) throws JOSEException {
+    return token(subject, null, groups, until);
+  }
+
+  String token(String subject, @Nullable String name, List<String> groups, Instant until)
+      throws JOSEException {
     SignedJWT token =
         new SignedJWT(
             new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(),
@@ -58,6 +64,7 @@ final class ScriptedProvider implements AutoCloseable {
                 .issuer(issuer)
                 .audience("jigsaw")
                 .subject(subject)
+                .claim("preferred_username", name)
                 .claim("groups", groups)
                 .expirationTime(Date.from(until))
                 .build());

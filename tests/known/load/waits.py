@@ -1,0 +1,33 @@
+"""Times the Violations of a generated fleet. On 16 cores that is the standard one."""
+
+import csv
+import os
+
+from rig import SetUpFailed
+
+AGENTS = int(os.environ.get("AGENTS", min(6000, 400 * (len(os.sched_getaffinity(0)) - 1))))
+DEADLINE_MS = 5000
+
+
+def late_since(run, calm_s, since_ms):
+    """Whether one that was provable from then on came late. None of the first seconds may have."""
+    run.finish(every=AGENTS)
+    path = run.folder / "waits.csv"
+    if not path.exists():
+        raise SetUpFailed((run.folder / "bench.log").read_text()[-400:])
+    waits = [
+        (int(row["provable_ms"]), float(row["wait_ms"]))
+        for row in csv.DictReader(path.read_text().splitlines())
+        if row["kind"].lower() == "live"
+    ]
+    calm_until_ms = run.live + 1000 * calm_s - DEADLINE_MS
+    if any(at < calm_until_ms and wait > DEADLINE_MS for at, wait in waits):
+        raise SetUpFailed("Violations were late before anything happened")
+    later = [wait for at, wait in waits if at >= since_ms]
+    if not later:
+        raise SetUpFailed("no Violation fell into that time")
+    late = sum(wait > DEADLINE_MS for wait in later)
+    return (
+        late > 0,
+        f"{late} of {len(later)} were late with {AGENTS} agents; the worst took {max(later):.0f} ms",
+    )

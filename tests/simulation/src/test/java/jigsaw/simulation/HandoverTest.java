@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.stream.Stream;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
@@ -23,10 +23,12 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Restores;
+import jigsaw.mission.query.Selection;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** West runs on behind a cut, with orders that its next epoch never gets, and then hands over. */
@@ -107,47 +109,110 @@ class HandoverTest {
     }
   }
 
-  @Test
-  void aViolationIsLeftOnTheOldNodesIfItsPlaceIsAddedAgainTooLate() {
-    Administration.Change addZone =
-        (current, nowMs) -> {
-          Mission stated = StatedMission.latest(current.mission());
-          List<RuleSpec> rules = new ArrayList<>(stated.rules());
-          rules.replaceAll(
-              rule ->
-                  !rule.name().equals("radio")
-                      ? rule
-                      : rule.withPlaces(
-                          Stream.concat(
-                                  rule.places().stream(),
-                                  Stream.of(Borderland.place("added", 40, 5).inRegion("west")))
-                              .toList()));
-          return MissionChanges.apply(stated.withRules(rules), MissionChanges.SOON)
-              .applyTo(current, nowMs);
-        };
+  @ParameterizedTest
+  @CsvSource({"radio,true", "radio,false", "noise,true", "noise,false"})
+  void theVerdictsOfALostPlaceAreShown(String rule, boolean isAddedAgain) {
     regions.cutOff("west");
-    orderBehindTheCut(addZone);
-    regions.intoNextWindow(22_000);
+    orderBehindTheCut(addingZone(rule, 40));
+    regions.world.runFor(20_000);
+    long brokenMs = regions.intoNextWindow(2000);
     regions.robot("w-3").emit(10);
-    regions.world.runFor(1000);
-    assertThat(regions.verdict("west", "added", regions.world.wallMs()))
-        .map(Verdict::answer)
-        .contains(Answer.VIOLATION);
+    regions.intoNextWindow(3000);
+    Selection zone = new Selection(Selection.EVERY_RULE, "added", 0, brokenMs + 1);
+    List<Verdict> shown = regions.scan(regions.node("n1"), zone);
+    assertThat(shown).extracting(Verdict::answer).containsExactly(Answer.CLEAR, Answer.VIOLATION);
+    regions.machine("w-3").crash();
+
     regions.takeOver("west", regions.node("n4"));
     regions.order("west", Restores.resume());
-    regions.await(
-        regions
-            .any("west")
-            .control()
-            .commit(new Order("again", "a test", "change", "to see"), addZone));
-
+    if (isAddedAgain) {
+      regions.order("west", addingZone(rule, 40));
+    }
+    Mission stated = StatedMission.latest(regions.slice("west"));
     regions.world.network().heal();
-    regions.world.runFor(25_000);
+    regions.world.runFor(50_000);
 
+    assertThat(regions.scan(regions.any("west"), zone))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("rule", "place")
+        .isEqualTo(shown);
+    assertThat(StatedMission.latest(regions.slice("west")).rules()).isEqualTo(stated.rules());
+    assertThatAllIsHandedOver();
+  }
+
+  @Test
+  void aLostPlaceIsDecidedAgainThoughGuestsHaveComeWithinItsReach() {
+    ThreeRegions border = ThreeRegions.withBorder();
+    border.cutOff("west");
+    border.await(
+        border
+            .node("n1")
+            .control()
+            .commit(new Order("lost", "a test", "change", "to see"), addingZone("radio", 1400)));
+    border.robot("w-2").jumpTo(1400);
+    border.world.runFor(20_000);
+    long brokenMs = border.intoNextWindow(2000);
+    border.robot("w-2").emit(10);
+    border.world.runFor(3000);
+
+    border.takeOver("west", border.node("n4"));
+    border.order("west", Restores.resume());
+    border.world.network().heal();
+    border.world.runFor(50_000);
+
+    assertThat(border.verdict("west", "added", brokenMs).orElseThrow())
+        .extracting(Verdict::answer, Verdict::settled)
+        .containsExactly(Answer.VIOLATION, true);
+  }
+
+  @Test
+  void theViolationOfAnAgentThatOnlyTheOldEpochKnowsLeavesNoPlainClear() {
+    regions.cutOff("west");
+    orderBehindTheCut(
+        (current, nowMs) -> {
+          Mission stated = StatedMission.latest(current.mission());
+          List<AgentSpec> agents = new ArrayList<>(stated.agents());
+          agents.add(ThreeRegions.keyed(Borderland.agent("new", "west", 0, 300)));
+          return MissionChanges.apply(stated.withAgents(agents), MissionChanges.SOON)
+              .applyTo(current, nowMs);
+        });
+    regions.world.runFor(20_000);
+    regions.startRobot("west", "new");
+    long brokenMs = regions.intoNextWindow(2000);
+    regions.robot("new").emit(1000);
+    regions.world.runFor(3000);
+    assertThat(regions.verdict("west", "west", brokenMs))
+        .map(Verdict::answer)
+        .contains(Answer.VIOLATION);
+
+    regions.takeOver("west", regions.node("n4"));
+    regions.order("west", Restores.resume());
+    regions.world.network().heal();
+    regions.world.runFor(50_000);
+
+    assertThat(regions.verdict("west", "west", brokenMs).orElseThrow())
+        .matches(now -> now.answer() == Answer.VIOLATION || now.contradicted());
     assertThat(regions.configuration("west").audit())
-        .filteredOn(entry -> entry.order().action().equals("region-handed-over"))
-        .isNotEmpty()
         .noneMatch(entry -> entry.changes().contains("nothing is left on it"));
+  }
+
+  /** Any rule but "radio" is added too, as a copy of that. */
+  private static Administration.Change addingZone(String name, double eastM) {
+    return (current, nowMs) -> {
+      Mission stated = StatedMission.latest(current.mission());
+      List<RuleSpec> rules = new ArrayList<>(stated.rules());
+      RuleSpec radio =
+          rules.stream().filter(rule -> rule.name().equals("radio")).findAny().orElseThrow();
+      List<PlaceSpec> places = new ArrayList<>();
+      if (rules.removeIf(rule -> rule.name().equals(name))) {
+        places.addAll(radio.places());
+      }
+      places.add(Borderland.place("added", eastM, 5).inRegion("west"));
+      rules.add(
+          new RuleSpec(
+              name, radio.type(), radio.scope(), places, radio.settings(), radio.defaultLimit()));
+      return MissionChanges.apply(stated.withRules(rules), MissionChanges.SOON)
+          .applyTo(current, nowMs);
+    };
   }
 
   private static Configuration mirroredByWest(Configuration east) {
@@ -174,6 +239,10 @@ class HandoverTest {
       }
       regions.world.runFor(35_000);
     }
+    assertThatAllIsHandedOver();
+  }
+
+  private void assertThatAllIsHandedOver() {
     assertThat(regions.configuration("west").audit())
         .filteredOn(entry -> entry.changes().contains("nothing is left on it"))
         .hasSize(3);

@@ -13,7 +13,7 @@ package jigsaw.core.bytes;
  * <p>{@code FormatGuardTest} fails if an encoder changes in any other way.
  */
 public enum FormatChange {
-  /** A hand-over carries revoked keys, breaches of limits and every mark. */
+  /** A hand-over carries revoked keys, lost places, breaches of limits and every mark. */
   WHOLE_HANDOVER(3),
   /** A node tells how far the agreed time is from its own clock. */
   AGREED_TIME(3),

@@ -1,6 +1,7 @@
 package jigsaw.core.change;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -134,6 +135,10 @@ public final class PermitHistory {
             .add(place);
       }
     }
+    // One of the LostPlaces comes last in its rule, however old it is.
+    versions
+        .values()
+        .forEach(all -> all.sort(Comparator.comparingLong(place -> place.span().fromMs())));
     return versions;
   }
 }

@@ -124,7 +124,14 @@ public record Intent(String id, long fromMs, Mission items) {
     Span is = after.rules().get(rule).places().get(place).span();
     PlaceSpec was = sameIn(before, after, rule, place);
     if (was == null) {
-      return is.fromMs();
+      // One that a hand-over gives back is over before its version applies, and needs no earlier
+      // fence.
+      List<Long> changes = after.history().changesFromMs();
+      long addedMs =
+          is.changeNumber() > 0 && is.changeNumber() <= changes.size()
+              ? changes.get(is.changeNumber() - 1)
+              : 0;
+      return is.toMs() <= addedMs ? addedMs : is.fromMs();
     }
     return is.toMs() == was.span().toMs() ? Mission.NO_END : Math.min(is.toMs(), was.span().toMs());
   }
@@ -133,7 +140,7 @@ public record Intent(String id, long fromMs, Mission items) {
   private static @Nullable PlaceSpec sameIn(Mission other, Mission mission, int rule, int place) {
     RuleSpec spec = mission.rules().get(rule);
     PlaceSpec sought = spec.places().get(place);
-    Predicate<RuleSpec> hasItsTerms = one -> PlaceCopies.bare(one).equals(PlaceCopies.bare(spec));
+    Predicate<RuleSpec> hasItsTerms = one -> one.bare().equals(spec.bare());
     List<PlaceSpec> known =
         rule < other.rules().size() && hasItsTerms.test(other.rules().get(rule))
             ? other.rules().get(rule).places()

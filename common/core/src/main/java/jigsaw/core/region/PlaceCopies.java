@@ -27,7 +27,7 @@ final class PlaceCopies {
   /** A place with all that judges it, and with no span. */
   private record Terms(RuleSpec rule, PlaceSpec place) {
     static Terms of(RuleSpec rule, PlaceSpec place) {
-      return new Terms(bare(rule), place.during(Span.ALWAYS).inRegion(""));
+      return new Terms(rule.bare(), place.during(Span.ALWAYS).inRegion(""));
     }
 
     MissionItem name() {
@@ -62,7 +62,7 @@ final class PlaceCopies {
    * there.
    */
   List<RuleSpec> updated(boolean whole, long fromMs) {
-    statement.settled().rules().forEach(rule -> indexOf(bare(rule)));
+    statement.settled().rules().forEach(rule -> indexOf(rule.bare()));
     Map<Terms, List<PlaceSpec>> wanted = new LinkedHashMap<>();
     collect(statement.settled(), wanted);
     Stream.concat(wanted.entrySet().stream(), intended.entrySet().stream())
@@ -198,7 +198,7 @@ final class PlaceCopies {
 
   /** A slice holds the terms of every rule, since a stray may make a piece for any. */
   private int indexOf(RuleSpec terms) {
-    int rule = rules.stream().map(PlaceCopies::bare).toList().lastIndexOf(terms);
+    int rule = rules.stream().map(RuleSpec::bare).toList().lastIndexOf(terms);
     if (rule >= 0) {
       return rule;
     }
@@ -236,9 +236,5 @@ final class PlaceCopies {
         bounds.merge(AgentBound.of(rows.at(fromMs), slice, areas), fromMs, Math::min);
       }
     }
-  }
-
-  static RuleSpec bare(RuleSpec rule) {
-    return rule.withPlaces(List.of()).withDefaultLimit(RuleSpec.NO_LIMIT);
   }
 }

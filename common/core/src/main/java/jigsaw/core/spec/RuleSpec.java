@@ -107,6 +107,11 @@ public record RuleSpec(
     return new RuleSpec(name, type, scope, newPlaces, settings, defaultLimit);
   }
 
+  /** What holds for the rule as a whole, with no place and no default limit. */
+  public RuleSpec bare() {
+    return withPlaces(List.of()).withDefaultLimit(NO_LIMIT);
+  }
+
   /** The function sees the places in order. */
   public RuleSpec withEachPlace(UnaryOperator<PlaceSpec> change) {
     return withPlaces(places.stream().map(change).toList());

@@ -1,16 +1,19 @@
 package jigsaw.mission.control;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.change.Amendment;
+import jigsaw.core.change.LostPlaces;
 import jigsaw.core.change.MissionEdit;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.wire.keys.RevokedKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,15 @@ public final class MissionChanges {
   /** Makes the whole mission the stated one, with none of {@link MissionApplication}'s guards. */
   public static Administration.Change apply(Mission stated, long fromMs) {
     return dated(fromMs, (mission, edgeMs) -> Amendment.apply(mission, stated, edgeMs));
+  }
+
+  /** See {@link LostPlaces}. */
+  public static Administration.Change addLostPlaces(List<RuleSpec> judged) {
+    return dated(
+        SOON,
+        (mission, edgeMs) ->
+            LostPlaces.addTo(mission, judged, edgeMs)
+                .orElseThrow(() -> new NothingToChangeException("it has those places already")));
   }
 
   public static Administration.Change end(String agent, long fromMs, boolean lost) {

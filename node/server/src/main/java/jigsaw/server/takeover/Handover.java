@@ -3,10 +3,13 @@ package jigsaw.server.takeover;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.MessageLite;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -20,8 +23,14 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.region.Ground;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionCodec;
+import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.verdict.VerdictJson;
@@ -214,17 +223,44 @@ final class Handover {
     return Steps.each(
         worker,
         parts,
-        part -> {
-          HandedVerdicts.Builder handed = HandedVerdicts.newBuilder();
-          for (Verdict run : part) {
-            // What a Clear lacks is the cause of its mark.
-            handed.addRecords(
-                json.write(
-                    run.answer() == Answer.CLEAR ? run : RecordCodec.withMissing(run, List.of()),
-                    null));
-          }
-          return ask(HandoverDesk.VERDICTS, handed.build());
+        part -> sendPlaces(part, json.mission()).thenCompose(_ -> sendRecords(part, json)));
+  }
+
+  /** The new epoch may have lost the orders that added them. */
+  private CompletableFuture<?> sendPlaces(List<Verdict> runs, Mission mission) {
+    Map<Long, Span> judged = new TreeMap<>();
+    runs.stream()
+        .filter(run -> run.rule() != Verdict.LIMITS)
+        .forEach(
+            run ->
+                judged.merge(
+                    HotPlaces.key(run.rule(), run.place()),
+                    new Span(0, run.fromMs(), run.toMs()),
+                    (first, later) -> new Span(0, first.fromMs(), later.toMs())));
+    List<RuleSpec> rules = new ArrayList<>();
+    judged.forEach(
+        (key, span) -> {
+          RuleSpec rule = mission.rules().get(HotPlaces.ruleOf(key));
+          rules.add(
+              rule.withPlaces(List.of(rule.places().get(HotPlaces.placeOf(key)).during(span))));
         });
+    if (rules.isEmpty() || !FormatChange.WHOLE_HANDOVER.isInUse()) {
+      return CompletableFuture.allOf();
+    }
+    Mission part =
+        mission.withContent(List.of(), List.of(), rules, MissionHistory.NONE).withHomes(Homes.NONE);
+    return ask(HandoverDesk.PLACES, BytesValue.of(ByteString.copyFrom(MissionCodec.encode(part))));
+  }
+
+  private CompletableFuture<HandoverAnswer> sendRecords(List<Verdict> runs, VerdictJson json) {
+    HandedVerdicts.Builder handed = HandedVerdicts.newBuilder();
+    for (Verdict run : runs) {
+      // What a Clear lacks is the cause of its mark.
+      handed.addRecords(
+          json.write(
+              run.answer() == Answer.CLEAR ? run : RecordCodec.withMissing(run, List.of()), null));
+    }
+    return ask(HandoverDesk.VERDICTS, handed.build());
   }
 
   /** The new epoch's neighbours find the Violations at their places from these. */

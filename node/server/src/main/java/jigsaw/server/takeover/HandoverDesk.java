@@ -10,10 +10,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.change.LostPlaces;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionCodec;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.host.Loop;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionCalls;
@@ -23,8 +26,10 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.KeyChanges;
+import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.Succession;
 import jigsaw.schema.mirror.HandedLog;
 import jigsaw.schema.mirror.HandedVerdicts;
@@ -38,6 +43,7 @@ import jigsaw.wire.keys.RevokedKeys;
 final class HandoverDesk {
   static final String SHOWN_UNTIL = "shown-until";
   static final String REVOKED_KEYS = "revoked-keys";
+  static final String PLACES = "places";
   static final String VERDICTS = "verdicts";
   static final String LOG = "log";
   static final String DONE = "done";
@@ -86,6 +92,11 @@ final class HandoverDesk {
         REVOKED_KEYS,
         BytesValue.parser(),
         (caller, keys) -> onRevoked(caller, RevokedKeys.decode(keys.getValue().toByteArray())));
+    serve(
+        PLACES,
+        BytesValue.parser(),
+        (caller, part) ->
+            onPlaces(caller, MissionCodec.decode(part.getValue().toByteArray()).rules()));
     serve(LOG, HandedLog.parser(), (_, log) -> onLog(log));
     serve(DONE, HandoverNote.parser(), this::onDone);
   }
@@ -179,6 +190,27 @@ final class HandoverDesk {
     return orders
         .commit(order, KeyChanges.revokeAgain(revoked))
         .thenApply(_ -> HandoverAnswer.newBuilder());
+  }
+
+  /**
+   * Until the doubt ends, their orders may still be given again. If this one fails, their verdicts
+   * count as left, and are offered again.
+   */
+  private CompletableFuture<HandoverAnswer.Builder> onPlaces(String caller, List<RuleSpec> judged) {
+    Configuration known = control.current();
+    if (Restores.doubtSinceMs(known).isPresent()
+        || LostPlaces.addTo(known.mission(), judged, 0).isEmpty()) {
+      return CompletableFuture.completedFuture(HandoverAnswer.newBuilder());
+    }
+    Order order =
+        new Order(
+            "places of %s at %d".formatted(caller, known.revision()),
+            "the cluster",
+            "places-handed-over",
+            caller + " has verdicts of places whose orders were lost");
+    return orders
+        .commit(order, MissionChanges.addLostPlaces(judged))
+        .handle((_, _) -> HandoverAnswer.newBuilder());
   }
 
   private CompletableFuture<HandoverAnswer.Builder> onDone(String caller, HandoverNote note) {

@@ -16,6 +16,7 @@ import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.host.Loop;
 import jigsaw.mission.MissionTier;
@@ -25,6 +26,7 @@ import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.VerdictScan;
 import jigsaw.mission.shard.Recollection;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Sets an old epoch's verdicts beside this one's, and gives each shard the result. One worker owns
@@ -102,7 +104,11 @@ final class VerdictComparison {
     Configuration known = current.get();
     VerdictJson json = new VerdictJson(known.mission());
     List<Verdict> named = lines.stream().flatMap(line -> read(json, line)).toList();
-    List<Verdict> ofPlaces = named.stream().filter(run -> run.rule() != Verdict.LIMITS).toList();
+    List<Verdict> ofPlaces =
+        lines.stream()
+            .flatMap(line -> Stream.concat(read(json, line), readAsMark(json, line)).limit(1))
+            .filter(run -> run.rule() != Verdict.LIMITS)
+            .toList();
     Set<Verdict> left = new HashSet<>();
     // A Violation from before its shard knew of the Clear is found only by looking again.
     return commit(known, named.stream().filter(run -> run.rule() == Verdict.LIMITS).toList())
@@ -140,6 +146,13 @@ final class VerdictComparison {
     } catch (IllegalArgumentException _) {
       return Stream.of();
     }
+  }
+
+  /** A record that names an agent which this epoch lacks must still leave no plain Clear. */
+  private static Stream<Verdict> readAsMark(VerdictJson json, String line) {
+    ObjectNode record = (ObjectNode) Json.MAPPER.readTree(line);
+    return read(json, record.remove(List.of("events", "missing")).toString())
+        .map(run -> run.answer() == Answer.VIOLATION ? Verdict.clear(run.subject(), true) : run);
   }
 
   private CompletableFuture<Void> compare(

@@ -18,6 +18,8 @@ paths:
   /v1/ready:
     get:
       summary: 200 once the node has caught up, so that another may stop, else 503 with what it lacks
+      parameters:
+        - {name: whole, in: query, schema: {type: boolean, default: true}, description: Whether it must have read all its evidence since its start}
       responses:
         "200":
           description: Ready

@@ -20,7 +20,11 @@ public final class Settling {
   private ClusterClient client;
   private List<String> awaited = List.of();
 
-  private Settling(ClusterFolder folder) {
+  /** Whether each node must have read all its evidence. Only giving up a disk needs that. */
+  private final boolean whole;
+
+  private Settling(ClusterFolder folder, boolean whole) {
+    this.whole = whole;
     this.folder = folder;
     client = new ClusterClient(folder);
   }
@@ -32,11 +36,19 @@ public final class Settling {
    * @throws UnreachableException with what is still awaited, when patience runs out
    */
   public static Placement await(ClusterFolder folder, Duration patience, List<String> leaving) {
-    Settling settling = new Settling(folder);
-    if (!Polling.until(patience, () -> settling.look(leaving) && settling.lookBeyond(leaving))) {
-      throw new UnreachableException("Not ready:\n  " + String.join("\n  ", settling.awaited));
+    return new Settling(folder, !leaving.isEmpty()).await(patience, leaving);
+  }
+
+  /** The same, until any one node may be wiped. */
+  public static Placement awaitWhole(ClusterFolder folder, Duration patience) {
+    return new Settling(folder, true).await(patience, List.of());
+  }
+
+  private Placement await(Duration patience, List<String> leaving) {
+    if (!Polling.until(patience, () -> look(leaving) && lookBeyond(leaving))) {
+      throw new UnreachableException("Not ready:\n  " + String.join("\n  ", awaited));
     }
-    return settling.client.placement();
+    return client.placement();
   }
 
   /**
@@ -119,7 +131,7 @@ public final class Settling {
   }
 
   private Stream<String> lackOfHosted(String region) {
-    Settling hosted = new Settling(folder.region(region));
+    Settling hosted = new Settling(folder.region(region), whole);
     hosted.client = ClusterClient.connect(hosted.folder);
     return hosted.look(List.of()) ? Stream.of() : hosted.awaited.stream();
   }
@@ -136,6 +148,15 @@ public final class Settling {
     }
   }
 
+  private JsonNode readiness(int node) throws IOException {
+    try {
+      return client.documentOf(node, "ready", "whole", Boolean.toString(whole));
+    } catch (RefusedException _) {
+      // Release 0.6.0 takes no parameter.
+      return client.documentOf(node, "ready");
+    }
+  }
+
   private Optional<String> lack(int node, List<String> leaving) {
     String name = client.placement().nodes().get(node).name();
     if (leaving.contains(name)) {
@@ -145,7 +166,7 @@ public final class Settling {
               + " caught up. If it is gone for good, 'jigsaw cluster revoke --accept-loss' gives up its disk");
     }
     try {
-      JsonNode ready = client.documentOf(node, "ready");
+      JsonNode ready = readiness(node);
       if (ready.path("paired").asBoolean(false)) {
         return Optional.of(name + ": it still commits with one other node alone");
       }

@@ -307,9 +307,17 @@ public final class Node {
    * its squads and Raft groups. Whatever counts it as a copy goes by this.
    */
   public CompletableFuture<CopyCheck> checkCopies() {
+    return checkCopies(true);
+  }
+
+  /**
+   * The same. Unless {@code whole}, old evidence may be still unread, which can take hours. That is
+   * enough to stop another node, and not to give up its disk.
+   */
+  public CompletableFuture<CopyCheck> checkCopies(boolean whole) {
     // In this order, so that damage which the first has just found shows in the second.
     return squads
-        .checkOldEvidence()
+        .checkOldEvidence(whole)
         .thenCompose(old -> checkListedCopies().thenApply(listed -> listed.plus(old)));
   }
 

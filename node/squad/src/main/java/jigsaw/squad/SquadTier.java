@@ -379,11 +379,14 @@ public final class SquadTier {
   }
 
   /**
-   * What must end before the node can be relied on as the last copy, beyond {@link #checkCopies}.
+   * What must end before the node counts as a copy, beyond {@link #checkCopies}.
+   *
+   * @param whole whether all stored evidence must have been read since the start
    */
-  public CompletableFuture<CopyCheck> checkOldEvidence() {
+  public CompletableFuture<CopyCheck> checkOldEvidence(boolean whole) {
     return fromAll(
-        slot -> slot.get(CopyCheck.NOTHING_HELD, Stripe::checkOldEvidence), CopyCheck::plus);
+        slot -> slot.get(CopyCheck.NOTHING_HELD, stripe -> stripe.checkOldEvidence(whole)),
+        CopyCheck::plus);
   }
 
   /** Reads all stored evidence again, and says whether none was found lost meanwhile. */

@@ -266,8 +266,8 @@ final class Stripe implements PeerChannels.Listener {
     }
   }
 
-  CopyCheck checkOldEvidence() {
-    if (!logs.store().isReadThrough()) {
+  CopyCheck checkOldEvidence(boolean whole) {
+    if (whole && !logs.store().isReadThrough()) {
       return CopyCheck.lacking("it is still checking its disk for damage");
     }
     return eraser.isReturning()

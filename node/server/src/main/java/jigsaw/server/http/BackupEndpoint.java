@@ -28,7 +28,7 @@ record BackupEndpoint(
     CompletableFuture<Boolean> reading = services.readThrough().get();
     // What it finds this early is repaired before the node is up to date.
     boolean isRead = Polling.until(READ_PATIENCE, reading::isDone);
-    boolean upToDate = Polling.until(PATIENCE, () -> Readiness.missing(services).isEmpty());
+    boolean upToDate = Polling.until(PATIENCE, () -> Readiness.missing(services, false).isEmpty());
     if (!upToDate && !terms.acceptLoss) {
       throw ApiException.unavailable(
           "it may lack acknowledged evidence or verdicts. 'jigsaw cluster ready' says why, and waits"

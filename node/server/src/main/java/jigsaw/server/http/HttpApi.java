@@ -189,7 +189,7 @@ public final class HttpApi implements AutoCloseable {
     getPlain.accept("/v1/health", () -> self.get()::health);
     MonitoringEndpoints monitoring =
         new MonitoringEndpoints(node.index(), services, disk, operator.tracker(), status, delays);
-    getPlain.accept("/v1/ready", () -> monitoring::ready);
+    get.accept("/v1/ready", () -> monitoring::ready);
     getPlain.accept("/v1/metrics", () -> monitoring::node);
     get.accept("/v1/metrics/mission", () -> monitoring::mission);
     get.accept("/v1/node", () -> self.get()::node);

@@ -50,7 +50,8 @@ final class MonitoringEndpoints {
 
   void ready(Context request, Reply reply) throws IOException {
     long version = services.administration().current().placement().version();
-    List<String> lacks = Readiness.lacks(self, services, tier());
+    boolean whole = new Parameters(request, "whole").flag("whole").orElse(true);
+    List<String> lacks = Readiness.lacks(self, services, tier(), whole);
     if (!lacks.isEmpty()) {
       throw ApiException.unavailable(String.join("; ", lacks));
     }
@@ -70,7 +71,9 @@ final class MonitoringEndpoints {
     Exposition out = new Exposition();
     out.flag("serving", "1 once the node serves.", services.awaited().get().isEmpty());
     out.flag(
-        "ready", "1 once it has also caught up.", Readiness.lacks(self, services, tier).isEmpty());
+        "ready",
+        "1 once it has also caught up.",
+        Readiness.lacks(self, services, tier, false).isEmpty());
     out.gauge("mission_version", "The mission version that it knows.", known.mission().version());
     out.gauge("placement_version", "The placement that it knows.", known.placement().version());
     out.gauge(

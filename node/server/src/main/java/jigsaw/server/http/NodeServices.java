@@ -26,7 +26,7 @@ import jigsaw.squad.query.TierStatus;
 /**
  * What the API asks of its node. Any thread may call each of them.
  *
- * @param copies finds out whether the node holds all that was acknowledged
+ * @param copies see {@link jigsaw.server.Node#checkCopies(boolean)}
  * @param readThrough see {@link jigsaw.squad.SquadTier#readThrough}
  * @param revocations asks the other nodes whether they can do without the one of that name
  * @param finalization see {@link jigsaw.server.release.Upgrades#finalization}
@@ -44,7 +44,7 @@ public record NodeServices(
     Supplier<List<String>> awaited,
     Supplier<List<Group>> groups,
     Supplier<List<GroupStatus>> groupStatuses,
-    Supplier<CompletableFuture<CopyCheck>> copies,
+    Function<Boolean, CompletableFuture<CopyCheck>> copies,
     Supplier<CompletableFuture<Boolean>> readThrough,
     Function<String, CompletableFuture<RevocationGuard>> revocations,
     Function<Boolean, CompletableFuture<Administration.Change>> finalization,

@@ -15,15 +15,15 @@ import jigsaw.wire.Placement;
 final class Readiness {
   private Readiness() {}
 
-  /** What the node still lacks, for a person. */
-  static List<String> lacks(int self, NodeServices services, TierStatus tier) {
+  /** What the node still lacks, for a person. For {@code whole}, see {@link NodeServices}. */
+  static List<String> lacks(int self, NodeServices services, TierStatus tier, boolean whole) {
     Configuration known = services.administration().current();
     Placement placement = known.placement();
     if (self >= placement.nodes().size()) {
       return List.of("it has not heard from the control group");
     }
     Set<String> lacks = new LinkedHashSet<>(services.awaited().get());
-    lacks.addAll(missing(services));
+    lacks.addAll(missing(services, whole));
     long behind = tier.squads().stream().filter(squad -> !squad.reconciled()).count();
     if (behind > 0 || placement.isLearner(self)) {
       lacks.add("it is still comparing or fetching its squads' evidence");
@@ -47,9 +47,9 @@ final class Readiness {
   }
 
   /** Why the node may not hold all that was acknowledged before this call; empty if it does. */
-  static List<String> missing(NodeServices services) {
+  static List<String> missing(NodeServices services, boolean whole) {
     try {
-      return Reply.awaitSilently(services.copies().get()).lacks();
+      return Reply.awaitSilently(services.copies().apply(whole)).lacks();
     } catch (ApiException tooSlow) {
       return List.of("it could not check its copies in time");
     }

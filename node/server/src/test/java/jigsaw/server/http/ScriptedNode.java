@@ -74,6 +74,7 @@ final class ScriptedNode implements MissionQueries, Administration {
   private CompletableFuture<Boolean> published = new CompletableFuture<>();
 
   volatile CopyCheck copies = CopyCheck.NOTHING_HELD;
+  volatile CopyCheck oldEvidence = CopyCheck.NOTHING_HELD;
   private volatile @Nullable Configuration configuration;
 
   NodeServices services(Configuration first, Function<String, Disk> disks) {
@@ -90,7 +91,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         () -> awaited,
         List::of,
         () -> groups,
-        () -> CompletableFuture.completedFuture(copies),
+        whole -> CompletableFuture.completedFuture(whole ? copies.plus(oldEvidence) : copies),
         () -> CompletableFuture.completedFuture(true),
         name ->
             CompletableFuture.completedFuture(new RevocationGuard(name, Map.of(0, HOLDS_NO_SQUAD))),

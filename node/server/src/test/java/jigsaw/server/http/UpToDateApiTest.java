@@ -1,11 +1,15 @@
 package jigsaw.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import jigsaw.client.Settling;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.shard.ShardMember;
@@ -16,18 +20,35 @@ import org.junit.jupiter.api.io.TempDir;
 /** What the API does on a node's word that it holds all that was acknowledged. */
 class UpToDateApiTest {
   private static final CopyCheck BEHIND = CopyCheck.lacking("it missed a minute");
+  private static final List<GroupStatus> SETTLED =
+      Stream.of(Control.NAME, ShardMember.groupName(0))
+          .map(
+              name ->
+                  new GroupStatus(
+                      name, true, 1, 7, 9, List.of(0, 1, 2), List.of(), "", false, List.of()))
+          .toList();
+
+  @Test
+  void unreadOldEvidenceHoldsUpAWipeAndNoRestart(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      cluster.nodes.forEach(node -> node.groups = SETTLED);
+      cluster.nodes.getFirst().oldEvidence = CopyCheck.lacking("it is still reading");
+      Duration patience = Duration.ofMillis(100);
+
+      assertThatNoException().isThrownBy(() -> Settling.await(cluster.folder, patience, List.of()));
+      assertThatThrownBy(() -> Settling.awaitWhole(cluster.folder, patience))
+          .hasMessageContaining("n1: it is still reading");
+      assertThatThrownBy(() -> Settling.await(cluster.folder, patience, List.of("n3")))
+          .hasMessageContaining("n1: it is still reading");
+      assertThat(get(cluster, "ready").body()).contains("503", "it is still reading");
+    }
+  }
 
   @Test
   void aNodeThatHasFallenBehindIsNotReady(@TempDir Path temp) {
     try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
       ScriptedNode node = cluster.nodes.getFirst();
-      node.groups =
-          Stream.of(Control.NAME, ShardMember.groupName(0))
-              .map(
-                  name ->
-                      new GroupStatus(
-                          name, true, 1, 7, 9, List.of(0, 1, 2), List.of(), "", false, List.of()))
-              .toList();
+      node.groups = SETTLED;
       assertThat(get(cluster, "ready").statusCode()).isEqualTo(200);
 
       node.copies = BEHIND;

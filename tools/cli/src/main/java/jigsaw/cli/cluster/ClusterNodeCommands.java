@@ -183,10 +183,19 @@ final class ClusterNodeCommands {
     @Mixin private RegionOption cluster = new RegionOption();
     @Mixin private Patience patience = new Patience();
 
+    @Option(
+        names = "--whole",
+        description =
+            "Also waits until each has read all its evidence since its start, so that any one may be wiped.")
+    private boolean whole;
+
     @Override
     public Integer call() {
       for (ClusterFolder part : cluster.folder().parts()) {
-        part.remember(Settling.await(part, patience.length(), List.of()));
+        part.remember(
+            whole
+                ? Settling.awaitWhole(part, patience.length())
+                : Settling.await(part, patience.length(), List.of()));
         part.catchUp(1);
         var _ = part.sealAndMend();
       }

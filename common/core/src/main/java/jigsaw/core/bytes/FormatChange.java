@@ -38,6 +38,12 @@ public enum FormatChange {
 
   /** Coverage, doubts and checkpoints say which of its limits an agent's log has disproved. */
   DISPROVED_LIMITS(3),
+
+  /**
+   * An order keeps the regions that were to carry it out, so that no other does when it is
+   * repeated.
+   */
+  ORDER_PARTIES(3),
   ;
 
   private final int format;

@@ -394,6 +394,7 @@ final class ThreeRegions {
     final List<Event> recorded = new ArrayList<>();
     final int index;
     private Fix fix;
+    private boolean parked;
     private final Loop loop = machine.host().newLoop("agent");
     private final Agent agent;
 
@@ -430,6 +431,15 @@ final class ThreeRegions {
           () -> record(Event.collect(loop.wallMs(), fix.latE7(), fix.lonE7(), kind, site)));
     }
 
+    /** Says that it stays and does nothing for an hour, until it next emits. */
+    void park() {
+      loop.execute(
+          () -> {
+            parked = true;
+            record(Event.off(loop.wallMs(), fix.latE7(), fix.lonE7(), loop.wallMs() + 3_600_000));
+          });
+    }
+
     /** It is there at once, whatever its limits. */
     void jumpTo(double eastM) {
       loop.execute(() -> fix = new Fix(0, Field.lat(0), Field.lon(eastM)));
@@ -445,6 +455,7 @@ final class ThreeRegions {
     }
 
     void emit(long amount) {
+      parked = false;
       loop.execute(() -> record(Event.emit(loop.wallMs(), fix.latE7(), fix.lonE7(), amount)));
     }
 
@@ -491,7 +502,9 @@ final class ThreeRegions {
     }
 
     private void move() {
-      record(Event.position(loop.wallMs(), fix.latE7(), fix.lonE7()));
+      if (!parked) {
+        record(Event.position(loop.wallMs(), fix.latE7(), fix.lonE7()));
+      }
       loop.schedule(200_000, this::move);
     }
   }

@@ -27,6 +27,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
+import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,9 @@ public final class Agent {
 
   private boolean updating;
 
+  /** Of the protocol. A trace repeats no off. */
+  private int offeredVersion;
+
   /** Whether its cell is near its limit, so that its marker may be what proves a crowd. */
   private boolean inCrowd;
 
@@ -105,6 +109,8 @@ public final class Agent {
     updated = known;
     squad = group.rulebook().roster().squadOf(log.agent());
     monitor = new AgentMonitor(group.rulebook(), log.agent());
+    offeredVersion =
+        group.robotClock().isTrusted() ? FromAgent.VERSION : FromAgent.REPEATING_VERSION;
     SquadRoute route =
         new SquadRoute(
             group.clusterCache().enrolledNodes(),
@@ -118,6 +124,7 @@ public final class Agent {
                 member
                     .key()
                     .hello(mission.name(), name, group.loop().wallMs(), binding)
+                    .offering(offeredVersion)
                     .knowing(group.clusterCache().stamp()));
     uplink =
         new Uplink(
@@ -233,9 +240,9 @@ public final class Agent {
     }
   }
 
-  /** Whether it has the cluster's time, and has logged all that it was told. */
+  /** Whether it has a link and the cluster's time, and has logged all that it was told. */
   boolean isSettled() {
-    return time.isSure() && !hasStagedLines();
+    return linkCount() > 0 && time.isSure() && !hasStagedLines();
   }
 
   OptionalLong clusterMs() {
@@ -475,7 +482,7 @@ public final class Agent {
 
   private void adopt(boolean isClustersWord) {
     monitor.follow(known.rulebook(), known.agent());
-    recorder.follow(mission().endsMs(), rows().service().leavesMs());
+    recorder.follow(mission().endsMs(), rows().service());
     merge.follow(rows(), isClustersWord);
     long endsMs = Math.min(mission().endsMs(), group.stopsMs());
     group.clusterCache().keepEnd(mission().version(), endsMs, restored);
@@ -530,7 +537,9 @@ public final class Agent {
 
     @Override
     public void refused(int node, ToAgent.Refused refusal) {
-      if (refusal.cause() != ToAgent.Refused.Cause.BUSY) {
+      if (refusal.isOfVersion() && refusal.detail().endsWith(" to " + FromAgent.VERSION)) {
+        offeredVersion = FromAgent.VERSION;
+      } else if (refusal.cause() != ToAgent.Refused.Cause.BUSY) {
         List<Placement.Node> known = group.placement().nodes();
         String nodeName = node < known.size() ? known.get(node).name() : "a new node";
         report(
@@ -586,6 +595,11 @@ public final class Agent {
           Trouble.Kind.GONE,
           "the cluster lacks events %s, which the spool no longer has; stop the agent, and enrol it again"
               .formatted(events));
+    }
+
+    @Override
+    public void granted(int version) {
+      recorder.off().allowRepeats(version >= FromAgent.REPEATING_VERSION);
     }
 
     @Override

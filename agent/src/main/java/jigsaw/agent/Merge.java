@@ -211,7 +211,9 @@ final class Merge {
     if (next == null || next.timeMs() > completeMs) {
       recorder.declareRecovered(completeMs);
     }
-    if (next != null) {
+    if (next == null) {
+      recorder.repeatOff();
+    } else {
       // The until of an off or a blind must not let a marker pass what still waits.
       log.retract(Math.max(next.timeMs(), log.floorMs()));
     }

@@ -6,7 +6,9 @@ import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
+import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Tolerance;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the robot's latest {@code off} excuses: the silence of its sources, for as long as the agent
@@ -27,22 +29,80 @@ final class OffPromise {
   /** The stamp of the log's last event that is no repeated fix. */
   private long lastNewsMs;
 
+  /** The log's last off, while nothing after it has put the robot elsewhere, or might have. */
+  private @Nullable Event parked;
+
+  private boolean mayRepeatUntil;
+
+  /** What it would cover if no source had missed an action, or 0. */
+  private long suspendedCoversMs;
+
   OffPromise(SpooledLog log, long conversionErrorMs) {
     this.log = log;
     graceMs = Math.min(2 * conversionErrorMs, MOST_EARLY_MS);
     lastNewsMs = log.last().timeMs();
     boolean logged = log.last().type() == EventType.OFF;
     loggedUntilMs = logged ? log.last().value() : lasts() ? last().untilMs() : 0;
+    parked = logged ? log.last() : null;
+  }
+
+  void allowRepeats(boolean allowed) {
+    mayRepeatUntil = allowed;
+  }
+
+  /** The log's last off, if the promise holds at the log's end. */
+  @Nullable Event inForce() {
+    return lasts() && coversMs() > log.floorMs() ? parked : null;
+  }
+
+  /** Whether the cluster would take a repeat for a breach, so that any record ends it for good. */
+  boolean isFragile() {
+    Event off = inForce();
+    return off != null && off.value() > log.floorMs() && !mayRepeatUntil;
+  }
+
+  /** A source may have missed an action from then on, which would have ended it. */
+  void suspend(long timeMs) {
+    if (!lasts()) {
+      end(timeMs);
+      return;
+    }
+    suspendedCoversMs = Math.max(suspendedCoversMs, coversMs());
+    set(last().covering(Math.min(coversMs(), timeMs), true));
+    log.retract(Math.max(timeMs, log.floorMs()));
+  }
+
+  /** All that was missed has been recovered. */
+  void resume() {
+    if (lasts()) {
+      set(last().covering(Math.max(coversMs(), suspendedCoversMs), true));
+    }
   }
 
   /** The event has been appended to the log. */
   void logged(Event event) {
     lastNewsMs = event.isRepeatedFix() ? lastNewsMs : event.timeMs();
+    if (parked != null && unparks(event, parked.timeMs())) {
+      parked = null;
+    }
     if (event.type() == EventType.OFF) {
+      parked = event;
       loggedUntilMs = event.value();
-    } else if (loggedUntilMs > 0 && breaks(event) && LateRecord.heldBy(event) == null) {
+    } else if (loggedUntilMs > 0 && breaks(event) && !isAboutThePast(event)) {
       loggedUntilMs = 0;
     }
+  }
+
+  static boolean isAboutThePast(Event event) {
+    return LateRecord.heldBy(event) != null || RecoveredSpan.of(event) != null;
+  }
+
+  private static boolean unparks(Event event, long parkedMs) {
+    Event said = LateRecord.unwrapped(event);
+    return event.hasFix()
+        || (said.type() == EventType.BLIND
+            ? said.hidesPosition() && said.value() >= parkedMs
+            : !isAboutThePast(event));
   }
 
   /** The off's until, if the event is a return that only seems to be early; else 0. */
@@ -99,7 +159,8 @@ final class OffPromise {
       // One off after another leaves no time between them.
       boolean goesOn = off.lasts() && off.coversMs() >= earliestMs;
       set(LastOff.begun(goesOn ? off.atMs() : earliestMs, event));
-
+      parked = null;
+      suspendedCoversMs = 0;
       endIfOvertaken(earliestMs);
     } else {
       end(earliestMs);

@@ -206,6 +206,12 @@ final class OpenDoubts {
     return recovered;
   }
 
+  /** Whether an action of that time or later may still be missing. */
+  boolean isAnyOpenFrom(long timeMs) {
+    return staging.doubts().stream()
+        .anyMatch(doubt -> !doubt.isOfOtherClock() && doubt.untilMs() >= timeMs);
+  }
+
   private void replace(OpenDoubt old, OpenDoubt next) {
     staging.removeDoubt(old);
     staging.addDoubt(next);

@@ -17,6 +17,8 @@ import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDowns;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,7 @@ final class Recorder {
   private long refusedFromMs = Long.MAX_VALUE;
   private long refusedMs;
   private long servesUntilMs;
+  private StandDowns standDowns;
 
   /** From then on the agent writes nothing by itself. Its doubt waits for a real event. */
   private long retiredMs;
@@ -89,10 +92,11 @@ final class Recorder {
     this.log = log;
     this.monitor = monitor;
     this.appended = appended;
+    standDowns = mission.service(log.agent()).standDowns();
     // An until makes the log complete so far, but says nothing of an event that comes before it.
     boolean promised = log.last().type() == EventType.OFF || log.last().hidesPosition();
     placedMs = promised ? log.floorMs() : log.completeMs();
-    follow(mission.endsMs(), mission.service(log.agent()).leavesMs());
+    follow(mission.endsMs(), mission.service(log.agent()));
   }
 
   OffPromise off() {
@@ -103,9 +107,10 @@ final class Recorder {
     return doubts;
   }
 
-  void follow(long endsMs, long leavesMs) {
-    servesUntilMs = Math.min(endsMs, leavesMs);
-    retiredMs = leavesMs;
+  void follow(long endsMs, ServicePeriod service) {
+    servesUntilMs = Math.min(endsMs, service.leavesMs());
+    retiredMs = service.leavesMs();
+    standDowns = service.standDowns();
   }
 
   /** Keeps a blind of the agent's own for later, if it would begin after the robot's service. */
@@ -166,10 +171,32 @@ final class Recorder {
 
   /** Logs what has been recovered up to then, which is as far as every source has vouched. */
   void declareRecovered(long throughMs) {
-    if (!log.staging().doubts().isEmpty() && refused == null && hasRoomInLog()) {
+    if (!log.staging().doubts().isEmpty()
+        && refused == null
+        && hasRoomInLog()
+        && !(off.isFragile() && log.last().type() == EventType.OFF)) {
       for (OpenDoubt span : doubts.takeRecovered(Math.min(throughMs, completeMs()))) {
         declare(new RecoveredSpan(span.fromMs(), span.untilMs(), span.concerns()));
       }
+      if (off.lasts() && !doubts.isAnyOpenFrom(off.beganMs())) {
+        off.resume();
+      }
+    }
+  }
+
+  /**
+   * In the log any event ends an off. After records that speak only of the past, it is said again.
+   */
+  void repeatOff() {
+    Event standing = off.inForce();
+    long timeMs = log.floorMs();
+    if (standing != null
+        && !off.isFragile()
+        && refused == null
+        && timeMs < Math.min(retiredMs, standDowns.promiseEndMs(standing.timeMs()))
+        && OffPromise.isAboutThePast(log.last())) {
+      append(standing.repeatedAt(timeMs), timeMs);
+      log.retract(off.coversMs());
     }
   }
 
@@ -179,6 +206,7 @@ final class Recorder {
     fixedMs = Math.max(fixedMs, lastPlace().timeMs() + 1);
     missing.forEach(action -> imported.add(action, appendLate(action, log.floorMs()).seq()));
     spans.forEach(this::declare);
+    repeatOff();
   }
 
   private void declare(RecoveredSpan span) {
@@ -368,7 +396,8 @@ final class Recorder {
             ? Event.position(endMs, last.latE7(), last.lonE7()).at(last.height())
             : nowhere;
     boolean displaces =
-        event.timeMs() >= fixedMs && LateEvents.displaces(event, assumed, mission.tolerance());
+        event.timeMs() >= Math.max(fixedMs, off.inForce() == null ? 0 : off.beganMs())
+            && LateEvents.displaces(event, assumed, mission.tolerance());
     boolean vouched = vouchedAt(endMs).hasFix();
     if (StandIns.isAction(event) && LateRecord.holding(event, nowhere) == null) {
       doubts.noteLasting(StandIns.of(event, event.timeMs(), event.timeMs()));

@@ -291,10 +291,7 @@ final class Sources {
             line.kind() == Line.Kind.END,
             isNew ? said.shiftMs() : was.shiftMs(),
             isNew ? said.timing().setting() : was.setting()));
-    // The log would have to say so, and any event there ends the off.
-    if (!off.lasts() || line.hasEvent()) {
-      doubts.heard(was.name(), wordMs);
-    }
+    doubts.heard(was.name(), wordMs);
   }
 
   /** A source may report some things later than others, so what it lost may be of any time. */
@@ -312,8 +309,10 @@ final class Sources {
       }
       lost = Concerns.POSITION;
     }
-    if (untilMs >= off.beganMs()) {
+    if (untilMs >= off.beganMs() && lost.position()) {
       off.end(fromMs);
+    } else if (untilMs >= off.beganMs()) {
+      off.suspend(fromMs);
     }
     if (lost.position()) {
       // Its "not moved" is since a fix that may be lost, whatever fix another source has given.

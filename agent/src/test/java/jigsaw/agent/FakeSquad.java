@@ -55,6 +55,7 @@ final class FakeSquad {
   long endsMs = Mission.NO_END;
 
   int hellos;
+  int newestVersion = FromAgent.REPEATING_VERSION;
   int futureRejections;
   boolean conflicting;
 
@@ -188,13 +189,19 @@ final class FakeSquad {
           hellos++;
           link.send(new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "cut off").encode());
         }
+        case FromAgent.Hello hello when hello.version() > newestVersion ->
+            link.send(
+                new ToAgent.Refused(
+                        ToAgent.Refused.Cause.PROTOCOL,
+                        "the agent protocol has version 6, not 4 to 5")
+                    .encode());
         case FromAgent.Hello hello -> {
           hellos++;
           assertThat(key.signed(hello, link.binding())).isTrue();
           loop.schedule(
               welcomeDelayMs * 1000,
               () -> {
-                link.send(new ToAgent.Welcome(FromAgent.VERSION, world.wallMs(), grant()).encode());
+                link.send(new ToAgent.Welcome(hello.version(), world.wallMs(), grant()).encode());
                 announce(link);
               });
         }

@@ -156,6 +156,16 @@ final class LineRig {
     assertThat(verdicts()).isNotEmpty().allMatch(record -> record.answer() == Answer.CLEAR);
   }
 
+  /** The log ends with an off whose until is ahead, and is sealed with no breach. */
+  void assertParked() {
+    Event last = squad.events.lastEntry().getValue();
+    assertThat(last.type()).isEqualTo(EventType.OFF);
+    assertThat(last.value()).isGreaterThan(world.wallMs() - 2000);
+    assertThat(squad.markers.lastEntry().getValue().lastSeq()).isEqualTo(last.seq());
+    assertThat(checked()).noneMatch(record -> record.answer() == Answer.VIOLATION);
+    assertThat(squad.markers.values()).allMatch(Marker::withinLimits);
+  }
+
   void assertNoViolation() {
     assertThat(verdicts()).noneMatch(record -> record.answer() == Answer.VIOLATION);
     assertThat(squad.markers.values()).allMatch(Marker::withinLimits);
@@ -163,10 +173,14 @@ final class LineRig {
 
   /** The collection rule's records for what the squad holds, which must be sealed up to now. */
   List<Verdict> verdicts() {
-    squad.assertSealed();
     if (mission.endOf(squad.markers.lastKey() + 2) < world.wallMs()) {
       throw new AssertionError("the last marker is for window " + squad.markers.lastKey());
     }
+    return checked();
+  }
+
+  private List<Verdict> checked() {
+    squad.assertSealed();
     List<Verdict> records = new ArrayList<>();
     Checker checker = new Checker(mission, records::add);
     squad.events.values().forEach(event -> checker.accept(0, event));

@@ -14,9 +14,11 @@ import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.files.text.Json;
 import jigsaw.net.Authority;
+import jigsaw.wire.agent.FromAgent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -43,8 +45,74 @@ class RecoveryTest {
 
     assertThat(isRecovered(fromMs)).isTrue();
     assertThat(robot.squad.markers.lastEntry().getValue().lastSeq())
-        .isEqualTo(recovered().getLast().seq());
-    robot.assertNoViolation();
+        .isEqualTo(logged().getLast().seq());
+    robot.assertParked();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,false", "3,true", "40,false", "40,true"})
+  void anOffOutlastsTheRecoveryOfACrashBeforeIt(int downSeconds, boolean acted) {
+    long crashedMs = crashAndPark(downSeconds);
+    if (acted) {
+      robot.tell(picture(robot.world.wallMs() - crashedMs - 500));
+    }
+    robot.tell(camera(Line.recovered(crashedMs - 2000, robot.world.wallMs(), CAMERA)));
+    idle(15, true);
+
+    assertThat(loggedPictures()).hasSize(acted ? 1 : 0);
+    assertRecovered(crashedMs, crashedMs + 3000);
+    robot.assertParked();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOffIsNotRepeatedIfAnActionMayHaveEndedIt(boolean recovers) {
+    long crashedMs = crashAndPark(10);
+    robot.tell(picture(recovers ? 5000 : robot.world.wallMs() - crashedMs - 500));
+    if (recovers) {
+      robot.tell(camera(Line.recovered(crashedMs - 2000, robot.world.wallMs(), CAMERA)));
+    }
+    idle(15, true);
+
+    assertThat(robot.stored(EventType.OFF)).hasSize(1);
+  }
+
+  @Test
+  void besideNodesOfTheLastReleaseARecoveryWaitsForTheEndOfTheOff() {
+    robot.squad.newestVersion = FromAgent.VERSION;
+    robot.restart(100, true);
+    fly(5, true);
+    long silentMs = robot.world.wallMs();
+    fly(35, false);
+    robot.tell(robot.numbered(robot.off(robot.rig.systemMs() + 60_000)));
+    idle(3, false);
+    idle(58, true);
+    robot.assertParked();
+    assertThat(robot.stored(EventType.OFF)).hasSize(1);
+
+    fly(15, true);
+    assertRecovered(silentMs, silentMs + 34_900);
+  }
+
+  private long crashAndPark(int downSeconds) {
+    fly(5, true);
+    long crashedMs = robot.world.wallMs();
+    fly(3, false);
+    robot.tell(robot.numbered(robot.off(robot.rig.systemMs() + 3_600_000)));
+    idle(downSeconds, false);
+    pictures++;
+    idle(1, true);
+    return crashedMs;
+  }
+
+  private void idle(int seconds, boolean withCamera) {
+    for (int second = 0; second < seconds; second++) {
+      robot.tell(robot.numbered(robot.alive()));
+      if (withCamera) {
+        robot.tell(camera(Line.of(Line.Kind.ALIVE, robot.rig.systemMs())).concerning(CAMERA));
+      }
+      robot.world.runFor(998);
+    }
   }
 
   @ParameterizedTest

@@ -92,6 +92,20 @@ class SensorRecordTest {
   }
 
   @Test
+  void aParkedRobotStaysParked() {
+    SensorRecord record = new SensorRecord(card, List.of(span(robot.world.wallMs() - 5000)));
+    robot.tell(robot.off(robot.rig.systemMs() + 3_600_000));
+    robot.world.runFor(15_000);
+    robot.restart(60_000, true);
+    robot.world.runFor(3000);
+    robot.rig.onLoop(() -> robot.rig.agent().recover(record, _ -> {}));
+    robot.world.runFor(15_000);
+
+    assertThat(robot.stored(EventType.OTHER)).hasSize(2);
+    robot.assertParked();
+  }
+
+  @Test
   void aLogWithAHoleCannotTellWhatIsNew() {
     KeptStamps kept = new KeptStamps(5000, 9);
     kept.add(Event.position(0, 1, 1).stamped(7, 4000));

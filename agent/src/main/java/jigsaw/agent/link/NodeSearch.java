@@ -117,7 +117,7 @@ final class NodeSearch implements ReplicaLink.Owner {
   public FromAgent hello(byte[] binding) {
     return asksPartner
         ? new FromAgent.Seek(mission.name(), partner.region())
-        : route.hello().apply(binding);
+        : route.hello().apply(binding).offering(FromAgent.VERSION);
   }
 
   @Override

@@ -71,6 +71,9 @@ public final class Uplink {
     /** A link has opened or ended. No replica loses its disk without that. */
     void relinked();
 
+    /** The newest link follows this version of the protocol. */
+    void granted(int version);
+
     void held(ToAgent.Holdings holdings);
 
     /** The spool no longer has these events, so they are given up. */
@@ -425,7 +428,10 @@ public final class Uplink {
             listener.timed(pong.clusterMs(), link.lastRoundTripMs());
           }
         }
-        case ToAgent.Welcome _ -> listener.relinked();
+        case ToAgent.Welcome welcome -> {
+          listener.granted(welcome.version());
+          listener.relinked();
+        }
         case ToAgent.Sighted sighting -> {
           listener.sighted(sighting);
           return;

@@ -44,13 +44,13 @@ class SessionTest {
 
   @Test
   void aHelloOfAnotherVersionIsToldWhichOnesAreServed() {
-    for (int version : new int[] {3, FromAgent.VERSION + 1}) {
+    for (int version : new int[] {3, FromAgent.REPEATING_VERSION + 1}) {
       TestLink link =
           cluster.dial(
               0, _ -> new FromAgent.Hello(version, TestCluster.MISSION, "d-0", 0, new byte[64]));
       expectRefusal(link, Refused.Cause.PROTOCOL);
       assertThat(link.refusalDetail)
-          .contains("version " + version + ", not 4 to " + FromAgent.VERSION);
+          .contains("version " + version + ", not 4 to " + FromAgent.REPEATING_VERSION);
     }
   }
 

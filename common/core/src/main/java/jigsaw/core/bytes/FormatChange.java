@@ -39,6 +39,9 @@ public enum FormatChange {
   /** Coverage, doubts and checkpoints say which of its limits an agent's log has disproved. */
   DISPROVED_LIMITS(3),
 
+  /** Agents are told that they may repeat an off, which an earlier node would call a breach. */
+  REPEATED_OFFS(3),
+
   /**
    * An order keeps the regions that were to carry it out, so that no other does when it is
    * repeated.

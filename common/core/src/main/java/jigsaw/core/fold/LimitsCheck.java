@@ -179,6 +179,9 @@ final class LimitsCheck {
 
   /** Checks the next event of the log. */
   void accept(EventView event) {
+    if (repeatsOff(event)) {
+      return;
+    }
     if (event.timeMs() > latestMs && standDowns.separate(latestMs, event.timeMs())) {
       speed.forget();
       offUntilMs = 0;
@@ -204,6 +207,9 @@ final class LimitsCheck {
 
   /** Checks an event from beyond a gap against the log before the gap. */
   void inspect(EventView event) {
+    if (repeatsOff(event)) {
+      return;
+    }
     check(event, false);
     if (event.type() == EventType.EMIT && event.value() > limitsAt(event).maxEmit()) {
       report(Limit.MAX_EMIT, event, 0);
@@ -217,6 +223,19 @@ final class LimitsCheck {
       offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
       offSeq = event.seq();
     }
+  }
+
+  /** Whether its agent only says again what the standing off has promised. */
+  private boolean repeatsOff(EventView event) {
+    return event.type() == EventType.OFF
+        && event.isRepeatedFix()
+        && event.value() == offUntilMs
+        && latestMs <= event.timeMs()
+        && event.timeMs() < offUntilMs
+        && !standDowns.separate(latestMs, event.timeMs())
+        && speed.fixes().stream()
+            .filter(fix -> fix.seq() == offSeq)
+            .allMatch(off -> off.latE7() == event.latE7() && off.lonE7() == event.lonE7());
   }
 
   private void checkClock(EventView event) {

@@ -76,7 +76,13 @@ public record Event(
 
   @Override
   public boolean isRepeatedFix() {
-    return type == EventType.POSITION && saysStill(extra);
+    return (type == EventType.POSITION || type == EventType.OFF) && saysStill(extra);
+  }
+
+  /** This off, as its agent says it again at that time. */
+  public Event repeatedAt(long newTimeMs) {
+    long untilMs = value > newTimeMs ? value : NO_UNTIL;
+    return new Event(0, newTimeMs, type, latE7, lonE7, untilMs, "", "", STILL).at(height());
   }
 
   /** Whether a rule counts it as an action, or could if it named its type. */

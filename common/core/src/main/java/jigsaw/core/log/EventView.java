@@ -47,7 +47,10 @@ public interface EventView {
     return (latE7() | lonE7()) != 0;
   }
 
-  /** Whether it is a position that the agent wrote by itself, for a robot that has not moved. */
+  /**
+   * Whether it is a position or an off that the agent wrote by itself, for a robot that has not
+   * moved.
+   */
   boolean isRepeatedFix();
 
   /** Whether the robot did or reported something by it. A blind or a repeated fix says no more. */

@@ -127,7 +127,9 @@ public final class MutableEvent implements EventView {
 
   @Override
   public boolean isRepeatedFix() {
-    return hasExtra && type() == EventType.POSITION && Event.saysStill(extra);
+    return hasExtra
+        && (type() == EventType.POSITION || type() == EventType.OFF)
+        && Event.saysStill(extra);
   }
 
   @Override

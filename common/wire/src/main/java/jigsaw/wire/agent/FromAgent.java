@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A frame that an agent sends. The first on a link is {@link Hello}; the rest follow Welcome. */
 public sealed interface FromAgent {
-  /** The protocol's latest version. Version 4 has no {@link ToAgent.Expired}. */
+  /** The version that has every frame. Version 4 has no {@link ToAgent.Expired}. */
   int VERSION = 5;
+
+  /** It has the same frames. A node grants it once every node takes a repeated off. */
+  int REPEATING_VERSION = 6;
 
   /** That of the release before, whose agents a node must serve. */
   int OLDEST_VERSION = 4;
@@ -38,14 +41,14 @@ public sealed interface FromAgent {
   /** Reads a version of the protocol, and refuses one that this code does not speak. */
   static int readVersion(ByteReader in) {
     int version = in.u8();
-    if (version < OLDEST_VERSION || version > VERSION) {
+    if (version < OLDEST_VERSION || version > REPEATING_VERSION) {
       throw new MalformedException(
           "the agent protocol has version "
               + version
               + ", not "
               + OLDEST_VERSION
               + " to "
-              + VERSION);
+              + REPEATING_VERSION);
     }
     return version;
   }
@@ -129,6 +132,10 @@ public sealed interface FromAgent {
       implements FromAgent {
     public Hello(int version, String mission, String agent, long wallMs, byte[] signature) {
       this(version, mission, agent, wallMs, signature, null);
+    }
+
+    public Hello offering(int other) {
+      return new Hello(other, mission, agent, wallMs, signature, known);
     }
 
     public Hello knowing(HistoryStamp stamp) {

@@ -80,7 +80,7 @@ public sealed interface ToAgent {
   /**
    * Accepts a Hello.
    *
-   * @param version the version of the protocol that the link follows: that of the Hello
+   * @param version the version of the protocol that the link follows: at most the Hello's
    * @param wallMs the node's clock
    */
   record Welcome(int version, long wallMs, Credit credit) implements ToAgent {
@@ -105,6 +105,11 @@ public sealed interface ToAgent {
       WRONG_NODE,
       /** The node is starting or overloaded; another try may succeed. */
       BUSY
+    }
+
+    /** Whether the node does not speak the Hello's version. Release 0.6.0 says so only in words. */
+    public boolean isOfVersion() {
+      return cause == Cause.PROTOCOL && detail.contains("protocol has version");
     }
 
     @Override

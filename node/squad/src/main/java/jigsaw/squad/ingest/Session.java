@@ -1,6 +1,7 @@
 package jigsaw.squad.ingest;
 
 import java.util.function.Consumer;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.log.RangeSet;
@@ -117,7 +118,9 @@ public final class Session {
 
   void welcome() {
     bePrompt();
-    send(new ToAgent.Welcome(version, stripe.loop().wallMs(), grant()));
+    int granted =
+        FormatChange.REPEATED_OFFS.isInUse() ? version : Math.min(version, FromAgent.VERSION);
+    send(new ToAgent.Welcome(granted, stripe.loop().wallMs(), grant()));
     tellPace();
   }
 

@@ -84,6 +84,15 @@ public final class Limits {
         latestMs = Math.max(latestMs, event.timeMs());
         continue;
       }
+      if (event.type() == EventType.OFF
+          && event.isRepeatedFix()
+          && event.value() == offUntilMs
+          && event.timeMs() < offUntilMs
+          && lastFix != null
+          && lastFix.latE7() == event.latE7()
+          && lastFix.lonE7() == event.lonE7()) {
+        continue;
+      }
       boolean agentsOwn =
           event.type() == EventType.BLIND
               || LateRecord.heldBy(event) != null

@@ -47,6 +47,8 @@ public enum FormatChange {
    * repeated.
    */
   ORDER_PARTIES(3),
+  /** A shard keeps many blinds once, and its places refer to them. */
+  BLIND_BUNDLES(3),
   ;
 
   private final int format;

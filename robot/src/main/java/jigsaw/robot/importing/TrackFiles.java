@@ -10,10 +10,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.files.text.FileProblem;
 import jigsaw.files.text.InputException;
+import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
+import jigsaw.files.trace.ConcernsJson;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +50,10 @@ public final class TrackFiles {
   }
 
   private final Map<String, List<Part>> byName = new TreeMap<>();
+
+  /** By the number of each MAVLink log, the fields of its doubt. */
+  private final Map<Integer, String> logs = new TreeMap<>();
+
   private int files;
 
   public void add(Path file, Map<String, List<Event>> tracks) {
@@ -57,6 +66,35 @@ public final class TrackFiles {
             byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Part(file, files, sorted));
           }
         });
+  }
+
+  /** The same for a MAVLink log, which tells of no action but collects of that kind. */
+  public void addLog(Path file, Map<String, List<Event>> tracks, String kind) {
+    add(file, tracks);
+    String fields = Json.MAPPER.createObjectNode().put(ConcernsJson.ALL_BUT, kind).toString();
+    logs.put(files, fields);
+  }
+
+  private Stream<Event> withUntoldDoubted(Part part) {
+    String fields = logs.get(part.fileNumber);
+    if (fields == null) {
+      return part.events.stream();
+    }
+    // With no fix, it would put the position in doubt too.
+    Event first = part.events.getFirst();
+    return Stream.concat(
+        Stream.of(
+            new Event(
+                0,
+                first.timeMs(),
+                EventType.BLIND,
+                first.latE7(),
+                first.lonE7(),
+                part.lastMs() + 1,
+                Concerns.EMIT.label(),
+                "",
+                first.height().addedTo(fields))),
+        part.events.stream());
   }
 
   /**
@@ -73,15 +111,14 @@ public final class TrackFiles {
             for (Part part : parts) {
               String own = unusedName(name, part);
               notes.accept(new FileProblem(part.file.toString(), 0, name + " is named " + own));
-              tracks.addAll(Map.of(own, part.events));
+              tracks.addAll(Map.of(own, withUntoldDoubted(part).toList()));
             }
             return;
           }
           if (chosen == null) {
             askIfSimultaneous(name, parts);
           }
-          tracks.addAll(
-              Map.of(name, parts.stream().flatMap(part -> part.events.stream()).toList()));
+          tracks.addAll(Map.of(name, parts.stream().flatMap(this::withUntoldDoubted).toList()));
         });
     long shared = byName.values().stream().filter(parts -> parts.size() > 1).count();
     if (chosen == null && shared > 0) {

@@ -21,7 +21,6 @@ final class CameraState {
   /** The longest time between two words, and from a picture to its report or its count. */
   private static final long WORD_MS = 2500;
 
-  private static final int NO_SEQUENCE = -1;
   private static final long NEVER = 0;
 
   private record Subject(Activity activity, int stream) {}
@@ -54,8 +53,7 @@ final class CameraState {
   private final Set<Activity> claimed = EnumSet.noneOf(Activity.class);
 
   private final Set<Activity> done = EnumSet.noneOf(Activity.class);
-  private int sequence = NO_SEQUENCE;
-  private long heardMs;
+  private final PacketNumbers numbers = new PacketNumbers();
   private long firstPictureMs = Long.MAX_VALUE;
   private long pictureMs = NEVER;
   private long noSeriesMs = NEVER;
@@ -92,14 +90,8 @@ final class CameraState {
 
   /** Takes each of the vehicle's frames. */
   void hear(Frame frame, long timeMs) {
-    boolean own = frame.component() == component;
-    boolean skips = own && frame.sequence() != sequence && !frame.follows(sequence);
-    if (sequence != NO_SEQUENCE && (skips || timeMs - heardMs > CaptureWatch.MAX_HOLD_MS)) {
+    if (frame.component() == component ? numbers.skips(frame, timeMs) : numbers.isSilent(timeMs)) {
       forget();
-    }
-    if (own) {
-      sequence = frame.sequence();
-      heardMs = Math.max(heardMs, timeMs);
     }
   }
 

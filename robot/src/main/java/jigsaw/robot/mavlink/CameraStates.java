@@ -25,6 +25,7 @@ final class CameraStates {
 
   private final Map<Integer, CameraState> cameras = new TreeMap<>();
   private final boolean areAsked;
+  private final boolean vouchesForWired;
   private final Concerns concerns;
   private int boots;
   private long nowMs;
@@ -37,6 +38,9 @@ final class CameraStates {
   CameraStates(Collection<Camera> named, boolean areAsked, Concerns concerns) {
     named.forEach(camera -> cameras.put(camera.component(), new CameraState(camera, areAsked)));
     this.areAsked = areAsked;
+    vouchesForWired =
+        named.stream()
+            .anyMatch(one -> one.component() == Frame.AUTOPILOT && !one.ruledOut().isEmpty());
     this.concerns = concerns;
   }
 
@@ -46,6 +50,16 @@ final class CameraStates {
 
   boolean mayLackTotals(int component) {
     return camera(component).mayLackTotals();
+  }
+
+  /**
+   * Whether its report may be of another camera's picture. An autopilot reports each that it has
+   * ordered. A wired camera that nobody vouches for is in doubt anyway.
+   */
+  boolean mayBeEchoedBy(int component) {
+    return component == Frame.AUTOPILOT
+        && !vouchesForWired
+        && cameras.keySet().stream().anyMatch(other -> other != component);
   }
 
   boolean anyRecords() {

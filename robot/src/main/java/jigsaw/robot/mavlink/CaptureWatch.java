@@ -23,22 +23,23 @@ import org.jspecify.annotations.Nullable;
  * span that is held here is never sealed.
  */
 final class CaptureWatch {
-  /** Longer than a heartbeat's period. In a longer silence, the numbers may have come round. */
-  static final long MAX_HOLD_MS = 1500;
-
-  private static final int NO_SEQUENCE = -1;
+  static final long MAX_HOLD_MS = PacketNumbers.MOST_SILENT_MS;
 
   /** A sender that is never heard, and so is always given up on. No component has this id. */
   private static final int OTHER_SENSORS = -1;
 
   private record Held(Event event, long order) {}
 
-  /** A component that may report captures: its last packet, and how far it is accounted for. */
-  private record Sender(int sequence, long accountedMs) {}
+  /**
+   * A component that may report captures: whether it is being heard, and how far it is accounted
+   * for.
+   */
+  private record Sender(boolean heard, long accountedMs) {}
 
   private final boolean watchesAny;
   private final long startedMs;
   private final Map<Integer, Sender> senders = new HashMap<>();
+  private final Map<Integer, PacketNumbers> numbers = new HashMap<>();
   private final PriorityQueue<Held> held =
       new PriorityQueue<>(
           Comparator.comparingLong((Held each) -> each.event.timeMs())
@@ -61,7 +62,7 @@ final class CaptureWatch {
     watchesAny = expected && components.isEmpty();
     startedMs = nowMs;
     releasedMs = nowMs;
-    components.forEach(component -> senders.put(component, new Sender(NO_SEQUENCE, nowMs)));
+    components.forEach(component -> senders.put(component, new Sender(false, nowMs)));
   }
 
   /** From now on the vehicle can also collect this, if anything, and no message need tell of it. */
@@ -70,7 +71,7 @@ final class CaptureWatch {
       senders.remove(OTHER_SENSORS);
     } else {
       unreported = concerns;
-      senders.putIfAbsent(OTHER_SENSORS, new Sender(NO_SEQUENCE, releasedMs));
+      senders.putIfAbsent(OTHER_SENSORS, new Sender(false, releasedMs));
     }
   }
 
@@ -95,18 +96,15 @@ final class CaptureWatch {
   void hear(Frame frame, long sentMs) {
     Sender last = senders.get(frame.component());
     if (last == null && (frame.isOfCamera() || (watchesAny && frame.couldReportCaptures()))) {
-      last = new Sender(NO_SEQUENCE, releasedMs);
+      last = new Sender(false, releasedMs);
     }
-    if (last != null && frame.sequence() != last.sequence) {
-      boolean whole =
-          last.sequence == NO_SEQUENCE
-              ? sentMs <= startedMs
-              : frame.follows(last.sequence) && sentMs - last.accountedMs <= MAX_HOLD_MS;
-      if (!whole) {
+    if (last != null) {
+      boolean skips =
+          numbers.computeIfAbsent(frame.component(), _ -> new PacketNumbers()).skips(frame, sentMs);
+      if (last.heard ? skips : sentMs > startedMs) {
         hold(Imagery.doubt(last.accountedMs, sentMs));
       }
-      senders.put(
-          frame.component(), new Sender(frame.sequence(), Math.max(sentMs, last.accountedMs)));
+      senders.put(frame.component(), new Sender(true, Math.max(sentMs, last.accountedMs)));
     }
   }
 
@@ -157,7 +155,7 @@ final class CaptureWatch {
           }
           Concerns concerns = component == OTHER_SENSORS ? unreported : Concerns.COLLECT;
           hold(Event.blind(sender.accountedMs, 0, 0, nowMs, concerns));
-          return new Sender(NO_SEQUENCE, nowMs);
+          return new Sender(false, nowMs);
         });
   }
 

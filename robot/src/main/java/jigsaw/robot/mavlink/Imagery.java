@@ -43,6 +43,7 @@ final class Imagery {
 
   private long lastFilmedMs;
   private final Shutters shutters = new Shutters();
+  private final WiredTotals wired = new WiredTotals();
 
   /** From UTC to the receiver's clock, by the vehicle's own word. */
   private OptionalLong statedOffsetMs = OptionalLong.empty();
@@ -140,7 +141,11 @@ final class Imagery {
         case Abilities can -> cameras.able(from, can);
         case Fault _ -> cameras.failed(from);
         case Total total -> {
-          counts.total(from, total.pictures(), nowMs);
+          int stated = total.pictures();
+          counts.total(
+              from,
+              from == Frame.AUTOPILOT ? wired.with(stated, dated.frame(), nowMs) : stated,
+              nowMs);
           cameras.counted(from, total);
           unreportedBy(from).counted(total.pictures(), nowMs);
         }
@@ -189,6 +194,10 @@ final class Imagery {
     cameras.reportedPicture(dated.frame().component());
     if (picture.counter().name().equals(CameraReport.Counter.TRIGGERS) && dated.ownClock()) {
       shutters.trigger(takenMs);
+      return;
+    }
+    if (cameras.mayBeEchoedBy(dated.frame().component())) {
+      shutters.echo(takenMs);
       return;
     }
     shutters.report(takenMs);

@@ -34,6 +34,10 @@ final class PictureCounts {
   /** A component's last total, and the pictures that are reported and were not in it. */
   private static final class Tally {
     long timeMs;
+
+    /** That of the round of answers before. */
+    long beforeMs;
+
     int first;
     int stated;
     int surplus;
@@ -103,12 +107,14 @@ final class PictureCounts {
     if (tally == null || stated < tally.stated) {
       tally = new Tally();
       tally.first = stated;
+      tally.beforeMs = timeMs;
       tally.doubtedMs = timeMs - 1;
       tallies.put(component, tally);
     } else {
+      tally.beforeMs = timeMs - tally.timeMs < SAME_TOTAL_MS ? tally.beforeMs : tally.timeMs;
       int ahead = stated - tally.stated - tally.surplus;
       if (ahead > 0) {
-        owed.add(new Owed(component, new Gap(Math.min(tally.timeMs, timeMs), timeMs), ahead));
+        owed.add(new Owed(component, new Gap(Math.min(tally.beforeMs, timeMs), timeMs), ahead));
       }
       // A camera may report a picture just before it counts it, but not two totals before.
       tally.surplus = Math.clamp(-ahead, 0, tally.sinceTotal);

@@ -23,6 +23,8 @@ final class Shutters {
   private final NavigableSet<Long> triggersMs = new TreeSet<>();
   private final NavigableSet<Long> untriggeredMs = new TreeSet<>();
   private final NavigableSet<Long> picturesMs = new TreeSet<>();
+  private final NavigableSet<Long> unechoedMs = new TreeSet<>();
+  private final NavigableSet<Long> unpairedEchoesMs = new TreeSet<>();
   private long lastKeptMs = Long.MIN_VALUE;
   private long lastSignMs = Long.MIN_VALUE;
 
@@ -38,6 +40,25 @@ final class Shutters {
 
   /** Triggers are numbered, so each is a picture, and a report stands for only one. */
   void trigger(long timeMs) {
+    if (unpairedEchoesMs.subSet(timeMs - SAME_MS, true, timeMs + LAG_MS, true).pollFirst()
+        == null) {
+      unechoedMs.add(timeMs);
+      awaitReport(timeMs);
+    }
+  }
+
+  /**
+   * Takes an autopilot's report of a picture that it has ordered, which says no more than a
+   * trigger.
+   */
+  void echo(long timeMs) {
+    if (unechoedMs.subSet(timeMs - LAG_MS, true, timeMs + SAME_MS, true).pollLast() == null) {
+      unpairedEchoesMs.add(timeMs);
+      awaitReport(timeMs);
+    }
+  }
+
+  private void awaitReport(long timeMs) {
     if (untriggeredMs.subSet(timeMs - SAME_MS, true, timeMs + LAG_MS, true).pollFirst() == null) {
       triggersMs.add(timeMs);
     }
@@ -73,8 +94,10 @@ final class Shutters {
   private void picture(long timeMs) {
     around(signsMs, timeMs).clear();
     picturesMs.add(timeMs);
-    picturesMs.headSet(timeMs - RecentTrack.LENGTH_MS).clear();
-    untriggeredMs.headSet(timeMs - RecentTrack.LENGTH_MS).clear();
+    for (NavigableSet<Long> past :
+        List.of(picturesMs, untriggeredMs, unechoedMs, unpairedEchoesMs)) {
+      past.headSet(timeMs - RecentTrack.LENGTH_MS).clear();
+    }
   }
 
   private static NavigableSet<Long> around(NavigableSet<Long> timesMs, long timeMs) {

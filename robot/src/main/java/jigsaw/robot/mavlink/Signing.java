@@ -3,9 +3,7 @@ package jigsaw.robot.mavlink;
 import io.dronefleet.mavlink.MavlinkConnection;
 import io.dronefleet.mavlink.protocol.MavlinkPacket;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +13,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A sender's timestamps must rise, which refuses a replay of what this run has heard. They are
  * not compared with the clock, since PX4's only count on from a stored one. A replay from before
- * the run cannot answer a TIMESYNC, and so gives no fix.
+ * the run cannot answer a TIMESYNC, and so gives no fix. Where none is asked for, the stamps must
+ * outlast a run.
  */
 public final class Signing {
-
-  private record Sender(int system, int component, int link) {}
-
   private final byte @Nullable [] key;
 
   private final Consumer<String> notes;
-  private final Map<Sender, Long> lastStamps = new HashMap<>();
+  private final HeardStamps stamps = new HeardStamps();
   private final Set<Integer> refusedSystems = new HashSet<>();
   private long latestStamp;
+  private boolean toldOfReplay;
 
   /** With no key it accepts every packet, and signs none. */
   public Signing(byte @Nullable [] key, Consumer<String> notes) {
@@ -37,6 +34,10 @@ public final class Signing {
 
   public static Signing none() {
     return new Signing(null, _ -> {});
+  }
+
+  public HeardStamps stamps() {
+    return stamps;
   }
 
   /** The same key for a second reading of the same packets, with no notes. */
@@ -57,12 +58,19 @@ public final class Signing {
       return false;
     }
     long stamp = packet.getSignatureTimestamp();
-    Sender sender =
-        new Sender(packet.getSystemId(), packet.getComponentId(), packet.getSignatureLinkId());
-    if (stamp <= lastStamps.getOrDefault(sender, -1L)) {
+    int sender =
+        (packet.getSystemId() << 16)
+            | (packet.getComponentId() << 8)
+            | (packet.getSignatureLinkId() & 0xFF);
+    if (!stamps.rise(sender, stamp)) {
+      if (!toldOfReplay && stamps.isBehindEarlierRun(sender, stamp)) {
+        toldOfReplay = true;
+        notes.accept(
+            "Leaving out signed packets that are no newer than those of an earlier run. If the vehicle's timestamps have begun anew, stop the agent and delete '%s' from its spool"
+                .formatted(HeardStamps.FILE));
+      }
       return false;
     }
-    lastStamps.put(sender, stamp);
     latestStamp = Math.max(latestStamp, stamp);
     return true;
   }

@@ -3,10 +3,12 @@ package jigsaw.robot.importing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -18,6 +20,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.files.mission.MissionFiles;
 import jigsaw.files.text.FileProblem;
 import jigsaw.files.trace.TraceCheck;
+import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +47,24 @@ class StartingMissionTest {
     assertThat(mission.agents().getFirst().maxSpeedMps()).isEqualTo(1000);
     assertThat(notes)
         .anyMatch(note -> note.cause().matches("agent 'a' jumps 30\\d{3} m in 1s at 2027.*"));
+  }
+
+  @Test
+  void aLogDoubtsEachActionOfALaterRosterButItsOwnKind(@TempDir Path folder) throws IOException {
+    TrackFiles files = new TrackFiles();
+    Tracks heard = track(i -> Event.position(START_MS + i * 1000L, 470_000_001, 1));
+    files.addLog(Path.of("a.tlog"), heard.byAgent(), "imagery");
+    write(files.tracks(null, notes::add), folder);
+    Files.writeString(
+        folder.resolve("roster.csv"),
+        "agent,squad,region,max_speed,kinds\na,s,r,20,imagery radio\n");
+    Mission later = MissionFiles.read(folder.resolve(StartingMission.MISSION), notes::add);
+
+    try (TraceReader trace = TraceReader.open(folder.resolve(StartingMission.TRACE), later)) {
+      Event blind = ((TraceLine.Recorded) Objects.requireNonNull(trace.next())).event();
+      assertThat(blind.label()).isEqualTo("collect:radio emit");
+      assertThat(blind.value()).isGreaterThan(heard.lastMs());
+    }
   }
 
   @Test

@@ -10,13 +10,16 @@ import io.dronefleet.mavlink.common.Timesync;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import jigsaw.core.log.Event;
+import jigsaw.net.FileDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,6 +62,21 @@ class LinkTest {
     assertThat(new PacketStream(agent.afresh()).take(out.toByteArray(), out.size()))
         .map(frame -> frame.component() + "/" + frame.sequence())
         .containsExactly("1/0", "1/5", "194/0");
+  }
+
+  @Test
+  void packetsOfAnEarlierRunDoNotCountAgain(@TempDir Path folder) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    MavlinkConnection link = MavlinkConnection.create(InputStream.nullInputStream(), out);
+    for (int run = 0; run < 2; run++) {
+      link.send2(1, 1, Flight.position(run, 0), 200, 10 + run, key(1));
+      Signing agent = new Signing(key(1), _ -> {});
+      agent.stamps().recall(new FileDisk(folder));
+      assertThat(new PacketStream(agent).take(out.toByteArray(), out.size()))
+          .map(Frame::sequence)
+          .containsExactly(run);
+      agent.stamps().store(new FileDisk(folder));
+    }
   }
 
   private List<Event> hear(long delayMs) throws IOException {

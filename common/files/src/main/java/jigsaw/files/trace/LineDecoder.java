@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.AgentSpec;
@@ -76,6 +77,10 @@ final class LineDecoder {
     ObjectNode rest = fields.unused();
     if (type == EventType.BLIND && rest != null && rest.has("concerns")) {
       label = ConcernsJson.read(rest.remove("concerns"), kinds, ownActions).label();
+    }
+    if (type == EventType.BLIND && rest != null && rest.path(ConcernsJson.ALL_BUT).isString()) {
+      String heard = rest.remove(ConcernsJson.ALL_BUT).asString();
+      label = new Concerns(label).and(ConcernsJson.allActionsBut(heard, kinds, ownActions)).label();
     }
     String extra = rest == null || rest.isEmpty() ? "" : rest.toString();
     Event event =

@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import jigsaw.agent.AgentSettings;
 import jigsaw.agent.NotRecordedException;
@@ -31,11 +33,13 @@ import jigsaw.files.mission.Names;
 import jigsaw.files.text.Durations;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Spelling;
+import jigsaw.net.FileDisk;
 import jigsaw.robot.LineInput;
 import jigsaw.robot.LocalSocket;
 import jigsaw.robot.MavlinkFeed;
 import jigsaw.robot.mavlink.Camera;
 import jigsaw.robot.mavlink.Frame;
+import jigsaw.robot.mavlink.HeardStamps;
 import jigsaw.robot.mavlink.LiveVehicle;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -152,6 +156,9 @@ final class AgentRunCommand implements Callable<Integer> {
       return NodeCommand.TRY_AGAIN;
     }
     try (RobotAgent agent = opened) {
+      if (feed.udp != null && linkDelay != null && vehicle.hasKey()) {
+        keep(link.signing().stamps(), home);
+      }
       MavlinkFeed mavlink = mavlinkFeed(agent, link, cameras(agent, enrolment.mission(), named));
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(agent, mavlink)));
       // A feed may block in a read for ever, so a failed disk must not have to wait for it.
@@ -210,6 +217,21 @@ final class AgentRunCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new InputException("--link-delay", 0, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** With a stated delay, nothing else tells a replay of an earlier run's packets. */
+  private static void keep(HeardStamps stamps, Path home) {
+    FileDisk disk = new FileDisk(home);
+    try {
+      stamps.recall(disk);
+    } catch (MalformedException e) {
+      throw new InputException(
+          home.resolve(HeardStamps.FILE).toString(), 0, "it is damaged; delete it");
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stamps.store(disk)));
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
+            .scheduleWithFixedDelay(() -> stamps.store(disk), 1, 1, TimeUnit.SECONDS);
   }
 
   private static MavlinkFeed mavlinkFeed(

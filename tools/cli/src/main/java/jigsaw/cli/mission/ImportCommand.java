@@ -147,7 +147,11 @@ public final class ImportCommand implements Callable<Integer> {
       if (found.values().stream().allMatch(List::isEmpty)) {
         throw new InputException(file.toString(), 0, "it holds no positions");
       }
-      recorded.add(file, found);
+      if (Tlog.isNamedAsOne(file)) {
+        recorded.addLog(file, found, kind);
+      } else {
+        recorded.add(file, found);
+      }
     }
     Tracks tracks = recorded.tracks(sameName, notes);
     OptionalLong maxGapMs = maxGapMs(tracks);

@@ -1,0 +1,101 @@
+package jigsaw.robot.mavlink;
+
+import static jigsaw.robot.mavlink.Flight.AUTOPILOT;
+import static jigsaw.robot.mavlink.Flight.BOOT_MS;
+import static jigsaw.robot.mavlink.Flight.CAMERA;
+import static jigsaw.robot.mavlink.Flight.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
+import io.dronefleet.mavlink.common.Attitude;
+import io.dronefleet.mavlink.common.CameraCaptureStatus;
+import io.dronefleet.mavlink.common.CameraImageCaptured;
+import io.dronefleet.mavlink.common.CameraTrigger;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Set;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Numbers that come round, and cameras that share a sender or a picture. */
+class SeveralSendersTest {
+  private final Flight flight = new Flight().positions(0, 20_000);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 254, 255, 256, 512})
+  void aShortOutageOfAFastLinkIsDoubt(int lost) throws IOException {
+    for (long ms = 0; ms < 20_000; ms += 2) {
+      flight.send(ms, AUTOPILOT, Attitude.builder().timeBootMs(BOOT_MS + ms).build());
+    }
+    List<Flight.Packet> packets = flight.over(List::of);
+    long lostMs = packets.get(5100).arrivalMs() - START_MS;
+    packets.subList(5000, 5000 + lost).clear();
+
+    assertThat(doubts(Flight.live(packets), lostMs)).isEqualTo(lost > 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,true", "1,true", "0,false", "1,false"})
+  void twoWiredCamerasAreInDoubtOnlyForAnUnreportedPicture(int second, boolean reported)
+      throws IOException {
+    int[] totals = new int[2];
+    for (long ms = 50; ms < 20_000; ms += 1000) {
+      if (ms == 3050 || ms == 10_050) {
+        int camera = ms == 3050 ? 0 : second;
+        CameraFeedback.Builder picture =
+            CameraFeedback.builder()
+                .timeUsec(usec(ms - 500))
+                .camIdx(camera)
+                .imgIdx(++totals[camera]);
+        if (reported || ms == 3050) {
+          flight.send(ms - 500, AUTOPILOT, picture.build());
+        }
+      }
+      for (int total : totals) {
+        flight.send(ms, AUTOPILOT, CameraCaptureStatus.builder().imageCount(total).build());
+      }
+    }
+    List<Event> events = Flight.live(flight.over(List::of));
+
+    assertThat(doubts(events, 9550)).isEqualTo(!reported);
+    assertThat(events)
+        .filteredOn(event -> event.type() == EventType.BLIND && event.timeMs() < START_MS + 19_000)
+        .allMatch(
+            blind ->
+                blind.timeMs() == START_MS || Math.abs(blind.timeMs() - START_MS - 9550) <= 500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100:stills,true,1", "100:stills,false,1", "1:stills 100:stills,true,2"})
+  void anAutopilotsReportIsAPictureOfItsOwnOnlyIfACameraIsWiredToIt(
+      String named, boolean cameraReports, int pictures) throws IOException {
+    CameraImageCaptured.Builder report =
+        CameraImageCaptured.builder().timeUtc(BigInteger.ZERO).captureResult(1).lon(Flight.LON_E7);
+    flight.heartbeats(CAMERA, 20_000);
+    flight.send(5050, AUTOPILOT, CameraTrigger.builder().timeUsec(usec(5050)).build());
+    flight.send(5060, AUTOPILOT, report.timeBootMs(BOOT_MS + 5050).lat(Flight.latE7(5050)).build());
+    if (cameraReports) {
+      flight.send(5400, CAMERA, report.timeBootMs(BOOT_MS + 5250).lat(Flight.latE7(5250)).build());
+    }
+    LiveVehicle.Cameras cameras =
+        new LiveVehicle.Cameras("imagery", Set.of("imagery"), Flight.named(named.split(" ", -1)));
+
+    assertThat(Flight.live(flight.over(List::of), cameras))
+        .filteredOn(event -> event.type() == EventType.COLLECT)
+        .hasSize(pictures);
+  }
+
+  private static BigInteger usec(long ms) {
+    return BigInteger.valueOf((BOOT_MS + ms) * 1000);
+  }
+
+  private static boolean doubts(List<Event> events, long ms) {
+    return events.stream()
+        .filter(event -> event.type() == EventType.BLIND)
+        .anyMatch(blind -> blind.timeMs() <= START_MS + ms && START_MS + ms <= blind.value());
+  }
+}

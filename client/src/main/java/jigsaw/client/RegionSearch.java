@@ -85,7 +85,7 @@ public final class RegionSearch {
             });
     if (!serves) {
       throw new UnreachableException(
-          "The order stands, but region %s does not serve yet: %s"
+          "The order stands, but region %s does not serve yet: %s. If a stand-in's machine is gone, give it again"
               .formatted(region.region(), causes.getFirst()));
     }
   }

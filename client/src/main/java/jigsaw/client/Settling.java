@@ -126,7 +126,7 @@ public final class Settling {
   }
 
   private String describeDoubled(Placement.Node standIn) {
-    return "%s: its machine has two copies of the same data. Give the region a node with 'jigsaw cluster add --region %s', and drain %s"
+    return "%s: its machine has two copies of the same data. Start the partner's other nodes. Or give the region a node with 'jigsaw cluster add --region %s', and drain %s"
         .formatted(standIn.name(), folder.region(), standIn.name());
   }
 

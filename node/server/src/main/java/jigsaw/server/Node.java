@@ -202,6 +202,7 @@ public final class Node {
                 control,
                 missionTier,
                 squads,
+                leaver -> revocations.ask(leaver).thenApply(guard -> guard.revocation(false)),
                 first,
                 () -> checkListedCopies().thenApply(copies -> copies.lacks().isEmpty())));
     squads.mirrorBy(regional);

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.NodeLock;
@@ -20,6 +21,7 @@ import jigsaw.host.Disk;
 import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
+import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.NodeChanges;
@@ -31,6 +33,7 @@ import jigsaw.server.far.AwayRegions;
 import jigsaw.server.far.FarCalls;
 import jigsaw.server.http.HttpApi;
 import jigsaw.server.http.NodeServices;
+import jigsaw.server.mirror.Partners;
 import jigsaw.server.takeover.RegionGuard;
 import jigsaw.store.StoreSettings;
 import jigsaw.wire.Placement;
@@ -106,6 +109,27 @@ public final class NodeProcess {
   public static void run(
       NodeFolder folder, NettyHost host, UnaryOperator<Host> wrap, Consumer<LongSupplier> onServing)
       throws IOException, InterruptedException {
+    run(folder, host, wrap, onServing, _ -> {});
+  }
+
+  /** The same for a stand-in. {@code hosts} is the configuration of the node that runs it. */
+  static void runStandIn(NodeFolder folder, NettyHost host, Supplier<Configuration> hosts)
+      throws IOException, InterruptedException {
+    run(
+        folder,
+        host,
+        UnaryOperator.identity(),
+        _ -> {},
+        process -> process.shunRevokedHosts(host.newWorker("hosts"), hosts));
+  }
+
+  private static void run(
+      NodeFolder folder,
+      NettyHost host,
+      UnaryOperator<Host> wrap,
+      Consumer<LongSupplier> onServing,
+      Consumer<NodeProcess> prepare)
+      throws IOException, InterruptedException {
     try (NodeLock _ = NodeLock.acquire(folder);
         NodeLock _ = NodeLock.acquireData(folder);
         host) {
@@ -116,7 +140,9 @@ public final class NodeProcess {
               name -> LOG.warn("{} was damaged or had no checksum, and is written anew", name));
       keepPrivate(folder.data());
       Thread.ofPlatform().daemon().name("native-signatures").start(NativeSignatures::load);
-      new NodeProcess(folder, host, wrap.apply(host)).serve(onServing);
+      NodeProcess process = new NodeProcess(folder, host, wrap.apply(host));
+      prepare.accept(process);
+      process.serve(onServing);
     } catch (ForeignDataException e) {
       Path foreign = e.ofWitness() ? folder.path().resolve(Control.WITNESS_FOLDER) : folder.data();
       throw new InputException(foreign.toString(), 0, String.valueOf(e.getMessage()));
@@ -174,7 +200,8 @@ public final class NodeProcess {
         node.squads()::loopFor,
         node.squads()::accept);
     try (HttpApi api = openHttpApi();
-        StandInThreads standIns = new StandInThreads(folder, host.clock()::machineMs)) {
+        StandInThreads standIns =
+            new StandInThreads(folder, node.control(), host.clock()::machineMs)) {
       node.runStandInsOn(standIns);
       node.inherited().holdSplitUnless(api::couldPage);
       node.onceRegional(guard -> closeWhenSuperseded(guard, watcher, api));
@@ -210,6 +237,18 @@ public final class NodeProcess {
         nodes.stream().map(one -> one.hasDeparted() ? self : one).toList();
     watcher.schedule(FAREWELL_MICROS, () -> peers.shutOutRevoked(butDeparted));
     watcher.schedule(PARTING_MICROS, () -> peers.shutOutRevoked(nodes));
+  }
+
+  /** A region cannot itself revoke the stand-ins of a stolen machine, if they are its majority. */
+  private void shunRevokedHosts(Loop loop, Supplier<Configuration> hosts) {
+    Atlas known = Partners.atlasOf(hosts.get());
+    List<Placement.Node> nodes = node.control().current().placement().nodes();
+    peers.include(nodes);
+    peers.shutOutRevoked(
+        nodes.stream()
+            .map(one -> known.runsOnRevokedHost(one.name()) ? one.revoked() : self)
+            .toList());
+    loop.schedule(WATCH_MICROS, () -> shunRevokedHosts(loop, hosts));
   }
 
   private void endIfRevoked(Loop watcher) {

@@ -16,11 +16,11 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.NodeHeap;
+import jigsaw.mission.control.Control;
 import jigsaw.mission.control.Lineage;
 import jigsaw.net.NettyHost;
 import jigsaw.server.takeover.StandInHost;
@@ -36,10 +36,12 @@ final class StandInThreads implements StandInHost, AutoCloseable {
   private static final Duration RESTART_PAUSE = Duration.ofSeconds(2);
 
   private final NodeFolder own;
+  private final Control control;
   private final LongSupplier machineMs;
   private final Map<String, Thread> running = new ConcurrentHashMap<>();
 
-  StandInThreads(NodeFolder own, LongSupplier machineMs) {
+  StandInThreads(NodeFolder own, Control control, LongSupplier machineMs) {
+    this.control = control;
     this.own = own;
     this.machineMs = machineMs;
   }
@@ -60,16 +62,23 @@ final class StandInThreads implements StandInHost, AutoCloseable {
   }
 
   @Override
-  public void remove(String folder) {
-    try {
-      Thread thread = running.remove(folder);
-      if (thread != null) {
-        thread.interrupt();
+  public void stop(String folder) {
+    Thread thread = running.remove(folder);
+    if (thread != null) {
+      thread.interrupt();
+      try {
         thread.join();
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
       }
+    }
+  }
+
+  @Override
+  public void remove(String folder) {
+    stop(folder);
+    try {
       delete(own.data().resolve(folder));
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("Cannot delete {}: {}", own.data().resolve(folder), e.toString());
     }
@@ -118,8 +127,7 @@ final class StandInThreads implements StandInHost, AutoCloseable {
               runner.interrupt();
             }));
     try {
-      NodeProcess.run(
-          standIn, Objects.requireNonNull(host.get()), UnaryOperator.identity(), _ -> {});
+      NodeProcess.runStandIn(standIn, Objects.requireNonNull(host.get()), control::current);
     } catch (InterruptedException _) {
       LOG.info("{} has stopped", standIn.name());
     } catch (IOException | RuntimeException e) {

@@ -120,6 +120,11 @@ final class SimProcess implements StandInHost {
 
   @Override
   public void remove(String folder) {
+    stop(folder);
+  }
+
+  @Override
+  public void stop(String folder) {
     running
         .values()
         .removeIf(one -> one.folder.equals(folder) && one.stopped.compareAndSet(false, true));

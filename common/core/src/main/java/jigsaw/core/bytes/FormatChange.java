@@ -49,6 +49,8 @@ public enum FormatChange {
   ORDER_PARTIES(3),
   /** A shard keeps many blinds once, and its places refer to them. */
   BLIND_BUNDLES(3),
+  /** A host offers a further stand-in, and a take-over can be given again. */
+  STAND_INS_MOVE(3),
   ;
 
   private final int format;

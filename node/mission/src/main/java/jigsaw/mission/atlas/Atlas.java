@@ -82,6 +82,13 @@ public record Atlas(List<Region> regions, Ground ground) {
           descent);
     }
 
+    /** Whether stand-ins on that other region's nodes serve it. */
+    public boolean isHostedBy(String other) {
+      return host.equals(other)
+          && !name.equals(other)
+          && nodes.stream().anyMatch(node -> node.isStandIn() && !node.isRevoked());
+    }
+
     public boolean isAfter(Region other) {
       return epoch != other.epoch ? epoch > other.epoch : placementVersion > other.placementVersion;
     }
@@ -183,14 +190,7 @@ public record Atlas(List<Region> regions, Ground ground) {
               .setHost(region.host)
               .setShownUntilMs(region.shownUntilMs);
       for (Placement.Node node : region.nodes) {
-        one.addNodes(
-            StoredAddress.newBuilder()
-                .setName(node.name())
-                .setSite(node.site())
-                .setHost(node.host())
-                .setAgentPort(node.agentPort())
-                .setPeerPort(node.peerPort())
-                .setHttpPort(node.httpPort()));
+        one.addNodes(addressOf(node));
       }
       for (Ground.Post post : ground.posts().getOrDefault(region.name, List.of())) {
         one.addPosts(StoredPost.newBuilder().setLatE7(post.latE7()).setLonE7(post.lonE7()));
@@ -227,7 +227,18 @@ public record Atlas(List<Region> regions, Ground ground) {
     return new Atlas(List.copyOf(regions), new Ground(posts));
   }
 
-  private static Placement.Node nodeOf(StoredAddress node) {
+  public static StoredAddress addressOf(Placement.Node node) {
+    return StoredAddress.newBuilder()
+        .setName(node.name())
+        .setSite(node.site())
+        .setHost(node.host())
+        .setAgentPort(node.agentPort())
+        .setPeerPort(node.peerPort())
+        .setHttpPort(node.httpPort())
+        .build();
+  }
+
+  public static Placement.Node nodeOf(StoredAddress node) {
     return new Placement.Node(
         node.getName(),
         node.getSite(),

@@ -95,7 +95,10 @@ public final class RegionLinks {
    */
   public boolean send(String region, int node, String topic, byte[] message) {
     List<Placement.Node> nodes = addressesOf(region);
-    if (node < 0 || node >= nodes.size() || nodes.get(node).isRevoked()) {
+    if (node < 0
+        || node >= nodes.size()
+        || nodes.get(node).isRevoked()
+        || atlas().runsOnRevokedHost(nodes.get(node).name())) {
       return false;
     }
     Placement.Node to = nodes.get(node);

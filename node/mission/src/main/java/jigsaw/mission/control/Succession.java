@@ -33,15 +33,20 @@ public final class Succession {
    *
    * @param mirrored the latest that the mirror holds
    * @param region the atlas's entry that the partner has committed
+   * @param host the partner's own entry
    */
-  public static Configuration begin(Configuration mirrored, Atlas.Region region) {
+  public static Configuration begin(
+      Configuration mirrored, Atlas.Region region, Atlas.Region host) {
     Configuration next = shownUntil(NodeChanges.knowing(mirrored, region.nodes()), Mission.NO_END);
+    next = next.withAtlas(next.atlas().with(region).with(host));
     for (Placement.Node node : mirrored.placement().nodes()) {
-      if (!node.isRevoked()) {
+      if (!node.isRevoked()
+          && !region.nodes().contains(node)
+          && !next.atlas().runsOnRevokedHost(node.name())) {
         next = next.withSetting(FORMER_NODE + node.name(), node.host() + " " + node.peerPort());
       }
     }
-    next = next.withPlacement(ontoStandIns(next.placement())).withAtlas(next.atlas().with(region));
+    next = next.withPlacement(ontoStandIns(next.placement()));
     return Restores.begin(next, List.of(markOf(region.epoch())), LaterState.NONE, region.epoch())
         .audited(
             region.epoch(),
@@ -95,11 +100,7 @@ public final class Succession {
     if (shownUntilMs(current) != Mission.NO_END) {
       return current;
     }
-    Configuration next = shownUntil(tellingNeighbours(current, edgeMs), edgeMs);
-    // A region with more nodes than its partner has several on each machine.
-    return Duties.doubledStandIn(next.placement()).isPresent()
-        ? NodeChanges.withRebalancing(next, true)
-        : next;
+    return StandInMoves.spreading(shownUntil(tellingNeighbours(current, edgeMs), edgeMs));
   }
 
   /** The placement's version rises too, since other regions take the entry with the higher one. */
@@ -197,7 +198,12 @@ public final class Succession {
                 member ->
                     free.stream()
                         .filter(
-                            node -> nodes.get(node).standsInFor().equals(nodes.get(member).name()))
+                            node ->
+                                node.equals(member)
+                                    || nodes
+                                        .get(node)
+                                        .standsInFor()
+                                        .equals(nodes.get(member).name()))
                         .findFirst())
             .toList();
     own.forEach(standIn -> standIn.ifPresent(free::remove));

@@ -27,7 +27,7 @@ final class MirrorEndpoints {
   /** The atlas as this node knows it, for a client that has lost a region's nodes. */
   static void atlas(NodeServices services, Reply reply) throws IOException {
     Configuration known = services.administration().current();
-    Atlas atlas = known.atlas().isRegional() ? known.atlas().with(Partners.own(known)) : Atlas.NONE;
+    Atlas atlas = Partners.atlasOf(known);
     ObjectNode document = Json.MAPPER.createObjectNode();
     Growth.in(known)
         .ifPresent(

@@ -54,6 +54,13 @@ public final class Partners {
         .placedBy(RegionSplit.published(configuration));
   }
 
+  /** Its atlas, with the region's own nodes as they are now. */
+  public static Atlas atlasOf(Configuration configuration) {
+    return configuration.atlas().isRegional()
+        ? configuration.atlas().with(own(configuration))
+        : Atlas.NONE;
+  }
+
   /** The placement's version rises too, since other regions take the entry with the higher one. */
   static Outcome rename(Configuration current) {
     if (proper(current).equals(own(current))) {

@@ -147,8 +147,7 @@ final class AtlasNews {
   }
 
   private List<Atlas.Region> known() {
-    Configuration current = control.current();
-    return current.atlas().with(Partners.own(current)).regions();
+    return Partners.atlasOf(control.current()).regions();
   }
 
   private static byte[] encode(List<Atlas.Region> entries) {

@@ -162,7 +162,16 @@ final class EpochWatch {
     Atlas.Region own = Partners.own(current.get());
     return Atlas.decode(atlas)
         .region(own.name())
-        .filter(told -> told.epoch() > own.epoch() && told.isAfter(successor().orElse(own)));
+        .filter(told -> told.epoch() > own.epoch() && told.isAfter(successor().orElse(own)))
+        .filter(told -> !servesIn(told));
+  }
+
+  /** A take-over keeps only a stand-in, or a node that has joined after one. */
+  private boolean servesIn(Atlas.Region entry) {
+    List<Placement.Node> nodes = current.get().placement().nodes();
+    return self < nodes.size()
+        && nodes.subList(0, self + 1).stream().anyMatch(Placement.Node::isStandIn)
+        && Partners.inService(entry).anyMatch(nodes.get(self)::equals);
   }
 
   private void follow(Atlas.Region later) {

@@ -32,6 +32,7 @@ public final class RegionGuard implements Mirroring {
   private final MirrorSource source;
   private final MirrorKeeper keeper;
   private final RegionCalls nodes;
+  private final RegionCalls regions;
   private final TakeOverPlanner planner;
   private final EpochWatch watch;
   private final AtlasNews news;
@@ -45,6 +46,7 @@ public final class RegionGuard implements Mirroring {
    * The parts of a node that it needs.
    *
    * @param disks the host, for files that are no part of the node's own data
+   * @param safeRevocation by a node's name, the order that revokes it unless it is still needed
    * @param upToDate finds out whether the node holds all that was acknowledged before the call
    */
   public record Parts(
@@ -56,6 +58,7 @@ public final class RegionGuard implements Mirroring {
       Control control,
       MissionTier shards,
       SquadTier squads,
+      Function<String, CompletableFuture<Administration.Change>> safeRevocation,
       Configuration first,
       Supplier<CompletableFuture<Boolean>> upToDate) {}
 
@@ -71,7 +74,7 @@ public final class RegionGuard implements Mirroring {
     nodes =
         NodeCalls.among(
             parts.peers, () -> control.current().placement(), worker, disks.newRandom());
-    planner = new TakeOverPlanner(control::current, parts.regions, nodes, worker);
+    planner = new TakeOverPlanner(control, parts.regions, nodes, worker);
     watch =
         new EpochWatch(
             parts.far,
@@ -80,7 +83,8 @@ public final class RegionGuard implements Mirroring {
             control::current,
             parts.peers.self());
     news = new AtlasNews(control, parts.regions, worker);
-    hosts = new HostWatch(control, worker);
+    hosts = new HostWatch(parts, worker);
+    regions = parts.regions;
     desk = new HandoverDesk(parts, orders, nodes, news, worker);
     logs = new AwaitedLogs(control::current, parts.squads);
     withdrawn =
@@ -109,9 +113,10 @@ public final class RegionGuard implements Mirroring {
   public void runStandInsOn(
       StandInHost host, BiConsumer<String, Function<String, Disk>> markAsOwn) {
     StandInNodes standIns =
-        new StandInNodes(disks, keeper, nodes, () -> control.current().atlas(), host, markAsOwn);
+        new StandInNodes(disks, keeper, nodes, control::current, host, markAsOwn);
     control.subscribe(keeper.worker(), _ -> standIns.follow());
     planner.offer(keeper, host);
+    new SpareOffers(control, regions, host, keeper.worker()).start();
   }
 
   public MirrorStatus status() {

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import jigsaw.consensus.Group;
 import jigsaw.host.Disk;
+import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.Lineage;
@@ -12,7 +13,6 @@ import jigsaw.mission.control.RestoreMark;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.Succession;
 import jigsaw.mission.shard.ShardMember;
-import jigsaw.server.mirror.Partners;
 import jigsaw.server.mirror.RegionOrigin;
 import jigsaw.server.mirror.SealedFile;
 import jigsaw.store.image.DataImage;
@@ -25,38 +25,66 @@ record StandInData(DataImage image, Disk folder) {
   private static final String FITTED = "fitted";
 
   /**
-   * The configuration that the stand-in starts from, once that is settled, or else the image's own.
+   * The configuration that the stand-in starts from, once that is settled for the region's epoch,
+   * or else the latest in its data.
    */
-  Optional<Lineage> lineage() {
+  Optional<Lineage> lineage(Atlas.Region region) {
     image.freeze();
-    return SealedFile.read(folder, SUCCESSION)
-        .map(Lineage::decode)
+    Optional<Lineage> stored = succession();
+    return stored
+        .filter(lineage -> isSettled(lineage, region))
         .or(
             () ->
-                RegionOrigin.firstIn(image.folder(RegionOrigin.FOLDER))
+                stored
+                    .map(Lineage::first)
+                    .or(() -> RegionOrigin.firstIn(image.folder(RegionOrigin.FOLDER)))
                     .map(first -> Lineage.in(image::folder, first)));
   }
 
-  /** {@code markAsOwn} makes the data's folders the stand-in's. */
-  void fit(Lineage succession, Consumer<Function<String, Disk>> markAsOwn) {
-    if (folder.has(FITTED)) {
+  static boolean isSettled(Lineage lineage, Atlas.Region region) {
+    return epochOf(lineage) >= region.epoch();
+  }
+
+  /** {@code markAsOwn} makes the data's folders those of the stand-in of that name. */
+  void fit(
+      String name,
+      Atlas.Region region,
+      Lineage succession,
+      Consumer<Function<String, Disk>> markAsOwn) {
+    if (folder.has(FITTED) && lineage(region).filter(own -> isSettled(own, region)).isPresent()) {
       return;
     }
+    folder.delete(FITTED);
+    folder.syncFolder();
     Configuration next = succession.latest();
-    if (lineage().flatMap(own -> Restores.misfit(own.latest(), next)).isPresent()) {
-      // It is of a history that the region had given up.
+    boolean founds = next.placement().indexOf(name) >= 0;
+    if (!founds
+        || lineage(region).flatMap(own -> Restores.misfit(own.latest(), next)).isPresent()) {
+      // It is of a history that the region has given up.
       image.erase();
     }
     SealedFile.write(folder, SUCCESSION, succession.encode());
-    succession.storeIn(image::folder);
-    Group.restoreOnto(image::folder, Control.NAME, next.placement().controlMembers());
-    for (int shard = 0; shard < next.placement().shardCount(); shard++) {
-      Group.restoreOnto(
-          image::folder, ShardMember.groupName(shard), next.placement().shardMembers().get(shard));
+    if (founds) {
+      succession.storeIn(image::folder);
+      Group.restoreOnto(image::folder, Control.NAME, next.placement().controlMembers());
+      for (int shard = 0; shard < next.placement().shardCount(); shard++) {
+        Group.restoreOnto(
+            image::folder,
+            ShardMember.groupName(shard),
+            next.placement().shardMembers().get(shard));
+      }
+      markAsOwn.accept(image::folder);
+      RestoreMark.put(image.folder(RestoreMark.FOLDER), Succession.markOf(epochOf(succession)));
     }
-    markAsOwn.accept(image::folder);
-    RestoreMark.put(
-        image.folder(RestoreMark.FOLDER), Succession.markOf(Partners.own(next).epoch()));
     folder.replace(FITTED, new byte[0]);
+  }
+
+  private Optional<Lineage> succession() {
+    return SealedFile.read(folder, SUCCESSION).map(Lineage::decode);
+  }
+
+  private static long epochOf(Lineage lineage) {
+    Configuration latest = lineage.latest();
+    return latest.atlas().region(latest.region()).map(Atlas.Region::epoch).orElse(0L);
   }
 }

@@ -14,6 +14,9 @@ public interface StandInHost {
    */
   void run(String name, String folder, Lineage lineage);
 
-  /** Stops the node that runs there, if one does, and frees the folder's space. */
+  /** Returns once the node that runs there, if one does, has stopped. */
+  void stop(String folder);
+
+  /** The same, and frees the folder's space. */
   void remove(String folder);
 }

@@ -3,17 +3,19 @@ package jigsaw.server.takeover;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionCalls;
+import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Lineage;
 import jigsaw.mission.control.Succession;
 import jigsaw.server.mirror.MirrorKeeper;
@@ -24,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the stand-ins that the atlas has on this node. All of a region's must start from one
- * configuration, so the first works it out from all the images, and the others take that. The
- * keeper's worker owns it.
+ * configuration, so the first works it out from all the images, and the others take that. A spare
+ * that joins later starts empty. The keeper's worker owns it.
  */
 final class StandInNodes {
   private static final Logger LOG = LoggerFactory.getLogger(StandInNodes.class);
@@ -36,24 +38,24 @@ final class StandInNodes {
   private final Host disks;
   private final MirrorKeeper keeper;
   private final RegionCalls nodes;
-  private final Supplier<Atlas> atlas;
+  private final Supplier<Configuration> current;
   private final StandInHost host;
   private final BiConsumer<String, Function<String, Disk>> markAsOwn;
 
-  /** The images, by their nodes' names, on which a stand-in runs or is being prepared. */
-  private final Set<String> begun = new TreeSet<>();
+  /** By stand-in, the epoch in which it runs or is being prepared. */
+  private final Map<String, Long> begun = new TreeMap<>();
 
   StandInNodes(
       Host disks,
       MirrorKeeper keeper,
       RegionCalls nodes,
-      Supplier<Atlas> atlas,
+      Supplier<Configuration> current,
       StandInHost host,
       BiConsumer<String, Function<String, Disk>> markAsOwn) {
     this.disks = disks;
     this.keeper = keeper;
     this.nodes = nodes;
-    this.atlas = atlas;
+    this.current = current;
     this.host = host;
     this.markAsOwn = markAsOwn;
     nodes.serve(
@@ -65,9 +67,11 @@ final class StandInNodes {
 
   /** Call it whenever the atlas may have changed. */
   void follow() {
-    for (Atlas.Region region : atlas.get().regions()) {
+    for (Atlas.Region region : current.get().atlas().regions()) {
       for (Placement.Node node : region.nodes().stream().filter(this::runsHere).toList()) {
-        if (!node.isRevoked() && begun.add(node.standsInFor())) {
+        if (!node.isRevoked() && !isBegun(node, region)) {
+          begun.put(node.name(), region.epoch());
+          host.stop(MirrorKeeper.folderOf(node.standsInFor()));
           prepare(region, node);
         } else if (node.isRevoked()
             && keeper.nodes().contains(node.standsInFor())
@@ -80,6 +84,10 @@ final class StandInNodes {
     }
   }
 
+  private boolean isBegun(Placement.Node node, Atlas.Region region) {
+    return begun.getOrDefault(node.name(), 0L) == region.epoch();
+  }
+
   /** Otherwise it was itself taken over, and may have shown what its mirror lacks. */
   private static boolean isHandedBack(Placement.Node standIn, Atlas.Region region) {
     return region.nodes().stream().noneMatch(node -> node.standsInFor().equals(standIn.name()));
@@ -90,22 +98,32 @@ final class StandInNodes {
   }
 
   /**
-   * It fails until this node knows of the take-over, and so takes no more of the region's stream.
+   * It fails until this node knows of the take-over, and so takes no more of the region's stream,
+   * and runs no stand-in of an earlier epoch.
    */
-  private byte[] tell(String standIn) {
-    Placement.Node node =
-        atlas.get().regions().stream()
-            .flatMap(Partners::inService)
-            .filter(one -> one.name().equals(standIn) && runsHere(one))
-            .findFirst()
-            .orElseThrow();
-    return dataOf(node).lineage().map(Lineage::encode).orElse(new byte[0]);
+  private byte[] tell(String question) {
+    for (Atlas.Region region : current.get().atlas().regions()) {
+      for (Placement.Node node : Partners.inService(region).toList()) {
+        if (runsHere(node)
+            && isBegun(node, region)
+            && (question.equals(node.name()) || question.equals(questionFor(node, region)))) {
+          return dataOf(node).lineage(region).map(Lineage::encode).orElse(new byte[0]);
+        }
+      }
+    }
+    throw new IllegalStateException("it has not heard of that stand-in");
+  }
+
+  /** A stand-in keeps its name when a take-over is given again. */
+  private static String questionFor(Placement.Node standIn, Atlas.Region region) {
+    return standIn.name() + (FormatChange.STAND_INS_MOVE.isInUse() ? " " + region.epoch() : "");
   }
 
   private void prepare(Atlas.Region region, Placement.Node node) {
-    Optional<Lineage> own = dataOf(node).lineage().filter(lineage -> isSettled(lineage, region));
+    Optional<Lineage> own =
+        dataOf(node).lineage(region).filter(lineage -> StandInData.isSettled(lineage, region));
     if (own.isPresent()) {
-      start(node, own.get());
+      start(region, node, own.get());
       return;
     }
     List<Placement.Node> standIns =
@@ -117,19 +135,23 @@ final class StandInNodes {
                     nodes.call(
                         Placement.Node.certifiedAs(other.name()),
                         LINEAGE,
-                        other.name().getBytes(StandardCharsets.UTF_8),
+                        questionFor(other, region).getBytes(StandardCharsets.UTF_8),
                         PATIENCE_MS))
             .toList();
     Runnable settle =
-        () ->
+        () -> {
+          if (isBegun(node, region)) {
             settled(region, answers, node.equals(standIns.getFirst()))
-                .ifPresentOrElse(lineage -> start(node, lineage), () -> retry(node));
+                .ifPresentOrElse(
+                    lineage -> start(region, node, lineage), () -> retry(region, node));
+          }
+        };
     var _ =
         CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
             .whenComplete((_, _) -> keeper.worker().execute(settle));
   }
 
-  private static Optional<Lineage> settled(
+  private Optional<Lineage> settled(
       Atlas.Region region, List<CompletableFuture<byte[]>> answers, boolean isFirst) {
     List<Lineage> told =
         answers.stream()
@@ -141,33 +163,37 @@ final class StandInNodes {
     boolean maySettle =
         isFirst && answers.stream().noneMatch(CompletableFuture::isCompletedExceptionally);
     return told.stream()
-        .filter(lineage -> maySettle || isSettled(lineage, region))
+        .filter(lineage -> maySettle || StandInData.isSettled(lineage, region))
         .max(Comparator.comparingLong(lineage -> lineage.latest().revision()))
         .map(
             best ->
-                isSettled(best, region)
+                StandInData.isSettled(best, region)
                     ? best
-                    : new Lineage(best.first(), Succession.begin(best.latest(), region)));
+                    : new Lineage(
+                        best.first(),
+                        Succession.begin(best.latest(), region, Partners.own(current.get()))));
   }
 
-  private static boolean isSettled(Lineage lineage, Atlas.Region region) {
-    return Partners.own(lineage.latest()).epoch() == region.epoch();
-  }
-
-  private void retry(Placement.Node node) {
+  private void retry(Atlas.Region region, Placement.Node node) {
     keeper
         .worker()
         .schedule(
             RETRY_MICROS,
             () -> {
-              begun.remove(node.standsInFor());
+              begun.remove(node.name(), region.epoch());
               follow();
             });
   }
 
-  private void start(Placement.Node node, Lineage lineage) {
-    dataOf(node).fit(lineage, folders -> markAsOwn.accept(node.name(), folders));
-    host.run(node.name(), MirrorKeeper.folderOf(node.standsInFor()), lineage);
+  private void start(Atlas.Region region, Placement.Node node, Lineage lineage) {
+    dataOf(node)
+        .fit(node.name(), region, lineage, folders -> markAsOwn.accept(node.name(), folders));
+    Configuration latest = lineage.latest();
+    Placement known = latest.placement().knowing(region.nodes());
+    host.run(
+        node.name(),
+        MirrorKeeper.folderOf(node.standsInFor()),
+        new Lineage(lineage.first(), latest.withPlacement(known)));
   }
 
   private StandInData dataOf(Placement.Node node) {

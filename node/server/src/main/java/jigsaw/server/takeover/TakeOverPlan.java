@@ -21,7 +21,8 @@ import jigsaw.server.mirror.Partners;
 import jigsaw.wire.Placement;
 
 /**
- * Where a lost region's nodes are to run again: each beside the best image of its data.
+ * Where a lost region's nodes are to run again: each beside the best image of its data. A stand-in
+ * whose host answers stays as it is.
  *
  * @param lost the region's entry before the take-over
  * @param imageless its nodes of which no image is at hand
@@ -50,6 +51,8 @@ record TakeOverPlan(
         new ArrayList<>(Partners.inService(lost).map(Placement.Node::name).toList());
     lost.nodes().reversed().stream()
         .filter(Placement.Node::isRevoked)
+        .filter(
+            node -> lost.nodes().stream().noneMatch(one -> one.standsInFor().equals(node.name())))
         .limit(Math.max(0, COPIES - names.size()))
         .forEach(node -> names.add(node.name()));
 
@@ -71,6 +74,15 @@ record TakeOverPlan(
       throw new RefusedChangeException(
           "no node of this region that answers has a mirror of region " + lost.name());
     }
+    Map<String, Placement.Node> staying = new HashMap<>();
+    for (Placement.Node node : Partners.inService(lost).toList()) {
+      for (Placement.Node host : offers.keySet()) {
+        if (host.name().equals(Placement.Node.certifiedAs(node.name()))) {
+          staying.put(node.name(), node);
+          hosts.put(node.name(), host);
+        }
+      }
+    }
     List<String> imageless = names.stream().filter(name -> !hosts.containsKey(name)).toList();
     for (String name : imageless) {
       hosts.put(
@@ -82,7 +94,11 @@ record TakeOverPlan(
     List<Placement.Node> standIns = new ArrayList<>();
     for (String name : names) {
       Placement.Node host = Objects.requireNonNull(hosts.get(name));
-      standIns.add(standIn(name, host, Objects.requireNonNull(offers.get(host)), standIns));
+      Placement.Node stays = staying.get(name);
+      standIns.add(
+          stays != null
+              ? stays
+              : standIn(name, host, Objects.requireNonNull(offers.get(host)), standIns));
     }
     // Any three nodes include one whose image is at least as good as the third worst.
     Collections.sort(throughs);
@@ -90,7 +106,7 @@ record TakeOverPlan(
         lost,
         List.copyOf(standIns),
         imageless,
-        throughs.get(Math.max(0, COPIES - 1 - imageless.size())));
+        throughs.get(Math.max(0, COPIES - 1 - (names.size() - throughs.size()))));
   }
 
   /** Whether all the nodes of some squad or shard may be among those with no image. */
@@ -107,7 +123,9 @@ record TakeOverPlan(
     }
     long epoch = Math.max(nowMs, lost.placementVersion() + 1);
     List<Placement.Node> nodes =
-        Stream.concat(lost.nodes().stream().map(Placement.Node::revoked), standIns.stream())
+        Stream.concat(
+                lost.nodes().stream().map(node -> standIns.contains(node) ? node : node.revoked()),
+                standIns.stream().filter(node -> !lost.nodes().contains(node)))
             .toList();
     String partner =
         Partners.fitFor(
@@ -115,9 +133,11 @@ record TakeOverPlan(
             current.atlas());
     List<String> changes = new ArrayList<>();
     changes.add(
-        "region %s goes on from its mirror, which has all up to %s"
-            .formatted(lost.name(), Instant.ofEpochMilli(throughMs)));
-    for (Placement.Node node : standIns) {
+        lost.isHostedBy(current.region())
+            ? "region %s goes on from the stand-ins that are left".formatted(lost.name())
+            : "region %s goes on from its mirror, which has all up to %s"
+                .formatted(lost.name(), Instant.ofEpochMilli(throughMs)));
+    for (Placement.Node node : nodes.subList(lost.nodes().size(), nodes.size())) {
       changes.add(
           "+ node %s at %s, ports %d to %d%s"
               .formatted(
@@ -130,7 +150,7 @@ record TakeOverPlan(
     if (standIns.stream().map(node -> Placement.Node.certifiedAs(node.name())).distinct().count()
         < COPIES) {
       changes.add(
-          "one machine runs two of its copies, and must not fail; 'jigsaw cluster ready' says how to end that");
+          "one machine runs two of its copies, and must not fail until 'jigsaw cluster ready' succeeds");
     }
     changes.add(
         partner.isEmpty()
@@ -156,7 +176,6 @@ record TakeOverPlan(
                 () ->
                     new RefusedChangeException(
                         host.name() + " has too few free ports there; give another --base-port"));
-    return new Placement.Node(
-        name + "@" + host.name(), host.site(), host.host(), port, port + 1, port + 2);
+    return StandInPorts.beside(host, name + "@" + host.name(), port);
   }
 }

@@ -2,17 +2,21 @@ package jigsaw.server.takeover;
 
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.host.Loop;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Control;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.schema.image.ImageStamp;
 import jigsaw.schema.mirror.TakeOverOffer;
 import jigsaw.schema.mirror.TakeOverQuestion;
 import jigsaw.server.mirror.MirrorKeeper;
@@ -22,28 +26,23 @@ import jigsaw.wire.Placement;
 /** Finds out whether this region may take another over, and how. Any thread may call it. */
 public final class TakeOverPlanner {
   private static final String PRESENCE = "presence";
+  private static final String QUORUM = "quorum";
   private static final String REACHES = "reaches";
   private static final String OFFER = "take-over-offer";
   private static final long PATIENCE_MS = 3000;
-  private static final int PORTS_PER_NODE = 3;
-  private static final int PORTS_TRIED = 60;
-  private static final int LAST_PORT = 65_535;
+  private static final long QUORUM_PATIENCE_MS = 2000;
 
-  private final Supplier<Configuration> current;
+  private final Control control;
   private final RegionCalls regions;
   private final RegionCalls nodes;
 
-  TakeOverPlanner(
-      Supplier<Configuration> current, RegionCalls regions, RegionCalls nodes, Loop loop) {
-    this.current = current;
+  TakeOverPlanner(Control control, RegionCalls regions, RegionCalls nodes, Loop loop) {
+    this.control = control;
     this.regions = regions;
     this.nodes = nodes;
-    regions.serve(
-        PRESENCE,
-        loop,
-        (_, _) ->
-            CompletableFuture.completedFuture(
-                nodes.links().own().getBytes(StandardCharsets.UTF_8)));
+    byte[] own = nodes.links().own().getBytes(StandardCharsets.UTF_8);
+    regions.serve(PRESENCE, loop, (_, _) -> CompletableFuture.completedFuture(own));
+    regions.serve(QUORUM, loop, (_, _) -> control.confirm(QUORUM_PATIENCE_MS).thenApply(_ -> own));
     regions.serve(
         REACHES, loop, (_, region) -> answererOf(new String(region, StandardCharsets.UTF_8)));
   }
@@ -58,6 +57,7 @@ public final class TakeOverPlanner {
           return CompletableFuture.completedFuture(
               TakeOverOffer.newBuilder()
                   .putAllImages(keeper.imagesOf(question.getRegion()))
+                  .putAllImages(standInsOf(question.getRegion(), keeper))
                   .addAllFreePorts(
                       question.getPortsList().stream().filter(host::hasFreePorts).toList())
                   .build()
@@ -65,15 +65,32 @@ public final class TakeOverPlanner {
         });
   }
 
+  /** By the name of each of that region's stand-ins on this node, the image that it began with. */
+  private Map<String, ImageStamp> standInsOf(String region, MirrorKeeper keeper) {
+    Map<String, ImageStamp> stamps = new TreeMap<>();
+    control.current().atlas().region(region).stream()
+        .flatMap(Partners::inService)
+        .filter(node -> Placement.Node.certifiedAs(node.name()).equals(nodes.links().own()))
+        .filter(node -> keeper.nodes().contains(node.standsInFor()))
+        .forEach(
+            node ->
+                keeper
+                    .image(node.standsInFor())
+                    .stamp()
+                    .ifPresent(stamp -> stamps.put(node.name(), stamp)));
+    return stamps;
+  }
+
   /**
-   * Gives the order's change, which is a refusal if the region answers or cannot be run here.
+   * Gives the order's change, which is a refusal if the region answers or cannot be run here. A
+   * region that runs here already answers only if its stand-ins have a quorum.
    *
    * @param basePort the first port that stand-ins may take, or 0 for the next on each machine
    * @param acceptLoss go on even if some squad or shard may have no image
    */
   public CompletableFuture<Administration.Change> plan(
       String region, int basePort, boolean acceptLoss) {
-    Configuration known = current.get();
+    Configuration known = control.current();
     Atlas.Region lost = known.atlas().region(region).orElse(null);
     if (lost == null || region.equals(known.region())) {
       return CompletableFuture.completedFuture(
@@ -82,20 +99,37 @@ public final class TakeOverPlanner {
                   ? "the cluster has no region named " + region
                   : stillAnswers(region, nodes.links().own())));
     }
-    return whoAnswers(region)
+    boolean again = lost.isHostedBy(known.region());
+    if (again && !FormatChange.STAND_INS_MOVE.isInUse()) {
+      return CompletableFuture.completedFuture(
+          refusal(
+              "region %s has been taken over, which can be done again only after 'jigsaw cluster finalize'. If it does not serve, start its stand-ins' hosts"
+                  .formatted(region)));
+    }
+    return (again ? whoHasAQuorum(region) : whoAnswers(region))
         .thenCombine(
             offers(known, region, basePort),
             (answerer, offers) ->
                 answerer.isEmpty()
-                    ? change(lost, offers, acceptLoss)
+                    ? change(lost, offers, again, acceptLoss)
                     : refusal(stillAnswers(region, answerer)));
   }
 
   private static Administration.Change change(
-      Atlas.Region lost, SequencedMap<Placement.Node, TakeOverOffer> offers, boolean acceptLoss) {
+      Atlas.Region lost,
+      SequencedMap<Placement.Node, TakeOverOffer> offers,
+      boolean again,
+      boolean acceptLoss) {
     return (latest, nowMs) -> {
       TakeOverPlan plan = TakeOverPlan.of(lost, offers);
-      if (plan.mayLackASet() && !acceptLoss) {
+      if (again && plan.imageless().isEmpty()) {
+        throw new RefusedChangeException(
+            "region %s has been taken over, and its stand-ins are starting".formatted(lost.name()));
+      } else if (again && !acceptLoss) {
+        throw new RefusedChangeException(
+            "region %s has been taken over, and waits for %s. Start that machine. If it is gone for good, --accept-loss gives up whatever only it has"
+                .formatted(lost.name(), String.join(", ", plan.imageless())));
+      } else if (plan.mayLackASet() && !acceptLoss) {
         throw new RefusedChangeException(
             "the mirror lacks %s, and so perhaps whole squads or shards. Start this region's other nodes, or give --accept-loss"
                 .formatted(String.join(", ", plan.imageless())));
@@ -120,6 +154,13 @@ public final class TakeOverPlanner {
         .thenApply(name -> new String(name, StandardCharsets.UTF_8));
   }
 
+  private CompletableFuture<String> whoHasAQuorum(String region) {
+    return regions
+        .call(region, QUORUM, new byte[0], PATIENCE_MS)
+        .thenApply(name -> new String(name, StandardCharsets.UTF_8))
+        .exceptionally(_ -> "");
+  }
+
   private CompletableFuture<byte[]> answererOf(String region) {
     return regions.call(region, PRESENCE, new byte[0], PATIENCE_MS).exceptionally(_ -> new byte[0]);
   }
@@ -129,13 +170,8 @@ public final class TakeOverPlanner {
     CompletableFuture<SequencedMap<Placement.Node, TakeOverOffer>> all =
         CompletableFuture.completedFuture(new LinkedHashMap<>());
     for (Placement.Node node : Partners.inService(Partners.own(known)).toList()) {
-      int firstPort = basePort > 0 ? basePort : nextPortOn(node.host(), known.atlas());
       TakeOverQuestion.Builder question = TakeOverQuestion.newBuilder().setRegion(region);
-      for (int port = firstPort;
-          port < Math.min(firstPort + PORTS_TRIED, LAST_PORT - 1);
-          port += PORTS_PER_NODE) {
-        question.addPorts(port);
-      }
+      StandInPorts.on(node.host(), known, basePort).forEach(question::addPorts);
       CompletableFuture<Optional<byte[]>> answer =
           nodes
               .call(node.name(), OFFER, question.build().toByteArray(), PATIENCE_MS)
@@ -151,16 +187,6 @@ public final class TakeOverPlanner {
               });
     }
     return all;
-  }
-
-  private static int nextPortOn(String host, Atlas atlas) {
-    return 1
-        + atlas.regions().stream()
-            .flatMap(Partners::inService)
-            .filter(node -> node.host().equals(host))
-            .mapToInt(Placement.Node::httpPort)
-            .max()
-            .orElse(0);
   }
 
   private static String stillAnswers(String region, String node) {

@@ -47,6 +47,10 @@ final class HandBackCommand implements Callable<Integer> {
       region.remember(Settling.await(region, patience.length(), standIns));
       // No agent is stranded by this: one that knows none of the new nodes asks the partner.
       for (String standIn : standIns) {
+        Placement latest = region.latestPlacement();
+        if (latest.nodes().get(latest.indexOf(standIn)).isRevoked()) {
+          continue;
+        }
         order.shun(standIn);
         order.sendAndKeep("node-revoke", Json.MAPPER.createObjectNode().put("name", standIn));
       }

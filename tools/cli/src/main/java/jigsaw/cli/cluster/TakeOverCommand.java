@@ -3,11 +3,14 @@ package jigsaw.cli.cluster;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import jigsaw.cli.io.OrderOptions;
+import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.RegionSearch;
+import jigsaw.client.UnreachableException;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Spelling;
+import jigsaw.mission.atlas.Atlas;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +38,8 @@ final class TakeOverCommand implements Callable<Integer> {
 
   @Option(
       names = "--accept-loss",
-      description = "Even if the mirror may lack whole squads or shards.")
+      description =
+          "Even if the mirror may lack whole squads or shards, or to give up the stand-ins of a machine that is gone.")
   private boolean acceptLoss;
 
   @Override
@@ -72,12 +76,28 @@ final class TakeOverCommand implements Callable<Integer> {
     return folder.region(name);
   }
 
-  /** The folder may not have heard of an earlier take-over, which changes partners. */
+  /**
+   * The folder may not have heard of an earlier take-over, which changes partners. One that is
+   * given again goes to the stand-ins' hosts.
+   */
   private static String partnerOf(ClusterFolder lost) {
-    String partner = RegionSearch.latest(lost).partner();
-    if (partner.isEmpty()) {
+    Atlas.Region entry = RegionSearch.latest(lost);
+    String partner = entry.partner();
+    if (entry.isHostedBy(entry.host())
+        && (partner.isEmpty() || answers(lost.region(entry.host())))) {
+      return entry.host();
+    } else if (partner.isEmpty()) {
       throw new InputException(lost.region(), 0, "no region mirrors it. Restore it from a backup");
     }
     return partner;
+  }
+
+  private static boolean answers(ClusterFolder region) {
+    try {
+      var _ = ClusterClient.connect(region);
+      return true;
+    } catch (UnreachableException _) {
+      return false;
+    }
   }
 }

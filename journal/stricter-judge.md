@@ -31,11 +31,24 @@ Each test was seen to fail with its fix taken out.
 | 5 and 13 | `FoundBugsTest`, `AddedPlacesTest` | The test of 5 **could not fail** since nodes keep to the median of their clocks. The node now restarts alone |
 | retention seed 700200912 | `ExpiryRaceTest` | It asserts that an order met a round that was reading |
 
+## After 0.6.0
+
+| it allowed | it now demands | seen to catch |
+|---|---|---|
+| a Clear beside a stray that has any stand-down | that it blocks while the stint in which it strayed counts | the case in `JudgeTest` |
+| no close call of an agent that has left, under `for` or `sum: seconds` | one from its stay up to the time when it left | no fault was put in |
+| any wait for an acknowledgement, in plain and regional sweeps | 5 s from the first sending, while the robot works and one node at most is faulty | `pause-acknowledgements` |
+| any wait after a jam, in `bench` | 5 s from the acknowledgement of that agent's backlog | the case in `JudgeTest` |
+| 60 s after `resume` for all of a lost region's verdicts, in the black box | 10 s for evidence that comes after it | no fault was put in |
+| any ids for `limits` incidents | the same on every node, but for ids that lead to another | no fault was put in |
+
+A limit of 2 s for acknowledgements failed eight of the first 46 seeds, with waits of up to 4.2 s. An agent rests for up to 4.8 s between calls
+after a long outage, which fits, but we did not trace them. So the wait for an acknowledgement and the wait for the Violation have 5 s each, and not together.
+
 ## Still loose
 
-- On real processes no deadline binds a Violation whose piece a jam held back, or may have caught (K76). After an outage, a crowd that only a marker proves
-  gets a jam's allowance (K75). The judge would need the time of each acknowledgement, and `--acks` has none for markers. The simulation knows when each piece
-  is durable, and gives it 5 s.
+- After an outage, a crowd that only a marker proves gets a jam's allowance (K75), since `--acks` has no markers.
+- A pinned seed draws another schedule whenever the system changes, so only the staged tests above hold those bugs.
 - `bench` lets nodes rehearse before the load (K76). A shorter `--lead` gives the old test, and a node that restarts in a fault run is still cold.
 
 ## Second readings of limits with no fix

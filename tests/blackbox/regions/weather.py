@@ -5,7 +5,8 @@ from ..place import DEADLINE_MS
 
 # How long after a fault's end no deadline is held against the cluster.
 HEALING_MS = 10_000
-GRACE_MS = {"outage": 10_000, "loss": 60_000}
+# What a region had before it was resumed is decided again within this time.
+DECIDED_AGAIN_MS = 60_000
 OF_LINKS = "cut", "mute", "deaf", "partial", "flapping"
 
 
@@ -27,12 +28,13 @@ class Weather:
         for fault in self.faults:
             kind, hit = fault["kind"], [end == fault["region"] for end in (source, sink)]
             hinders = (
-                (kind in GRACE_MS and any(hit))
+                (kind in ("outage", "loss") and any(hit))
                 or (kind in OF_LINKS and hit[0] != hit[1])
                 or (kind == "narrow" and source != sink)
             )
             if hinders and t >= fault["from"] - DEADLINE_MS:
-                t = max(t, fault["to"] + GRACE_MS.get(kind, HEALING_MS))
+                is_backlog = kind == "loss" and t <= fault["to"]
+                t = max(t, fault["to"] + (DECIDED_AGAIN_MS if is_backlog else HEALING_MS))
         return t
 
     def loses(self, region: str, t: int) -> bool:

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One rule and place under judgement, with all that its checks share.
  *
  * @param received as {@code latest}, but allowing for the run's lapses
+ * @param replayed as {@code received}, but what a jam held back only once it was acknowledged
  */
 record Case(
     Oracle oracle,
@@ -21,6 +22,7 @@ record Case(
     Seals earliest,
     Seals latest,
     Seals received,
+    Seals replayed,
     Hearing hearing,
     Findings findings,
     int rule,

@@ -33,6 +33,7 @@ public final class Judge {
   private final Seals earliest;
   private final Seals latest;
   private final Seals received;
+  private final Seals replayed;
   private final Hearing hearing;
   private final Map<Answer, Long> answers = new ConcurrentHashMap<>();
 
@@ -44,6 +45,7 @@ public final class Judge {
     earliest = new Seals(oracle, run.earliest(), true);
     latest = new Seals(oracle, run.latest(), false);
     received = run.lapses().received(latest);
+    replayed = run.lapses().backlogs().received(received);
     hearing = new Hearing(oracle, run.heard());
   }
 
@@ -114,7 +116,16 @@ public final class Judge {
       Readings.Key key, Readings readings, List<Verdict.Subject> contradicted) {
     Case subject =
         new Case(
-            oracle, run, earliest, latest, received, hearing, findings, key.rule(), key.place());
+            oracle,
+            run,
+            earliest,
+            latest,
+            received,
+            replayed,
+            hearing,
+            findings,
+            key.rule(),
+            key.place());
     FinalityCheck.check(subject, readings);
     if (key.rule() == Verdict.LIMITS) {
       LimitsVerdictCheck.check(subject, readings);

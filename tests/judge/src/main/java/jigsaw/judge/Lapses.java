@@ -16,6 +16,7 @@ public final class Lapses {
 
   private final List<Run.Lapse> spans;
   private final Map<During, RangeSet> acknowledged = new ConcurrentHashMap<>();
+  private final Backlogs backlogs = new Backlogs();
 
   public Lapses(List<Run.Lapse> spans) {
     this.spans = spans.stream().sorted(Comparator.comparingLong(Run.Lapse::fromMs)).toList();
@@ -32,6 +33,11 @@ public final class Lapses {
         }
       }
     }
+  }
+
+  /** Nor does the promise cover the time for which a backlog is still on its way. */
+  public Backlogs backlogs() {
+    return backlogs;
   }
 
   /** A lapse that interrupts a Violation's wait starts the wait again. */

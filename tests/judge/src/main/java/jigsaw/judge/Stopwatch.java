@@ -3,10 +3,12 @@ package jigsaw.judge;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.OracleBlockers;
 import jigsaw.judge.oracle.Pieces;
@@ -30,8 +32,12 @@ final class Stopwatch {
   Timing measure(List<Run.Seen> feed, BitSet broken) {
     double[] seenMs = new double[subject.oracle().windowCount()];
     Arrays.fill(seenMs, Double.POSITIVE_INFINITY);
+    List<List<Missing>> lastNamed = new ArrayList<>(Collections.nCopies(seenMs.length, List.of()));
     for (Run.Seen seen : feed) {
       for (int i : subject.offsets(seen.verdict())) {
+        if (seen.verdict().answer() == Answer.UNKNOWN) {
+          lastNamed.set(i, seen.verdict().missing());
+        }
         if (seen.verdict().answer() == (broken.get(i) ? Answer.VIOLATION : Answer.CLEAR)
             || seen.verdict().contradicted()) {
           seenMs[i] = Math.min(seenMs[i], seen.atMs());
@@ -46,7 +52,7 @@ final class Stopwatch {
       long idealMs =
           broken.get(i)
               ? timeViolation(window, i == 0 || !broken.get(i - 1), seenMs[i])
-              : timeClear(window, promptMs, seenMs[i]);
+              : timeClear(window, promptMs, seenMs[i], lastNamed.get(i));
       if (idealMs <= promptMs && mission.endOf(window) > subject.run().liveFromMs()) {
         decidable++;
         decided += seenMs[i] <= (double) promptMs ? 1 : 0;
@@ -67,10 +73,12 @@ final class Stopwatch {
     long certainMs = firstProofMs(window, subject.latest());
     if (seenMs >= (double) certainMs && followsJam(window, subject.latest(), certainMs)) {
       add(Timing.Kind.LATE_VIOLATION, window, opensBreach, certainMs, certainMs, seenMs);
+      requirePromptAfterJam(window, seenMs);
       return idealMs;
     }
     if (followsJam(window, subject.earliest(), idealMs)) {
       add(Timing.Kind.LATE_VIOLATION, window, opensBreach, idealMs, certainMs, seenMs);
+      requirePromptAfterJam(window, seenMs);
       return idealMs;
     }
     add(Timing.Kind.LIVE, window, opensBreach, idealMs, certainMs, seenMs);
@@ -78,6 +86,17 @@ final class Stopwatch {
         subject.received().equals(subject.latest())
             ? certainMs
             : firstProofMs(window, subject.received());
+    requirePrompt(window, receivedMs, seenMs);
+    return idealMs;
+  }
+
+  private void requirePromptAfterJam(long window, double seenMs) {
+    if (subject.run().lapses().backlogs().areKnown()) {
+      requirePrompt(window, firstProofMs(window, subject.replayed()), seenMs);
+    }
+  }
+
+  private void requirePrompt(long window, long receivedMs, double seenMs) {
     if (seenMs > (double) subject.run().lapses().dueMs(receivedMs, subject.run().deadlineMs())) {
       subject.report(
           Fault.LATE_VIOLATION,
@@ -88,11 +107,10 @@ final class Stopwatch {
               + Math.round(seenMs - (double) receivedMs)
               + " ms later");
     }
-    return idealMs;
   }
 
   /** Returns {@code promptMs} if an ideal monitor has the Clear by then. */
-  private long timeClear(long window, long promptMs, double seenMs) {
+  private long timeClear(long window, long promptMs, double seenMs, List<Missing> named) {
     int place = subject.place();
     if (blockers.mustDoubt(place, window).findAny().isPresent()
         || subject
@@ -111,13 +129,29 @@ final class Stopwatch {
     long freedMs =
         (double) certainMs <= seenMs
             ? certainMs
-            : lastBlockerReturnsMs(window, subject.earliest(), promptMs);
+            : Math.max(
+                lastBlockerReturnsMs(window, subject.earliest(), promptMs),
+                lastCaughtReturnsMs(window, promptMs, seenMs, named));
     if (freedMs >= subject.run().liveFromMs()
         && (double) freedMs <= seenMs
         && Double.isFinite(seenMs)) {
       add(Timing.Kind.LATE_CLEAR, window, false, freedMs, freedMs, seenMs);
     }
     return Arrivals.NEVER;
+  }
+
+  /**
+   * A jam may have caught several agents' markers, and did catch only some. One counts if the
+   * oracle too may await it, the monitor named it, and it was back before the Clear.
+   */
+  private long lastCaughtReturnsMs(long window, long promptMs, double seenMs, List<Missing> named) {
+    return blockers
+        .awaitedAfterRounding(subject.place(), window, subject.latest(), promptMs)
+        .filter(agent -> named.stream().anyMatch(missing -> missing.agent() == agent))
+        .mapToLong(agent -> subject.latest().sealedAtMs(agent, window))
+        .filter(returnsMs -> (double) returnsMs <= seenMs)
+        .max()
+        .orElse(promptMs);
   }
 
   /** With rounding, or a long jam just beyond exact reach would pass for a slow replay. */
@@ -141,7 +175,7 @@ final class Stopwatch {
 
   private long firstProofMs(long window, Seals seals) {
     LongPredicate proved =
-        atMs -> pieces.broken(subject.place(), window, window, seals.heldAt(atMs)).get(0);
+        atMs -> pieces.provedAt(subject.place(), window, seals.heldAt(atMs), atMs);
     if (!proved.test(Arrivals.IN_THE_END)) {
       return Arrivals.NEVER;
     }

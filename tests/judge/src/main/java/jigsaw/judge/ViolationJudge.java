@@ -27,13 +27,15 @@ public final class ViolationJudge {
     // Such a monitor checks no limits, so every agent's word is taken.
     Seals latest = new Seals(oracle, run.latest(), true);
     Seals received = run.lapses().received(latest);
+    Seals replayed = run.lapses().backlogs().received(received);
     Hearing hearing = new Hearing(oracle, run.heard());
     List<Case> cases = new ArrayList<>();
     List<RuleSpec> rules = oracle.mission().rules();
     for (int rule = 0; rule < rules.size(); rule++) {
       for (int place = 0; place < rules.get(rule).places().size(); place++) {
         cases.add(
-            new Case(oracle, run, earliest, latest, received, hearing, findings, rule, place));
+            new Case(
+                oracle, run, earliest, latest, received, replayed, hearing, findings, rule, place));
       }
     }
     Map<Readings.Key, List<Run.Seen>> feed =

@@ -10,9 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.sample.Field;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionHistory;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDown;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
@@ -21,8 +27,10 @@ import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Closeness;
+import jigsaw.judge.oracle.Hearing;
 import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Oracle;
+import jigsaw.judge.oracle.Seals;
 import jigsaw.judge.oracle.Trace;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -232,6 +240,37 @@ class JudgeTest {
   }
 
   @Test
+  void aPieceThatAJamHeldBackIsDueFiveSecondsAfterItsAcknowledgement() {
+    jamY(2500, 4000);
+    lapses.backlogs().acknowledged(trace, links.latest(), PROOF.getLast(), START_MS + 6000);
+    move(VIOLATION, 11_000);
+    assertFaults();
+    move(VIOLATION, 11_001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  /** Jams begin just after the third window. Only that of x caught a marker. */
+  @ParameterizedTest
+  @CsvSource({"true, 100", "false, 6100"})
+  void timesAClearFromTheReturnOfACaughtMarkerOnlyIfItsAgentWasNamed(boolean named, double ms) {
+    Verdict clear = Verdict.clear(about(2, 0, 2), false);
+    links.set(0, START_MS + 30_100, LinkHistory.State.JAM, 0);
+    links.set(0, START_MS + 39_000, LinkHistory.State.UP, 0);
+    jamY(30_100, 45_000);
+    Trace near =
+        new Trace(Field.mission(Field.agent("x", 30), Field.agent("y", -30), Field.agent("z", 0)));
+    publish(31_500, unknown(clear.subject(), named ? 0 : 2, false));
+    move(clear, 39_100);
+
+    Run run = new Run(links.earliest(), links.latest(), START_MS, 5000, feeds, polls, finals);
+    assertThat(Judge.judgeVerdicts(new Oracle(near), run).timing().waits())
+        .filteredOn(wait -> wait.rule() == 2 && wait.place() == 0)
+        .filteredOn(wait -> wait.window() == clear.fromMs() / 10_000)
+        .extracting(Timing.Wait::ms)
+        .containsExactly(ms);
+  }
+
+  @Test
   void aLapseStartsTheFiveSecondsAgain() {
     lapseUntil(7000);
     move(VIOLATION, 12_000);
@@ -283,6 +322,37 @@ class JudgeTest {
   private void jamY(long fromMs, long toMs) {
     links.set(1, START_MS + fromMs, LinkHistory.State.JAM, 0);
     links.set(1, START_MS + toMs, LinkHistory.State.UP, 0);
+  }
+
+  /** Agent x collects a kind that it does not carry, far from the place, and is then jammed. */
+  @ParameterizedTest
+  @CsvSource({"30, 0, true", "10, 0, true", "10, 2, false"})
+  void aStrayMustBlockUntilItIsStoodDown(int standsDownS, int window, boolean blocks) {
+    Mission plain = trace.mission();
+    ServicePeriod service =
+        ServicePeriod.WHOLE.with(
+            new StandDowns(List.of(StandDown.from(START_MS + 1000L * standsDownS))));
+    Trace strayed =
+        new Trace(
+            plain.withContent(
+                plain.agents(),
+                plain.areas(),
+                plain.rules(),
+                new MissionHistory(List.of(), Map.of(0, service), Map.of())));
+    strayed.add(0, Event.collect(START_MS + 1000, lat(0), lon(30), "c", ""));
+    links.set(0, START_MS + 8000, LinkHistory.State.JAM, 0);
+    Oracle oracle = new Oracle(strayed);
+
+    IntStream awaited =
+        oracle
+            .blockers(2)
+            .mustAwait(
+                1,
+                plain.firstWindow() + window,
+                new Seals(oracle, links.earliest(), true),
+                START_MS + 40_000,
+                new Hearing(oracle, links.latest()));
+    assertThat(awaited.anyMatch(agent -> agent == 0)).isEqualTo(blocks);
   }
 
   @Test

@@ -49,14 +49,16 @@ final class DoubtReasons {
             ? reference.delivered().blockers(there.rule()).mustMark(there.place(), cell.window())
             : Stream.empty();
     // An order's time is the cluster's, so no clock error keeps an agent present after it. Its
-    // actions still count for their lookback.
+    // actions and earlier stays still count for their lookback.
     boolean presence = isOfPresence(cell);
     return closeness.surely(
             there.place(),
             cell.window(),
+            agent -> truth.keptLimitsUntilMs(agent) > mission.endOf(cell.window()),
             agent ->
-                truth.keptLimitsUntilMs(agent) > mission.endOf(cell.window())
-                    && (!presence || !mission.service(agent).isOverBy(startMs)))
+                presence && mission.service(agent).isOverBy(startMs)
+                    ? mission.service(agent).leavesMs()
+                    : Mission.NO_END)
         || Stream.concat(
                 late,
                 reference.oracle().blockers(there.rule()).mustDoubt(there.place(), cell.window()))

@@ -50,7 +50,12 @@ final class FinalCheck {
             finals);
     Oracle oracle = new Oracle(truth());
     report(stage, Judge.judgeVerdicts(oracle, run), finals);
+    judgeAcknowledgements(stage, promptFromMs);
     seals.check(oracle, readers.getFirst().seen());
+  }
+
+  static void judgeAcknowledgements(Stage stage, long promptFromMs) {
+    stage.logs().forEach(log -> log.waits().judge(promptFromMs, stage.invariantChecker()));
   }
 
   static void report(Stage stage, Judgement judgement, List<Verdict> finals) {

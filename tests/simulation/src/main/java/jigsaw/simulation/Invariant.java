@@ -21,6 +21,8 @@ public enum Invariant {
   VIOLATION_IS_PROVED,
   /** Promise 4: a Violation follows its last piece in time, while one machine at most is faulty. */
   VIOLATION_IS_PROMPT,
+  /** Under the same terms, what a working robot has sent is acknowledged in time. */
+  ACKNOWLEDGEMENT_IS_PROMPT,
   /**
    * Promise 5: with one machine and one radio still faulty, all else is acknowledged and decided.
    */

@@ -55,12 +55,12 @@ final class PagingCheck {
     all.stream()
         .filter(one -> one.kind().isProved() && !one.isMerged())
         .forEach(one -> requirePage(one, all));
-    Set<String> elsewhere = idsOfPlaces(readShardByShard(feed, nowMs));
-    if (!elsewhere.equals(idsOfPlaces(all))) {
+    Set<String> elsewhere = sharedIds(readShardByShard(feed, nowMs));
+    if (!elsewhere.equals(sharedIds(all))) {
       checker.broken(
           Invariant.BREACH_HAS_AN_INCIDENT,
           "one node has %s, another %s",
-          idsOfPlaces(all),
+          sharedIds(all),
           elsewhere);
     }
   }
@@ -127,10 +127,11 @@ final class PagingCheck {
     return book.incidents(nowMs);
   }
 
-  /** Two shards may report one agent's limits, so those ids can differ. */
-  private Set<String> idsOfPlaces(List<Incident> incidents) {
+  /** Two shards may report one agent's limits, so a node may keep a further id that leads to it. */
+  private Set<String> sharedIds(List<Incident> incidents) {
     return incidents.stream()
-        .filter(one -> one.kind().isProved() && one.kind() != Incident.Kind.LIMITS)
+        .filter(one -> one.kind().isProved())
+        .filter(one -> one.kind() != Incident.Kind.LIMITS || !one.isMerged())
         .map(Incident::id)
         .collect(Collectors.toCollection(TreeSet::new));
   }

@@ -114,6 +114,7 @@ final class RegionsCheck {
             List.of(feed),
             proofs,
             finals);
+    regions.forEach(region -> region.judgeAcknowledgements(promptFromMs));
     FinalCheck.report(whole, Judge.judgeVerdicts(oracle, run), finals);
   }
 

@@ -25,6 +25,7 @@ final class SentLog {
   private final NavigableMap<Long, Event> events = new TreeMap<>();
   private final NavigableMap<Long, Marker> markers = new TreeMap<>();
   private final RangeSet acknowledged = new RangeSet();
+  private final AcknowledgementWaits waits = new AcknowledgementWaits();
 
   SentLog(
       int agent, Mission mission, World world, InvariantChecker invariantChecker, Copies copies) {
@@ -66,6 +67,10 @@ final class SentLog {
     return acknowledged;
   }
 
+  AcknowledgementWaits waits() {
+    return waits;
+  }
+
   private void sent(byte[] frame) {
     switch (FromAgent.decode(agent, frame)) {
       case FromAgent.Events sent -> sent.batch().events().forEach(this::sent);
@@ -77,6 +82,7 @@ final class SentLog {
   private void sent(Event event) {
     Event before = events.putIfAbsent(event.seq(), event);
     if (before == null) {
+      waits.firstSent(Copies.Item.event(agent, event.seq()), world.wallMs());
       markers.values().forEach(marker -> checkOrder(event, marker));
       checkOrder(events.get(event.seq() - 1), event);
       checkOrder(event, events.get(event.seq() + 1));
@@ -89,6 +95,7 @@ final class SentLog {
   private void sent(Marker marker) {
     Marker before = markers.putIfAbsent(marker.window(), marker);
     if (before == null) {
+      waits.firstSent(Copies.Item.marker(agent, marker.window()), world.wallMs());
       events.values().forEach(event -> checkOrder(event, marker));
     } else if (!before.sameAccount(marker)) {
       invariantChecker.broken(
@@ -130,6 +137,7 @@ final class SentLog {
   private void checkDurable(RangeSet numbers, RangeSet windows) {
     acknowledged.addAll(numbers);
     for (Copies.Item item : Copies.Item.all(agent, numbers, windows)) {
+      waits.acknowledged(item, world.wallMs());
       if (copies.durableMicros(item) > world.nowMicros()) {
         invariantChecker.broken(
             Invariant.ACKNOWLEDGED_IS_DURABLE, "%s is %s", item, copies.describe(item));

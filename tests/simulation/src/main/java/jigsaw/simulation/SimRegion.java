@@ -141,6 +141,10 @@ final class SimRegion {
     return IntStream.range(0, nodes.size()).map(stage::machineOf).boxed().toList();
   }
 
+  void judgeAcknowledgements(long promptFromMs) {
+    FinalCheck.judgeAcknowledgements(stage, promptFromMs);
+  }
+
   Faults faults() {
     return faults;
   }

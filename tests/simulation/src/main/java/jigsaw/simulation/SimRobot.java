@@ -25,6 +25,7 @@ import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
+import jigsaw.host.sim.World;
 import jigsaw.wire.keys.SigningKey;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,12 @@ final class SimRobot implements GroupListener {
     toDo = new ArrayDeque<>(stage.setup().actions().log(index).events());
     machine = stage.world().addMachine();
     machine.boot(this::boot);
+    AcknowledgementWaits waits = stage.logs().get(index).waits();
+    World world = stage.world();
+    world.checkAlways(
+        () ->
+            waits.watch(
+                machine.up() && !machine.paused() && machine.radio().isUp(), world.wallMs()));
   }
 
   int index() {

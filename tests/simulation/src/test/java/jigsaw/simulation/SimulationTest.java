@@ -253,6 +253,11 @@ class SimulationTest {
   }
 
   @Test
+  void aPromisedBreachIsDueOnlyOnceItHasHappened() {
+    assertThatCode(() -> Simulation.run(21_000_000_033L)).doesNotThrowAnyException();
+  }
+
+  @Test
   void aLostAgentStaysInDoubtForAsLongAsItsClockMayBeOff() {
     ChangeRun.run(1_000_000_010);
   }

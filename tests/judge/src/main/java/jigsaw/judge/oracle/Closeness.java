@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,11 +89,11 @@ public final class Closeness {
 
   /** Whether agents that kept their limits, and that any monitor awaited, could have broken it. */
   public boolean surely(int place, long window) {
-    return surely(place, window, _ -> true);
+    return surely(place, window, _ -> true, _ -> Mission.NO_END);
   }
 
-  /** The same for only some of the agents. */
-  public boolean surely(int place, long window, IntPredicate counted) {
+  /** The same for only some of the agents, and for each only up to a time. */
+  public boolean surely(int place, long window, IntPredicate counted, IntToLongFunction untilMs) {
     int offset = (int) (window - mission.firstWindow());
     IntPredicate awaited =
         agent ->
@@ -103,16 +104,21 @@ public final class Closeness {
         && reaching(
                 place,
                 during(place, window, 0).filter(one -> awaited.test(one.agent())),
-                one -> inReach(one))
+                one -> inReach(one, untilMs.applyAsLong(one.agent())))
             .get(offset);
   }
 
   /**
    * Hours may be over before an agent's reach gets to a place that its tolerance touched in them.
    */
-  private List<WeightedSpans.Span> inReach(Leeway one) {
+  private List<WeightedSpans.Span> inReach(Leeway one, long untilMs) {
     return one.surely().stream()
         .filter(span -> blockers.alwaysReachedBy(one.agent(), one.place(), span.fromMs()))
+        .filter(span -> span.fromMs() < untilMs)
+        .map(
+            span ->
+                new WeightedSpans.Span(
+                    span.fromMs(), Math.min(span.toMs(), untilMs), span.key(), span.weight()))
         .toList();
   }
 

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -123,11 +124,12 @@ public final class OracleBlockers {
             .filter(
                 agent -> {
                   long sealed = earliest.sealedThrough(agent, atMs);
-                  if (!mission.service(agent).standDowns().isEmpty()) {
-                    return alwaysReached(agent, sealed, place, window);
-                  }
+                  Predicate<Limits.Breach> counts =
+                      breach ->
+                          hearing.knows(agent, breach.seq(), endMs)
+                              && isOfOwedStint(agent, breach, sealed, window);
                   for (long w = sealed;
-                      reaches(agent, w, place, window) || isKnownToStray(agent, w, hearing, endMs);
+                      reaches(agent, w, place, window) || isKnownToStray(agent, w, counts);
                       w--) {
                     if (w < markers.firstWindow()
                         || isKnownToJump(agent, w, sealed, hearing, endMs)) {
@@ -140,7 +142,7 @@ public final class OracleBlockers {
                               breach.limit() == Limit.AREA
                                   || breach.limit() == Limit.RANGE
                                   || breach.limit() == Limit.KIND)
-                      .anyMatch(breach -> hearing.knows(agent, breach.seq(), endMs));
+                      .anyMatch(counts);
                 });
     return IntStream.concat(returned, unsealed)
         .filter(
@@ -154,14 +156,24 @@ public final class OracleBlockers {
   }
 
   /** Whether a fix has been heard of that lies beyond the reach from that window's anchor. */
-  private boolean isKnownToStray(int agent, long window, Hearing hearing, long atMs) {
-    OracleLog log = oracle.trace().log(agent);
+  private boolean isKnownToStray(int agent, long window, Predicate<Limits.Breach> counts) {
     return owedAfter(agent, window)
-        .filter(breach -> breach.limit() == Limit.SPEED && hearing.knows(agent, breach.seq(), atMs))
+        .filter(breach -> breach.limit() == Limit.SPEED && counts.test(breach))
+        .map(breach -> oracle.trace().log(agent).event((int) breach.seq()))
         .anyMatch(
-            breach ->
-                reach.isBeyond(
-                    agent, markers.anchor(agent, window), log.event((int) breach.seq())));
+            fix -> {
+              OracleStint stint = OracleStint.at(mission, agent, fix.timeMs());
+              return stint != null
+                  && reach.isBeyond(agent, stint.anchor(markers.anchor(agent, window)), fix);
+            });
+  }
+
+  /** An agent that is stood down blocks only through a stint that still counts for the window. */
+  private boolean isOfOwedStint(int agent, Limits.Breach breach, long sealed, long window) {
+    OracleStint own =
+        OracleStint.at(mission, agent, oracle.trace().log(agent).timeMs((int) breach.seq()));
+    return anyOwed(
+        agent, sealed, window, surelyCountsFromMs(window), (stint, _) -> stint.equals(own));
   }
 
   /** Whether the agent outran its speed in that window, and a seal of it has been heard of. */

@@ -50,6 +50,39 @@ public final class Pieces {
 
   /** Bit {@code i} is set if the held evidence proves window {@code fromWindow + i} broken. */
   public BitSet broken(int place, long fromWindow, long throughWindow, Held held) {
+    BitSet windows = new BitSet();
+    for (WeightedSpans.Span span : breaches(place, fromWindow, throughWindow, held)) {
+      long first = Math.max(fromWindow, mission.windowOf(span.fromMs()));
+      long last = Math.min(throughWindow, mission.windowOf(span.toMs() - 1));
+      if (first <= last) {
+        windows.set((int) (first - fromWindow), (int) (last - fromWindow + 1));
+      }
+    }
+    return windows;
+  }
+
+  /**
+   * Whether the held evidence proves the window broken at that time. A stay that an off promises
+   * breaks nothing before it has happened, since the agent may leave first.
+   */
+  public boolean provedAt(int place, long window, Held held, long atMs) {
+    return breaches(place, window, window, held).stream()
+        .filter(
+            span -> span.toMs() > mission.startOf(window) && span.fromMs() < mission.endOf(window))
+        .anyMatch(span -> span.fromMs() <= atMs || !isPromised(place, window, held, span.fromMs()));
+  }
+
+  private boolean isPromised(int place, long window, Held held, long timeMs) {
+    return near(place, window, window)
+        .filter(visit -> held.event(visit.agent, visit.lastSeq))
+        .map(visit -> trace.log(visit.agent).event(visit.lastSeq))
+        .anyMatch(
+            last ->
+                last.type() == EventType.OFF && last.timeMs() < timeMs && timeMs <= last.value());
+  }
+
+  private List<WeightedSpans.Span> breaches(
+      int place, long fromWindow, long throughWindow, Held held) {
     Stream<Visit> visits = near(place, fromWindow, throughWindow);
     boolean huge = visitsByPlace.getOrDefault(place, List.of()).size() > MANY_VISITS;
     WeightedSpans tally =
@@ -58,15 +91,7 @@ public final class Pieces {
                 WeightedSpans::new,
                 (own, visit) -> weigh(place, visit, held, own),
                 WeightedSpans::addAll);
-    BitSet windows = new BitSet();
-    for (WeightedSpans.Span span : rule.broken(tally, place, mission.endOf(throughWindow))) {
-      long first = Math.max(fromWindow, mission.windowOf(span.fromMs()));
-      long last = Math.min(throughWindow, mission.windowOf(span.toMs() - 1));
-      if (first <= last) {
-        windows.set((int) (first - fromWindow), (int) (last - fromWindow + 1));
-      }
-    }
-    return windows;
+    return rule.broken(tally, place, mission.endOf(throughWindow));
   }
 
   /** The agents with an event that could count for this place and window. */

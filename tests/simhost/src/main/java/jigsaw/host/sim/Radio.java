@@ -17,6 +17,10 @@ public final class Radio {
     this.random = random;
   }
 
+  public boolean isUp() {
+    return sends && hears;
+  }
+
   public void up() {
     set(true, true);
   }

@@ -113,17 +113,24 @@ public final class Operator implements AutoCloseable {
 
   /** Everything, once nothing is incomplete or patience has run out. */
   public List<Verdict> finalVerdicts() throws InterruptedException {
-    return finalVerdicts(Set.of());
+    return finalVerdicts(Set.of(), false);
   }
 
-  /** The same, without waiting for what only these agents could settle. */
-  List<Verdict> finalVerdicts(Set<Integer> neverHeard) throws InterruptedException {
+  /**
+   * The same, without waiting for what only these agents could settle. Only after overload does
+   * progress lengthen the wait.
+   */
+  List<Verdict> finalVerdicts(Set<Integer> neverHeard, boolean overloaded)
+      throws InterruptedException {
     Predicate<Verdict> isFinal = verdict -> verdict.settled() || awaitsOnly(verdict, neverHeard);
-    long giveUpMs = System.currentTimeMillis() + PATIENCE_MS;
+    long beganMs = System.currentTimeMillis();
+    Settling settling = new Settling(PATIENCE_MS, beganMs);
     while (true) {
       Optional<List<Verdict>> verdicts = query(VerdictQuery.ALL);
-      boolean settled = verdicts.isPresent() && verdicts.get().stream().allMatch(isFinal);
-      if (settled || System.currentTimeMillis() > giveUpMs) {
+      long nowMs = System.currentTimeMillis();
+      verdicts.ifPresent(
+          all -> settling.see(all.stream().filter(isFinal.negate()).toList(), nowMs));
+      if (settling.isOver(nowMs) || (!overloaded && nowMs - beganMs > PATIENCE_MS)) {
         return verdicts.orElse(List.of());
       }
       Thread.sleep(4 * RETRY_MS);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import jigsaw.client.ClusterFolder;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.EvidenceAudit;
 import jigsaw.judge.Judge;
@@ -41,7 +42,7 @@ record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> pr
       throws IOException, InterruptedException {
     Workload workload = scenario.workload();
     progress.accept("reading the final verdicts");
-    List<Verdict> finals = operator.finalVerdicts(scenario.neverHeard());
+    List<Verdict> finals = operator.finalVerdicts(scenario.neverHeard(), options.overload());
     List<List<Run.Seen>> feeds = operator.feeds();
     List<String> problems =
         new ArrayList<>(options.regainsCopies() ? operator.awaitFullCopies() : List.of());
@@ -51,6 +52,7 @@ record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> pr
     Truth truth = Truth.of(scenario, Portion.WHOLE);
     IngestRates ingestRates = new IngestRates(workload, scenario.outages(), truth.trace());
     Lapses lapses = new Lapses(faults.lapses());
+    Arrivals overLinks = truth.links().latest();
     EvidenceAudit audit =
         options.onlyReads()
             ? null
@@ -61,6 +63,10 @@ record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> pr
                 (agent, first, last, atMs) -> {
                   ingestRates.acknowledged(agent, first, last, atMs);
                   lapses.acknowledged(agent, first, last, atMs);
+                  lapses
+                      .backlogs()
+                      .acknowledged(
+                          truth.trace(), overLinks, new EventRange(agent, first, last), atMs);
                 },
                 cluster,
                 progress);
@@ -77,7 +83,7 @@ record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> pr
     }
     progress.accept("judging");
     Arrivals earliest = truth.links().earliest();
-    Arrivals latest = truth.links().latest();
+    Arrivals latest = overLinks;
     for (RegionCut cut : faults.regionCuts()) {
       earliest = cut.earliest(earliest);
       latest = cut.latest(latest);

@@ -6,15 +6,15 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.report.Coverage;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
@@ -29,6 +29,9 @@ final class AwaitedLifts {
   private final FleetCoverage coverage;
   private final int place;
   private final Set<Lift> awaited = new LinkedHashSet<>(0);
+
+  /** Whose they are. Every report asks that of every place. */
+  private final RangeSet agents = new RangeSet();
 
   /**
    * By agent, its latest recoveries that have counted. The first stands for all earlier ones too.
@@ -45,35 +48,41 @@ final class AwaitedLifts {
   }
 
   void add(Lift lift) {
-    if (awaited.size() < MOST) {
+    agents.add(lift.agent(), lift.agent());
+    if (lift.isNoticeOfRecovery()) {
+      // It holds recoveries back, so it must not be dropped.
+      Lift earlier = noticeOfRecovery(lift.agent()).orElse(lift);
+      awaited.remove(earlier);
+      awaited.add(earlier.spanning(lift));
+    } else if (awaited.size() < MOST) {
       awaited.add(lift);
     }
   }
 
-  void dropIf(Predicate<Lift> useless) {
-    awaited.removeIf(useless);
+  /** Within its span, what the agent's bundles have as recovered does not count here yet. */
+  Optional<Lift> noticeOfRecovery(int agent) {
+    return awaited.stream()
+        .filter(lift -> lift.agent() == agent && lift.isNoticeOfRecovery())
+        .findAny();
+  }
+
+  Stream<Lift> stream() {
+    return awaited.stream();
   }
 
   IntStream agents() {
     return awaited.stream().mapToInt(Lift::agent);
   }
 
-  /** The end of the latest span that the agent has recovered and that does not count yet, or -1. */
-  long recoveredThroughMs(int agent) {
-    return awaited.stream()
-        .filter(lift -> lift.agent() == agent && lift.terms() instanceof DoubtTerms.Recovered)
-        .mapToLong(Lift::throughMs)
-        .max()
-        .orElse(-1);
-  }
-
-  /** At least the windows that those which were stamped before that time can change. */
-  RangeSet windowsOfThoseBefore(long timeMs, Rule rule) {
-    RangeSet windows = new RangeSet();
-    awaited.stream()
-        .filter(lift -> lift.terms().stampMs() < timeMs)
-        .forEach(lift -> windows.addAll(lift.windows(rule)));
-    return windows;
+  boolean mayHaveAnyOf(IntPredicate wanted) {
+    for (long agent = agents.nextPresent(0);
+        agent != Long.MAX_VALUE;
+        agent = agents.nextPresent(agent + 1)) {
+      if (wanted.test((int) agent)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Removes those that count by now, among the lifts of the agents that there is news of. */
@@ -88,13 +97,19 @@ final class AwaitedLifts {
         remember(lift);
       }
     }
+    if (!sealed.isEmpty()) {
+      listAgents();
+    }
     return sealed;
   }
 
+  private void listAgents() {
+    agents.remove(0, Integer.MAX_VALUE);
+    awaited.forEach(lift -> agents.add(lift.agent(), lift.agent()));
+  }
+
   private boolean shows(SquadView view, Lift lift, Rule rule) {
-    Coverage entry = view.of(lift.agent());
-    return entry.sealedSeq() >= lift.seq()
-        && entry.markedEndMs() > lift.terms().stampMs()
+    return lift.isSealedIn(view)
         && (rule.summary().unnamedMs() == 0
             || lift.terms() instanceof DoubtTerms.LaterFix
             || hasWholeTotals(view, lift, rule));
@@ -129,15 +144,7 @@ final class AwaitedLifts {
     if (latest.size() > MOST_REMEMBERED) {
       latest.sort(Comparator.comparingLong(Lift::seq));
       Lift first = latest.removeFirst();
-      Lift next = latest.getFirst();
-      latest.set(
-          0,
-          new Lift(
-              next.agent(),
-              next.seq(),
-              Math.min(first.fromMs(), next.fromMs()),
-              Math.max(first.throughMs(), next.throughMs()),
-              next.terms()));
+      latest.set(0, first.spanning(latest.getFirst()));
     }
   }
 
@@ -157,6 +164,7 @@ final class AwaitedLifts {
 
   void restore(ByteReader in) {
     awaited.addAll(in.list(Lift::read));
+    listAgents();
     in.list(Lift::read).forEach(this::remember);
   }
 }

@@ -127,6 +127,14 @@ final class BreachFinder {
         || !rule.possibleTimes(suspect.agent(), place, sinceMs, toMs - 1).isEmpty();
   }
 
+  /** True only if they could break that window, and each later one, with no known piece. */
+  boolean couldBreakUnaided(List<PlaceState.Suspect> suspects, long window) {
+    return !rule.narrowing().narrows(place)
+        && rule.summary()
+            .newPlaceState(place)
+            .atRisk(mission.startOf(window), mission.endOf(window), suspects);
+  }
+
   PlaceState state() {
     return state;
   }

@@ -640,6 +640,7 @@ public final class Decider {
   /** Saves the present state. Later calls may go on while the writer encodes it. */
   public void write(DeferredWriter out) {
     placeDeciders.finishSaving();
+    placeDeciders.bundles().write(out.now());
     out.now().u8(FORMAT).signed(now.nowMs());
     Arrays.stream(coverage.takeChanged()).forEach(workQueue::coverageChanged);
     out.now().signed(keptFrom).varint(workQueue.turn()).varint(placeDeciders.fenceWindow());
@@ -661,6 +662,7 @@ public final class Decider {
 
   /** Loads a snapshot into a new decider of the same version of the mission. */
   public void restore(ByteReader in) {
+    placeDeciders.bundles().restore(in);
     in.version(FORMAT, "the shard's state");
     advanceTo(in.signed());
     shownTo = now.begun();

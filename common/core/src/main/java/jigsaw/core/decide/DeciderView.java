@@ -7,6 +7,7 @@ import java.util.Optional;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Report;
 import jigsaw.core.retain.NeededEvidence;
@@ -115,7 +116,9 @@ public final class DeciderView {
    * in its reach logged before that time.
    */
   public RangeSet revisableWindows(int rule, int place, long untilMs) {
-    return placeDeciders.of(rule, place).revisableWindows(untilMs);
+    return placeDeciders
+        .of(rule, place)
+        .revisableWindows(untilMs, placeDeciders.awaitedLifts(rule, place));
   }
 
   /** Whether this shard has all that the agent could seal before that time. */
@@ -254,8 +257,13 @@ public final class DeciderView {
     return pieces == null || pieces.fromMs() < settledThroughMs(pieces.rule(), pieces.place());
   }
 
-  /** See {@link AwaitedLifts#recoveredThroughMs}. */
+  /** The end of the latest span that the agent has recovered and that does not count yet, or -1. */
   public long awaitedRecoveryThroughMs(int rule, int place, int agent) {
-    return placeDeciders.of(rule, place).awaitedLifts().recoveredThroughMs(agent);
+    return placeDeciders
+        .awaitedLifts(rule, place)
+        .filter(lift -> lift.agent() == agent && lift.terms() instanceof DoubtTerms.Recovered)
+        .mapToLong(Lift::throughMs)
+        .max()
+        .orElse(-1);
   }
 }

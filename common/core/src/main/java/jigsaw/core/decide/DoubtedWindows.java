@@ -3,12 +3,13 @@ package jigsaw.core.decide;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.decide.BreachFinder.Proof;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
-import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +21,19 @@ import org.jspecify.annotations.Nullable;
 final class DoubtedWindows {
   private static final int MOST_RANGES = 64;
 
-  /** Blinds whose lifts are awaited may take this many times a place's share. */
-  private static final int SHARES_WHILE_LIFTING = 2;
-
-  private static final int DOUBTS_JOINED_AT_ONCE = 8;
+  /** Stored first if the spells of bundles are to be narrowed. */
+  private static final int STALE_BUNDLES = 0x5F;
 
   private Rule rule;
   private final BreachFinder findings;
   private final SpellBook inMemory = new SpellBook();
   private final AwaitedLifts awaited;
+  private final BlindBundles bundles;
+
+  /** What is left by now of a spell, if it stands for a bundle. */
+  private final UnaryOperator<Spell> narrowed;
+
+  private boolean hasStaleBundles;
 
   /**
    * At least the held windows, and the open ones that spells blocked as their facts left memory.
@@ -47,7 +52,15 @@ final class DoubtedWindows {
   private SpellBook atHand = inMemory;
   private ArchivedPages.@Nullable Results recalled;
 
-  DoubtedWindows(Rule rule, int place, FleetCoverage coverage, BreachFinder findings) {
+  DoubtedWindows(
+      Rule rule,
+      int place,
+      FleetCoverage coverage,
+      BreachFinder findings,
+      BlindBundles bundles,
+      UnaryOperator<Spell> narrowed) {
+    this.bundles = bundles;
+    this.narrowed = narrowed;
     this.rule = rule;
     this.findings = findings;
     awaited = new AwaitedLifts(coverage, place);
@@ -75,23 +88,34 @@ final class DoubtedWindows {
   void add(Spell spell, RangeSet open) {
     used = true;
     inMemory.add(spell);
-    if (spell.isBlind()
-        && inMemory.doubtsOf(spell.agent()) % DOUBTS_JOINED_AT_ONCE == 0
-        && inMemory.hasTooManyBlinds(rule, SHARES_WHILE_LIFTING)) {
-      joinUnlifted(spell.agent());
-    }
+    suspectAbsent(open);
+  }
+
+  /** The same for a bundle's spell that has grown. */
+  void replace(Spell before, Spell after, RangeSet open) {
+    inMemory.replace(before, after);
+    suspectAbsent(open);
+  }
+
+  /** The spells that have not gone to the archive, for reading only. */
+  SpellBook inMemory() {
+    return inMemory;
+  }
+
+  private void suspectAbsent(RangeSet open) {
     RangeSet absent = open.within(0, findings.residentFrom() - 1);
     addSuspects(absent);
     findings.judgeAgain(absent);
   }
 
-  boolean isCrowded(int agent, long timeMs, int crowd) {
-    return inMemory.isCrowded(agent, timeMs, crowd);
-  }
-
   /** Whether it may change anything here. Spells that end by {@code savedTo} are in the archive. */
   boolean concerns(Lift lift, long savedTo) {
-    return inMemory.isChangedBy(lift) || concernsArchive(lift, savedTo);
+    for (Spell spell : inMemory.spellsOf(lift.agent())) {
+      if (bundles.of(spell) == null && lift.changes(spell)) {
+        return true;
+      }
+    }
+    return concernsArchive(lift, savedTo);
   }
 
   private boolean concernsArchive(Lift lift, long savedTo) {
@@ -124,37 +148,53 @@ final class DoubtedWindows {
         changed.addAll(lift.windows(rule).within(0, savedTo - 1));
       }
     }
-    if (!lifts.isEmpty()) {
-      joinBlinds();
-    }
+    changed.addAll(narrowBundlesFor(lifts, settledTo));
     changed = changed.sharedWith(suspect).within(0, settledTo - 1);
     lifted.addAll(changed);
     return !changed.isEmpty();
   }
 
-  /** Only once their lifts have counted, as those speak of single spells. */
-  private void joinBlinds() {
-    if (inMemory.hasTooManyBlinds(rule, 1)) {
-      BitSet lifting = new BitSet();
-      awaited.agents().forEach(lifting::set);
-      inMemory.joinBlinds(agent -> !lifting.get(agent), rule);
+  /** A backlog's lifts come all at once, so open windows leave that work to their place's turn. */
+  private RangeSet narrowBundlesFor(List<Lift> lifts, long settledTo) {
+    BitSet due = new BitSet();
+    for (Lift lift : lifts) {
+      if (inMemory.spellsOf(lift.agent()).stream().anyMatch(spell -> bundles.of(spell) != null)) {
+        if (rule.mission().windowOf(lift.fromMs()) < settledTo) {
+          due.set(lift.agent());
+        } else {
+          hasStaleBundles = true;
+        }
+      }
     }
+    return due.isEmpty() ? new RangeSet() : inMemory.narrowBundles(due::get, narrowed, rule);
   }
 
-  /** A backlog's coverage comes after all its doubts, and the heap cannot wait for that. */
-  private void joinUnlifted(int agent) {
-    inMemory.joinBlinds(one -> one == agent, rule);
-    awaited.dropIf(
-        lift ->
-            lift.agent() == agent
-                && !inMemory.isChangedBy(lift)
-                && (lift.terms() instanceof DoubtTerms.LaterFix
-                    || !archivedAgents.contains(agent)));
+  /** An order has ended or paused a service. */
+  void suspectBundles() {
+    hasStaleBundles |=
+        inMemory.spells().stream()
+            .flatMap(List::stream)
+            .anyMatch(spell -> bundles.of(spell) != null);
+  }
+
+  /** Is called before more windows settle. */
+  void narrowBundles(long settledTo) {
+    if (hasStaleBundles) {
+      hasStaleBundles = false;
+      lifted.addAll(
+          inMemory
+              .narrowBundles(_ -> true, narrowed, rule)
+              .sharedWith(suspect)
+              .within(0, settledTo - 1));
+    }
   }
 
   void setRecalled(ArchivedPages.@Nullable Results results) {
     recalled = results;
     atHand = results == null ? inMemory : results.spells().with(inMemory, rule);
+    if (results != null) {
+      atHand.narrowBundles(_ -> true, narrowed, rule);
+    }
   }
 
   /**
@@ -265,7 +305,6 @@ final class DoubtedWindows {
       return null;
     }
     SpellBook taken = inMemory.takeBefore(window, rule);
-    joinBlinds();
     taken
         .spells()
         .forEach(own -> archivedAgents.add(own.getFirst().agent(), own.getFirst().agent()));
@@ -273,6 +312,9 @@ final class DoubtedWindows {
   }
 
   void write(ByteWriter out) {
+    if (hasStaleBundles && FormatChange.BLIND_BUNDLES.isInUse()) {
+      out.u8(STALE_BUNDLES);
+    }
     out.bool(used);
     if (used) {
       inMemory.write(out);
@@ -282,6 +324,7 @@ final class DoubtedWindows {
   }
 
   void restore(ByteReader in) {
+    hasStaleBundles = in.skipIfNext(STALE_BUNDLES);
     used = in.bool();
     if (used) {
       inMemory.restore(in);

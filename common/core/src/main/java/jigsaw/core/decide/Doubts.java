@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import jigsaw.core.log.Concerns;
@@ -37,6 +38,7 @@ final class Doubts {
   private final BreachFinder findings;
   private final LostSpans lost;
   private final DoubtedWindows doubted;
+  private final BlindBundles bundles;
   private final Pager pager;
   private final Settlement settlement;
   private final UndecidedWindows questions;
@@ -55,6 +57,7 @@ final class Doubts {
       BreachFinder findings,
       LostSpans lost,
       DoubtedWindows doubted,
+      BlindBundles bundles,
       Pager pager,
       Settlement settlement,
       UndecidedWindows questions) {
@@ -65,6 +68,7 @@ final class Doubts {
     this.findings = findings;
     this.lost = lost;
     this.doubted = doubted;
+    this.bundles = bundles;
     this.pager = pager;
     this.settlement = settlement;
     this.questions = questions;
@@ -83,9 +87,7 @@ final class Doubts {
   }
 
   void accept(Doubt doubt) {
-    // A foreign place is judged by this region's own agents alone.
-    if ((doubt.place() != Doubt.ANY_PLACE && doubt.place() != place)
-        || (mission.isForeign(rule.index(), place) && mission.isGuest(doubt.agent()))) {
+    if (!bearsHere(doubt)) {
       return;
     }
     if (doubt.cause() == Missing.Cause.REVOKED_KEY) {
@@ -97,21 +99,17 @@ final class Doubts {
     }
   }
 
+  /** A foreign place is judged by this region's own agents alone. */
+  private boolean bearsHere(Doubt doubt) {
+    return (doubt.place() == Doubt.ANY_PLACE || doubt.place() == place)
+        && !(mission.isForeign(rule.index(), place) && mission.isGuest(doubt.agent()));
+  }
+
   /** A delegate has no reach and no service: its region has judged by those of its agents. */
   void acceptShare(Doubt word) {
     long from = mission.windowOf(word.fromMs());
     RangeSet times = RangeSet.of(word.fromMs(), word.throughMs());
-    Spell spell =
-        new Spell(
-            word.agent(),
-            word.cause(),
-            word.terms(),
-            word.seq(),
-            word.seq(),
-            word.fromMs(),
-            from,
-            times,
-            Spell.NOTHING_LIFTED);
+    Spell spell = Spell.of(word, word.terms(), from, times);
     long to = spell.windowsOf(times, rule).max() + 1;
     pager.noteInputAt(word.fromMs());
     doubted.add(spell, stillOpen(word, from, to));
@@ -144,7 +142,8 @@ final class Doubts {
     return new Missing(doubt.agent(), firstSeq, doubt.seq(), doubt.fromMs(), doubt.cause());
   }
 
-  private void addSpells(Doubt reported) {
+  /** One spell for all its concerns, or null if it bears on no window here. */
+  private @Nullable Spell spellOf(Doubt reported) {
     long leavesMs = mission.service(reported.agent()).leavesMs();
     Doubt doubt =
         endsWithService(rule, reported.cause(), reported.fromMs(), leavesMs)
@@ -152,23 +151,33 @@ final class Doubts {
             : reported;
     long arrivalMs = arrivalMs(doubt);
     if (arrivalMs == Reach.NEVER) {
-      return;
+      return null;
     }
     RangeSet times = rule.possibleTimes(doubt.agent(), place, arrivalMs, doubt.throughMs());
     boolean weighed = doubt.terms() instanceof DoubtTerms.Unplaced;
-    long lastPieceMs = times.isEmpty() ? doubt.throughMs() : times.max();
+    long lastPieceMs = times.max();
     long lastMs = weighed ? rule.lastCloseMs(lastPieceMs) : rule.lastDoubtedMs(lastPieceMs);
     long to = mission.windowOf(lastMs) + 1;
     long from = Math.max(mission.windowOf(arrivalMs), firstAwaited(doubt, to));
+    return times.isEmpty() || from >= to ? null : Spell.of(doubt, doubt.terms(), from, times);
+  }
+
+  private void addSpells(Doubt doubt) {
+    Spell whole = spellOf(doubt);
+    if (whole == null) {
+      return;
+    }
+    boolean weighed = whole.isWeighed();
+    long from = whole.firstWindow();
+    long to = whole.end(rule);
     RangeSet open = stillOpen(doubt, from, to);
     // A replica that folds a log anew repeats all its doubts, most of which no longer matter.
-    if (from >= to
-        || (open.isEmpty() && !doubt.late() && !doubted.suspect().intersects(from, to - 1))) {
+    if (open.isEmpty() && !doubt.late() && !doubted.suspect().intersects(from, to - 1)) {
       return;
     }
     pager.noteInputAt(doubt.fromMs());
-    if (isOneOfACrowd(doubt, arrivalMs)) {
-      loseForGood(doubt, open, to);
+    if (!doubt.late() && isOneOfACrowd(whole)) {
+      loseForGood(whole, open);
       return;
     }
     if (!doubt.terms().equals(lastTerms)) {
@@ -176,18 +185,7 @@ final class Doubts {
       lastByConcern = byConcern(doubt.terms());
     }
     for (DoubtTerms terms : lastByConcern) {
-      doubted.add(
-          new Spell(
-              doubt.agent(),
-              doubt.cause(),
-              terms,
-              doubt.seq(),
-              doubt.seq(),
-              doubt.fromMs(),
-              from,
-              times,
-              Spell.NOTHING_LIFTED),
-          open);
+      doubted.add(Spell.of(doubt, terms, from, whole.times()), open);
     }
     if (doubt.late() && weighed) {
       closeCalls.watch(closed(from, to));
@@ -200,31 +198,123 @@ final class Doubts {
     }
   }
 
+  /** Takes these blinds, which the bundle has. */
+  void accept(BlindBundle bundle, List<BundledBlind> blinds) {
+    Doubt first = blinds.getFirst().doubt();
+    Spell added = bearsHere(first) ? BundleExtent.of(blinds, mission, this::leftOf) : null;
+    if (added == null) {
+      return;
+    }
+    RangeSet open = stillOpen(first, added.firstWindow(), added.end(rule));
+    if (open.isEmpty() && !doubted.suspect().intersects(added.firstWindow(), added.end(rule) - 1)) {
+      return;
+    }
+    pager.noteInputAt(blinds.getLast().doubt().fromMs());
+    for (Spell held : doubted.inMemory().spellsOf(first.agent())) {
+      if (bundle.equals(bundles.of(held))) {
+        Spell both = held.remaining().isEmpty() ? added : held.joined(added);
+        doubted.replace(held, both.standingFor(bundle), open);
+        return;
+      }
+    }
+    if (isOneOfACrowd(added)) {
+      loseForGood(added, open);
+    } else {
+      doubted.add(BlindBundles.areSaved() ? added.standingFor(bundle) : added, open);
+    }
+  }
+
+  /** The spell, less what lifts have since taken from its bundle, if it has one. */
+  Spell narrowed(Spell spell) {
+    BlindBundle bundle = bundles.of(spell);
+    if (bundle == null) {
+      return spell;
+    }
+    RangeSet times = spell.remaining();
+    return spell.narrowedTo(
+        BundleExtent.of(
+            bundle.blinds().subList(0, bundle.ids().lastIndexOf(spell.bundle()) + 1),
+            mission,
+            one ->
+                times.intersects(one.doubt().fromMs(), one.doubt().throughMs())
+                    ? leftOf(one)
+                    : null));
+  }
+
+  /** What its lifts leave of the blind here. Null if nothing, or if it has spells of its own. */
+  private @Nullable Spell leftOf(BundledBlind blind) {
+    Doubt doubt = blind.doubt();
+    RangeSet left = RangeSet.of(doubt.fromMs(), doubt.throughMs());
+    if (!blind.recovered().isEmpty()) {
+      left.removeAll(blind.recovered());
+      doubted
+          .awaited()
+          .noticeOfRecovery(doubt.agent())
+          .ifPresent(notice -> left.add(notice.fromMs(), notice.throughMs()));
+    }
+    Spell whole = left.isEmpty() ? null : spellOf(doubt);
+    if (whole == null || isHeldApart(whole)) {
+      return null;
+    }
+    for (Doubt fix : blind.laterFixes()) {
+      Lift lift = liftHere(fix);
+      if (lift != null) {
+        left.remove(lift.fromMs(), lift.throughMs());
+      }
+    }
+    RangeSet times = whole.times().sharedWith(left);
+    return times.isEmpty() ? null : whole.during(times);
+  }
+
+  /** Another replica may have reported the blind while there were still few. */
+  private boolean isHeldApart(Spell whole) {
+    List<DoubtTerms> held = new ArrayList<>(0);
+    for (Spell one : doubted.inMemory().spellsOf(whole.agent())) {
+      if (one.isOfOneDoubtWith(whole)
+          && one.bundle() == BlindBundle.NONE
+          && one.cause() == whole.cause()
+          && one.firstWindow() == whole.firstWindow()
+          && one.times().equals(whole.times())) {
+        held.add(one.terms());
+      }
+    }
+    return !held.isEmpty() && held.containsAll(byConcern(whole.terms()));
+  }
+
   /**
    * A fleet that is blind all at once would fill the heap with a spell for each agent and place.
    */
-  private boolean isOneOfACrowd(Doubt doubt, long arrivalMs) {
-    return doubt.terms() instanceof DoubtTerms.Hidden
-        && !doubt.late()
-        && doubted.isCrowded(
-            doubt.agent(),
-            arrivalMs + (doubt.throughMs() - arrivalMs) / 2,
-            Math.max(LEAST_CROWD, MOST_BLIND_PAIRS / rule.places().shapeCount()));
+  private boolean isOneOfACrowd(Spell spell) {
+    return spell.isBlind()
+        && spell.firstSeq() == spell.lastSeq()
+        && doubted
+            .inMemory()
+            .isCrowded(
+                spell.agent(),
+                (spell.times().first(0) + spell.times().max()) >>> 1,
+                Math.max(LEAST_CROWD, MOST_BLIND_PAIRS / rule.places().shapeCount()));
   }
 
   /** One span stands for many agents, so no lift and no end of a service may shorten it. */
-  private void loseForGood(Doubt doubt, RangeSet open, long to) {
+  private void loseForGood(Spell spell, RangeSet open) {
     RareBranch.CROWD_IS_BLIND_AT_ONCE.reached();
-    RangeSet left = open.minus(lost.lasting(doubt.cause()));
+    RangeSet left = open.minus(lost.lasting(spell.cause()));
+    long untilMs = Math.min(mission.startOf(spell.end(rule)), Event.MAX_TIME_MS);
     Missing named =
-        missing(doubt, doubt.seq()).until(Math.min(mission.startOf(to), Event.MAX_TIME_MS));
+        new Missing(
+            spell.agent(),
+            spell.firstSeq(),
+            spell.lastSeq(),
+            spell.sinceMs(),
+            spell.cause(),
+            untilMs);
     for (int i = 0; i < left.rangeCount(); i++) {
       lost.add(left.first(i), left.last(i) + 1, named);
     }
   }
 
   /** Each concern of a blind can be recovered by itself. */
-  private static List<DoubtTerms> byConcern(DoubtTerms terms) {
+  static List<DoubtTerms> byConcern(DoubtTerms terms) {
     return terms instanceof DoubtTerms.Hidden(Concerns concerns) && concerns.label().contains(" ")
         ? concerns.words().stream()
             .<DoubtTerms>map(word -> new DoubtTerms.Hidden(new Concerns(word)))
@@ -232,20 +322,25 @@ final class Doubts {
         : List.of(terms);
   }
 
-  /** What a doubt with these terms takes back here, or null if nothing. It changes no state. */
-  @Nullable Lift liftOf(Doubt doubt, DoubtTerms.Lifting terms) {
-    Lift lift = new Lift(doubt.agent(), doubt.seq(), doubt.fromMs(), doubt.throughMs(), terms);
-    if (!doubted.concerns(lift, pager.savedTo())) {
-      return null;
-    }
-    if (terms instanceof DoubtTerms.LaterFix later) {
+  /** What a lifting doubt takes back here, or null if nothing. It changes no state. */
+  @Nullable Lift liftOf(Doubt doubt) {
+    return doubted.concerns(Lift.of(doubt), pager.savedTo()) ? liftHere(doubt) : null;
+  }
+
+  /** False only if the lift can change no spell here, that of a bundle included. */
+  boolean heeds(Lift lift) {
+    return doubted.mayHaveSpellSince(lift.agent(), lift.fromMs(), pager.savedTo());
+  }
+
+  private @Nullable Lift liftHere(Doubt doubt) {
+    if (doubt.terms() instanceof DoubtTerms.LaterFix later) {
       AgentSpec agent = limitsUntil(doubt, later.stampMs());
       long goneMs = rulebook.reach().latestMs(agent, later.fix(), rule, place, doubt.fromMs()) + 1;
       return goneMs > doubt.throughMs() || rule.spec().scope() == RuleSpec.Scope.FLEET
           ? null
-          : new Lift(doubt.agent(), doubt.seq(), goneMs, doubt.throughMs(), terms);
+          : new Lift(doubt.agent(), doubt.seq(), goneMs, doubt.throughMs(), later);
     }
-    return lift;
+    return Lift.of(doubt);
   }
 
   /** The doubt's first instant at which the agent could count here, or {@link Reach#NEVER}. */
@@ -384,7 +479,8 @@ final class Doubts {
             theftMs,
             windows.first(0),
             times,
-            Spell.NOTHING_LIFTED),
+            Spell.NOTHING_LIFTED,
+            BlindBundle.NONE),
         windows.minus(closed()));
     questions.raise(windows.sharedWith(closed()), List.of(key));
   }
@@ -406,7 +502,8 @@ final class Doubts {
 
   static boolean yieldsToOrders(Rule rule, Missing.Cause cause) {
     return cause == Missing.Cause.BLIND
-        || (cause == Missing.Cause.NO_FIX && rule.filter().reads().position());
+        || ((cause == Missing.Cause.NO_FIX || cause == Missing.Cause.TOO_CLOSE)
+            && rule.filter().reads().position());
   }
 
   /**

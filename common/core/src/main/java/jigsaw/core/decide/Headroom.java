@@ -96,9 +96,12 @@ final class Headroom {
     if (!couldBreak(from, to, missing, spells)) {
       found.add(from, to - 1);
     } else if (to - from > 1 && parts > 1) {
+      List<Missing> atFirst = missingAt.apply(from);
+      if (parts == MOST_PARTS && couldBreakUnaided(from, atFirst)) {
+        return;
+      }
       // Finding blockers is what costs most, and a long stretch seldom gains any.
-      LongFunction<List<Missing>> within =
-          missingAt.apply(from).equals(missing) ? _ -> missing : missingAt;
+      LongFunction<List<Missing>> within = atFirst.equals(missing) ? _ -> missing : missingAt;
       long middle = (from + to) >>> 1;
       search(from, middle, parts / 2, within, spells, found);
       search(middle, to, parts / 2, within, spells, found);
@@ -124,29 +127,40 @@ final class Headroom {
     };
   }
 
+  private boolean couldHoldAnything(Missing gap) {
+    return hasNoBound(gap)
+        || (gap.agent() < mission.agents().size() && mission.isDelegate(gap.agent()))
+        || isDisproved.test(gap);
+  }
+
+  /** Whether what that window lacks puts it and all later ones at risk, whatever their facts. */
+  private boolean couldBreakUnaided(long window, List<Missing> missing) {
+    return missing.stream().anyMatch(this::couldHoldAnything)
+        || findings.couldBreakUnaided(suspectsOf(missing), window);
+  }
+
   private boolean couldBreak(long from, long to, List<Missing> missing, Weighing spells) {
     // Behind a fence, other agents and limits may yet apply.
-    if (to > fenceWindow.getAsLong()) {
+    if (to > fenceWindow.getAsLong() || missing.stream().anyMatch(this::couldHoldAnything)) {
       return true;
     }
+    long fromMs = mission.startOf(from);
+    long toMs = mission.startOf(to);
+    List<PlaceState.Suspect> all = suspectsOf(missing);
+    all.removeIf(suspect -> !findings.mayCount(suspect, fromMs, toMs));
+    return findings.state().atRisk(fromMs, toMs, all)
+        || findings.state().nearMisses().mayComeClose(fromMs, toMs, all, spells.pieces());
+  }
+
+  private static List<PlaceState.Suspect> suspectsOf(List<Missing> missing) {
     Map<Integer, PlaceState.Suspect> suspects = new TreeMap<>();
     for (Missing range : missing) {
-      if (hasNoBound(range)
-          || (range.agent() < mission.agents().size() && mission.isDelegate(range.agent()))
-          || isDisproved.test(range)) {
-        return true;
-      }
       suspects.merge(
           range.agent(),
           new PlaceState.Suspect(range.agent(), range.sinceMs()),
           (held, next) -> next.sinceMs() < held.sinceMs() ? next : held);
     }
-    long fromMs = mission.startOf(from);
-    long toMs = mission.startOf(to);
-    List<PlaceState.Suspect> all = new ArrayList<>(suspects.values());
-    all.removeIf(suspect -> !findings.mayCount(suspect, fromMs, toMs));
-    return findings.state().atRisk(fromMs, toMs, all)
-        || findings.state().nearMisses().mayComeClose(fromMs, toMs, all, spells.pieces());
+    return new ArrayList<>(suspects.values());
   }
 
   /** Keeps what {@link #safeAmong} gave. */

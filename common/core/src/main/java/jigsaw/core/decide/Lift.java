@@ -5,6 +5,8 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Fix;
@@ -15,6 +17,47 @@ import jigsaw.core.verdict.Missing;
  * one place.
  */
 record Lift(int agent, long seq, long fromMs, long throughMs, DoubtTerms.Lifting terms) {
+  static Lift of(Doubt doubt) {
+    return new Lift(
+        doubt.agent(), doubt.seq(), doubt.fromMs(), doubt.throughMs(), lifting(doubt.terms()));
+  }
+
+  /**
+   * One that counts when this one does and lifts nothing itself. It has a place look its {@link
+   * BlindBundles} up again.
+   */
+  Lift asNotice() {
+    return new Lift(
+        agent,
+        seq,
+        fromMs,
+        throughMs,
+        terms instanceof DoubtTerms.LaterFix later
+            ? new DoubtTerms.LaterFix(1, 0, later.fix())
+            : new DoubtTerms.Recovered(Concerns.POSITION, terms.stampMs()));
+  }
+
+  boolean isNoticeOfRecovery() {
+    return terms instanceof DoubtTerms.Recovered(Concerns concerns, _)
+        && concerns.equals(Concerns.POSITION);
+  }
+
+  /** The later of two, over both their spans. */
+  Lift spanning(Lift other) {
+    Lift later = other.seq >= seq ? other : this;
+    return new Lift(
+        agent,
+        later.seq,
+        Math.min(fromMs, other.fromMs),
+        Math.max(throughMs, other.throughMs),
+        later.terms);
+  }
+
+  boolean isSealedIn(SquadView view) {
+    Coverage entry = view.of(agent);
+    return entry.sealedSeq() >= seq && entry.markedEndMs() > terms.stampMs();
+  }
+
   boolean changes(Spell spell) {
     return spell.agent() == agent
         && speaksOf(spell)

@@ -57,6 +57,7 @@ final class PlaceDecider {
       Rule rule,
       int place,
       FleetCoverage coverage,
+      BlindBundles bundles,
       Archive archive,
       LongSupplier fenceWindow) {
     this.rule = rule;
@@ -65,7 +66,9 @@ final class PlaceDecider {
     mission = rulebook.mission();
 
     findings = new BreachFinder(rule, place, coverage);
-    doubted = new DoubtedWindows(rule, place, coverage, findings);
+    doubted =
+        new DoubtedWindows(
+            rule, place, coverage, findings, bundles, spell -> doubts().narrowed(spell));
     past = new ArchivedPages(rulebook, rule, place, archive);
     pager = new Pager(rule, place, findings, lost, doubted, past);
     recaller = new Recaller(rule, findings, lost, doubted, past, pager);
@@ -85,7 +88,17 @@ final class PlaceDecider {
         new Settlement(rule, place, coverage, findings, lost, doubted, violations, open, recaller);
     doubts =
         new Doubts(
-            rulebook, rule, place, coverage, findings, lost, doubted, pager, settlement, questions);
+            rulebook,
+            rule,
+            place,
+            coverage,
+            findings,
+            lost,
+            doubted,
+            bundles,
+            pager,
+            settlement,
+            questions);
   }
 
   /** Goes by a later version of the mission. It takes nothing back. */
@@ -162,13 +175,15 @@ final class PlaceDecider {
   }
 
   /** See {@link DeciderView#revisableWindows}. */
-  RangeSet revisableWindows(long untilMs) {
+  RangeSet revisableWindows(long untilMs, Stream<Lift> awaited) {
     long last = Math.min(mission.windowOf(untilMs - 1), mission.lastWindow());
     if (settlement.settledTo() < Math.min(last + 1, findings.endWindow())) {
       return RangeSet.of(0, last);
     }
-    RangeSet windows = doubted.awaited().windowsOfThoseBefore(untilMs, rule);
-    windows.addAll(doubted.lifted());
+    RangeSet windows = doubted.lifted().copy();
+    awaited
+        .filter(lift -> lift.terms().stampMs() < untilMs)
+        .forEach(lift -> windows.addAll(lift.windows(rule)));
     windows.addAll(findings.unproved());
     return windows;
   }
@@ -211,6 +226,10 @@ final class PlaceDecider {
     } else {
       doubts.acceptShare(word);
     }
+  }
+
+  SpellBook spellsInMemory() {
+    return doubted.inMemory();
   }
 
   AwaitedLifts awaitedLifts() {
@@ -297,6 +316,7 @@ final class PlaceDecider {
       settlement.noteLeaving(recalled.slice().judged());
     }
     if (mayBeUnblocked || findings.firstUnproved() > unprovedBefore || settlement.isBehind()) {
+      doubted.narrowBundles(settlement.settledTo());
       settlement.settle(now, out);
     }
     for (Proof proof : proofs) {
@@ -352,6 +372,7 @@ final class PlaceDecider {
   /** Cuts the stays and the doubts of agents at the ends of their services. */
   void endServices(WindowProgress now) {
     doubts.endServices();
+    doubted.suspectBundles();
     endStays(now);
   }
 

@@ -2,11 +2,15 @@ package jigsaw.core.decide;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.geo.Box;
@@ -23,13 +27,22 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
-import org.jspecify.annotations.Nullable;
+import jigsaw.core.verdict.Missing;
 
 /**
  * The deciders of the places that a shard owns, numbered, and which of them each input concerns.
  */
 final class PlaceDeciders {
   static final int NOT_OWNED = -1;
+
+  /** A rule's places, times the spells that each may have before further blinds are bundled. */
+  private static final int MOST_SPELLS_APART = 1 << 18;
+
+  /** The same for the doubts of one agent at one place. */
+  private static final int MOST_DOUBTS_APART = 64;
+
+  /** A bundle that is not saved loses its lifts, so it is made only of a backlog. */
+  private static final int LEAST_UNSAVED_BUNDLE = 8;
 
   private final FleetCoverage coverage;
   private final Archive archive;
@@ -48,6 +61,7 @@ final class PlaceDeciders {
   private BitSet awaitingLifts = new BitSet();
 
   private final NarrowedSpans narrowed = new NarrowedSpans();
+  private final BlindBundles bundles = new BlindBundles();
 
   /** Those that a snapshot has yet to encode. */
   private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
@@ -86,7 +100,8 @@ final class PlaceDeciders {
           formerNumbers.add(former);
           all.add(
               former == NOT_OWNED
-                  ? new PlaceDecider(next, rule, place, coverage, archive, this::fenceWindow)
+                  ? new PlaceDecider(
+                      next, rule, place, coverage, bundles, archive, this::fenceWindow)
                   : formerAll.get(former));
         }
       }
@@ -191,17 +206,72 @@ final class PlaceDeciders {
       return;
     }
     for (Rule rule : rulebook.rules()) {
-      List<Doubt> own = doubts.stream().filter(doubt -> doubt.rule() == rule.index()).toList();
-      List<Box> reaches = own.stream().map(doubt -> reachOf(doubt, rule)).toList();
-      int[] ofPlace = numberOf[rule.index()];
-      for (int place = 0; place < ofPlace.length && !own.isEmpty(); place++) {
-        for (int i = 0; i < own.size() && ofPlace[place] != NOT_OWNED; i++) {
-          if (reaches.get(i).intersects(rule.places().shape(place).box())) {
-            accept(own.get(i), ofPlace[place]);
-          }
+      List<Doubt> own = new ArrayList<>(doubts);
+      own.removeIf(doubt -> doubt.rule() != rule.index());
+      Map<Integer, List<Doubt>> blinds =
+          own.stream()
+              .filter(PlaceDeciders::canBeBundled)
+              .collect(Collectors.groupingBy(Doubt::agent, TreeMap::new, Collectors.toList()));
+      int coming = blinds.values().stream().mapToInt(List::size).sum();
+      blinds.values().removeIf(ofAgent -> !areTooMany(ofAgent, coming, rule));
+      blinds.values().forEach(ofAgent -> bundle(ofAgent, rule));
+      own.removeIf(
+          doubt ->
+              doubt.terms() instanceof DoubtTerms.Lifting
+                  ? bundles.await(doubt)
+                  : canBeBundled(doubt) && blinds.containsKey(doubt.agent()));
+      spread(own, rule);
+    }
+  }
+
+  private void spread(List<Doubt> doubts, Rule rule) {
+    List<Box> reaches = doubts.stream().map(doubt -> reachOf(doubt, rule)).toList();
+    int[] ofPlace = numberOf[rule.index()];
+    for (int place = 0; place < ofPlace.length && !doubts.isEmpty(); place++) {
+      for (int i = 0; i < doubts.size() && ofPlace[place] != NOT_OWNED; i++) {
+        if (reaches.get(i).intersects(rule.places().shape(place).box())) {
+          accept(doubts.get(i), ofPlace[place]);
         }
       }
     }
+  }
+
+  private static boolean canBeBundled(Doubt doubt) {
+    return doubt.cause() == Missing.Cause.BLIND
+        && doubt.terms() instanceof DoubtTerms.Hidden
+        && doubt.place() == Doubt.ANY_PLACE
+        && !doubt.late();
+  }
+
+  /** Whether these blinds of one agent, which come among so many, are to be bundled. */
+  private boolean areTooMany(List<Doubt> blinds, int coming, Rule rule) {
+    boolean saved = BlindBundles.areSaved();
+    if (!saved && blinds.size() < LEAST_UNSAVED_BUNDLE) {
+      return false;
+    }
+    int room = MOST_SPELLS_APART / Math.max(1, rule.places().shapeCount()) - coming;
+    int agent = blinds.getFirst().agent();
+    return blinds.stream().anyMatch(blind -> bundles.hasPlaceFor(blind, rule))
+        || inReachOf(blinds, rule)
+            .mapToObj(number -> get(number).spellsInMemory())
+            .anyMatch(
+                book ->
+                    book.size() > room
+                        || (saved && book.doubtsOf(agent) + blinds.size() > MOST_DOUBTS_APART));
+  }
+
+  private void bundle(List<Doubt> blinds, Rule rule) {
+    bundles
+        .addAll(blinds, rule)
+        .forEach(
+            (bundle, news) ->
+                inReachOf(news.stream().map(BundledBlind::doubt).toList(), rule)
+                    .forEach(number -> toChange(number).doubts().accept(bundle, news)));
+  }
+
+  private IntStream inReachOf(List<Doubt> doubts, Rule rule) {
+    return numbersIn(
+        doubts.stream().map(doubt -> reachOf(doubt, rule)).reduce(Box::union).orElseThrow(), rule);
   }
 
   private Box reachOf(Doubt doubt, Rule rule) {
@@ -213,22 +283,27 @@ final class PlaceDeciders {
   }
 
   private void accept(Doubt doubt, int number) {
-    if (doubt.terms() instanceof DoubtTerms.Lifting terms) {
-      await(number, get(number).doubts().liftOf(doubt, terms));
+    if (doubt.terms() instanceof DoubtTerms.Lifting) {
+      Lift lift = get(number).doubts().liftOf(doubt);
+      if (lift != null) {
+        await(number, lift);
+        noteNarrowed(lift);
+      }
     } else {
       (doubt.late() ? touch(number) : toChange(number)).accept(doubt);
     }
   }
 
-  private void await(int number, @Nullable Lift lift) {
-    if (lift != null) {
-      toChange(number).awaitedLifts().add(lift);
-      awaitingLifts.set(number);
-      long stampMs = lift.terms().stampMs();
-      if (lift.terms() instanceof DoubtTerms.LaterFix
-          && mission.windowOf(lift.fromMs()) < mission.windowOf(stampMs)) {
-        narrowed.add(lift.agent(), lift.fromMs(), stampMs);
-      }
+  private void await(int number, Lift lift) {
+    toChange(number).awaitedLifts().add(lift);
+    awaitingLifts.set(number);
+  }
+
+  private void noteNarrowed(Lift lift) {
+    long stampMs = lift.terms().stampMs();
+    if (lift.terms() instanceof DoubtTerms.LaterFix
+        && mission.windowOf(lift.fromMs()) < mission.windowOf(stampMs)) {
+      narrowed.add(lift.agent(), lift.fromMs(), stampMs);
     }
   }
 
@@ -237,9 +312,13 @@ final class PlaceDeciders {
    * come.
    */
   void admitLifts(List<Doubt> doubts, long revision) {
-    if (awaitingLifts.isEmpty()) {
-      return;
+    if (!awaitingLifts.isEmpty() || bundles.awaitsAny()) {
+      admitAwaited(doubts, revision);
     }
+    bundles.forgetSurplus();
+  }
+
+  private void admitAwaited(List<Doubt> doubts, long revision) {
     Roster roster = rulebook.roster();
     BitSet squads = new BitSet();
     BitSet agents = new BitSet();
@@ -250,14 +329,56 @@ final class PlaceDeciders {
       squads.set(squad);
     }
     IntPredicate isNews = agent -> agents.get(agent) || squads.get(roster.squadOf(agent));
+    spreadSealed(
+        bundles.takeSealed(
+            lift ->
+                isNews.test(lift.agent())
+                    && coverage.anyViewOf(lift.agent(), Lift.of(lift)::isSealedIn)));
     for (int i = awaitingLifts.nextSetBit(0);
         i >= 0 && !(agents.isEmpty() && squads.isEmpty());
         i = awaitingLifts.nextSetBit(i + 1)) {
-      if (get(i).awaitedLifts().agents().anyMatch(isNews) && toChange(i).admitLifts(isNews)) {
+      if (get(i).awaitedLifts().mayHaveAnyOf(isNews) && toChange(i).admitLifts(isNews)) {
         touch(i);
       }
       awaitingLifts.set(i, !get(i).awaitedLifts().isEmpty());
     }
+  }
+
+  /** Takes lifts that have waited with the bundles. Their agents may have other spells too. */
+  private void spreadSealed(List<Doubt> lifts) {
+    record Sort(int rule, int agent, boolean isFix) {}
+    Map<Sort, List<Doubt>> sorted =
+        lifts.stream()
+            .collect(
+                Collectors.groupingBy(
+                    lift ->
+                        new Sort(
+                            lift.rule(), lift.agent(), lift.terms() instanceof DoubtTerms.LaterFix),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    sorted.forEach(
+        (sort, alike) -> {
+          Rule rule = rulebook.rules().get(sort.rule());
+          spread(alike, rule);
+          alike.forEach(lift -> noteNarrowed(Lift.of(lift)));
+          Lift notice =
+              alike.stream().map(Lift::of).reduce(Lift::spanning).orElseThrow().asNotice();
+          inReachOf(alike, rule)
+              .filter(number -> get(number).doubts().heeds(notice))
+              .forEach(number -> await(number, notice));
+        });
+  }
+
+  /** At least the lifts that may yet change the place. */
+  Stream<Lift> awaitedLifts(int rule, int place) {
+    PlaceDecider decider = of(rule, place);
+    return Stream.concat(
+        decider.awaitedLifts().stream(),
+        bundles
+            .awaited()
+            .filter(lift -> lift.rule() == rule)
+            .map(Lift::of)
+            .filter(decider.doubts()::heeds));
   }
 
   /** Puts back the doubts that the agent's key has lifted since it was stolen. */
@@ -273,8 +394,9 @@ final class PlaceDeciders {
 
   /** Adds the squads whose agents' own coverage those lifts wait for. */
   void addAwaitedSquads(RangeSet squads) {
-    awaitingLifts.stream()
-        .flatMap(number -> get(number).awaitedLifts().agents())
+    IntStream.concat(
+            bundles.awaited().mapToInt(Doubt::agent),
+            awaitingLifts.stream().flatMap(number -> get(number).awaitedLifts().agents()))
         .map(rulebook.roster()::squadOf)
         .forEach(squad -> squads.add(squad, squad));
   }
@@ -295,16 +417,20 @@ final class PlaceDeciders {
             at.latE7(),
             at.lonE7(),
             rule.rangeM(mission.rosterHistory(piece.agent()).at(at.timeMs())));
-    forEachIn(near, rule, number -> touch(number).question(piece));
+    numbersIn(near, rule).forEach(number -> touch(number).question(piece));
   }
 
-  private void forEachIn(Box box, Rule rule, IntConsumer number) {
+  private IntStream numbersIn(Box box, Rule rule) {
     int[] ofPlace = numberOf[rule.index()];
-    for (int place = 0; place < ofPlace.length; place++) {
-      if (ofPlace[place] != NOT_OWNED && box.intersects(rule.places().shape(place).box())) {
-        number.accept(ofPlace[place]);
-      }
-    }
+    return IntStream.range(0, ofPlace.length)
+        .filter(
+            place ->
+                ofPlace[place] != NOT_OWNED && box.intersects(rule.places().shape(place).box()))
+        .map(place -> ofPlace[place]);
+  }
+
+  BlindBundles bundles() {
+    return bundles;
   }
 
   /** The same as {@link #toChange}, and the next decision attends to it. */

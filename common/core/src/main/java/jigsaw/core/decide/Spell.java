@@ -3,22 +3,27 @@ package jigsaw.core.decide;
 import java.util.Map;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link Doubt} means for one place: when its agent may have made pieces there. Its sets are
  * never changed.
  *
- * @param terms if they are {@link DoubtTerms.Hidden}, they have one concern
+ * @param terms if they are {@link DoubtTerms.Hidden}, they have one concern, or all those of a
+ *     bundle
  * @param firstSeq with {@code lastSeq}, the events that began it
  * @param sinceMs when the doubt began, wherever the agent was then
  * @param firstWindow earlier windows would never have awaited the agent
  * @param times the milliseconds in which the agent could have been here, by the fix before
  * @param lifted those that later events have ruled out
+ * @param bundle the id of the {@link BlindBundle} for which it stands, if any
  */
 record Spell(
     int agent,
@@ -29,11 +34,76 @@ record Spell(
     long sinceMs,
     long firstWindow,
     RangeSet times,
-    RangeSet lifted) {
+    RangeSet lifted,
+    long bundle) {
   private static final int MOST_RANGES = 8;
 
   /** Nothing changes it, so all spells share it. */
   static final RangeSet NOTHING_LIFTED = new RangeSet();
+
+  /** Stored before the terms, none of which begin so, if it stands for a bundle. */
+  private static final int OF_BUNDLE = 0x5F;
+
+  static Spell of(Doubt doubt, DoubtTerms terms, long firstWindow, RangeSet times) {
+    return new Spell(
+        doubt.agent(),
+        doubt.cause(),
+        terms,
+        doubt.seq(),
+        doubt.seq(),
+        doubt.fromMs(),
+        firstWindow,
+        times,
+        NOTHING_LIFTED,
+        BlindBundle.NONE);
+  }
+
+  /** The same at other times, with nothing lifted. */
+  Spell during(RangeSet others) {
+    return new Spell(
+        agent,
+        cause,
+        terms,
+        firstSeq,
+        lastSeq,
+        sinceMs,
+        firstWindow,
+        others,
+        NOTHING_LIFTED,
+        BlindBundle.NONE);
+  }
+
+  /** The same as the bundle's spell. The rest of that one's span counts as lifted. */
+  Spell standingFor(BlindBundle all) {
+    return new Spell(
+        agent,
+        cause,
+        terms,
+        firstSeq,
+        lastSeq,
+        sinceMs,
+        firstWindow,
+        all.span(),
+        all.span().minus(remaining()),
+        all.ids().getLast());
+  }
+
+  /** What is left of a bundle's spell, given what its blinds now leave in doubt, if anything. */
+  Spell narrowedTo(@Nullable Spell left) {
+    Spell named = left == null ? this : left;
+    RangeSet more = left == null ? times : union(lifted, times.minus(left.times));
+    return new Spell(
+        agent,
+        cause,
+        terms,
+        named.firstSeq,
+        named.lastSeq,
+        named.sinceMs,
+        Math.max(firstWindow, named.firstWindow),
+        times,
+        more,
+        bundle);
+  }
 
   /** Whether the other, which is of the same agent, can be {@linkplain #joined joined} with it. */
   boolean isOfOneSortWith(Spell other) {
@@ -47,6 +117,7 @@ record Spell(
   /** Whether the other tells of the same doubt, as another report had it. */
   boolean repeats(Spell other) {
     return isOfOneDoubtWith(other)
+        && bundle == other.bundle
         && isOfOneSortWith(other)
         && (firstSeq == lastSeq || terms.equals(other.terms));
   }
@@ -60,13 +131,6 @@ record Spell(
 
   boolean isBlind() {
     return terms instanceof DoubtTerms.Hidden;
-  }
-
-  /** Whether joining a later one blocks no window between theirs. Neither is wholly lifted. */
-  boolean runsInto(Spell later, Rule rule) {
-    long first = Math.max(later.firstWindow, rule.mission().windowOf(later.remaining().first(0)));
-    return first <= lastWindowOf(remaining().max(), rule) + 1
-        || remaining().rangeCount() + later.remaining().rangeCount() <= MOST_RANGES;
   }
 
   RangeSet remaining() {
@@ -84,7 +148,8 @@ record Spell(
         sinceMs,
         Math.min(firstWindow, other.firstWindow),
         union(times, other.times),
-        union(lifted, other.lifted));
+        union(lifted, other.lifted),
+        bundle);
   }
 
   /** One spell that leaves at least as much in doubt as this and another of its sort. */
@@ -106,7 +171,8 @@ record Spell(
         Math.min(sinceMs, other.sinceMs),
         Math.min(firstWindow, other.firstWindow),
         both,
-        NOTHING_LIFTED);
+        NOTHING_LIFTED,
+        BlindBundle.NONE);
   }
 
   /** The same, with any equal parts that are known already. It then takes a third of the room. */
@@ -120,12 +186,14 @@ record Spell(
         sinceMs,
         firstWindow,
         knownTimes.computeIfAbsent(times, same -> same),
-        lifted);
+        lifted,
+        bundle);
   }
 
   Spell without(long fromMs, long throughMs) {
     RangeSet more = union(lifted, times.within(fromMs, throughMs));
-    return new Spell(agent, cause, terms, firstSeq, lastSeq, sinceMs, firstWindow, times, more);
+    return new Spell(
+        agent, cause, terms, firstSeq, lastSeq, sinceMs, firstWindow, times, more, bundle);
   }
 
   /** The windows on which its pieces would bear, if they lay in these milliseconds. */
@@ -165,21 +233,29 @@ record Spell(
   }
 
   void write(ByteWriter out) {
-    terms.write(out.varint(agent).choice(cause));
+    out.varint(agent).choice(cause);
+    if (bundle != BlindBundle.NONE && FormatChange.BLIND_BUNDLES.isInUse()) {
+      out.u8(OF_BUNDLE).int64(bundle);
+    }
+    terms.write(out);
     times.write(out.varint(firstSeq).varint(lastSeq).varint(sinceMs).varint(firstWindow));
     lifted.write(out);
   }
 
   static Spell read(ByteReader in) {
+    int agent = in.index();
+    Missing.Cause cause = in.choice(Missing.Cause.values());
+    long bundle = in.skipIfNext(OF_BUNDLE) ? in.int64() : BlindBundle.NONE;
     return new Spell(
-        in.index(),
-        in.choice(Missing.Cause.values()),
+        agent,
+        cause,
         DoubtTerms.read(in),
         in.varint(),
         in.varint(),
         in.varint(),
         in.varint(),
         RangeSet.read(in),
-        union(NOTHING_LIFTED, RangeSet.read(in)));
+        union(NOTHING_LIFTED, RangeSet.read(in)),
+        bundle);
   }
 }

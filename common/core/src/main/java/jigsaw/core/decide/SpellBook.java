@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.BreachFinder.Proof;
@@ -31,12 +32,6 @@ final class SpellBook {
 
   /** A joined amount counts in full for longer, so these are kept apart for longer. */
   private static final int MOST_AMOUNTS = 1024;
-
-  /** A rule's places, times the spells of blinds that each keeps apart. */
-  private static final int MOST_BLINDS_OF_A_RULE = 1 << 20;
-
-  /** An agent's latest doubts are the likeliest to be lifted. */
-  private static final int LATEST_KEPT_APART = 2;
 
   /** By agent, in the order in which they came. */
   private final NavigableMap<Integer, List<Spell>> spells = new TreeMap<>();
@@ -133,53 +128,40 @@ final class SpellBook {
     own.addAll(all.subList(older.size(), all.size()));
   }
 
-  /** Whether it has more than so many times its share of the rule's blinds. */
-  boolean hasTooManyBlinds(Rule rule, int shares) {
-    int most = shares * MOST_BLINDS_OF_A_RULE / rule.places().shapeCount();
+  int size() {
     int count = 0;
     for (List<Spell> own : spells.values()) {
       count += own.size();
     }
-    return count > most
-        && spells.values().stream().flatMap(List::stream).filter(Spell::isBlind).count() > most;
+    return count;
   }
 
-  /**
-   * Joins those of these agents' older blinds that {@linkplain Spell#runsInto run into} each other.
-   * But only a recovery that also spans the times between them is then sure to lift them.
-   */
-  void joinBlinds(IntPredicate agents, Rule rule) {
-    spells.replaceAll(
-        (agent, own) ->
-            doubtsIn(own) > LATEST_KEPT_APART + 1 && agents.test(agent)
-                ? withBlindsJoined(own, rule)
-                : own);
+  List<Spell> spellsOf(int agent) {
+    return spells.getOrDefault(agent, List.of());
   }
 
-  private static List<Spell> withBlindsJoined(List<Spell> own, Rule rule) {
-    own.sort(Comparator.comparingLong(Spell::sinceMs));
-    List<Spell> kept = new ArrayList<>();
-    int older = own.size();
-    while (older > 0 && doubtsIn(own.subList(older - 1, own.size())) <= LATEST_KEPT_APART) {
-      older--;
-    }
-    for (Spell spell : own.subList(0, older)) {
-      if (!spell.isBlind()) {
-        kept.add(spell);
-      } else if (!spell.remaining().isEmpty()) {
-        int before = kept.size() - 1;
-        while (before >= 0 && !kept.get(before).isOfOneSortWith(spell)) {
-          before--;
-        }
-        if (before >= 0 && kept.get(before).runsInto(spell, rule)) {
-          kept.set(before, kept.get(before).joined(spell));
-        } else {
-          kept.add(spell);
+  void replace(Spell before, Spell after) {
+    List<Spell> own = spellsOf(before.agent());
+    own.set(own.indexOf(before), after);
+  }
+
+  /** Narrows these agents' spells of bundles. Returns the windows that they no longer block. */
+  RangeSet narrowBundles(IntPredicate agents, UnaryOperator<Spell> narrowed, Rule rule) {
+    RangeSet changed = new RangeSet();
+    for (List<Spell> own : spells.values()) {
+      for (int i = 0; i < own.size() && agents.test(own.get(i).agent()); i++) {
+        Spell before = own.get(i);
+        Spell after = narrowed.apply(before);
+        if (!after.equals(before)) {
+          own.set(i, after);
+          changed.addAll(
+              before
+                  .windowsOf(before.remaining(), rule)
+                  .minus(after.windowsOf(after.remaining(), rule)));
         }
       }
     }
-    kept.addAll(own.subList(older, own.size()));
-    return kept;
+    return changed;
   }
 
   /**
@@ -198,6 +180,7 @@ final class SpellBook {
       // A joined spell also spans times at which its agent saw.
       if (spell.firstSeq() == spell.lastSeq()
           && spell.times().contains(timeMs)
+          && (spell.bundle() == BlindBundle.NONE || !spell.lifted().contains(timeMs))
           && spell.isBlind()) {
         return true;
       }
@@ -208,10 +191,6 @@ final class SpellBook {
   boolean hasSpellSince(int agent, long timeMs) {
     return spells.getOrDefault(agent, List.of()).stream()
         .anyMatch(spell -> spell.times().max() >= timeMs);
-  }
-
-  boolean isChangedBy(Lift lift) {
-    return spells.getOrDefault(lift.agent(), List.of()).stream().anyMatch(lift::changes);
   }
 
   /** Returns the windows whose answer may have changed. */

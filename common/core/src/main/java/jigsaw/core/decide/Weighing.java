@@ -3,6 +3,7 @@ package jigsaw.core.decide;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
@@ -54,13 +55,25 @@ record Weighing(LostSpans hidden, LostSpans unplaced, LostSpans close, List<Unpl
     RangeSet breakable = result.close.windows();
     for (int i = 0; i < weighed.size() && !breakable.isEmpty(); i++) {
       Spell spell = weighed.get(i);
+      RangeSet windows = spell.windowsOf(inService(spell, rule), rule);
       name(
           spell,
-          spell.windowsOf(inService(spell, rule), rule).sharedWith(breakable),
-          rule,
+          windows.sharedWith(breakable),
+          last -> result.lapsesMs(last, windows, rule),
           result.unplaced);
     }
     return result;
+  }
+
+  /**
+   * When a spell with these windows stops making that one too close. It may be long after the run.
+   */
+  private long lapsesMs(long window, RangeSet windows, Rule rule) {
+    long closeUntilMs =
+        close.at(window).stream()
+            .mapToLong(Missing::untilMs)
+            .reduce(rule.mission().endOf(window), Math::max);
+    return Math.min(closeUntilMs, rule.mission().startOf(windows.nextAbsent(window)));
   }
 
   private void add(Spell spell, Rule rule, long from, long to, List<Spell> weighed) {
@@ -79,7 +92,7 @@ record Weighing(LostSpans hidden, LostSpans unplaced, LostSpans close, List<Unpl
                 spell.agent(), spell.firstSeq(), spans.first(i), spans.last(i), weight));
       }
     } else {
-      name(spell, windows, rule, hidden);
+      name(spell, windows, rule.mission()::endOf, hidden);
     }
   }
 
@@ -97,9 +110,10 @@ record Weighing(LostSpans hidden, LostSpans unplaced, LostSpans close, List<Unpl
         : serving;
   }
 
-  private static void name(Spell spell, RangeSet windows, Rule rule, LostSpans out) {
+  /** {@code endsMs} says, for the last window of a run, when the doubt ends. */
+  private static void name(Spell spell, RangeSet windows, LongUnaryOperator endsMs, LostSpans out) {
     for (int i = 0; i < windows.rangeCount(); i++) {
-      long untilMs = Math.min(rule.mission().endOf(windows.last(i)), Event.MAX_TIME_MS);
+      long untilMs = Math.min(endsMs.applyAsLong(windows.last(i)), Event.MAX_TIME_MS);
       out.addInAgentsOrder(
           windows.first(i),
           windows.last(i) + 1,

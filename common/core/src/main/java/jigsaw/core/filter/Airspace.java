@@ -46,6 +46,10 @@ public final class Airspace {
     return volumes.getFirst().band.floorM(Above.GROUND) <= agent.maxHeightM() + errorM;
   }
 
+  boolean hasLayerAbove(AgentSpec agent) {
+    return volumes.getLast().band.floorM(Above.GROUND) > agent.maxHeightM();
+  }
+
   /**
    * Whether the layers that are so near an event at the place hold, between them, every height that
    * it could have.

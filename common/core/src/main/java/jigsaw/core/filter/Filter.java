@@ -72,6 +72,11 @@ public abstract class Filter {
         : Places.NONE;
   }
 
+  /** The yet further places that only its agent's {@code max_height} keeps it from. */
+  public int[] placesAbove(int agent, EventView event) {
+    return Places.NONE;
+  }
+
   /** The place that the event names, and so counts for wherever it happened, if any. */
   public int[] placeNamedBy(EventView event) {
     return Places.NONE;

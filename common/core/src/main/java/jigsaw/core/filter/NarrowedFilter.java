@@ -49,6 +49,10 @@ final class NarrowedFilter extends Filter {
 
   @Override
   public int[] placesBeside(int agent, EventView event, int[] shown) {
+    return placesBeside(agent, event, shown, mission.rosterHistory(agent).at(event.timeMs()));
+  }
+
+  private int[] placesBeside(int agent, EventView event, int[] shown, AgentSpec row) {
     int[] inside = whole.placesOf(agent, event);
     int[] beside = whole.placesBeside(agent, event, inside);
     if (inside.length == shown.length && beside.length == 0) {
@@ -56,14 +60,21 @@ final class NarrowedFilter extends Filter {
     }
     return IntStream.concat(Arrays.stream(inside), Arrays.stream(beside))
         .filter(place -> Arrays.stream(shown).noneMatch(sure -> sure == place))
-        .filter(place -> mayCountAt(place, agent, event))
+        .filter(place -> mayCountAt(place, agent, event, row))
         .toArray();
   }
 
-  private boolean mayCountAt(int place, int agent, EventView event) {
+  @Override
+  public int[] placesAbove(int agent, EventView event) {
+    AgentSpec row = mission.rosterHistory(agent).at(event.timeMs());
+    return Places.only(
+        placesBeside(agent, event, placesOf(agent, event), row.withMaxHeight(AgentSpec.ANY_HEIGHT)),
+        place -> !mayCountAt(place, agent, event, row));
+  }
+
+  private boolean mayCountAt(int place, int agent, EventView event, AgentSpec row) {
     Tolerance tolerance = mission.tolerance();
     Airspace airspace = narrowing.airspace(place);
-    AgentSpec row = mission.rosterHistory(agent).at(event.timeMs());
     double fixM = tolerance.isNone() ? 0 : tolerance.outerFixM();
     return narrowing.counts(agent, place, event.timeMs(), event.timeMs(), tolerance.clockMs())
         && (airspace == null

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * They mean the same to every type of rule. Thread-safe.
  */
 public final class Narrowing {
+  /** A doubt may last for years. Beyond so many periods, all its time is taken to count. */
+  private static final int MOST_DOUBTED_PERIODS = 1024;
+
   private record Terms(
       @Nullable Airspace airspace, @Nullable Timetable hours, List<Permit> permits) {}
 
@@ -36,6 +39,7 @@ public final class Narrowing {
   private final @Nullable Terms[] places;
 
   private final int narrowedCount;
+  private final boolean layered;
 
   public Narrowing(Mission mission, RuleSpec rule) {
     this.mission = mission;
@@ -60,6 +64,7 @@ public final class Narrowing {
       }
     }
     narrowedCount = count;
+    layered = layeredPlaces().findAny().isPresent();
   }
 
   /**
@@ -84,6 +89,10 @@ public final class Narrowing {
     return terms == null ? null : terms.airspace;
   }
 
+  public boolean hasLayers() {
+    return layered;
+  }
+
   /** Those that apply only at some heights. */
   public IntStream layeredPlaces() {
     return IntStream.range(0, narrowedCount == 0 ? 0 : places.length)
@@ -94,19 +103,35 @@ public final class Narrowing {
     return tags.isEmpty() || agent.hasAnyOf(tags);
   }
 
+  /** Whether its limits alone keep the agent out of some layer of the place. */
+  public boolean hasLayerAbove(AgentSpec agent, int place) {
+    Airspace airspace = airspace(place);
+    return airspace != null && airspace.hasLayerAbove(agent);
+  }
+
   /** Whether an agent that keeps to these limits can be high enough to count at the place. */
   public boolean isWithinHeightOf(AgentSpec agent, int place) {
     Airspace airspace = airspace(place);
     return airspace == null || airspace.isWithinHeightOf(agent);
   }
 
+  /** The milliseconds of a span at which what the agent does at the place counts. */
+  public RangeSet countedTimes(int agent, int place, long fromMs, long throughMs) {
+    return times(agent, place, fromMs, throughMs, 0, Integer.MAX_VALUE);
+  }
+
   /**
-   * The milliseconds of a span at which what the agent does at the place counts.
+   * At least those at which it may. This is for doubt, and must prove nothing.
    *
    * @param errorMs by how much the times may be off. The roster goes by an event's stamp, so this
    *     widens only hours and the time outside permits
    */
-  public RangeSet countedTimes(int agent, int place, long fromMs, long throughMs, long errorMs) {
+  public RangeSet possibleTimes(int agent, int place, long fromMs, long throughMs, long errorMs) {
+    return times(agent, place, fromMs, throughMs, errorMs, MOST_DOUBTED_PERIODS);
+  }
+
+  private RangeSet times(
+      int agent, int place, long fromMs, long throughMs, long errorMs, int mostPeriods) {
     Terms terms = places[place];
     if (terms == null) {
       return RangeSet.of(fromMs, throughMs);
@@ -119,7 +144,7 @@ public final class Narrowing {
       if (isTagged(row.spec())) {
         // What happened before the mission began counts for nothing, with or without a permit.
         long firstMs = Math.max(atMs - errorMs, Math.min(atMs, mission.startsMs()));
-        RangeSet open = openTimes(terms, row.spec(), firstMs, lastMs + errorMs);
+        RangeSet open = openTimes(terms, row.spec(), firstMs, lastMs + errorMs, mostPeriods);
         for (int i = 0; i < open.rangeCount(); i++) {
           counted.add(
               Math.max(atMs, open.first(i) - errorMs), Math.min(lastMs, open.last(i) + errorMs));
@@ -130,11 +155,12 @@ public final class Narrowing {
     return counted;
   }
 
-  private static RangeSet openTimes(Terms terms, AgentSpec agent, long fromMs, long throughMs) {
+  private static RangeSet openTimes(
+      Terms terms, AgentSpec agent, long fromMs, long throughMs, int mostPeriods) {
     RangeSet open =
         terms.hours == null
             ? RangeSet.of(fromMs, throughMs)
-            : terms.hours.within(fromMs, throughMs);
+            : terms.hours.within(fromMs, throughMs, mostPeriods);
     for (Permit permit : terms.permits) {
       if (permit.overlaps(fromMs, throughMs + 1) && permit.covers(agent)) {
         open.remove(permit.fromMs(), permit.toMs() - 1);
@@ -162,9 +188,9 @@ public final class Narrowing {
     return words.toString();
   }
 
-  /** Whether any of {@link #countedTimes} does. */
+  /** Whether any of {@link #possibleTimes} does. */
   public boolean counts(int agent, int place, long fromMs, long throughMs, long errorMs) {
-    return !narrows(place) || !countedTimes(agent, place, fromMs, throughMs, errorMs).isEmpty();
+    return !narrows(place) || !possibleTimes(agent, place, fromMs, throughMs, errorMs).isEmpty();
   }
 
   /** A later time, before which the agent counts at the place just as it does at this one. */

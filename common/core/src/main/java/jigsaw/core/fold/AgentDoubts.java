@@ -1,6 +1,7 @@
 package jigsaw.core.fold;
 
 import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Concerns;
@@ -66,9 +67,7 @@ final class AgentDoubts {
 
   /** Whether a blind with these concerns, from that time on, could hide a piece for the rule. */
   boolean hides(Rule rule, Concerns concerns, long timeMs) {
-    Mission mission = rulebook.mission();
-    AgentSpec limits =
-        disproof.widen(mission.rosterHistory(agent).loosestSince(timeMs), mission, agent, timeMs);
+    AgentSpec limits = limitsSince(timeMs);
     return rule.filter()
         .isHiddenBy(
             concerns,
@@ -77,14 +76,31 @@ final class AgentDoubts {
                 : limits);
   }
 
+  private AgentSpec limitsSince(long timeMs) {
+    Mission mission = rulebook.mission();
+    return disproof.widen(
+        mission.rosterHistory(agent).loosestSince(timeMs), mission, agent, timeMs);
+  }
+
   /** Only what matters to the rule, so that a word for just that much lifts the doubt. */
   DoubtTerms termsOfBlind(Rule rule, Concerns concerns, long timeMs) {
+    Concerns read = rule.filter().reads();
+    Stream<Concerns> words = read.words().stream().map(Concerns::new);
+    if (read.equals(Concerns.COLLECT)) {
+      // Sources vouch for collects kind by kind.
+      boolean hidesAny = concerns.includes(read);
+      List<String> kinds = hidesAny ? limitsSince(timeMs).kinds() : concerns.kinds();
+      words =
+          hidesAny && rule.spec().scope() == RuleSpec.Scope.FLEET
+              ? words
+              : kinds.stream().map(Concerns::collect);
+    }
     return new DoubtTerms.Hidden(
-        rule.filter().reads().words().stream()
-            .map(Concerns::new)
+        words
             .filter(word -> concerns.includes(word) && hides(rule, word, timeMs))
             .reduce(Concerns::and)
-            .orElse(Concerns.ALL));
+            .filter(hidden -> !hidden.isAll())
+            .orElse(read));
   }
 
   /** Without a tolerance, nothing is weighed against spare room. */

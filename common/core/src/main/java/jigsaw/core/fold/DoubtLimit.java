@@ -1,22 +1,25 @@
 package jigsaw.core.fold;
 
+import java.util.Arrays;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the doubts of one agent, since a shard holds each against all its places. No sound agent
- * comes near these bounds. They are not saved: after a restart they only let a few more through.
+ * Bounds the doubts of one agent under each rule, since a shard holds each against all its places.
+ * No sound agent comes near these bounds. They are not saved: after a restart they only let a few
+ * more through.
  */
 final class DoubtLimit {
   private static final int MOST_EACH_SECOND = 100;
 
   private final @Nullable Doubt[] coverByRule;
   private long second;
-  private int inSecond;
+  private final int[] inSecondByRule;
 
   DoubtLimit(int ruleCount) {
     coverByRule = new Doubt[ruleCount];
+    inSecondByRule = new int[ruleCount];
   }
 
   /**
@@ -26,10 +29,10 @@ final class DoubtLimit {
   @Nullable Doubt admit(Doubt doubt, long atMs) {
     if (atMs / 1000 > second) {
       second = atMs / 1000;
-      inSecond = 0;
+      Arrays.fill(inSecondByRule, 0);
     }
-    if (inSecond < MOST_EACH_SECOND) {
-      inSecond++;
+    if (inSecondByRule[doubt.rule()] < MOST_EACH_SECOND) {
+      inSecondByRule[doubt.rule()]++;
       return doubt;
     }
     Doubt cover = coverByRule[doubt.rule()];

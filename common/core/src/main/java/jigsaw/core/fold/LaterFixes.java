@@ -21,7 +21,7 @@ import jigsaw.core.verdict.Missing;
  */
 final class LaterFixes {
   /** A doubt that is dropped merely stays as wide as it was. */
-  private static final int MOST = 64;
+  private static final int MOST_FOR_EACH_RULE = 64;
 
   /** Doubts of one rule that spread from one anchor, begun by the events up to {@code lastSeq}. */
   private record Waiting(Doubt doubt, long lastSeq) {}
@@ -56,7 +56,7 @@ final class LaterFixes {
       }
       isNext &= held.rule() != doubt.rule();
     }
-    while (waiting.size() >= MOST) {
+    while (waiting.size() >= MOST_FOR_EACH_RULE * rulebook.rules().size()) {
       waiting.removeFirst();
     }
     waiting.add(new Waiting(doubt, doubt.seq()));

@@ -49,6 +49,7 @@ final class PositionTracker {
   private final long countsFromMs;
   private final StandDowns standDowns;
   private final AgentDoubts doubts;
+  private final UncertainPieces uncertain;
   private final MutableEvent lastFix = new MutableEvent();
   private final EarlierAnchors earlier;
 
@@ -81,6 +82,7 @@ final class PositionTracker {
     this.countsFromMs = rulebook.mission().countsFromMs(agent);
     this.standDowns = rulebook.mission().service(agent).standDowns();
     this.doubts = new AgentDoubts(rulebook, agent, sink);
+    this.uncertain = new UncertainPieces(rulebook, agent, sink);
     this.earlier = new EarlierAnchors(rulebook.mission(), agent);
   }
 
@@ -171,13 +173,20 @@ final class PositionTracker {
         : null;
   }
 
-  /** Only the first of a run can raise a doubt. */
+  /** Only the first of a run can raise a doubt, but for that of a height. */
   void accept(DecodedRun run) {
     accept(run.first(), run.lookalike(), run.recovered());
     for (int i = 1; i < run.size() && doubts.awaitsFix(); i++) {
       doubts.fixed(run.get(i));
     }
-    if (run.size() > 1) {
+    if (run.size() > 1 && uncertain.hasCeilingAt(run.first().timeMs())) {
+      for (int i = 1; i < run.size(); i++) {
+        reportUncertainStay(run.get(i), run.get(i).timeMs());
+        doubts.checkLimits(run.get(i));
+        uncertain.accept(run.get(i), false, disproof());
+        lastFix.set(run.get(i));
+      }
+    } else if (run.size() > 1) {
       lastFix.set(run.last());
       doubts.checkLimits(run);
     }
@@ -218,6 +227,7 @@ final class PositionTracker {
       return;
     }
     doubts.checkLimits(held);
+    uncertain.accept(held, true, disproof());
     Lookalike lookalike = Lookalike.of(held);
     Concerns second = lookalike == null || isOwnAction(held) ? null : lookalike.actions();
     for (Rule rule : rulebook.rules()) {
@@ -241,7 +251,7 @@ final class PositionTracker {
 
   private void doubtLate(Rule rule, int place, Event held, Missing.Cause cause, long untilMs) {
     long fromMs = Math.max(held.timeMs(), countsFromMs);
-    long throughMs = Math.max(held.timeMs(), untilMs - 1);
+    long throughMs = lastCountedMs(rule, Math.max(held.timeMs(), untilMs - 1));
     Fix anchor = held.hasFix() ? fixOf(held) : lastKnown();
     if (!held.hasFix() && isCounted() && standDowns.separate(fromMs, lastFix.timeMs())) {
       anchor = null;
@@ -271,6 +281,17 @@ final class PositionTracker {
     }
   }
 
+  private long lastCountedMs(Rule rule, long stampMs) {
+    return uncertain.mayCountFromTheStart(rule, stampMs) ? countsFromMs : stampMs;
+  }
+
+  private void reportUncertainStay(@Nullable EventView next, long throughMs) {
+    if (!disproof().isEmpty() && unplacedSince == null && isCounted()) {
+      Fix anchor = heldUntil(next == null ? Mission.NO_END : throughMs);
+      uncertain.stayed(lastFix, next, throughMs, anchor, disproof());
+    }
+  }
+
   private DoubtTerms termsOf(Rule rule, EventView event, Missing.Cause cause) {
     return switch (cause) {
       case BLIND -> doubts.termsOfBlind(rule, new Concerns(event.label()), event.timeMs());
@@ -285,6 +306,7 @@ final class PositionTracker {
     if (event.seq() == Math.max(lastFix.seq(), placelessSeq) + 1) {
       reportSilenceUntil(event.timeMs(), event.hasFix());
     }
+    reportUncertainStay(event, event.timeMs());
     if (lookalike != null && lookalike.isBlind()) {
       doubts.noteUnread(event);
       follow(lookalike.blindFor(event));
@@ -293,6 +315,7 @@ final class PositionTracker {
     } else {
       follow(event);
     }
+    uncertain.accept(event, false, disproof());
     if (recovered != null) {
       doubts.recovered(event, recovered);
     }
@@ -385,6 +408,7 @@ final class PositionTracker {
     }
     if (lastFix.seq() <= lastSeq) {
       reportSilenceUntil(markedEndMs, false);
+      reportUncertainStay(null, untilMs - 1);
     }
   }
 
@@ -512,7 +536,7 @@ final class PositionTracker {
       boolean mayBeLate,
       DoubtTerms terms) {
     long fromMs = Math.max(since.timeMs(), countsFromMs);
-    long throughMs = Math.max(since.timeMs(), untilMs - 1);
+    long throughMs = lastCountedMs(rule, Math.max(since.timeMs(), untilMs - 1));
     if (throughMs < fromMs) {
       return null;
     }

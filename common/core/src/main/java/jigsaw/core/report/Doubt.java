@@ -118,7 +118,7 @@ public record Doubt(
   }
 
   public boolean isOfLatePiece() {
-    return late && cause == Missing.Cause.TOO_CLOSE;
+    return late && cause == Missing.Cause.TOO_CLOSE && terms.isLasting();
   }
 
   /**

@@ -103,7 +103,7 @@ public final class Rule {
    * The stamps in that span at which a piece that the agent has not shown could count at the place.
    */
   public RangeSet possibleTimes(int agent, int place, long fromMs, long throughMs) {
-    return narrowing.countedTimes(agent, place, fromMs, throughMs, filter.stampErrorMs());
+    return narrowing.possibleTimes(agent, place, fromMs, throughMs, filter.stampErrorMs());
   }
 
   public Summary summary() {

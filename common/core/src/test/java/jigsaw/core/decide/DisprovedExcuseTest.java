@@ -7,7 +7,6 @@ import static jigsaw.core.decide.ScriptedShard.at;
 import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,6 +15,7 @@ import jigsaw.core.change.Amendment;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.Height;
+import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.HeightBand;
 import jigsaw.core.spec.Mission;
@@ -23,6 +23,7 @@ import jigsaw.core.spec.PlaceTerms;
 import jigsaw.core.verdict.Answer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The roster excuses one agent from each rule: by its kinds, its emitter and its height. */
@@ -132,19 +133,63 @@ class DisprovedExcuseTest {
         });
   }
 
-  /** Expected to fail: see the known issues. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFixWithNoHeightAfterAHighOneIsUncertain(boolean inOneBatch) {
+    play(
+        shard -> {
+          for (Event event :
+              List.of(
+                  hover(0, 50),
+                  excess(CELLS),
+                  flat(5),
+                  flat(6),
+                  flat(15),
+                  hover(22, 45),
+                  flat(23),
+                  flat(35))) {
+            shard.recordOnly(0, event);
+          }
+          if (inOneBatch) {
+            shard.foldOf(0).fold(shard.read(0, 1, 8));
+          } else {
+            List.of(3, 4, 5, 8, 1, 2, 6, 7).forEach(seq -> shard.deliver(0, seq));
+          }
+          shard.run(40, 40, 0);
+          assertThat(shard.verdict(CELLS, 5).answer()).isEqualTo(Answer.UNKNOWN);
+          assertThat(shard.verdict(CELLS, 15).answer()).isEqualTo(Answer.UNKNOWN);
+          assertThat(shard.verdict(CELLS, 35).isAllClear()).isTrue();
+          assertThat(shard.verdict(CELLS, 1, 15).isAllClear()).isTrue();
+        });
+  }
+
   @Test
-  void aFixWithNoHeightAfterAHighOneIsUncertain() {
+  void soIsItsStayUntilTheNextEvent() {
     play(
         shard -> {
           shard.record(0, excess(CELLS));
-          shard.record(0, Event.position(at(5), lat(0), lon(9)));
+          shard.record(0, flat(5));
           shard.run(10, 20, 0);
-
-          assertThatThrownBy(
-                  () -> assertThat(shard.verdict(CELLS, 15).answer()).isEqualTo(Answer.UNKNOWN))
-              .isInstanceOf(AssertionError.class);
+          assertThat(shard.verdict(CELLS, 15).answer()).isEqualTo(Answer.UNKNOWN);
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"65,100,UNKNOWN", "65,99,CLEAR", "50,100,CLEAR"})
+  void andAnAction(int heightM, int amount, Answer answer) {
+    play(
+        Field.agent("d", 0).withMaxHeight(50),
+        ZONES,
+        shard -> {
+          shard.record(0, hover(1, heightM));
+          shard.record(0, Event.emit(at(5), lat(0), lon(0), amount));
+          shard.run(10, 10, 0);
+          assertThat(shard.verdict(ZONES, 5).answer()).isEqualTo(answer);
+        });
+  }
+
+  private static Event flat(int second) {
+    return Event.position(at(second), lat(0), lon(9));
   }
 
   private static void restate(ScriptedShard shard, AgentSpec row, int second) {
@@ -170,13 +215,19 @@ class DisprovedExcuseTest {
   }
 
   private static void play(Consumer<ScriptedShard> steps) {
+    play(ROW, CELLS, steps);
+  }
+
+  private static void play(AgentSpec row, int layered, Consumer<ScriptedShard> steps) {
     HeightBand band = HeightBand.of(60, 120, HeightBand.Above.GROUND);
     PlaceTerms layer = new PlaceTerms(List.of(new PlaceTerms.Layer(band, null)), null, List.of());
     Mission mission =
         Edits.withRule(
-            Edits.endless(ROW),
-            CELLS,
-            cells -> cells.withEachPlace(cell -> cell.withLimit(0).withTerms(layer)));
+            Edits.endless(row),
+            layered,
+            rule ->
+                rule.withEachPlace(
+                    one -> one.withLimit(layered == CELLS ? 0 : 100).withTerms(layer)));
     Release release = new Release("test", 3);
     release.use(3);
     release.run(() -> steps.accept(new ScriptedShard(mission)));

@@ -212,6 +212,11 @@ final class Leeways {
       next = Event.position(within.toMs(), 0, 0);
     }
     long nextMs = next == null ? endMs : Math.max(t, next.timeMs());
+    if (rule.terms().couldBeAtAnyHeight(agent, event)
+        || (next != null && next.hasFix() && rule.terms().couldBeAtAnyHeight(agent, next))) {
+      addAtAnyHeight(
+          event, event.type() == EventType.OFF ? Math.max(nextMs, event.value()) : nextMs);
+    }
     if (tolerance.isNone()) {
       addStay(event, nextMs);
       return;
@@ -251,6 +256,14 @@ final class Leeways {
         addDetour(event, next, cell);
       }
     }
+  }
+
+  /** For a layer, an offender's fix with no height may be taken for a lost fix. */
+  private void addAtAnyHeight(Event fix, long untilMs) {
+    double reachM = mission.positionErrorM() + metresPerMs * (double) (untilMs - fix.timeMs());
+    placesWithin(1.02 * reachM + 10, fix).stream()
+        .filter(rule.terms()::isLayered)
+        .forEach(cell -> addPossible(cell, fix.timeMs(), untilMs + 1, agent, 1));
   }
 
   /** Without a tolerance, the agent is exactly at the fix. An off may outlast an unheard return. */

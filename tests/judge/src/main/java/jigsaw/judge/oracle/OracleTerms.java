@@ -3,6 +3,7 @@ package jigsaw.judge.oracle;
 import java.time.LocalDate;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -10,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.HeightBand;
 import jigsaw.core.spec.HeightBand.Above;
@@ -33,6 +35,8 @@ public final class OracleTerms {
   private final boolean[] narrowed;
   private final Map<Geometry, OracleShape> outlines = new ConcurrentHashMap<>();
   private final Map<Hours, List<Stretch>> calendars = new ConcurrentHashMap<>();
+
+  private final Map<Integer, BitSet> aboveCeiling = new ConcurrentHashMap<>();
 
   OracleTerms(Trace trace, RuleSpec spec) {
     this.trace = trace;
@@ -112,21 +116,52 @@ public final class OracleTerms {
   public boolean holds(int agent, int place, Event event, double rangeM) {
     return !narrowed[place]
         || !isLayered(place)
-        || tries(agent, place, event, rangeM, 0).allMatch(held -> held);
+        || tries(ceilingM(agent), place, event, rangeM, 0).allMatch(held -> held);
   }
 
   /** Whether they hold any, if its heights may be that much off. */
   boolean mayHold(int agent, int place, Event event, double rangeM, double offM) {
     return !narrowed[place]
         || !isLayered(place)
-        || tries(agent, place, event, rangeM, Math.max(0, offM)).anyMatch(held -> held);
+        || tries(
+                couldBeAtAnyHeight(agent, event) ? 1e9 : ceilingM(agent),
+                place,
+                event,
+                rangeM,
+                Math.max(0, offM))
+            .anyMatch(held -> held);
+  }
+
+  private double ceilingM(int agent) {
+    return trace.mission().agents().get(agent).maxHeightM();
+  }
+
+  /** Whether the event gives no height, and the log last showed its agent above its greatest. */
+  boolean couldBeAtAnyHeight(int agent, Event event) {
+    return Double.isNaN(event.height().aglM())
+        && aboveCeiling.computeIfAbsent(agent, this::findAboveCeiling).get((int) event.seq());
+  }
+
+  private BitSet findAboveCeiling(int agent) {
+    BitSet above = new BitSet();
+    double mostM = ceilingM(agent) + trace.mission().tolerance().heightM();
+    long highMs = -1;
+    for (int seq = 1; seq <= trace.log(agent).size(); seq++) {
+      Event event = LateRecord.unwrapped(trace.log(agent).event(seq));
+      if (event.height().aglM() > mostM) {
+        highMs = Math.max(highMs, event.timeMs());
+      } else if (event.height().aglM() <= mostM && event.hasFix() && event.timeMs() >= highMs) {
+        highMs = -1;
+      }
+      above.set(seq, highMs >= trace.countsFromMs(agent));
+    }
+    return above;
   }
 
   /** Tries the ends of what the heights could be, and both sides of each floor and ceiling. */
-  private Stream<Boolean> tries(int agent, int place, Event event, double rangeM, double offM) {
+  private Stream<Boolean> tries(double topM, int place, Event event, double rangeM, double offM) {
     double agl = event.height().aglM();
     double amsl = event.height().amslM();
-    double topM = trace.mission().agents().get(agent).maxHeightM();
     boolean kept = agl <= topM + trace.mission().tolerance().heightM();
     List<Double> agls =
         Double.isNaN(agl)

@@ -447,8 +447,7 @@ final class CellState implements PlaceState, Outlook {
                   visit.agent(),
                   cell,
                   Math.max(fromMs, stay.fromMs()),
-                  Math.min(toMs, stay.toMs()) - 1,
-                  0);
+                  Math.min(toMs, stay.toMs()) - 1);
       for (int i = 0; i < times.rangeCount(); i++) {
         parts.add(new Visit(visit.agent(), stay.cutTo(times.first(i), times.last(i) + 1)));
       }

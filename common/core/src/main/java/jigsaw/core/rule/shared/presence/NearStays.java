@@ -107,7 +107,7 @@ final class NearStays {
       return next.timeMs();
     }
     double movedM = Geo.distanceM(off.latE7(), off.lonE7(), next.latE7(), next.lonE7());
-    if (rule.narrowing().layeredPlaces().findAny().isPresent()) {
+    if (rule.narrowing().hasLayers()) {
       movedM = Math.max(movedM, off.height().metresFrom(next.height()));
     }
     return Math.max(off.timeMs(), next.timeMs() - (long) Math.ceil(movedM / metresPerMs));

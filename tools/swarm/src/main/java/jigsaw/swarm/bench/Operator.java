@@ -124,7 +124,7 @@ public final class Operator implements AutoCloseable {
       throws InterruptedException {
     Predicate<Verdict> isFinal = verdict -> verdict.settled() || awaitsOnly(verdict, neverHeard);
     long beganMs = System.currentTimeMillis();
-    Settling settling = new Settling(PATIENCE_MS, beganMs);
+    SettlingWatch settling = new SettlingWatch(PATIENCE_MS, beganMs);
     while (true) {
       Optional<List<Verdict>> verdicts = query(VerdictQuery.ALL);
       long nowMs = System.currentTimeMillis();

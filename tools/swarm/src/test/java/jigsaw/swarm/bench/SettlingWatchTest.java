@@ -8,8 +8,8 @@ import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 
-class SettlingTest {
-  private final Settling settling = new Settling(30_000, 0);
+class SettlingWatchTest {
+  private final SettlingWatch settling = new SettlingWatch(30_000, 0);
 
   @Test
   void itWaitsWhileVerdictsSettle() {

@@ -4,12 +4,12 @@ import java.util.List;
 import jigsaw.core.verdict.Verdict;
 
 /** Tells a monitor that is still catching up from one that is stuck. */
-final class Settling {
+final class SettlingWatch {
   private final long patienceMs;
   private long progressMs;
   private long leastOpenMs = Long.MAX_VALUE;
 
-  Settling(long patienceMs, long nowMs) {
+  SettlingWatch(long patienceMs, long nowMs) {
     this.patienceMs = patienceMs;
     progressMs = nowMs;
   }

@@ -59,6 +59,27 @@ class LongLookbackTest {
   }
 
   @Test
+  void lookbacksThatEndAtDifferentSecondsShareWhatIsRead() {
+    ScriptedShard shard = new ScriptedShard(budget(1_000_000, 60));
+    for (int second = 0; second < 1200; second++) {
+      shard.record(0, Event.emit(at(second), lat(0), lon(0), 1));
+    }
+    shard.run(1200, 1200, 0);
+    long before = shard.scanned();
+
+    for (int from = 0; from < 400; from++) {
+      if (from == 200) {
+        assertThat(shard.scanned() - before).isBetween(200L, 600L);
+        shard.record(1, Event.emit(at(230), lat(0), lon(0), 7));
+      }
+      EventResponse answer =
+          shard.foldOf(0).respondTo(new EventRequest(0, 0, 0, at(from), at(from + 60), List.of(0)));
+      assertThat(answer.amount()).isEqualTo(from >= 200 && from <= 230 ? 67 : 60);
+      assertThat(answer.events()).contains(new EventRange(0, from + 1, from + 60));
+    }
+  }
+
+  @Test
   void aLateEmissionCountsInAnHourThatWasAddedUpBefore() {
     ScriptedShard shard = new ScriptedShard(budget(100, 3 * 3600));
     shard.record(0, Event.emit(at(1), lat(0), lon(0), 60));

@@ -241,6 +241,7 @@ final class EmissionReducer implements Reducer {
 
   @Override
   public void forgetBefore(long timeMs) {
+    subtotals.tidy(latestSecond);
     long keptSeconds = Math.min(rule.withinMs() / 1000, MOST_LOOKBACK_SECONDS) + LATENESS_SECONDS;
     // A backlog may still break any window that is not sealed, and reading it back stalls the
     // stripe.

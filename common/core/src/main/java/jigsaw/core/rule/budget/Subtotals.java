@@ -24,7 +24,7 @@ import jigsaw.core.rule.Rule;
 
 /**
  * Answers event requests from stored events. Requests are about almost the same lookback in every
- * window and for every zone, so its whole spans are read once, for all zones, and remembered.
+ * window and for every zone, so its parts are read once, for all zones, and remembered.
  */
 final class Subtotals {
   private static final long MINUTE = 60;
@@ -61,6 +61,8 @@ final class Subtotals {
    */
   private final Map<Integer, RangeSet> inherited = new TreeMap<>();
 
+  private final SecondSums ends = new SecondSums();
+
   private long eventsRead;
 
   Subtotals(Rule rule) {
@@ -84,6 +86,7 @@ final class Subtotals {
       RangeSet more = ofDropped.with(dropped.inherited).of(agent);
       if (own.holds(agent, more) && own.with(inherited).of(agent).minus(more).isEmpty()) {
         inherited.put(agent, more);
+        ends.clear();
         spans.values().forEach(sums -> sums.byAgent().remove(agent));
         dropped.spans.forEach(
             (span, sums) -> {
@@ -112,7 +115,11 @@ final class Subtotals {
   /** The agent has an emission in that second, among the events with those numbers. */
   void invalidate(int agent, long second, long firstSeq, long lastSeq) {
     RangeSet counted = inherited.isEmpty() ? null : inherited.get(agent);
-    if (!spans.isEmpty() && (counted == null || !counted.containsAll(firstSeq, lastSeq))) {
+    if (counted != null && counted.containsAll(firstSeq, lastSeq)) {
+      return;
+    }
+    ends.invalidate(agent, second);
+    if (!spans.isEmpty()) {
       invalidate(agent, second, MINUTE);
       invalidate(agent, second, longSpan);
     }
@@ -128,6 +135,12 @@ final class Subtotals {
 
   void clear() {
     spans.clear();
+    ends.clear();
+  }
+
+  /** The squad has emitted up to that second. */
+  void tidy(long latestSecond) {
+    ends.forgetIfIdle(latestSecond);
   }
 
   /** Saves the long spans, which a replica that takes over could not read in time. */
@@ -178,7 +191,16 @@ final class Subtotals {
     Tallies.Tally total = new Tallies.Tally(0);
     boolean whole = folded.isWhole();
     long expiredThroughMs = folded.expiredThroughMs();
+    ends.noteExpiry(expiredThroughMs);
     for (Span span : spansOf(eventRequest)) {
+      if (!isKept(span)) {
+        for (int agent : own.members()) {
+          for (long[] sums : secondsOf(agent, span, folded, whole)) {
+            addTo(total, agent, sums, eventRequest.place());
+          }
+        }
+        continue;
+      }
       Map<Integer, long[]> known = knownOf(span, expiredThroughMs);
       for (int agent : own.members()) {
         long[] sums = known.get(agent);
@@ -188,23 +210,57 @@ final class Subtotals {
             known.put(agent, sums);
           }
         }
-        int at = indexOf(sums, eventRequest.place());
-        if (at >= 0) {
-          total.add(agent, sums[at + 1], sums[at + 2], sums[at + 3]);
-        }
+        addTo(total, agent, sums, eventRequest.place());
       }
     }
     return total.eventResponse(eventRequest, squad, folded);
   }
 
-  /** Where the zone's sum begins, or -1. */
-  private static int indexOf(long[] sums, int zone) {
+  private static void addTo(Tallies.Tally total, int agent, long[] sums, int zone) {
     for (int at = 1; at < sums.length; at += 4) {
       if (sums[at] == zone) {
-        return at;
+        total.add(agent, sums[at + 1], sums[at + 2], sums[at + 3]);
       }
     }
-    return -1;
+  }
+
+  /** The agent's sums for each second of an end. {@code whole} says that they may be remembered. */
+  private long[][] secondsOf(int agent, Span end, Reducer.FoldedEvents folded, boolean whole) {
+    Span unread = whole ? unreadOf(agent, end) : end;
+    Map<Long, Map<Integer, long[]>> read = new HashMap<>();
+    if (unread.from() < unread.to()) {
+      scan(
+          agent,
+          unread,
+          folded,
+          (event, zone) ->
+              count(
+                  event, zone, read.computeIfAbsent(event.timeMs() / 1000, _ -> new TreeMap<>())));
+    }
+    long[][] seconds = new long[(int) (end.to() - end.from())][];
+    for (long second = end.from(); second < end.to(); second++) {
+      long[] sums = whole ? ends.of(agent, second) : null;
+      if (sums == null) {
+        sums = packed(read.getOrDefault(second, Map.of()));
+        if (whole) {
+          ends.put(agent, second, sums);
+        }
+      }
+      seconds[(int) (second - end.from())] = sums;
+    }
+    return seconds;
+  }
+
+  private Span unreadOf(int agent, Span end) {
+    long from = end.from();
+    long to = end.to();
+    while (from < to && ends.of(agent, from) != null) {
+      from++;
+    }
+    while (from < to && ends.of(agent, to - 1) != null) {
+      to--;
+    }
+    return new Span(from, to);
   }
 
   private static boolean tellsOf(long[] sums, int zone) {
@@ -289,16 +345,18 @@ final class Subtotals {
 
   private long[] read(int agent, Span span, Reducer.FoldedEvents folded) {
     Map<Integer, long[]> byZone = new TreeMap<>();
-    scan(
-        agent,
-        span,
-        folded,
-        (event, zone) -> {
-          long[] sum = byZone.computeIfAbsent(zone, key -> new long[] {key, 0, Long.MAX_VALUE, 0});
-          sum[1] = Amounts.plus(sum[1], rule.filter().amountOf(event));
-          sum[2] = Math.min(sum[2], event.seq());
-          sum[3] = Math.max(sum[3], event.seq());
-        });
+    scan(agent, span, folded, (event, zone) -> count(event, zone, byZone));
+    return packed(byZone);
+  }
+
+  private void count(Event event, int zone, Map<Integer, long[]> byZone) {
+    long[] sum = byZone.computeIfAbsent(zone, key -> new long[] {key, 0, Long.MAX_VALUE, 0});
+    sum[1] = Amounts.plus(sum[1], rule.filter().amountOf(event));
+    sum[2] = Math.min(sum[2], event.seq());
+    sum[3] = Math.max(sum[3], event.seq());
+  }
+
+  private long[] packed(Map<Integer, long[]> byZone) {
     return byZone.isEmpty()
         ? inNoZone
         : LongStream.concat(
@@ -326,6 +384,7 @@ final class Subtotals {
         return false;
       }
       long expiredThroughMs = folded.expiredThroughMs();
+      ends.noteExpiry(expiredThroughMs);
       long limit = eventsRead + STEP_EVENTS;
       for (; next < wanted.size(); next++, member = 0) {
         Map<Integer, long[]> known = knownOf(wanted.get(next), expiredThroughMs);
@@ -335,26 +394,31 @@ final class Subtotals {
           }
           Span span = wanted.get(next);
           int agent = folded.members().get(member);
-          if (!lacks(known, agent)) {
+          if (!lacks(known, span, agent)) {
             continue;
           }
           if (!isAtHand(agent, span)) {
             // One fetch serves the next agents too.
             folded.members().stream()
                 .skip(member)
-                .filter(other -> lacks(known, other))
+                .filter(other -> lacks(known, span, other))
                 .forEach(other -> isAtHand(other, span));
             return true;
           }
           if (isKept(span)) {
             known.put(agent, read(agent, span, folded));
+          } else {
+            secondsOf(agent, span, folded, true);
           }
         }
       }
       return false;
     }
 
-    private boolean lacks(Map<Integer, long[]> known, int agent) {
+    private boolean lacks(Map<Integer, long[]> known, Span span, int agent) {
+      if (!isKept(span)) {
+        return unreadOf(agent, span).from() < span.to();
+      }
       long[] sums = known.get(agent);
       return sums == null || !tellsOf(sums, zone);
     }

@@ -1,7 +1,9 @@
 package jigsaw.mission.atlas;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import jigsaw.host.Loop;
@@ -21,15 +23,19 @@ final class CallDesk {
   private static final class Served {
     final CallBody request = new CallBody();
     final CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    final Set<RegionLinks.Sender> askers = new LinkedHashSet<>();
     boolean askedLately;
   }
 
   private final RegionLinks links;
   private final Loop loop;
+  private final boolean detours;
   private final Map<String, RegionCalls.Service> services = new ConcurrentHashMap<>();
   private final Map<Key, Served> calls = new HashMap<>();
 
-  CallDesk(RegionLinks links, Loop loop) {
+  /** With {@code detours}, one call may come from several nodes of its region. */
+  CallDesk(RegionLinks links, Loop loop, boolean detours) {
+    this.detours = detours;
     this.links = links;
     this.loop = loop;
   }
@@ -50,7 +56,8 @@ final class CallDesk {
 
   void receive(RegionLinks.Sender from, CallStep step) {
     long id = step.getCall();
-    Key key = new Key(from, id);
+    Key key =
+        new Key(detours ? new RegionLinks.Sender(from.region(), from.epoch(), 0, 0) : from, id);
     Served known = calls.get(key);
     if (known == null && (step.getAnsweredBytes() > 0 || calls.size() >= MOST_CALLS)) {
       // A second answer could differ from the one that the caller has begun to read.
@@ -65,6 +72,7 @@ final class CallDesk {
       forgetWhenQuiet(key, call);
     }
     call.askedLately = known != null;
+    call.askers.add(from);
     if (call.request.take(step.getRequest()) && call.request.isWhole()) {
       var _ =
           answer(from, step.getService(), call.request.bytes())
@@ -75,7 +83,7 @@ final class CallDesk {
                     } else {
                       call.answer.completeExceptionally(failure);
                     }
-                    report(from, id, call, 0);
+                    call.askers.forEach(asker -> report(asker, id, call, 0));
                   },
                   loop);
     }

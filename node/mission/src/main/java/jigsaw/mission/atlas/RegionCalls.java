@@ -58,7 +58,7 @@ public final class RegionCalls {
     this.links = links;
     this.loop = loop;
     this.random = random;
-    desk = new CallDesk(links, loop);
+    desk = new CallDesk(links, loop, detours);
     answers = detours ? new Detours(links, loop, PROGRESS, this::receiveCarried) : null;
     steps = detours ? new Detours(links, loop, STEPS, this::carry) : null;
     links.listen(

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.region.Ground;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -37,7 +39,7 @@ class RegionCallsTest {
                         host.peers(), own.nodes().stream().map(Placement.Node::name).toList());
                 Loop loop = host.newLoop("regions");
                 calls.add(
-                    new RegionCalls(
+                    RegionCalls.overAnyLink(
                         new RegionLinks(peers.far(), own.name(), peers.self(), () -> ATLAS),
                         loop,
                         host.newRandom()));
@@ -74,6 +76,20 @@ class RegionCallsTest {
     world.runFor(2000);
     assertThat(answer.exceptionNow()).isInstanceOf(RegionAwayException.class);
     assertThat(own.resultNow()).hasSize(1);
+  }
+
+  @Test
+  void aCallThatTwoNodesCarryIsServedOnce() {
+    for (int far = 3; far < 6; far++) {
+      world.network().cut(0, far);
+      world.network().noticeCuts(0, far);
+    }
+    CompletableFuture<byte[]> answer = calls.getFirst().call("east", "echo", new byte[1], 20_000);
+    Release finalized = new Release("finalized", FormatChange.DETOURS.format());
+    finalized.use(finalized.newestFormat());
+    finalized.run(() -> world.runFor(2000));
+    assertThat(answer.resultNow()).hasSize(1);
+    assertThat(served).doesNotHaveDuplicates();
   }
 
   private static Atlas.Region region(String name, int first) {

@@ -81,16 +81,14 @@ public final class FarDesk {
         if (open.size() >= MOST_OPEN) {
           throw new IllegalStateException("it has too many readers in other regions");
         }
-        return next(
-            ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
-            answers.apply(call.getQuestion()));
+        return next(answers.apply(call.getQuestion()));
       }
       Open answer = open.remove(call.hasNext() ? call.getNext() : call.getClose());
       if (answer == null) {
         throw new IllegalStateException("the node that began the answer has gone");
       }
       if (call.hasNext()) {
-        return next(call.getNext(), answer.pieces);
+        return next(answer.pieces);
       }
       answer.pieces.close();
       return ViewPiece.getDefaultInstance();
@@ -102,7 +100,9 @@ public final class FarDesk {
     }
   }
 
-  private ViewPiece next(long number, Pieces pieces) {
+  /** Each piece has a number of its own, so a request that comes twice cannot use up another. */
+  private ViewPiece next(Pieces pieces) {
+    long number = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     Piece piece = pieces.next();
     if (!piece.last) {
       open.put(number, new Open(pieces, System.nanoTime()));

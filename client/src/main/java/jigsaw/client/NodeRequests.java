@@ -259,6 +259,10 @@ final class NodeRequests {
     if (status == HttpsURLConnection.HTTP_OK) {
       return http.getInputStream();
     }
+    if (status == HttpsURLConnection.HTTP_REQ_TOO_LONG) {
+      throw new RefusedException(
+          "that names too many places or agents at once. Ask for a whole rule, or in several parts");
+    }
     try (InputStream error = http.getErrorStream()) {
       String body = error == null ? "" : new String(error.readAllBytes(), StandardCharsets.UTF_8);
       String message = ControlLine.ERROR.matches(body) ? messageOf(body) : "status " + status;

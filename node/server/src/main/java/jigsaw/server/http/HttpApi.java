@@ -4,9 +4,12 @@ import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -43,6 +46,7 @@ public final class HttpApi implements AutoCloseable {
   private static final int MAX_QUERY_READERS = 100;
   private static final int MAX_MAP_READERS = 32;
   private static final int MAX_RECONSTRUCTIONS = 4;
+  private static final Set<String> PROBES = Set.of("/v1/health", "/v1/ready");
 
   private final SslContextFactory.Server tls = new SslContextFactory.Server();
   private final VerdictDelays delays = new VerdictDelays();
@@ -161,8 +165,7 @@ public final class HttpApi implements AutoCloseable {
     BiConsumer<String, Supplier<Reply.Endpoint>> get =
         (path, endpoint) -> {
           description.list(path);
-          config.routes.get(
-              path,
+          Handler reading =
               request -> {
                 if (Rights.OF_NODES.contains(path.substring("/v1/".length()))) {
                   Rights.requireAllOf(
@@ -182,7 +185,10 @@ public final class HttpApi implements AutoCloseable {
                       }
                     };
                 Reply.serve(request, admit, confirmed.withConfirmedRefusals(endpoint));
-              });
+              };
+          config.routes.get(path, reading);
+          // Left alone, Javalin answers HEAD with 200 and runs no handler.
+          config.routes.head(path, PROBES.contains(path) ? reading : HttpApi::refuseHead);
         };
     BiConsumer<String, Supplier<Reply.Endpoint>> getPlain =
         (path, endpoint) -> get.accept(path, () -> Parameters.none(endpoint.get()));
@@ -280,6 +286,10 @@ public final class HttpApi implements AutoCloseable {
               request ->
                   Reply.serve(request, () -> {}, confirmed.withConfirmedRefusals(() -> serving)));
         });
+  }
+
+  private static void refuseHead(Context request) {
+    request.status(HttpStatus.METHOD_NOT_ALLOWED).header("Allow", "GET");
   }
 
   private static void fail(Exception thrown, Context request) {

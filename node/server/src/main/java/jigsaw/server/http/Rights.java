@@ -95,10 +95,14 @@ final class Rights {
 
   /** The least role that may make the request. */
   static Person.Role roleFor(Context request) {
-    if (request.method().equals(HandlerType.GET)) {
+    if (isRead(request)) {
       return Person.Role.VIEWER;
     }
     return FOR_OPERATORS.contains(orderOf(request)) ? Person.Role.OPERATOR : Person.Role.ADMIN;
+  }
+
+  private static boolean isRead(Context request) {
+    return List.of(HandlerType.GET, HandlerType.HEAD).contains(request.method());
   }
 
   private static String orderOf(Context request) {
@@ -108,7 +112,7 @@ final class Rights {
 
   static void requireRoute(Person caller, Context request) {
     String path = request.path();
-    if (request.method().equals(HandlerType.GET)) {
+    if (isRead(request)) {
       String route = path.substring(path.indexOf('/', 1) + 1);
       require(
           !caller.isConfined() || NARROWED.contains(route) || OF_NODES.contains(route),

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
+import jigsaw.client.ClusterClient;
 import jigsaw.client.ControlLine;
 import jigsaw.client.FeedRecord;
 import jigsaw.client.FeedSubscription;
@@ -54,6 +55,17 @@ class HttpApiTest {
       assertThat(send(cluster, "POST", "health", reader).statusCode()).isEqualTo(403);
       assertThat(send(cluster, "GET", "health", cluster.folder.adminToken()).statusCode())
           .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aQuestionWithTooManyNamesIsRefusedWithAWayThatWorks(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      ClusterClient client = new ClusterClient(cluster.folder);
+
+      assertThatThrownBy(() -> client.documentOf(0, "report", "place", "site-1\n".repeat(20_000)))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContainingAll("too many places", "whole rule");
     }
   }
 
@@ -166,10 +178,15 @@ class HttpApiTest {
       node.tier =
           new TierStatus(List.of(), List.of(new SquadStatus(0, false, 2, false)), false, Map.of());
       assertFails(cluster, "ready", 503, "evidence");
+      assertThat(send(cluster, "HEAD", "ready", cluster.folder.readToken()).statusCode())
+          .isEqualTo(503);
+      assertThat(send(cluster, "HEAD", "feed", cluster.folder.adminToken()).statusCode())
+          .isEqualTo(405);
       assertThat(send(cluster, "GET", "health", token).statusCode()).isEqualTo(200);
       node.tier =
           new TierStatus(List.of(), List.of(new SquadStatus(0, true, 3, false)), false, Map.of());
       assertThat(send(cluster, "GET", "ready", token).statusCode()).isEqualTo(200);
+      assertThat(send(cluster, "HEAD", "ready", token).statusCode()).isEqualTo(200);
     }
   }
 

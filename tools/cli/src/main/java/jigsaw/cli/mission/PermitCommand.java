@@ -1,7 +1,9 @@
 package jigsaw.cli.mission;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -194,9 +196,34 @@ public final class PermitCommand {
       return 0;
     }
 
+    /** Each region that shares a place gives its permits, with the holders that are its own. */
+    private static List<ObjectNode> joined(List<JsonNode> parts) {
+      Map<JsonNode, List<JsonNode>> byPermit =
+          parts.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      part ->
+                          ((ObjectNode) part)
+                              .deepCopy()
+                              .without(List.of("agents", "state", "region")),
+                      LinkedHashMap::new,
+                      Collectors.toList()));
+      List<ObjectNode> permits = new ArrayList<>();
+      for (List<JsonNode> same : byPermit.values()) {
+        ObjectNode whole = ((ObjectNode) same.getFirst()).deepCopy();
+        same.stream()
+            .flatMap(part -> part.path("agents").valueStream().map(JsonNode::asString))
+            .distinct()
+            .sorted()
+            .forEach(whole.putArray("agents")::add);
+        permits.add(whole);
+      }
+      return permits;
+    }
+
     private void print(List<JsonNode> permits) {
       try (Output out = new Output()) {
-        for (JsonNode permit : permits.stream().distinct().toList()) {
+        for (JsonNode permit : joined(permits)) {
           if (json) {
             out.data(permit.toString());
           } else {

@@ -157,6 +157,43 @@ class RegionsAsOneTest {
         .hasMessageContaining("rule jigsaw by different terms");
   }
 
+  @Test
+  void norForTheTimeBetweenTwoPlans() {
+    TwinClusters twins = twins(1, sites("jigsaw", HOUR_MS, MILL));
+    twins.apply(List.of(sites("jigsaw", 2 * HOUR_MS, MILL)), twins.nowMs() + HOUR_MS);
+    twins.apply(List.of(sites("jigsaw", HOUR_MS, MILL)), twins.nowMs() + 2 * HOUR_MS);
+
+    assertThatThrownBy(() -> twins.apply(List.of(sites("jigsaw", HOUR_MS, MILL, BARN))))
+        .hasMessageContaining("rule jigsaw by different terms");
+    twins.apply(List.of(sites("jigsaw", HOUR_MS, MILL, BARN)), twins.nowMs() + 3 * HOUR_MS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void noRegionKeepsARuleThatIsRemoved(boolean isRemovalPlanned) {
+    RuleSpec other = sites("other", HOUR_MS, QUAY);
+    TwinClusters twins = twins(1, other, sites("jigsaw", HOUR_MS, MILL));
+    List<RuleSpec> removed = List.of(other);
+    List<RuleSpec> grown = List.of(other, sites("jigsaw", HOUR_MS, MILL, BARN));
+    twins.apply(isRemovalPlanned ? removed : grown, twins.nowMs() + HOUR_MS);
+
+    assertThatThrownBy(() -> twins.apply(isRemovalPlanned ? grown : removed))
+        .hasMessageContainingAll("rule jigsaw", "mission cancel");
+  }
+
+  @Test
+  void aRuleMayBePlannedToGoAndToComeBackInAnotherRegion() {
+    RuleSpec other = sites("other", HOUR_MS, QUAY);
+    TwinClusters twins = twins(1, other, sites("jigsaw", HOUR_MS, MILL));
+    collectBoth(twins, "f-1", "");
+    twins.apply(List.of(other), twins.nowMs() + 4 * WINDOW_MS);
+    twins.apply(List.of(other, sites("jigsaw", HOUR_MS, BARN)), twins.nowMs() + 6 * WINDOW_MS);
+    twins.runFor(6 * WINDOW_MS);
+
+    twins.assertAlike(false);
+    assertThat(twins.isBroken("jigsaw", "barn")).isTrue();
+  }
+
   static LongStream seeds() {
     long first = Long.getLong("twin.from", 0);
     return LongStream.range(first, first + Long.getLong("twin.seeds", 8));

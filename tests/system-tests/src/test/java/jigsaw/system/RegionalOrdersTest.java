@@ -1,14 +1,20 @@
 package jigsaw.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import jigsaw.client.ClusterFolder;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.AgentSpec;
@@ -19,6 +25,7 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.files.mission.MissionFiles;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
+import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -133,6 +140,48 @@ class RegionalOrdersTest {
       assertThat(rolledUp.status()).isEqualTo(4);
       assertThat(order("agent", "stand-down", "--squad", "east-squad", "--unheard").out())
           .contains("e-1", "far: away");
+    }
+  }
+
+  @Test
+  void twoRegionsCountAnOrderOnceAndListAPermitOnce() throws Exception {
+    Path first = MissionFiles.write(Borderland.mission(), scratch.resolve("first"));
+    edit(first, "starts: .*", "starts: " + Times.format(System.currentTimeMillis() - 60_000));
+    try (RunningRegions regions =
+        new RunningRegions(
+            scratch.resolve("cluster"), MissionFiles.read(first), List.of("west", "east"))) {
+      regions.up();
+      assertThat(order("agent", "stand-down", "e-1", "--unheard").status()).isZero();
+      assertThat(standDownBoth(regions.folder())).contains("w-1").doesNotContain("e-1");
+      assertThat(order("agent", "resume", "e-1").status()).isZero();
+      String again = standDownBoth(regions.folder());
+
+      String grant = "permit add job --rule radio --place border --agents w-2,e-2";
+      assertThat(order((Object[]) (grant + " --from +1h --to +2h").split(" ")).status()).isZero();
+      List<String> permits = read("permit", "list").lines().toList();
+
+      assertSoftly(
+          softly -> {
+            softly.assertThat(again).contains("w-1").doesNotContain("e-1");
+            softly.assertThat(permits).hasSize(1).allMatch(line -> line.contains("for e-2 w-2,"));
+          });
+    }
+  }
+
+  private static String standDownBoth(ClusterFolder folder) throws Exception {
+    Placement.Node node = folder.parts().getFirst().placement().nodes().getFirst();
+    String body = "{'id':'7','who':'ann','reason':'a test','agents':['w-1','e-1'],'unheard':true}";
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(
+                    "https://%s:%d/v1/admin/agent-stand-down"
+                        .formatted(node.host(), node.httpPort())))
+            .header("Authorization", "Bearer " + folder.adminToken())
+            .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+            .build();
+    try (HttpClient http =
+        HttpClient.newBuilder().sslContext(folder.trust().sslContext()).build()) {
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
     }
   }
 

@@ -90,6 +90,7 @@ public record Amendment(Mission mission, List<String> changes) {
       agent = service.earlierLog();
     }
     end(draft, agent, current.edgeFrom(fromMs), lost);
+    draft.endEarlierLogs(agent, current.edgeFrom(fromMs));
     return draft.finish(Mission.NO_END);
   }
 

@@ -49,6 +49,7 @@ final class FieldMerge {
 
   /** Its limit depends on its rule, and so is given. Only permits from {@code fromMs} are kept. */
   static PlaceSpec ofPlace(Versions<PlaceSpec> place, long limit, long fromMs) {
+    Versions<List<Permit>> permits = place.of(one -> one.terms().permits());
     return new PlaceSpec(
         place.planned().name(),
         place.merged(PlaceSpec::shape),
@@ -58,18 +59,9 @@ final class FieldMerge {
         new PlaceTerms(
             place.merged(one -> one.terms().layers()),
             place.merged(one -> Optional.ofNullable(one.terms().hours())).orElse(null),
-            ofPermits(place.of(one -> PermitHistory.during(one, fromMs, Mission.NO_END)))));
-  }
-
-  /** One that has been ended stays so, even if the plan would have extended it. */
-  private static List<Permit> ofPermits(Versions<List<Permit>> permits) {
-    return permits.mergedNames(all -> all.stream().map(Permit::name).distinct().toList()).stream()
-        .flatMap(
-            name ->
-                permits
-                    .merged(all -> all.stream().filter(one -> one.name().equals(name)).toList())
-                    .stream())
-        .toList();
+            permits.isEdited()
+                ? new PermitMerge(fromMs).of(permits)
+                : PermitHistory.during(place.present(), fromMs, Mission.NO_END)));
   }
 
   /** Takes and gives a row with its area, as {@link MissionItems} holds it. */
@@ -103,8 +95,8 @@ final class FieldMerge {
         : area.present();
   }
 
-  private static @Nullable Tether ofTether(Versions<Optional<Tether>> given) {
-    if (Stream.of(given.found(), given.planned(), given.present()).anyMatch(Optional::isEmpty)) {
+  static @Nullable Tether ofTether(Versions<Optional<Tether>> given) {
+    if (given.all().anyMatch(Optional::isEmpty)) {
       return given.merged(one -> one).orElse(null);
     }
     Versions<Tether> tether = given.of(Optional::orElseThrow);

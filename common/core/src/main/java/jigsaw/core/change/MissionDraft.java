@@ -46,6 +46,24 @@ final class MissionDraft {
     return services.getOrDefault(agent, ServicePeriod.WHOLE);
   }
 
+  /** That log, and each earlier one of its agent that still serves at that time. */
+  List<Integer> logsFrom(int latest, long timeMs) {
+    return Stream.iterate(
+            latest, log -> log != ServicePeriod.FIRST_LOG, log -> service(log).earlierLog())
+        .filter(log -> log == latest || !service(log).isOverBy(timeMs))
+        .toList();
+  }
+
+  /** Logs that were to serve until a later one begins end at that time. They stay lost. */
+  void endEarlierLogs(int latest, long timeMs) {
+    for (int log : logsFrom(latest, timeMs)) {
+      ServicePeriod service = service(log);
+      if (log != latest) {
+        setService(log, service.leaving(Math.max(timeMs, current.joinsMs(log)), service.lost()));
+      }
+    }
+  }
+
   void setService(int agent, ServicePeriod service) {
     services.put(agent, service);
   }
@@ -133,6 +151,6 @@ final class MissionDraft {
             homes.withRegionsOf(agents));
     String from = fromMs == Mission.NO_END ? "" : " from " + Instant.ofEpochMilli(fromMs);
     changes.addFirst("version " + next.version() + from);
-    return new Amendment(next, List.copyOf(changes));
+    return new Amendment(next, changes.stream().distinct().toList());
   }
 }

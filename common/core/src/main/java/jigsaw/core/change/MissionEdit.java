@@ -53,7 +53,7 @@ public record MissionEdit(List<MissionItem> items, Mission values) {
       } else if (setsTerms || ruleNamedAs(rule, stated).isPresent()) {
         UnaryOperator<PlaceSpec> fit =
             place ->
-                given.items().contains(MissionItem.ofPlace(rule.name(), place.name())) == setsTerms
+                statesLimit(given, rule, place) == setsTerms
                     ? place
                     : moved(place, otherSide.get(), rule);
         rules.add(rule.withPlaces(rule.places().stream().map(fit).toList()));
@@ -62,6 +62,11 @@ public record MissionEdit(List<MissionItem> items, Mission values) {
     return merged
         .withRules(rules)
         .withHomes(merged.homes().withFarSites(values.homes().farSites()));
+  }
+
+  private static boolean statesLimit(MissionItems given, RuleSpec rule, PlaceSpec place) {
+    MissionItem item = MissionItem.ofPlace(rule.name(), place.name());
+    return given.items().contains(item) && given.placeOf(item).limit() == place.limit();
   }
 
   private static Optional<RuleSpec> ruleNamedAs(RuleSpec rule, Mission among) {

@@ -73,21 +73,26 @@ public final class MissionItems {
    */
   public String digest(MissionItem item) {
     Mission value = values.get(item);
-    return value == null ? ABSENT : digests.computeIfAbsent(item, _ -> digestOf(value));
+    return value == null ? ABSENT : digests.computeIfAbsent(item, _ -> digestOf(limitsOf(value)));
   }
 
-  /** That of all the items together. */
+  /** That of all the items together, with all but their keys. */
   public String digest() {
     return digestOf(toMission(EMPTY));
   }
 
+  private static Mission limitsOf(Mission value) {
+    return value
+        .withAgents(value.agents().stream().map(row -> row.withStart(null)).toList())
+        .withStored(_ -> false);
+  }
+
   private static String digestOf(Mission value) {
-    List<AgentSpec> limits =
-        value.agents().stream().map(row -> row.withStart(null).withKey("")).toList();
+    List<AgentSpec> keyless = value.agents().stream().map(row -> row.withKey("")).toList();
     try {
       byte[] digest =
           MessageDigest.getInstance("SHA-256")
-              .digest(MissionCodec.encode(value.withAgents(limits).withStored(_ -> false)));
+              .digest(MissionCodec.encode(value.withAgents(keyless)));
       return HexFormat.of().formatHex(digest, 0, DIGEST_BYTES);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -66,7 +67,7 @@ public final class PermitHistory {
    * exports no longer list. One that is stated again counts as it is stated.
    */
   public static List<RuleSpec> withForgotten(List<RuleSpec> stated, Mission ran) {
-    Map<MissionItem, List<PlaceSpec>> versions = versionsIn(ran.rules());
+    Map<MissionItem, List<PlaceSpec>> versions = versionsThroughRenamings(ran.rules());
     return stated.stream()
         .map(
             rule ->
@@ -139,6 +140,33 @@ public final class PermitHistory {
     versions
         .values()
         .forEach(all -> all.sort(Comparator.comparingLong(place -> place.span().fromMs())));
+    return versions;
+  }
+
+  /** As {@link #versionsIn}, but a place's versions begin with those under its former names. */
+  private static Map<MissionItem, List<PlaceSpec>> versionsThroughRenamings(List<RuleSpec> rules) {
+    Map<Long, List<RuleSpec>> ended = new HashMap<>();
+    Map<Long, List<RuleSpec>> begun = new TreeMap<>();
+    for (RuleSpec rule : rules) {
+      for (PlaceSpec place : rule.places()) {
+        RuleSpec alone = rule.withPlaces(List.of(place));
+        begun.computeIfAbsent(place.span().fromMs(), _ -> new ArrayList<>()).add(alone);
+        ended.computeIfAbsent(place.span().toMs(), _ -> new ArrayList<>()).add(alone);
+      }
+    }
+    Map<MissionItem, List<PlaceSpec>> versions = new HashMap<>();
+    begun.forEach(
+        (changeMs, added) -> {
+          Renamings.between(ended.getOrDefault(changeMs, List.of()), added)
+              .forEach(
+                  (name, former) ->
+                      versions.put(
+                          name, new ArrayList<>(versions.getOrDefault(former, List.of()))));
+          versionsIn(added)
+              .forEach(
+                  (name, next) ->
+                      versions.computeIfAbsent(name, _ -> new ArrayList<>()).addAll(next));
+        });
     return versions;
   }
 }

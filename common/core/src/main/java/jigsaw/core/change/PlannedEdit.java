@@ -29,8 +29,10 @@ public final class PlannedEdit {
 
   /** The edit that changes, from that time, just the fields in which it differs from its base. */
   public static MissionEdit on(Mission current, MissionEdit edit, Mission base, long fromMs) {
-    Versions<Mission> missions = new Versions<>(base, edit.values(), StatedMission.latest(current));
-    return new PlannedEdit(missions, fromMs).merge(edit);
+    Mission stated = StatedMission.latest(current);
+    // A permit that has run out, and is no longer listed, has not been ended by anybody.
+    Mission present = stated.withRules(PermitHistory.withForgotten(stated.rules(), current));
+    return new PlannedEdit(new Versions<>(base, edit.values(), present), fromMs).merge(edit);
   }
 
   private MissionEdit merge(MissionEdit edit) {

@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Settings;
 import org.locationtech.jts.geom.Geometry;
 
 /** Finds the places that a change continues under another name, their own or their rule's. */
@@ -16,8 +18,8 @@ final class Renamings {
   private Renamings() {}
 
   /**
-   * By new place, the one on the same ground that the change drops, if that shares its name or its
-   * rule, or is the only one.
+   * By new place, the one on the same ground that the change drops, if that is of the same rule or
+   * of one with the same settings. Among several of the latter it must have the same name.
    */
   static Map<MissionItem, MissionItem> between(List<RuleSpec> before, List<RuleSpec> after) {
     Map<MissionItem, Ground> was = groundsIn(before);
@@ -27,6 +29,8 @@ final class Renamings {
         .filter(old -> !is.containsKey(old))
         .forEach(old -> dropped.computeIfAbsent(was.get(old), _ -> new ArrayList<>()).add(old));
     is.keySet().removeAll(was.keySet());
+    Map<String, Settings> had = settingsIn(before);
+    Map<String, Settings> has = settingsIn(after);
     Map<MissionItem, MissionItem> former = new HashMap<>();
     is.forEach(
         (added, ground) -> {
@@ -34,9 +38,9 @@ final class Renamings {
           there.stream()
               .filter(
                   old ->
-                      there.size() == 1
-                          || old.name().equals(added.name())
-                          || old.rule().equals(added.rule()))
+                      old.rule().equals(added.rule())
+                          || (Objects.equals(had.get(old.rule()), has.get(added.rule()))
+                              && (there.size() == 1 || old.name().equals(added.name()))))
               .findFirst()
               .ifPresent(old -> former.put(added, old));
         });
@@ -52,5 +56,11 @@ final class Renamings {
       }
     }
     return grounds;
+  }
+
+  private static Map<String, Settings> settingsIn(List<RuleSpec> rules) {
+    Map<String, Settings> settings = new HashMap<>();
+    rules.forEach(rule -> settings.put(MissionItem.ofRule(rule.name()).rule(), rule.settings()));
+    return settings;
   }
 }

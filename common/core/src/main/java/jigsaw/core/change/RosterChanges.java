@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import jigsaw.core.geo.Geo;
@@ -62,6 +63,7 @@ record RosterChanges(MissionDraft draft, long fromMs, long joinMs) {
       // An export leaves out an agent whose end is planned, and only an order moves that end.
       if (!listed.get(agent) && !service.leaves() && !draft.current.isGuest(agent)) {
         draft.setService(agent, service.leaving(Math.max(fromMs, service.joinsMs()), false));
+        draft.endEarlierLogs(agent, fromMs);
         draft.note("- agent " + draft.agents.get(agent).name() + ": retired");
       }
     }
@@ -96,8 +98,15 @@ record RosterChanges(MissionDraft draft, long fromMs, long joinMs) {
       differences.add("range " + rangeOf(held) + " -> " + rangeOf(stated));
     }
     if (!differences.isEmpty()) {
-      draft.setService(agent, draft.service(agent).after(new ServicePeriod.Row(held, fromMs)));
-      draft.agents.set(agent, stated.withStart(held.start()).withKey(held.key()));
+      for (int log : draft.logsFrom(agent, fromMs)) {
+        AgentSpec own = draft.agents.get(log);
+        // Each log has a base of its own.
+        Tether tether =
+            FieldMerge.ofTether(
+                new Versions<>(held, stated, own).of(row -> Optional.ofNullable(row.tether())));
+        draft.setService(log, draft.service(log).after(new ServicePeriod.Row(own, fromMs)));
+        draft.agents.set(log, stated.withTether(tether).withStart(own.start()).withKey(own.key()));
+      }
       draft.note("~ agent " + held.name() + ": " + String.join(", ", differences));
     }
   }

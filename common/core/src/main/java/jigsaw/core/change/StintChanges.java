@@ -27,8 +27,8 @@ public record StintChanges(Mission current, long changeMs, long fromMs) {
   public Optional<Amendment> standDown(List<Integer> agents) {
     MissionDraft draft = new MissionDraft(current);
     long edgeMs = edgeMs();
-    for (int agent : agents) {
-      List<StandDown> all = standDownsOf(agent, edgeMs);
+    for (int agent : logsOf(agents, draft, edgeMs)) {
+      List<StandDown> all = current.service(agent).standDowns().all();
       StandDown last = all.isEmpty() ? null : all.getLast();
       if (last == null || last.untilMs() < edgeMs) {
         set(draft, agent, all.size(), StandDown.from(edgeMs));
@@ -53,8 +53,8 @@ public record StintChanges(Mission current, long changeMs, long fromMs) {
   public Optional<Amendment> resume(List<Integer> agents, IntFunction<@Nullable Fix> baseOf) {
     MissionDraft draft = new MissionDraft(current);
     long edgeMs = edgeMs();
-    for (int agent : agents) {
-      List<StandDown> all = standDownsOf(agent, edgeMs);
+    for (int agent : logsOf(agents, draft, edgeMs)) {
+      List<StandDown> all = current.service(agent).standDowns().all();
       if (all.isEmpty() || all.getLast().untilMs() <= edgeMs) {
         continue;
       }
@@ -85,7 +85,12 @@ public record StintChanges(Mission current, long changeMs, long fromMs) {
     return Amendment.changeEdge(current, Math.max(changeMs, fromMs));
   }
 
-  private List<StandDown> standDownsOf(int agent, long edgeMs) {
+  private List<Integer> logsOf(List<Integer> agents, MissionDraft draft, long edgeMs) {
+    agents.forEach(agent -> requireInService(agent, edgeMs));
+    return agents.stream().flatMap(agent -> draft.logsFrom(agent, edgeMs).stream()).toList();
+  }
+
+  private void requireInService(int agent, long edgeMs) {
     ServicePeriod service = current.service(agent);
     if (current.isGuest(agent)) {
       throw new IllegalArgumentException(
@@ -95,7 +100,6 @@ public record StintChanges(Mission current, long changeMs, long fromMs) {
       throw new IllegalArgumentException(
           nameOf(agent) + " is retired or lost, and only 'jigsaw agent reenrol' brings it back");
     }
-    return service.standDowns().all();
   }
 
   private void set(MissionDraft draft, int agent, int kept, StandDown last) {

@@ -12,6 +12,10 @@ record Versions<T>(T found, T planned, T present) {
     return new Versions<>(field.apply(found), field.apply(planned), field.apply(present));
   }
 
+  Stream<T> all() {
+    return Stream.of(found, planned, present);
+  }
+
   /** Whether the author changed it. */
   boolean isEdited() {
     return !Objects.equals(found, planned);

@@ -69,7 +69,7 @@ public record Permit(String name, List<String> agents, long fromMs, long toMs) {
   }
 
   /** In one order, with those joined that differ only in times which meet. */
-  static List<Permit> joined(List<Permit> permits) {
+  public static List<Permit> joined(List<Permit> permits) {
     List<Permit> sorted = new ArrayList<>(permits);
     sorted.sort(
         Comparator.comparing(Permit::name)

@@ -6,6 +6,8 @@ import java.util.List;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
 import org.junit.jupiter.api.Test;
 
 class PermitHistoryTest {
@@ -30,6 +32,44 @@ class PermitHistoryTest {
     assertThat(latest(ended)).containsExactly(permit(T + 10_000, T + 20_000));
     assertThat(latest(Amendment.apply(ended, permitting, T + 30_000).mission()))
         .containsExactly(permit(T + 10_000, T + 20_000), permit(T + 30_000, T + 40_000));
+  }
+
+  @Test
+  void aRenamedRuleKeepsItsPastAndAnotherOnTheSameGroundGetsNone() {
+    RuleSpec old = permitting.rules().getFirst();
+    Mission before = permitting.withRules(List.of(old));
+    for (List<String> kinds : List.of(old.kinds(), List.of("soil", "water"))) {
+      RuleSpec next =
+          new RuleSpec(
+              "next",
+              old.type(),
+              old.scope(),
+              plain.rules().getFirst().places(),
+              old.withinMs(),
+              kinds);
+
+      Mission after =
+          Amendment.apply(before, before.withRules(List.of(next)), T + 10_000).mission();
+
+      assertThat(after.rules().getLast().places().getLast().terms().permits())
+          .isEqualTo(kinds.equals(old.kinds()) ? List.of(permit(T, T + 10_000)) : List.of());
+    }
+  }
+
+  @Test
+  void aForgottenPermitIsFoundUnderAPlacesFormerName() {
+    Mission before = permitting.endingAt(Mission.NO_END);
+    RuleSpec renamed =
+        plain
+            .rules()
+            .getFirst()
+            .withEachPlace(old -> new PlaceSpec("new-" + old.name(), old.shape(), old.limit()));
+    Mission ran =
+        Amendment.apply(before, before.withRules(List.of(renamed)), T + 86_400_000).mission();
+
+    assertThat(latest(ran)).isEmpty();
+    assertThat(latest(ran.withRules(PermitHistory.withForgotten(List.of(renamed), ran))))
+        .containsExactly(permit(T, T + 40_000));
   }
 
   private static List<Permit> latest(Mission mission) {

@@ -20,6 +20,7 @@ public record AuditEntry(long revision, long atMs, Order order, List<String> cha
         .setReason(order.reason())
         .setTerms(order.terms())
         .addAllChanges(changes)
+        .addAllParties(order.parties())
         .build();
   }
 
@@ -30,7 +31,8 @@ public record AuditEntry(long revision, long atMs, Order order, List<String> cha
             stored.getWho(),
             stored.getAction(),
             stored.getReason(),
-            stored.getTerms());
+            stored.getTerms(),
+            List.copyOf(stored.getPartiesList()));
     return new AuditEntry(
         stored.getRevision(), stored.getAtMs(), order, List.copyOf(stored.getChangesList()));
   }

@@ -110,9 +110,10 @@ public record Configuration(
    */
   public Optional<AuditEntry> entryOf(Order order) {
     for (AuditEntry entry : audit.reversed()) {
-      if (entry.order().equals(order)) {
-        return Optional.of(entry);
-      } else if (entry.order().id().equals(order.id())) {
+      if (entry.order().id().equals(order.id())) {
+        if (entry.order().asGiven().equals(order.asGiven())) {
+          return Optional.of(entry);
+        }
         throw new RefusedChangeException(
             "the id '%s' was used for another order, #%d (%s by %s); give this one an id of its own"
                 .formatted(

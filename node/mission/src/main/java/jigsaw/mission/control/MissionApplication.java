@@ -16,6 +16,7 @@ import jigsaw.core.change.MissionEdit;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.PermitHistory;
+import jigsaw.core.change.ResumedBases;
 import jigsaw.core.change.Stale;
 import jigsaw.core.change.Staleness;
 import jigsaw.core.change.StatedMission;
@@ -57,6 +58,7 @@ public record MissionApplication(
         Amendment.ifAny(mission, edit.statedAfter(mission), edgeMs)
             .orElseThrow(() -> nothingToDo(current.mission(), notes));
     requireLeaveToRetire(mission, amendment.mission());
+    ResumedBases.refuseMoves(mission, amendment.mission(), edgeMs);
     requireSoundPermits(mission, amendment.mission(), edgeMs);
     long earliestMs = Backdating.earliestMs(current, nowMs);
     if (edgeMs < earliestMs

@@ -2,10 +2,11 @@ package jigsaw.mission.control;
 
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,7 +14,6 @@ import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.MissionEdit;
 import jigsaw.core.change.MissionItem;
-import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.PlannedEdit;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -65,6 +65,15 @@ public final class Plans {
     return takeInThrough(current, Mission.NO_END).next().mission();
   }
 
+  /** The mission now, under 0, and as it will be from each plan's time. */
+  public static SequencedMap<Long, Mission> stages(Configuration current) {
+    SequencedMap<Long, Mission> stages = new TreeMap<>(Map.of(0L, current.mission()));
+    for (Plan plan : current.plans()) {
+      stages.put(plan.fromMs(), after(plan, stages.lastEntry().getValue()));
+    }
+    return stages;
+  }
+
   /** The configuration once every plan up to that time has been taken in. */
   static Outcome takeInThrough(Configuration current, long timeMs) {
     Configuration next = current;
@@ -103,37 +112,12 @@ public final class Plans {
    */
   static Outcome keepingPlansSound(Configuration before, Outcome outcome) {
     Outcome _ = takeInThrough(outcome.next(), Mission.NO_END);
-    Map<Long, MissionItems> overwritten = overwrittenIn(before);
-    overwrittenIn(outcome.next())
-        .forEach(
-            (id, items) -> {
-              List<MissionItem> undone = items.differingFrom(overwritten.getOrDefault(id, items));
-              if (!undone.isEmpty()) {
-                throw new RefusedChangeException(
-                    ("plan %d was made before 'cluster finalize', and may undo this change of %s."
-                            + " Remove it with 'jigsaw mission cancel', give this order, and plan it again")
-                        .formatted(id, MissionItem.listed(undone)));
-              }
-            });
+    PlanConflicts.refuse(before, outcome.next());
     return outcome;
   }
 
-  /** A plan with no base puts back whole items. These are what each would replace, by its id. */
-  private static Map<Long, MissionItems> overwrittenIn(Configuration current) {
-    Map<Long, MissionItems> overwritten = new LinkedHashMap<>();
-    if (current.plans().stream().allMatch(plan -> plan.base().isPresent())) {
-      return overwritten;
-    }
-    Mission mission = current.mission();
-    for (Plan plan : current.plans()) {
-      if (plan.base().isEmpty()) {
-        MissionEdit stated =
-            plan.edit().only(MissionItems.of(plan.edit().values()).items()::contains);
-        overwritten.put(plan.id(), MissionItems.of(PlannedEdit.baseOf(stated, mission)));
-      }
-      mission = amendmentOf(plan, mission).map(Amendment::mission).orElse(mission);
-    }
-    return overwritten;
+  static Mission after(Plan plan, Mission mission) {
+    return amendmentOf(plan, mission).map(Amendment::mission).orElse(mission);
   }
 
   /**

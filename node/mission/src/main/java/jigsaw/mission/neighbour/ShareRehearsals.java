@@ -1,14 +1,9 @@
 package jigsaw.mission.neighbour;
 
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
-import jigsaw.core.change.StatedMission;
-import jigsaw.core.report.BorderNames;
 import jigsaw.core.spec.Mission;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Plans;
@@ -22,18 +17,17 @@ public final class ShareRehearsals {
 
   /** What a share makes of its region. One that changes nothing has a rehearsal too. */
   public static ShareRehearsal of(Configuration before, Configuration after) {
-    Mission was = Plans.eventual(before);
-    Mission is = Plans.eventual(after);
-    Set<Long> had = new TreeSet<>(BorderState.ownSites(was));
-    Set<Long> has = new TreeSet<>(BorderState.ownSites(is));
+    SequencedMap<Long, Mission> was = Plans.stages(before);
+    SequencedMap<Long, Mission> is = Plans.stages(after);
+    Set<Long> had = new TreeSet<>(BorderState.ownSites(was.lastEntry().getValue()));
+    Set<Long> has = new TreeSet<>(BorderState.ownSites(is.lastEntry().getValue()));
     return ShareRehearsal.newBuilder()
         .setTurnover(
             SiteTurnover.newBuilder()
                 .addAllBegun(has.stream().filter(site -> !had.contains(site)).toList())
                 .addAllEnded(had.stream().filter(site -> !has.contains(site)).toList()))
-        .putAllTermsBefore(termsOf(was))
-        .putAllTermsAfter(termsOf(is))
-        .setHasPlans(!after.plans().isEmpty())
+        .addAllBefore(RuleTimeline.of(was, before.plans()))
+        .addAllAfter(RuleTimeline.of(is, after.plans()))
         .build();
   }
 
@@ -44,9 +38,11 @@ public final class ShareRehearsals {
    *     region takes part in a plan for a rule only if it has a place of it
    */
   public static SiteTurnover together(Collection<ShareRehearsal> all) {
-    Set<String> divided = divided(all.stream().map(ShareRehearsal::getTermsAfterMap));
-    divided.removeAll(divided(all.stream().map(ShareRehearsal::getTermsBeforeMap)));
-    if (!divided.isEmpty() && all.stream().anyMatch(ShareRehearsal::getHasPlans)) {
+    Set<String> divided =
+        new RuleTimeline(all.stream().map(ShareRehearsal::getAfterList).toList())
+            .dividedSince(
+                new RuleTimeline(all.stream().map(ShareRehearsal::getBeforeList).toList()));
+    if (!divided.isEmpty()) {
       throw new RefusedChangeException(
           ("regions would come to judge rule %s by different terms, as only some have a plan for it."
                   + " Remove that with 'jigsaw mission cancel', give this order, and plan it again")
@@ -55,25 +51,5 @@ public final class ShareRehearsals {
     SiteTurnover.Builder turnover = SiteTurnover.newBuilder();
     all.forEach(one -> turnover.mergeFrom(one.getTurnover()));
     return turnover.build();
-  }
-
-  private static Map<String, Long> termsOf(Mission slice) {
-    Map<String, Long> terms = new TreeMap<>();
-    StatedMission.latest(slice)
-        .rules()
-        .forEach(rule -> terms.put(rule.name(), BorderNames.nameOf(rule) + rule.defaultLimit()));
-    return terms;
-  }
-
-  private static Set<String> divided(Stream<Map<String, Long>> byRegion) {
-    Set<String> seen = new HashSet<>();
-    Set<String> divided = new TreeSet<>();
-    for (Map.Entry<String, Long> rule :
-        byRegion.flatMap(terms -> terms.entrySet().stream()).distinct().toList()) {
-      if (!seen.add(rule.getKey())) {
-        divided.add(rule.getKey());
-      }
-    }
-    return divided;
   }
 }

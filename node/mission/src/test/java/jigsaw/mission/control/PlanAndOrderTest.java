@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -44,6 +45,9 @@ class PlanAndOrderTest {
     PERMIT_ADDED,
     PERMIT_EXTENDED,
     PERMIT_ENDED,
+    HOLDER_ADDED,
+    HOLDER_REMOVED,
+    OWN_LIMIT_DROPPED,
     PLACE_ADDED,
     PLACE_REMOVED,
     SQUAD,
@@ -102,6 +106,33 @@ class PlanAndOrderTest {
                       .differingFrom(fromThen(renamed(filesWith(meanwhile)))))
               .isEmpty();
         });
+  }
+
+  @Test
+  void whereANewNameMayOrMayNotBeTheSameThingTheOrderIsRefused() {
+    Mission newRule = first.withRules(List.of(ruleWith(Set.of(), "wireless")));
+    Map<Mission, List<Mission>> ordersByPlan =
+        Map.of(
+            renamed(filesWith(edits(Edit.OUTLINE))),
+            List.of(filesWith(edits(Edit.PERMIT_ENDED))),
+            newRule,
+            List.of(filesWith(edits(Edit.WITHIN)), filesWith(edits(Edit.PLACE_ADDED))),
+            filesWith(edits(Edit.OWN_LIMIT)),
+            List.of(renamed(first), newRule),
+            filesWith(edits(Edit.PLACE_ADDED)),
+            List.of(newRule));
+    finalized(
+        () ->
+            ordersByPlan.forEach(
+                (plan, orders) -> {
+                  known = founded();
+                  apply(_ -> plan, PLANNED_MS);
+                  for (Mission order : orders) {
+                    assertThatThrownBy(() -> apply(_ -> order, MissionChanges.SOON))
+                        .hasMessageContainingAll("plan 2", "mission cancel");
+                  }
+                  apply(edits(Edit.SPEED), MissionChanges.SOON);
+                }));
   }
 
   @Test
@@ -226,17 +257,25 @@ class PlanAndOrderTest {
         Mission.NO_END,
         10_000,
         30,
-        List.of(row, Fleets.agent(1, 1)),
+        List.of(row, Fleets.agent(1, 1), Fleets.agent(2, 1)),
         List.of(area),
-        List.of(ruleWith(edits)));
+        List.of(ruleWith(edits, "radio")));
   }
 
-  private static RuleSpec ruleWith(Set<Edit> edits) {
+  private static RuleSpec ruleWith(Set<Edit> edits, String name) {
     List<Permit> permits = new ArrayList<>();
     if (!edits.contains(Edit.PERMIT_ENDED)) {
-      permits.add(
-          new Permit(
-              "job", List.of("a0"), 0, (edits.contains(Edit.PERMIT_EXTENDED) ? 9 : 8) * DAY_MS));
+      List<String> holders = new ArrayList<>(List.of("a0"));
+      if (!edits.contains(Edit.HOLDER_REMOVED)) {
+        holders.add("a1");
+      }
+      boolean isExtended = edits.contains(Edit.PERMIT_EXTENDED);
+      // This one would be over just when the later plan comes.
+      permits.add(new Permit("shift", holders, 0, (isExtended ? 9 : 5) * DAY_MS));
+      if (edits.contains(Edit.HOLDER_ADDED)) {
+        holders.add("a2");
+      }
+      permits.add(new Permit("job", holders, 0, (isExtended ? 9 : 8) * DAY_MS));
     }
     if (edits.contains(Edit.PERMIT_ADDED)) {
       permits.add(new Permit("survey", List.of("a1"), 0, 8 * DAY_MS));
@@ -251,14 +290,16 @@ class PlanAndOrderTest {
             .withTerms(
                 new PlaceTerms(
                     List.of(), edits.contains(Edit.HOURS) ? Hours.ALWAYS : null, permits)));
+    places.add(
+        new PlaceSpec("pier", square(3500), edits.contains(Edit.OWN_LIMIT_DROPPED) ? limit : 30));
     if (!edits.contains(Edit.PLACE_REMOVED)) {
       places.add(new PlaceSpec("quay", square(3000), limit));
     }
     if (edits.contains(Edit.PLACE_ADDED)) {
-      places.add(new PlaceSpec("mill", square(4000), limit));
+      places.add(new PlaceSpec("mill", square(-4000), limit));
     }
     return new RuleSpec(
-            "radio",
+            name,
             "budget",
             edits.contains(Edit.SCOPE) ? RuleSpec.Scope.FLEET : RuleSpec.Scope.REACH,
             places,

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.change.MissionItems;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -64,6 +68,30 @@ class RepeatedOrderTest {
     assertThatThrownBy(
             () -> after(restored, AGAIN_MS, stint("a0", AGAIN_MS).standDown(false, AGAIN_MS)))
         .hasMessageContaining("--unheard");
+  }
+
+  @Test
+  void oneWhoseTextIsCutInsideACharacterIsFoundInTheStoredLog() {
+    String cut = "ticket " + Character.highSurrogate(0x1F6A8);
+    Order order = new Order(cut, cut, "note", cut);
+    byte[] delta = ConfigurationDelta.between(backedUp, backedUp.audited(0, order, List.of()));
+
+    Configuration stored =
+        ConfigurationDelta.read(List.of(backedUp), new ByteReader(delta)).orElseThrow();
+
+    assertThat(stored.entryOf(order)).isPresent();
+  }
+
+  @Test
+  void filesAreTheSameOnlyWithTheSameFirstStatesAndPositions() {
+    List<AgentSpec> rows = first.agents();
+    Stream<Mission> files =
+        Stream.of(
+            first,
+            first.withStored(_ -> false),
+            first.withAgents(rows.stream().map(row -> row.withStart(new Fix(0, 5, 5))).toList()));
+
+    assertThat(files.map(one -> MissionItems.of(one).digest())).doesNotHaveDuplicates();
   }
 
   private StintOrders stint(String agent, long fromMs) {

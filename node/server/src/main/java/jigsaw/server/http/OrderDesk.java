@@ -1,17 +1,19 @@
 package jigsaw.server.http;
 
 import io.javalin.http.HttpStatus;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import jigsaw.client.OperatorTokens;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.files.text.Json;
 import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.NothingToChangeException;
 import jigsaw.mission.control.Order;
@@ -21,7 +23,6 @@ import jigsaw.mission.neighbour.MissionSurvey;
 import jigsaw.mission.neighbour.ShareRehearsals;
 import jigsaw.schema.orders.RoutedAnswer;
 import jigsaw.schema.orders.RoutedOrder;
-import jigsaw.schema.orders.ShareRehearsal;
 import jigsaw.schema.orders.StoredPatch;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -73,7 +74,7 @@ final class OrderDesk {
     try {
       return answer
           .setStatus(HttpStatus.OK.getCode())
-          .setText(carryOut(routed, action, latest, answer::setRehearsal).toString())
+          .setText(carryOut(routed, action, latest, answer).toString())
           .build();
     } catch (IllegalArgumentException | MalformedException | JacksonException e) {
       return answer
@@ -93,7 +94,7 @@ final class OrderDesk {
       RoutedOrder routed,
       AdminEndpoints.Action action,
       Configuration latest,
-      Consumer<ShareRehearsal> rehearsed) {
+      RoutedAnswer.Builder answer) {
     JsonNode body = Json.STRICT.readTree(routed.getFields());
     Administration.Change asked =
         routed.hasShare() ? MissionActions.apply(body, routed.getShare()) : action.read(body);
@@ -108,16 +109,25 @@ final class OrderDesk {
       return local.rehearse(change);
     }
     Order told = AdminEndpoints.orderIn(body, routed.getAction());
-    Order order = new Order(told.id(), told.who(), told.action(), told.reason(), routed.getTerms());
+    Order order =
+        new Order(
+            told.id(),
+            told.who(),
+            told.action(),
+            told.reason(),
+            routed.getTerms(),
+            List.copyOf(routed.getPartiesList()));
+    Optional<AuditEntry> done = latest.entryOf(order);
+    done.ifPresent(entry -> answer.addAllParties(entry.order().parties()));
     if (routed.getRehearse() && routed.hasShare()) {
-      rehearsed.accept(ShareRehearsals.of(latest, latest));
+      answer.setRehearsal(ShareRehearsals.of(latest, latest));
     }
-    return routed.getRehearse() && latest.entryOf(order).isEmpty()
+    return routed.getRehearse() && done.isEmpty()
         ? local.rehearse(
             (current, nowMs) -> {
               Outcome outcome = change.applyTo(current, nowMs);
               if (routed.hasShare()) {
-                rehearsed.accept(ShareRehearsals.of(current, outcome.next()));
+                answer.setRehearsal(ShareRehearsals.of(current, outcome.next()));
               }
               return outcome;
             })

@@ -9,10 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.files.text.Json;
 import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.atlas.RegionMessages;
@@ -57,9 +59,9 @@ final class OrderRound {
   ObjectNode inAll(Map<String, ObjectNode> fields) {
     Map<String, RoutedOrder> orders = ordersWith(fields);
     if (orders.size() > 1 && !dryRun) {
-      send(orders, true).forEach(OrderRound::requireDone);
+      rehearse(orders).forEach(OrderRound::requireDone);
     }
-    return merged(send(orders, false));
+    return carryOut(orders);
   }
 
   /**
@@ -73,7 +75,7 @@ final class OrderRound {
     RoutedOrder undoing = orderWith(undoFields).toBuilder().setAction(undo).build();
     calls.links().atlas().names().forEach(region -> orders.putIfAbsent(region, undoing));
     List<String> unasked = new ArrayList<>();
-    send(orders, true)
+    rehearse(orders)
         .forEach(
             (region, answer) -> {
               HttpStatus status = HttpStatus.forStatus(answer.getStatus());
@@ -90,7 +92,7 @@ final class OrderRound {
                         + " does not answer. If it has one of that name, give this order again later");
               }
             });
-    ObjectNode entry = merged(send(orders, false));
+    ObjectNode entry = carryOut(orders);
     unasked.forEach(entry.withArrayProperty("changes")::add);
     return entry;
   }
@@ -99,18 +101,18 @@ final class OrderRound {
   ObjectNode whereItIsNews(Map<String, ObjectNode> fields) {
     Map<String, RoutedOrder> orders = ordersWith(fields);
     if (orders.size() > 1) {
-      orders.keySet().retainAll(fitting(send(orders, true), RoutedAnswer::getIdle));
+      orders.keySet().retainAll(fitting(rehearse(orders), RoutedAnswer::getIdle));
     }
-    return merged(send(orders, false));
+    return carryOut(orders);
   }
 
   /** Passes over the regions that have no member, or none that needs the change, and no others. */
   ObjectNode whereTheSquadIs(List<String> regions) {
     List<String> homes =
         fitting(
-            send(forEach(regions), true),
+            rehearse(forEach(regions)),
             answer -> answer.getIdle() || answer.getText().startsWith(StintOrders.NO_SQUAD));
-    return merged(send(forEach(homes), false));
+    return carryOut(forEach(homes));
   }
 
   /**
@@ -120,13 +122,13 @@ final class OrderRound {
   ObjectNode whereItFits(List<String> regions, boolean onlyOne) {
     List<String> fitting =
         fitting(
-            send(forEach(regions), true),
+            rehearse(forEach(regions)),
             answer -> answer.getStatus() == HttpStatus.CONFLICT.getCode());
     if (onlyOne && fitting.size() > 1) {
       throw new RefusedChangeException(
           "that number is in use in " + String.join(" and ", fitting) + "; give --region");
     }
-    return merged(send(forEach(fitting), false));
+    return carryOut(forEach(fitting));
   }
 
   ObjectNode withShares(Map<String, StoredShare> shares, ObjectNode fields, LongSupplier clockMs) {
@@ -134,7 +136,7 @@ final class OrderRound {
     Map<String, RoutedOrder> orders = new HashMap<>();
     shares.forEach(
         (region, share) -> orders.put(region, common.toBuilder().setShare(share).build()));
-    SequencedMap<String, RoutedAnswer> rehearsed = send(orders, true);
+    SequencedMap<String, RoutedAnswer> rehearsed = rehearse(orders);
     List<ShareRehearsal> rehearsals =
         rehearsed.values().stream().map(RoutedAnswer::getRehearsal).toList();
     orders.keySet().retainAll(fitting(rehearsed, RoutedAnswer::getIdle));
@@ -145,7 +147,7 @@ final class OrderRound {
       ofAll.setTurnover(turnover);
       orders.replaceAll((_, order) -> order.toBuilder().mergeShare(ofAll.build()).build());
     }
-    return merged(send(orders, false));
+    return carryOut(orders);
   }
 
   /**
@@ -180,9 +182,33 @@ final class OrderRound {
     return heading.toBuilder().setFields(fields.toString()).build();
   }
 
+  /** If the order has been given before, this drops from both the regions that it passed over. */
+  private SequencedMap<String, RoutedAnswer> rehearse(Map<String, RoutedOrder> orders) {
+    SequencedMap<String, RoutedAnswer> answers =
+        send(orders, RoutedOrder.newBuilder().setRehearse(true).build());
+    List<String> parties =
+        answers.values().stream().flatMap(answer -> answer.getPartiesList().stream()).toList();
+    if (!parties.isEmpty()) {
+      answers
+          .entrySet()
+          .removeIf(
+              one -> one.getValue().getPartiesCount() == 0 && !parties.contains(one.getKey()));
+      orders.keySet().retainAll(answers.keySet());
+    }
+    return answers;
+  }
+
+  private ObjectNode carryOut(Map<String, RoutedOrder> orders) {
+    RoutedOrder.Builder common = RoutedOrder.newBuilder();
+    if (FormatChange.ORDER_PARTIES.isInUse()) {
+      common.addAllParties(new TreeSet<>(orders.keySet()));
+    }
+    return merged(send(orders, common.build()));
+  }
+
   /** Asks side by side, and gives the answers in the atlas's order. */
   private SequencedMap<String, RoutedAnswer> send(
-      Map<String, RoutedOrder> orders, boolean rehearse) {
+      Map<String, RoutedOrder> orders, RoutedOrder common) {
     Map<String, CompletableFuture<RoutedAnswer>> asked = new LinkedHashMap<>();
     for (String region : calls.links().atlas().names()) {
       RoutedOrder order = orders.get(region);
@@ -193,7 +219,7 @@ final class OrderRound {
                 .call(
                     region,
                     OrderDesk.ORDER,
-                    order.toBuilder().setRehearse(rehearse).build().toByteArray(),
+                    order.toBuilder().mergeFrom(common).build().toByteArray(),
                     OrderDesk.PATIENCE_MS)
                 .thenApply(bytes -> RegionMessages.parse(RoutedAnswer.parser(), bytes))
                 .exceptionally(failure -> answerOf(ApiException.of(failure))));

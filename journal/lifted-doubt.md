@@ -29,4 +29,4 @@ A lift counts only once one replica's coverage shows it sealed. For a budget tha
 - Only the first fix after a `blind` narrows it, and not one that the agent was too slow to reach.
 - An unreadable late record voids that agent's later `recovered` events, for the time before it.
 - A late emission in a second whose events have expired is counted as an upper bound.
-- Beyond 128 spells of one agent and sort at a place, the older ones are joined.
+- Beyond 128 of one agent's lost fixes at a place, the older ones are joined. Blinds are [bundled](bugs/short-blinds-fill-the-heap.md) instead.

@@ -13,7 +13,7 @@ A height counts again from a sealed fix within it. Equipment counts again once a
 **Cost.** An offender blocks more, and nobody else does. Each action is checked once more, and so is each event of an agent with a `max_height`; that was not measured.
 The new form waits for `cluster finalize`, and a checkpoint from before that has forgotten earlier breaches.
 
-**Open.** A fix with no `agl` is still taken to be below `max_height`, also after a higher one (`DisprovedExcuseTest`). Emissions that pass `max_emit` only in sum leave it as the bound of `at_risk`.
+**Open.**  Emissions that pass `max_emit` only in sum leave it as the bound of `at_risk`.
 
 | option that lost | why |
 |---|---|

@@ -1,15 +1,24 @@
 # Short blinds filled every heap
 
-**Found by.** An independent tester (a model).
+**Found by** an independent tester (a model), with `sizes/short_blinds_fill_the_heap`: 40 robots with 60 blinds each, among 2,000 sites with a lookback of six hours.
 
-**How it showed.** `sizes/short_blinds_fill_the_heap`: 40 robots with 60 blinds each, among 2,000 sites with a lookback of six hours.
+**Cause.** Each place kept a spell for each blind and concern, for the whole lookback, and each of their lifts until it was sealed. Every report then looked through all those lifts.
 
-**Cause.** Each place kept a spell for each blind and each of its concerns, for the whole lookback, with its own copy of the concern's name. Each new spell was also compared by its terms with all of its agent's.
+**Fix.** Once a place has its share of spells, further blinds are kept once, for the shard (`BlindBundles`), with their lifts. One agent's blinds within one lookback run into each other at any place,
+so a place needs one spell for them: from the first instant in doubt there to the last. When a lift counts, it works both ends out again. For open windows that waits for the place's turn.
+`at_risk` is no longer searched window by window where the blockers could break the rule with no known piece.
 
-**Fix.** Beyond its share of the rule's million spells, a place joins each agent's older blinds whose windows touch. Up to twice that share it waits for their lifts to count, so no window changes its answer. Beyond it, it joins them at once and drops their lifts, which leaves more Unknown. Spells share their terms, also when restored.
+**Tests.** `BlindBundlesTest` gives the same random logs to a shard with bundles and one without, and compares every window. `LongHistoryTest` bounds the state.
 
-**Test.** `LongHistoryTest.blindsThatRunIntoEachOther...`.
+**Cost.** An Unknown may name an agent's blinds from one that has already lapsed. A shard remembers 65,536 bundled blinds; for older ones a recovery must span the bundle.
+Bundles are stored only after `cluster finalize`. Before that only a backlog's blinds are bundled, and they lose their lifts.
 
-**Cost.** At such a place, a later recovery of one old blind may leave its doubt. A span that covers them all lifts it. A joined blind is no longer cut short by the end of its agent's service. Taking in a blind still costs time at each place in reach: in the script no node ends now, but a Violation still took 13 s, with three nodes on four shared cores. That is open. Stack dumps showed `AwaitedLifts.takeSealed`, which now looks only at agents with news, and `Headroom.search`.
-
-**Options and wrong guesses.** A lower cap in `joinOlder` would also join across gaps, and make Clear windows Unknown. Always joining as spells arrive would lose the narrowing by the next fix, which speaks of one spell. Always waiting for the lifts was tried first: it passed its test, and a real node still ran out of memory, as a backlog's coverage comes after all its doubts. Counting them as a crowd would stop naming the agents. Sharing one spell among places fails, as each is reached at another time.
+| option that lost | why |
+|---|---|
+| Join old spells at each place, and drop their lifts | Built first. It changed answers, and on a second run two of three nodes still ran out of memory |
+| Join only once the lifts have counted | Built. A backlog's coverage comes after all its doubts |
+| Hold a backlog's doubts until it is sealed | All the work then falls into one entry |
+| Places store nothing and look all blinds up | Each window would cost blinds times places |
+| Keep only blinds that cover the rest, and the others in reserve | If the reserve is lost, as in the old format, a lift gives a false Clear. A spell from first to last is safe by itself |
+| Keep bundles in memory before they can be stored | A restored member would decide otherwise than its leader, again and again |
+| Number the bundles | Archived spells come from any leader, so the id is a digest of the blinds |

@@ -51,6 +51,8 @@ public enum FormatChange {
   BLIND_BUNDLES(3),
   /** A host offers a further stand-in, and a take-over can be given again. */
   STAND_INS_MOVE(3),
+  /** A record can end an Unknown that no verdict will follow. */
+  ENDED_UNKNOWNS(3),
   ;
 
   private final int format;

@@ -6,8 +6,8 @@
 
 **Cause.** It took its final verdicts after 30 s, though promise 5 lets overload delay them.
 
-**Fix.** After overload it waits for as long as the open time falls to a new low at least every 30 s (`Settling`). Every other run keeps the flat 30 s.
+**Fix.** After overload it waits for as long as the open time falls to a new low at least every 30 s (`SettlingWatch`). Every other run keeps the flat 30 s.
 
-**Test.** `SettlingTest`. The overload run was not repeated.
+**Test.** `SettlingWatchTest`. The overload run was not repeated.
 
 **Options.** A longer flat wait only moves the load at which it fails. Waiting while anything changes could wait for ever, since windows come and go beside a stuck one.

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** With four nodes, two slow clocks would set the time. One machine must not count as two. */
+@BeforeAndAfterFinalize
 class ClockVotesTest {
   private static final long HOUR_MS = 3_600_000;
   private static final int SPARE = 3;

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * In the joint state only two nodes vote, so a fault then stops the squad until the move retreats.
  */
 @Tag("slow")
+@BeforeAndAfterFinalize
 class FencedMoveTest {
   private static final int SPARE = 3;
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@BeforeAndAfterFinalize
 class KeyChangesTest {
   private static final SigningKey NEW_KEY = Posts.key(100);
 

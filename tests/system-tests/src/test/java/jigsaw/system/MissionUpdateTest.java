@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Real agents that were started on the first mission, while that changes. */
+@BeforeAndAfterFinalize
 class MissionUpdateTest {
   private static final long END_MS = World.START_MS + 3 * Posts.WINDOW_MS;
 

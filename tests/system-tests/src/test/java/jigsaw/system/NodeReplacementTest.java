@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@BeforeAndAfterFinalize
 class NodeReplacementTest {
   @Test
   void agentsFollowTheirSquadsUntilNoFirstNodeIsLeft() {

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A change that waits outside the mission until its time, on whole nodes with real agents. */
+@BeforeAndAfterFinalize
 class PlannedChangeTest {
   private final Mission whole = Posts.mission(1, World.START_MS, Mission.NO_END);
   private final Mission first = whole.withRules(whole.rules().subList(0, 2));

@@ -32,12 +32,12 @@ import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Backups from before most of the nodes were replaced, in virtual time. Node n + 3 succeeds n. */
 @Tag("slow")
 @ParameterizedClass
-@ValueSource(longs = {1, 2})
+@CsvSource({"1, true", "2, true", "1, false", "2, false"})
 class RestoreOntoSuccessorsTest {
   /** No agent can reach it, so it waits for none of the events that were lost. */
   private static final int FAR = 1;
@@ -48,9 +48,11 @@ class RestoreOntoSuccessorsTest {
   private long backedUpSeq;
   private Consumer<Host> beforeFitting = _ -> {};
 
-  RestoreOntoSuccessorsTest(long seed) {
+  RestoreOntoSuccessorsTest(long seed, boolean finalized) {
     Mission both = Posts.mission(2, World.START_MS, Mission.NO_END);
-    cluster = new SimulatedOperations(seed, both.withAgents(both.agents().subList(0, Posts.CREW)));
+    cluster =
+        new SimulatedOperations(
+            seed, finalized, both.withAgents(both.agents().subList(0, Posts.CREW)));
     cluster.world.runFor(15_000);
   }
 

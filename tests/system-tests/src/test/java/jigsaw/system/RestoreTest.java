@@ -37,6 +37,7 @@ import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * far post, so only the order that adds its crew keeps that from being Clear.
  */
 @ParameterizedClass
-@ValueSource(longs = {1, 2, 3})
+@CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false", "3, false"})
 class RestoreTest {
   private static final int NEAR = 0;
   private static final int FAR = 1;
@@ -56,10 +57,10 @@ class RestoreTest {
   private final SimulatedOperations cluster;
   private final Map<Integer, Drive.Image> backups = new TreeMap<>();
 
-  RestoreTest(long seed) {
+  RestoreTest(long seed, boolean finalized) {
     cluster =
         new SimulatedOperations(
-            seed, BOTH_CREWS.withAgents(BOTH_CREWS.agents().subList(0, Posts.CREW)));
+            seed, finalized, BOTH_CREWS.withAgents(BOTH_CREWS.agents().subList(0, Posts.CREW)));
     cluster.world.runFor(15_000);
   }
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** After a mission's end no shard has a time, so evidence ages by the nodes' clocks alone. */
 @Tag("slow")
+@BeforeAndAfterFinalize
 class RetentionClockTest {
   private static final long HOUR_MS = Duration.ofHours(1).toMillis();
 

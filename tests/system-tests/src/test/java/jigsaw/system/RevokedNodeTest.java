@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
+@BeforeAndAfterFinalize
 class RevokedNodeTest {
   private final SimulatedOperations cluster = new SimulatedOperations(0);
 

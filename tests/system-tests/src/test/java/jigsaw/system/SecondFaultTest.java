@@ -13,6 +13,7 @@ import jigsaw.server.Pairs;
 import org.junit.jupiter.api.Test;
 
 /** What goes on with one thing broken when a second comes, on whole nodes in virtual time. */
+@BeforeAndAfterFinalize
 class SecondFaultTest {
   private final SimulatedOperations cluster = new SimulatedOperations(5);
 

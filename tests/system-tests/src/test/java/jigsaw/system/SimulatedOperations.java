@@ -45,6 +45,9 @@ import jigsaw.wire.keys.SigningKey;
 final class SimulatedOperations {
   static final int MACHINES = 6;
 
+  /** See {@link BeforeAndAfterFinalize}. */
+  static final ThreadLocal<Boolean> FINALIZED = ThreadLocal.withInitial(() -> true);
+
   final World world;
   final Mission mission;
   final Map<Integer, Node> nodes = new TreeMap<>();
@@ -68,13 +71,21 @@ final class SimulatedOperations {
   }
 
   SimulatedOperations(long seed, Mission mission, IntFunction<Placement.Node> founder) {
+    this(seed, FINALIZED.get(), mission, founder);
+  }
+
+  SimulatedOperations(long seed, boolean finalized, Mission mission) {
+    this(seed, finalized, mission, SimulatedOperations::at);
+  }
+
+  private SimulatedOperations(
+      long seed, boolean finalized, Mission mission, IntFunction<Placement.Node> founder) {
     this.mission = mission;
     world = new World(seed);
     IntStream.range(0, MACHINES).forEach(_ -> world.addMachine());
     List<Placement.Node> founders = IntStream.range(0, 3).mapToObj(founder).toList();
-    first =
-        FormatSetting.forNewCluster(
-            new Configuration(mission, PlacementPlanner.plan(mission, founders, 1)));
+    Configuration planned = new Configuration(mission, PlacementPlanner.plan(mission, founders, 1));
+    first = finalized ? FormatSetting.forNewCluster(planned) : planned;
     IntStream.range(0, 3).forEach(this::boot);
     robots = world.addMachine();
     robots.boot(this::startAgents);

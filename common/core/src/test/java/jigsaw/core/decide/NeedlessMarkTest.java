@@ -6,14 +6,20 @@ import static jigsaw.core.sample.Field.agent;
 import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.Objects;
 import jigsaw.core.change.Amendment;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.LateRecord;
+import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An agent is lost from 20 s. Its spool is found, and shows it in the cell until just before. */
 class NeedlessMarkTest {
@@ -52,6 +58,33 @@ class NeedlessMarkTest {
     shard.decide(44);
 
     assertThat(shard.verdict(CELLS, 20).missing()).extracting(Missing::agent).containsExactly(0, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a late blind marks a Clear for good, though it is handed in",
+      withExceptions = MultipleFailuresError.class)
+  void aLateBlindThatIsRecoveredEndsAlikeInEitherOrderOfArrival() {
+    assertThat(afterLateBlindAndRecovery(false)).matches(Verdict::isAllClear);
+    Verdict clearFirst = afterLateBlindAndRecovery(true);
+    assertSoftly(bug -> bug.assertThat(clearFirst).matches(Verdict::isAllClear));
+  }
+
+  private static Verdict afterLateBlindAndRecovery(boolean clearFirst) {
+    ScriptedShard shard = new ScriptedShard(Edits.endless(agent("blind", 0)));
+    shard.seal(10, 0);
+    if (clearFirst) {
+      shard.run(20, 20, 0);
+    }
+    Event fix = Event.position(at(25), lat(0), lon(0));
+    Event blind = Event.blind(at(1), lat(0), lon(0), at(3), Concerns.COLLECT);
+    shard.record(0, Objects.requireNonNull(LateRecord.holding(blind, fix)));
+    shard.run(30, 30, 0);
+    shard.record(
+        0,
+        new RecoveredSpan(at(0), at(30), Concerns.ALL).at(Event.position(at(35), lat(0), lon(0))));
+    shard.run(40, 60, 0);
+    return shard.verdict(ScriptedShard.SITES, 0);
   }
 
   private static ScriptedShard clearWithoutIt() {

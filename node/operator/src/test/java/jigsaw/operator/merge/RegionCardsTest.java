@@ -27,6 +27,17 @@ class RegionCardsTest {
   }
 
   @Test
+  void aClearRegionWithAPendingBreachIsNotAllClear() {
+    RegionCards.correct(
+        overview,
+        Map.of(),
+        region ->
+            CompletableFuture.completedFuture(state(region, "clear").put("all_clear", false)));
+    assertThat(overview.at("/regions/0/answer").asString()).isEqualTo("clear");
+    assertThat(overview.at("/regions/0/all_clear").asBoolean()).isFalse();
+  }
+
+  @Test
   void aNeighboursOwnTroubleLeavesItClear() {
     RegionCards.correct(
         overview, Map.of(), region -> CompletableFuture.completedFuture(state(region, "clear")));

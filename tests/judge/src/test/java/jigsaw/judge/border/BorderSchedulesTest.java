@@ -6,6 +6,7 @@ import static jigsaw.judge.border.BorderScene.SITE;
 import static jigsaw.judge.border.BorderScene.ZONE;
 import static jigsaw.judge.border.BorderScene.at;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * The schedules that break a naive border. Numbers are those of the protocol's review in the
@@ -296,6 +299,21 @@ class BorderSchedulesTest {
     scene.robot("e-2").collect("b", "border");
     scene.runTo(32, 10);
     assertThat(scene.owners(SITE, "border", 21)).startsWith("unknown lost");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a difference that cannot be measured is taken for none",
+      withExceptions = MultipleFailuresError.class)
+  void norIsOneWhereTheyDifferByLessThanTheLinksDelay() {
+    scene.east.aheadMs = 110;
+    scene.runTo(11.04, 120);
+    scene.robot("w-2").collect("a", "border");
+    scene.runTo(21.48, 120);
+    scene.robot("e-2").collect("b", "border");
+    scene.runTo(36, 120);
+    String shown = scene.owners(SITE, "border", 21);
+    assertSoftly(bug -> bug.assertThat(shown).startsWith("unknown lost"));
   }
 
   @Test

@@ -1,0 +1,24 @@
+# Checks that changed with the fixes to 0.6.0
+
+A reviewer (a model) that wrote none of these changes read them against `2f77595b`. It put no faults in.
+
+## Weaker, and mended
+
+| check | what could pass | now |
+|---|---|---|
+| `PeopleTest` | A confined admin now gets `/v1/node`, and only other regions' names were forbidden in it | It may have only the five fields that commands need |
+| `AgedStoreTest` | A scrub that never reaches an old segment, and a start that reads one before it serves | Each has its test again. The damage comes after the reading at the start, which would else find it first |
+| `SimulatedOperations` | Any fault of a restore, a replacement or a key's change in a cluster that is not finalized | The eleven classes of 0.6.0 run in both formats. All passed in both |
+
+## As strict
+
+| check | why |
+|---|---|
+| `WholeViewTest` | A region's card now counts the joint breach that concerns it. The test demands the exact count, the same answer as that region's status, and the end of its own breach at the pager. That a Clear card with a pending breach is not all clear is now held by `RegionCardsTest` |
+| `ConsoleAttentionTest` | It demanded that a draft outlives signing out, which was the bug. It demands the opposite, and has two more cases |
+| `NamedTokenTest` | It is new. One commit dropped a confined admin's own route, and a later one demands both its refusal on shared nodes and its success on her own |
+| the tests of zones' times | Two missions start in 2019 and 2024, and no longer in 1970. No assertion about times changed, and `TimeZonesTest` is new. A refusal's example changed from `radius_ft` to `radius_yd` |
+| the script for status 414 | It names 4,000 places in place of 400, which asks more |
+| `tests/known/run.py` | It accepts the same exits in as many tries, and also compares the list with the files. Its limit grew from 600 to 900 s. A first try shares cores, so a script that times something may go on showing a bug that is fixed |
+| `ThreeRegions`, `ScriptedPager` | They gained inputs, with the old values as defaults |
+| `Story` | It lost its excuse for a line that was kept while the clock was set, and its software now loses power with the agent |

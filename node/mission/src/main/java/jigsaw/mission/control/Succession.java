@@ -18,6 +18,9 @@ import jigsaw.wire.Placement;
  * stand-ins for all the region's nodes.
  */
 public final class Succession {
+  /** The action in the audit log when a node of an earlier epoch has handed over its part. */
+  public static final String HANDED_OVER = "region-handed-over";
+
   /**
    * Followed by the name of a node that a take-over has left behind. It holds the peers' address.
    */

@@ -19,7 +19,7 @@ import jigsaw.operator.incident.ToDo;
  *     empty
  * @param judging whether some shard is heard, and may decide
  * @param doubtSinceMs since when a restore keeps the cluster from deciding, or 0
- * @param restoredMs when the cluster was last restored, or 0
+ * @param routes all that its region serves
  */
 record AlertInputs(
     List<Incident> incidents,
@@ -32,7 +32,8 @@ record AlertInputs(
     List<Integer> unheardShards,
     boolean judging,
     long doubtSinceMs,
-    long restoredMs,
+    SendersHistory history,
+    List<AlertRoute> routes,
     long nowMs) {
   boolean judgesAll() {
     return judging && unheardShards.isEmpty();

@@ -256,13 +256,14 @@ public record AlertRoute(
               List.of());
       return new Outcome(
           replaced
-              .map(was -> RouteHistory.ending(was, current, nowMs))
+              .map(was -> RouteHistory.ending(was, current, nowMs, false))
               .orElse(current)
               .withSetting(SETTING + name, Json.MAPPER.writeValueAsString(route)),
           List.of("alerts go to " + name + " at " + host));
     };
   }
 
+  /** A body with the route's {@code url} says that it goes on, for the regions of another home. */
   public static Administration.Change removing(JsonNode body) {
     String name = body.path("name").asString("");
     return (current, nowMs) -> {
@@ -272,12 +273,14 @@ public record AlertRoute(
               .orElseThrow(
                   () -> new RefusedChangeException(Spelling.unknown("route", name, names)));
       return new Outcome(
-          removed.removedFrom(current, nowMs), List.of("alerts no longer go to " + name));
+          removed.removedFrom(
+              current, nowMs, removed.url.equals(body.path("url").asString("").strip())),
+          List.of("alerts no longer go to " + name));
     };
   }
 
-  Configuration removedFrom(Configuration current, long nowMs) {
-    return RouteHistory.ending(this, current, nowMs).withSetting(SETTING + name, "");
+  Configuration removedFrom(Configuration current, long nowMs, boolean goesOn) {
+    return RouteHistory.ending(this, current, nowMs, goesOn).withSetting(SETTING + name, "");
   }
 
   boolean carries(Incident incident) {

@@ -283,8 +283,8 @@ public final class Dispatcher {
           incidents.stream().filter(one -> one.isUrgent() || one.resolvedMs() == 0).toList();
     }
     // An epoch that has been superseded is never resumed, so nothing would end that alert.
-    long doubtSinceMs =
-        Succession.stoppedMs(now).isPresent() ? 0 : Restores.doubtSinceMs(now).orElse(0);
+    SendersHistory history = SendersHistory.of(now);
+    long doubtSinceMs = history.superseded() ? 0 : Restores.doubtSinceMs(now).orElse(0);
     List<Integer> unheard = tracker.unheardShards();
 
     AlertInputs news =
@@ -301,7 +301,8 @@ public final class Dispatcher {
                 && unheard.size() < now.placement().shardCount()
                 && doubtSinceMs == 0,
             doubtSinceMs,
-            Restores.history(now),
+            history,
+            routesIn(now),
             nowMs);
     for (AlertRoute route : routes) {
       alertSenders.computeIfAbsent(route, _ -> newAlertSender(route, now, region)).deliver(news);

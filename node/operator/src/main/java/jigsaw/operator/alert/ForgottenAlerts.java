@@ -47,13 +47,14 @@ final class ForgottenAlerts {
 
   /** Returns the thread that it has started, if a try is due. */
   Optional<Thread> start(AlertInputs news) {
-    if (!news.judgesAll() || news.restoredMs() <= endedForMs) {
+    if (!news.judgesAll() || news.history().forgottenMs() <= endedForMs) {
       dueMs = 0;
     } else if (dueMs == 0) {
-      dueMs = Math.max(news.nowMs() + PAUSE_MS, news.restoredMs() + route.holdMs());
+      dueMs = Math.max(news.nowMs() + PAUSE_MS, news.history().forgottenMs() + route.holdMs());
     } else if (news.nowMs() >= dueMs) {
       dueMs = news.nowMs() + PAUSE_MS;
-      return Optional.of(Thread.startVirtualThread(() -> end(news.restoredMs(), news.nowMs())));
+      return Optional.of(
+          Thread.startVirtualThread(() -> end(news.history().forgottenMs(), news.nowMs())));
     }
     return Optional.empty();
   }

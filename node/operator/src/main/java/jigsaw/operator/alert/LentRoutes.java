@@ -90,7 +90,7 @@ public record LentRoutes(
     for (AlertRoute own : AlertRoute.storedUnder(AlertRoute.SETTING, keeper.settings()).toList()) {
       if (!SendingRegion.of(keeper).isHomeOf(own)
           && ended.named(own.name()).stream().anyMatch(own::hasTermsOf)) {
-        next = own.removedFrom(next, nowMs);
+        next = own.removedFrom(next, nowMs, false);
       }
     }
     return next;
@@ -102,13 +102,28 @@ public record LentRoutes(
 
   /** All that a region serves for others, but for those that a split has left among its own. */
   static Stream<AlertRoute> servedBy(Configuration keeper, List<AlertRoute> own) {
-    return keeper.settings().entrySet().stream()
-        .filter(setting -> setting.getKey().startsWith(SETTING))
-        .map(setting -> parse(setting.getValue()))
+    return allHeldBy(keeper)
         .flatMap(
             lent ->
                 AlertRoute.served(lent.settings, keeper.mission()).stream()
                     .filter(route -> own.stream().noneMatch(route::hasTermsOf))
                     .map(route -> route.lentBy(lent.home, lent.sinceMs)));
+  }
+
+  /** By each region that a lent route is for, the home that has lent it. */
+  static Map<String, String> homesOfRegions(Configuration keeper) {
+    Map<String, String> homes = new TreeMap<>();
+    for (LentRoutes lent : allHeldBy(keeper).toList()) {
+      AlertRoute.storedUnder(AlertRoute.SETTING, lent.settings)
+          .flatMap(route -> route.regions().stream())
+          .forEach(region -> homes.put(region, lent.home));
+    }
+    return homes;
+  }
+
+  private static Stream<LentRoutes> allHeldBy(Configuration keeper) {
+    return keeper.settings().entrySet().stream()
+        .filter(setting -> setting.getKey().startsWith(SETTING))
+        .map(setting -> parse(setting.getValue()));
   }
 }

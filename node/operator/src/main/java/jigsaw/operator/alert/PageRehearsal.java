@@ -64,7 +64,8 @@ public final class PageRehearsal {
                 List.of(),
                 false,
                 0,
-                0,
+                SendersHistory.UNBROKEN,
+                List.of(),
                 nowMs))) {
       pending.delivered(alert, nowMs, nowMs);
       if (alert.firing() && paged.add(alert.id())) {

@@ -122,7 +122,7 @@ final class PendingAlerts {
     long endsMs = AlertEnds.of(id, incident, sent.firedMs(id), news);
     if (endsMs != 0 && sent.mayEnd(id, news.nowMs())) {
       due.add(Alert.ended(incident, Alert.episodeOf(id), endsMs));
-    } else if (sent.needsRefresh(id, news.nowMs())) {
+    } else if (sent.needsRefresh(id, news)) {
       due.add(Alert.firing(incident, Alert.episodeOf(id)));
     }
   }
@@ -224,7 +224,10 @@ final class PendingAlerts {
       MonitorFault fault, long downSinceMs, boolean mayBegin, AlertInputs news, List<Alert> due) {
     long nowMs = news.nowMs();
     String stem = fault.name() + "-" + route.serial();
-    String series = news.restoredMs() == 0 ? stem : stem + AFTER_RESTORE + news.restoredMs();
+    String series =
+        news.history().restoredMs() == 0
+            ? stem
+            : stem + AFTER_RESTORE + news.history().restoredMs();
     String id =
         IntStream.iterate(1, outage -> outage + 1)
             .mapToObj(outage -> series + "-" + outage)
@@ -232,7 +235,7 @@ final class PendingAlerts {
             .findFirst()
             .orElseThrow();
     if (downSinceMs != 0
-        && (sent.isFiring(id) ? sent.needsRefresh(id, nowMs) : mayBegin && !route.hasEnded())) {
+        && (sent.isFiring(id) ? sent.needsRefresh(id, news) : mayBegin && !route.hasEnded())) {
       outages.put(id, fault.firing(id, downSinceMs));
       due.add(outages.get(id));
     } else if (!sent.hasFired(id) && outages.containsKey(id)) {
@@ -242,7 +245,7 @@ final class PendingAlerts {
       if (!fired.startsWith(stem)) {
         break;
       }
-      if (restoreBefore(stem, fired) <= news.restoredMs() && sent.mayEnd(fired, nowMs)) {
+      if (restoreBefore(stem, fired) <= news.history().restoredMs() && sent.mayEnd(fired, nowMs)) {
         long sinceMs =
             sent.firedMs(fired) == Deliveries.UNDATED ? route.addedMs() : sent.firedMs(fired);
         due.add(fault.resolved(fired, sinceMs, nowMs));
@@ -255,22 +258,23 @@ final class PendingAlerts {
    * not. First the agents get time to send their lost events again.
    */
   private void addReset(AlertInputs news, List<Alert> due) {
+    long forgottenMs = news.history().forgottenMs();
     judgingSinceMs = !news.judgesAll() ? 0 : judgingSinceMs == 0 ? news.nowMs() : judgingSinceMs;
-    String id = "reset-" + route.serial() + AFTER_RESTORE + news.restoredMs();
-    if (news.restoredMs() != 0
+    String id = "reset-" + route.serial() + AFTER_RESTORE + forgottenMs;
+    if (forgottenMs != 0
         && !sent.isAlertmanager()
         && judgingSinceMs != 0
-        && news.nowMs() - judgingSinceMs >= ForgottenAlerts.PAUSE_MS
+        && news.nowMs() - Math.max(judgingSinceMs, forgottenMs) >= ForgottenAlerts.PAUSE_MS
         && !sent.hasEnded(id)) {
-      Set<String> standing = new TreeSet<>(firing);
-      due.stream().filter(Alert::firing).map(Alert::id).forEach(standing::add);
-      due.add(
-          Alert.reset(
-              id,
-              news.restoredMs(),
-              sent.sender().rosterRegions(),
-              standing.stream().map(sent::sentAs).toList(),
-              news.nowMs()));
+      Set<String> standing = new TreeSet<>();
+      firing.forEach(one -> standing.add(sent.sentAs(one)));
+      due.stream().filter(Alert::firing).forEach(one -> standing.add(sent.sentAs(one.id())));
+      // The receiver cannot tell by which route an alert came.
+      news.routes().stream()
+          .filter(other -> other.url().equals(route.url()))
+          .flatMap(other -> new RouteDeliveries(other, sent.sender(), deliveries).firingAsSent())
+          .forEach(standing::add);
+      due.add(Alert.reset(id, forgottenMs, sent.sender().rosterRegions(), standing, news.nowMs()));
     }
   }
 

@@ -113,7 +113,7 @@ final class RiskPages {
         members.entrySet().stream()
             .anyMatch(one -> ends.of(one.getKey(), one.getValue(), firedMs) == 0);
     if (goesOn
-        ? sent.needsRefresh(page.id(), nowMs) || needsUpdate(page, members, news)
+        ? sent.needsRefresh(page.id(), news) || needsUpdate(page, members, news)
         : accounted && sent.mayEnd(page.id(), nowMs)) {
       due.add(alertOf(page, members, news, ends));
     }

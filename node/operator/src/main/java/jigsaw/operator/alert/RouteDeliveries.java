@@ -2,6 +2,7 @@ package jigsaw.operator.alert;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import jigsaw.operator.incident.NewsId;
 
 /**
@@ -73,13 +74,25 @@ record RouteDeliveries(AlertRoute route, SendingRegion sender, Deliveries all) {
         && (!hasEnded(id) || (isAlertmanager() && lastFiredMs(id) > all.lastMs(key(id, ENDED))));
   }
 
+  /** It reads every key. */
+  Stream<String> firingAsSent() {
+    return all.changedSince(0).stream()
+        .flatMap(key -> sentIdIn(key).stream())
+        .map(NewsId::withoutSender)
+        .filter(this::isFiring)
+        .map(this::sentAs);
+  }
+
   /** Alertmanager pages only for what still fires when its group is next due. */
   boolean mayEnd(String id, long nowMs) {
     return nowMs - firedMs(id) >= route.holdMs();
   }
 
-  boolean needsRefresh(String id, long nowMs) {
-    return isAlertmanager() && !route.hasEnded() && nowMs - lastFiredMs(id) >= REFRESH_MS;
+  boolean needsRefresh(String id, AlertInputs news) {
+    return isAlertmanager()
+        && !route.hasEnded()
+        && !news.history().superseded()
+        && news.nowMs() - lastFiredMs(id) >= REFRESH_MS;
   }
 
   boolean isAlertmanager() {

@@ -26,9 +26,10 @@ final class RouteHistory {
             .toList();
   }
 
-  static Configuration ending(AlertRoute route, Configuration current, long nowMs) {
-    // Nothing more goes to a webhook, so its secret need not be kept.
-    String url = route.format() == AlertRoute.Format.WEBHOOK ? "" : route.url();
+  /** With {@code goesOn}, another home serves the same receiver, which still awaits its ends. */
+  static Configuration ending(AlertRoute route, Configuration current, long nowMs, boolean goesOn) {
+    // Otherwise nothing more goes to a webhook, so its secret need not be kept.
+    String url = route.format() == AlertRoute.Format.WEBHOOK && !goesOn ? "" : route.url();
     return current.withSetting(
         SETTING + route.name() + "/" + route.addedMs(),
         Json.MAPPER.writeValueAsString(
@@ -39,13 +40,13 @@ final class RouteHistory {
     return past.stream().filter(route -> route.name().equals(name)).toList();
   }
 
-  /** The Alertmanagers that these routes no longer serve, each with its newest password. */
+  /** The receivers that these routes no longer serve, each with its newest password. */
   List<AlertRoute> leftBehindBy(List<AlertRoute> present) {
     List<AlertRoute> newestFirst = new ArrayList<>(present);
     Set<String> served = new HashSet<>(present.stream().map(AlertRoute::key).toList());
     List<AlertRoute> left = new ArrayList<>();
     for (AlertRoute route : past) {
-      if (route.format() == AlertRoute.Format.ALERTMANAGER && served.add(route.key())) {
+      if (!route.url().isEmpty() && served.add(route.key())) {
         newestFirst.add(route);
         AlertRoute latest =
             newestFirst.stream()

@@ -20,11 +20,14 @@ record SendingRegion(String name, boolean signsIds, long foundedMs, Map<String, 
   static final SendingRegion NONE = new SendingRegion("", false, 0, Map.of());
 
   static SendingRegion of(Configuration now) {
+    // A slice may never hear of a region that has joined the roster at another home.
+    Map<String, String> homes = LentRoutes.homesOfRegions(now);
+    homes.putAll(now.mission().homes().ofRegion());
     return new SendingRegion(
         now.region(),
         !now.region().isEmpty() && FormatChange.REGIONAL_ALERTS.isInUse(),
         RegionSplit.foundedMs(now),
-        now.mission().homes().ofRegion());
+        homes);
   }
 
   String signed(String id) {

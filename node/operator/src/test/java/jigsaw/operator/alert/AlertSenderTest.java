@@ -549,7 +549,8 @@ class AlertSenderTest {
             shards.keySet().stream().filter(shard -> shards.getOrDefault(shard, 0L) != 0).toList(),
             restoredMs != 0 && doubtSinceMs == 0,
             doubtSinceMs,
-            restoredMs,
+            SendersHistory.restoredAt(restoredMs),
+            List.of(),
             nowMs);
     for (Thread sending : alertSender.deliver(news)) {
       assertThatCode(sending::join).doesNotThrowAnyException();

@@ -14,11 +14,15 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
 import jigsaw.mission.control.Order;
 import jigsaw.operator.ScriptedShift;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.NewsId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Who hears of an incident, and who may end its alert, where several regions or nodes send. */
@@ -206,6 +210,78 @@ class RegionalPagingTest {
       }
       assertThat(told).containsExactlyInAnyOrderElementsOf(dead);
     }
+  }
+
+  @Test
+  void noResetClosesWhatAnotherRouteHasSentToTheSameAddress() {
+    north.add(route -> route.putArray("regions").add("north"));
+    south.add(route -> route.putArray("rules").add("limits"));
+    lend(LentRoutes.of(north.configuration));
+    south.judging = true;
+    south.restoredMs = south.shift.nowMs;
+    hear(south, crowded(0, 1));
+    south.shift.nowMs += ForgottenAlerts.PAUSE_MS;
+    south.round();
+
+    JsonNode breach = ofKind(south, "breach").getFirst().path("id");
+    assertThat(ofKind(south, "reset"))
+        .isNotEmpty()
+        .allSatisfy(reset -> assertThat(reset.path("still_firing")).containsExactly(breach));
+  }
+
+  @Test
+  void whatTheOldNodesSentAfterATakeOverIsResetOnceTheyHaveHandedOver() {
+    north.add(_ -> {});
+    north.judging = true;
+    north.restoredMs = north.shift.nowMs;
+    for (int round = 0; round < 5; round++) {
+      north.handedOverMs = round == 2 ? north.shift.nowMs : north.handedOverMs;
+      north.round();
+      north.shift.nowMs += ForgottenAlerts.PAUSE_MS;
+    }
+
+    assertThat(ofKind(north, "reset"))
+        .extracting(reset -> Times.parse(reset.path("restored").asString()))
+        .containsExactly(north.restoredMs, north.handedOverMs);
+  }
+
+  @Test
+  void supersededNodesDoNotRaiseAgainWhatTheirSuccessorsEnd() {
+    north.add(route -> route.put("format", "alertmanager"));
+    hear(north, crowded(0, 1));
+    north.superseded = true;
+    north.shift.nowMs += 600_000;
+    north.round();
+    assertThat(north.states()).containsExactly("firing");
+  }
+
+  @Test
+  void aRegionThatOnlyItsHomeKnowsReliesOnThatHome() {
+    Homes unaware = new Homes("south", Map.of("south", "south"), Map.of());
+    south.change(ScriptedShift.MISSION.withHomes(unaware));
+    north.add(route -> route.putArray("regions").add("north"));
+    lend(LentRoutes.of(north.configuration));
+    south.sender = SendingRegion.of(south.configuration);
+    south.judging = true;
+    south.regionsAway = Map.of("north", 1L);
+    south.round();
+    assertThat(field(south, "kind")).containsExactly("region");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"http://p/,0", "http://other/,1"})
+  void aWebhookThatIsNarrowedToAnotherHomeHearsTheEndsOfItsAlerts(String url, int left) {
+    south.add(_ -> {});
+    hear(south, crowded(0, 1));
+    south.order(
+        AlertRoute.removing(Json.MAPPER.createObjectNode().put("name", "pager").put("url", url)));
+    hear(south, clear(2), crowded(1, 3));
+    assertThat(south.active).hasSize(left);
+    assertThat(south.pages()).isOne();
+  }
+
+  private static List<JsonNode> ofKind(ScriptedPager pager, String kind) {
+    return pager.messages.stream().filter(one -> one.path("kind").asString().equals(kind)).toList();
   }
 
   private void lend(LentRoutes routes) {

@@ -32,6 +32,8 @@ final class ScriptedPager {
   List<Integer> unheardShards = List.of();
   boolean judging;
   long restoredMs;
+  long handedOverMs;
+  boolean superseded;
   private final Map<List<Object>, PendingAlerts> senders = new HashMap<>();
   Configuration configuration =
       new Configuration(
@@ -53,7 +55,7 @@ final class ScriptedPager {
     shift.mission = mission;
   }
 
-  private void order(Administration.Change change) {
+  void order(Administration.Change change) {
     configuration = change.applyTo(configuration, ++shift.nowMs).next();
   }
 
@@ -81,7 +83,8 @@ final class ScriptedPager {
                   unheardShards,
                   judging,
                   0,
-                  restoredMs,
+                  new SendersHistory(restoredMs, Math.max(restoredMs, handedOverMs), superseded),
+                  AlertRoute.served(configuration),
                   nowMs))) {
         AlertOrigin origin = new AlertOrigin("m", "ours", sender, "", List.of());
         messages.add(alert.forWebhook(origin));

@@ -135,7 +135,10 @@ final class OrderRouter {
     return round.undoneElsewhere(
         split(body, "regions", this::homeOf),
         "alerts-remove",
-        body.deepCopy().without(AlertRoute.FIELDS).put("name", name),
+        body.deepCopy()
+            .without(AlertRoute.FIELDS)
+            .put("name", name)
+            .put("url", body.path("url").asString("")),
         wasForAll);
   }
 

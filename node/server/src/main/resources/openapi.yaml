@@ -574,7 +574,7 @@ components:
         at_risk: {type: boolean}
         contradicted: {type: boolean}
         broke: {type: string}
-        awaits: {enum: [window_end, order, archive, decision, take_over], description: What an incomplete Unknown awaits if no agent blocks it}
+        awaits: {enum: [window_end, order, archive, decision, take_over, nothing], description: What an incomplete Unknown awaits if no agent blocks it}
         contradicts: {type: array, items: {type: object, required: [rule, place, from, to]}}
         events:
           type: array

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Awaited;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.mission.query.Selector;
@@ -180,6 +181,10 @@ public final class ShownProofs {
       // A settled Unknown comes only once, so it is not withheld on a guess.
       Place anyOfOwner = record.settled() ? null : places.get(new Key("", place.owner));
       RangeSet open = times.minus(place.owed);
+      if (record.awaits() == Awaited.NOTHING) {
+        // The place may have moved to a region whose feed is ahead.
+        open = open.minus(place.cleared).minus(place.violated);
+      }
       return parts(record, anyOfOwner == null ? open : open.minus(anyOfOwner.owed));
     }
     if (record.answer() == Answer.CLEAR && !record.contradicted()) {

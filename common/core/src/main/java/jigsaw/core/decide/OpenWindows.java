@@ -7,6 +7,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.decide.BreachFinder.Proof;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Disproof;
@@ -14,6 +15,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.Answer;
@@ -116,6 +118,7 @@ final class OpenWindows {
    * windows repeats its last record when the blockers change.
    */
   void announce(WindowProgress now, long settledTo, List<Verdict> out) {
+    endRemoved(out);
     boolean ended = now.overdue() >= endWindow();
     if (ended && announcedTo >= endWindow()) {
       repeatIfChanged(now, settledTo, out);
@@ -126,17 +129,42 @@ final class OpenWindows {
           Math.min(now.overdue(), findings.endWindow()),
           false,
           out::add);
-      announcedTo = now.overdue();
+      announcedTo = Math.min(now.overdue(), findings.endWindow());
       if (out.size() > before) {
         announcements.listed(
-            mission, announcedTo, settledTo, coverage.news(), out.getLast().missing());
+            mission, now.overdue(), settledTo, coverage.news(), out.getLast().missing());
       }
     }
   }
 
-  /** Another decider has given the Unknowns before that window. */
-  void announcedTo(long window) {
-    announcedTo = Math.max(announcedTo, window);
+  /** Ends the Unknowns of windows from which the place has since been removed. */
+  private void endRemoved(List<Verdict> out) {
+    if (announcedTo <= findings.endWindow()) {
+      return;
+    }
+    RangeSet removed =
+        RangeSet.of(Math.max(findings.firstWindow(), findings.endWindow()), announcedTo - 1);
+    announcedTo = findings.endWindow();
+    String name = rule.spec().places().get(place).name();
+    mission.rules().stream()
+        .filter(version -> version.name().equals(rule.spec().name()))
+        .flatMap(version -> version.places().stream())
+        .filter(heir -> heir.name().equals(name))
+        .map(PlaceSpec::span)
+        .forEach(
+            span ->
+                removed.remove(mission.windowOf(span.fromMs()), mission.windowOf(span.toMs() - 1)));
+    for (int i = 0; i < removed.rangeCount() && FormatChange.ENDED_UNKNOWNS.isInUse(); i++) {
+      out.add(Verdict.ended(subject(removed.first(i), removed.last(i) + 1)));
+    }
+  }
+
+  /** Another decider has given this Unknown, which is not settled. */
+  void adopt(Verdict record) {
+    announcedTo =
+        record.awaits() == Awaited.NOTHING
+            ? findings.endWindow()
+            : Math.max(announcedTo, mission.windowOf(record.toMs()));
   }
 
   private void repeatIfChanged(WindowProgress now, long settledTo, List<Verdict> out) {

@@ -264,7 +264,7 @@ final class PlaceDecider {
     long from = mission.windowOf(record.fromMs());
     long to = mission.windowOf(record.toMs());
     if (record.answer() == Answer.UNKNOWN && !record.settled()) {
-      open.announcedTo(to);
+      open.adopt(record);
       return;
     }
     // A contradiction with no events has yet to name its offender, so it must be found again.

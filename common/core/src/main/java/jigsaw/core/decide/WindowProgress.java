@@ -1,6 +1,7 @@
 package jigsaw.core.decide;
 
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
 
 /**
  * Which of the mission's windows have got how far at one time. Each number is the first window that
@@ -10,8 +11,6 @@ import jigsaw.core.spec.Mission;
  *     carries on into it needs no work as it begins
  */
 record WindowProgress(long nowMs, long foreseen, long begun, long ended, long overdue) {
-  /** A verdict still open this long after its window's end is announced as Unknown. */
-  private static final long OVERDUE_MS = 2000;
 
   static WindowProgress at(Mission mission, long nowMs) {
     long first = mission.firstWindow();
@@ -22,7 +21,7 @@ record WindowProgress(long nowMs, long foreseen, long begun, long ended, long ov
         Math.clamp(mission.windowOf(nowMs + mission.windowMs() / 2) + 1, first, end),
         Math.clamp(current + 1, first, end),
         Math.clamp(current, first, end),
-        Math.clamp(mission.windowOf(nowMs - OVERDUE_MS), first, end));
+        Math.clamp(mission.windowOf(nowMs - Verdict.OVERDUE_MS), first, end));
   }
 
   /** The same, as if no window from the given one on had begun. */
@@ -48,7 +47,7 @@ record WindowProgress(long nowMs, long foreseen, long begun, long ended, long ov
         foreseen < end ? mission.startOf(foreseen) - mission.windowMs() / 2 : Long.MAX_VALUE;
     long beginsMs = begun < end ? mission.startOf(begun) : Long.MAX_VALUE;
     long endsMs = ended < end ? mission.endOf(ended) : Long.MAX_VALUE;
-    long overdueMs = overdue < end ? mission.endOf(overdue) + OVERDUE_MS : Long.MAX_VALUE;
+    long overdueMs = overdue < end ? mission.endOf(overdue) + Verdict.OVERDUE_MS : Long.MAX_VALUE;
     return Math.min(Math.min(foreseenMs, beginsMs), Math.min(endsMs, overdueMs));
   }
 }

@@ -17,5 +17,10 @@ public enum Awaited {
    * The region has been taken over, and may have shown it as decided before. Readers see it as
    * unavailable, also once its evidence is lost.
    */
-  TAKE_OVER
+  TAKE_OVER,
+  /**
+   * The last record of windows whose place has been removed, or that a confined reader sees no
+   * more.
+   */
+  NOTHING
 }

@@ -37,6 +37,9 @@ public record Verdict(
     @Nullable Awaited awaits) {
   public static final int LIMITS = -1;
 
+  /** A verdict still open this long after its window's end is announced as Unknown. */
+  public static final long OVERDUE_MS = 2000;
+
   /** What a verdict is about. */
   public record Subject(int rule, int place, long fromMs, long toMs) {
     public void write(ByteWriter out) {
@@ -87,6 +90,11 @@ public record Verdict(
         null,
         List.of(),
         awaits);
+  }
+
+  /** See {@link Awaited#NOTHING}. */
+  public static Verdict ended(Subject about) {
+    return awaiting(about, Awaited.NOTHING, List.of(), false);
   }
 
   public static Verdict violation(

@@ -108,6 +108,8 @@ public final class VerdictText {
       case ARCHIVE -> "awaits its old state, which is being read from the archive";
       case DECISION -> "awaits its turn to be decided";
       case TAKE_OVER -> "its region was taken over, and may have shown an answer before that";
+      case NOTHING ->
+          "awaits nothing more: the place has been removed, or no longer concerns your region";
     };
   }
 

@@ -128,6 +128,7 @@ final class FeedEndpoints {
   private FeedStream.Lane lane(String region, Cursor cursor, ReaderScope scope, Head head) {
     Cursor after = cursor.of(region).orElse(Cursor.startOfRegions(cursor.clusterId()));
     Viewpoint view = gateway.viewpoint(region, scope.outlookOf(region));
+    OwedEndings endings = new OwedEndings(view, scope.confined(), head.parts.isEmpty());
     Optional<RegionPart> told =
         head.parts.stream().filter(part -> part.region().equals(region)).findFirst();
     if (!view.away()) {
@@ -140,7 +141,7 @@ final class FeedEndpoints {
                           .map(JsonNode::asInt)
                           .toList())
               .orElseGet(tracker::unheardShards);
-      return new FeedStream.Lane(view, ownFeed(after), view::slice, unavailable, () -> {});
+      return new FeedStream.Lane(view, endings, ownFeed(after), view::slice, unavailable, () -> {});
     }
     FarFeed far =
         new FarFeed(
@@ -150,7 +151,7 @@ final class FeedEndpoints {
             after,
             told.filter(RegionPart::away).isPresent(),
             from -> gateway.open(region, scope, FEED, new Parameters(Map.of(CURSOR, from.text()))));
-    return new FeedStream.Lane(view, far, far::slice, far.unavailableShards(), far::close);
+    return new FeedStream.Lane(view, endings, far, far::slice, far.unavailableShards(), far::close);
   }
 
   /** From a cursor with no positions, the first page is empty and gives those of the start. */

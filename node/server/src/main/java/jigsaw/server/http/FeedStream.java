@@ -48,6 +48,7 @@ final class FeedStream {
   /** One region's feed. */
   static final class Lane {
     private final Viewpoint view;
+    private final OwedEndings endings;
     private final Feed feed;
     private final Supplier<KnownSlice> slice;
     private final Runnable close;
@@ -57,11 +58,13 @@ final class FeedStream {
 
     Lane(
         Viewpoint view,
+        OwedEndings endings,
         Feed feed,
         Supplier<KnownSlice> slice,
         List<Integer> unavailable,
         Runnable close) {
       this.view = view;
+      this.endings = endings;
       this.feed = feed;
       this.slice = slice;
       this.unavailable = unavailable;
@@ -264,7 +267,9 @@ final class FeedStream {
     for (int i = 0; i < records.size(); i++) {
       hidden.set(
           i,
-          (!getsAll && !lane.view.concerns(records.get(i)))
+          (!getsAll
+                  && !lane.endings.admits(
+                      records.get(i), part.block().decidedMs(), lane.slice.get().mission()))
               || splits.hasLeft(lane.slice.get().mission(), records.get(i), before + i + 1));
     }
     return hidden;

@@ -133,6 +133,9 @@ record Viewpoint(
     if (!onlyAwaits(verdict)) {
       return verdict;
     }
+    if (!concerns(verdict)) {
+      return Verdict.ended(verdict.subject());
+    }
     List<Missing> own = verdict.missing().stream().filter(gap -> holdsAgent(gap.agent())).toList();
     Verdict bare =
         verdict.answer() == Answer.CLEAR

@@ -1,0 +1,74 @@
+package jigsaw.server.http;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.query.Focus;
+
+/**
+ * Chooses the records of a narrowed feed. A reader that gets another place's Unknown, since it
+ * awaits the reader's agent, is owed the record that ends it, which names that agent no more.
+ */
+final class OwedEndings {
+  private final Focus focus;
+  private final boolean confined;
+  private final Map<Long, RangeSet> owedByPlace = new HashMap<>();
+  private boolean isResuming;
+
+  /** Any place's windows that begin before this time may have been given as Unknown. */
+  private long unaccountedBeforeMs;
+
+  /** {@code resumes} says that the reader may have had earlier records. */
+  OwedEndings(Focus focus, boolean confined, boolean resumes) {
+    this.focus = focus;
+    this.confined = confined;
+    isResuming = resumes && !confined;
+  }
+
+  /** Takes the feed's next record, and says whether the reader gets it. */
+  boolean admits(Verdict record, long decidedMs, Mission mission) {
+    if (isResuming) {
+      isResuming = false;
+      unaccountedBeforeMs =
+          hasUnboundedAgent(mission)
+              ? mission.startOf(mission.windowOf(decidedMs - Verdict.OVERDUE_MS))
+              : 0;
+    }
+    boolean concerns = focus.concerns(record);
+    if (record.rule() == Verdict.LIMITS
+        || mission.isForeign(record.rule(), record.place())
+        || focus.holds(record.subject())) {
+      return concerns;
+    }
+    long place = HotPlaces.key(record.rule(), record.place());
+    RangeSet owed = owedByPlace.getOrDefault(place, new RangeSet());
+    boolean isOwed =
+        owed.intersects(record.fromMs(), record.toMs() - 1)
+            && (!confined || FormatChange.ENDED_UNKNOWNS.isInUse());
+    boolean isOpen = record.answer() == Answer.UNKNOWN;
+    if (isOpen && concerns) {
+      owed.add(record.fromMs(), record.toMs() - 1);
+    } else if (!isOpen || confined) {
+      owed.remove(record.fromMs(), record.toMs() - 1);
+    }
+    owedByPlace.compute(place, (_, _) -> owed.isEmpty() ? null : owed);
+    return concerns
+        || isOwed
+        || ((!isOpen || record.settled()) && record.fromMs() < unaccountedBeforeMs);
+  }
+
+  /** The places that any other agent can block are the reader's own. */
+  private boolean hasUnboundedAgent(Mission mission) {
+    return IntStream.range(0, mission.agents().size())
+        .filter(focus::holdsAgent)
+        .mapToObj(mission.agents()::get)
+        .anyMatch(agent -> agent.tether() == null && agent.area() == AgentSpec.NO_AREA);
+  }
+}

@@ -482,7 +482,7 @@ public final class Agent {
 
   private void adopt(boolean isClustersWord) {
     monitor.follow(known.rulebook(), known.agent());
-    recorder.follow(mission().endsMs(), rows().service());
+    recorder.follow(rows().service());
     merge.follow(rows(), isClustersWord);
     long endsMs = Math.min(mission().endsMs(), group.stopsMs());
     group.clusterCache().keepEnd(mission().version(), endsMs, restored);

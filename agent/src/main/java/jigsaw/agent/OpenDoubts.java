@@ -117,7 +117,8 @@ final class OpenDoubts {
   Line unsureIfOfOtherClock(Line line) {
     long saidMs = line.timing().saidMs();
     boolean unsure =
-        mayBeKept(line)
+        line.takesOwnNumber()
+            && !line.timing().corrected()
             && line.ownTime()
             && line.isDated()
             && StandIns.isAction(line.event())

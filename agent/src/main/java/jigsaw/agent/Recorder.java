@@ -58,7 +58,6 @@ final class Recorder {
 
   private long refusedFromMs = Long.MAX_VALUE;
   private long refusedMs;
-  private long servesUntilMs;
   private StandDowns standDowns;
 
   /** From then on the agent writes nothing by itself. Its doubt waits for a real event. */
@@ -96,7 +95,7 @@ final class Recorder {
     // An until makes the log complete so far, but says nothing of an event that comes before it.
     boolean promised = log.last().type() == EventType.OFF || log.last().hidesPosition();
     placedMs = promised ? log.floorMs() : log.completeMs();
-    follow(mission.endsMs(), mission.service(log.agent()));
+    follow(mission.service(log.agent()));
   }
 
   OffPromise off() {
@@ -107,8 +106,8 @@ final class Recorder {
     return doubts;
   }
 
-  void follow(long endsMs, ServicePeriod service) {
-    servesUntilMs = Math.min(endsMs, service.leavesMs());
+  /** The mission's end stops nothing here, since it may have been put off unheard. */
+  void follow(ServicePeriod service) {
     retiredMs = service.leavesMs();
     standDowns = service.standDowns();
   }
@@ -136,8 +135,7 @@ final class Recorder {
   Event admit(Event event) {
     long floorMs = floorFor(event);
     if (floorMs - event.timeMs() > RobotClock.SLACK_MS || precedesOff(event)) {
-      boolean logged = event.type() == EventType.COLLECT && imported.claim(event);
-      return logged ? log.last() : appendLate(event, floorMs);
+      return admitLate(event, floorMs);
     }
     long timeMs = Math.max(stampOf(event), floorMs);
 
@@ -149,8 +147,18 @@ final class Recorder {
     return append(event, timeMs);
   }
 
+  private Event admitLate(Event event, long endMs) {
+    if (event.type() == EventType.COLLECT && imported.mayHaveForgotten(event)) {
+      Event standIn = StandIns.of(event, event.timeMs(), event.timeMs());
+      doubts.noteLasting(standIn);
+      return appendLate(standIn, endMs);
+    }
+    boolean logged = event.type() == EventType.COLLECT && imported.claim(event);
+    return logged ? log.last() : appendLate(event, endMs);
+  }
+
   /**
-   * The same for an off that nothing has followed. A late record promises nothing, so a late one is
+   * Admits an off that nothing has followed. A late record promises nothing, so a late one is
    * logged again from the log's end, unless the log has put the robot elsewhere meanwhile.
    */
   void admitStandingOff(Event said) {
@@ -211,7 +219,7 @@ final class Recorder {
 
   private void declare(RecoveredSpan span) {
     long timeMs = Math.max(log.floorMs(), span.untilMs());
-    if (timeMs < servesUntilMs) {
+    if (timeMs < retiredMs) {
       Event last = lastPlace();
       append(span.at(vouchedAt(timeMs)), timeMs);
       placeBefore = log.last().hasFix() ? null : last;
@@ -225,7 +233,7 @@ final class Recorder {
         isPlaced(log.last())
             && last.type() != EventType.OFF
             && timeMs <= placedMs
-            && timeMs < servesUntilMs;
+            && timeMs < retiredMs;
     return vouched
         ? Event.position(timeMs, last.latE7(), last.lonE7()).at(last.height())
         : Event.position(timeMs, 0, 0);
@@ -290,7 +298,7 @@ final class Recorder {
         && last.type() != EventType.OFF
         && refused == null
         && hasRoomInLog()
-        && timeMs < servesUntilMs
+        && timeMs < retiredMs
         && timeMs >= log.floorMs()) {
 
       append(Event.repeatedFix(timeMs, last.latE7(), last.lonE7()).at(last.height()), timeMs);
@@ -327,7 +335,8 @@ final class Recorder {
         log.last().type() == EventType.BLIND
             && isPlaced(log.last())
             && throughMs - placedMs <= settings.silenceMs()
-            && throughMs < servesUntilMs;
+            && throughMs < retiredMs
+            && mission.windowOf(throughMs) <= log.lastWindow();
     return waits ? Math.min(throughMs, placedMs) : throughMs;
   }
 

@@ -284,19 +284,25 @@ public final class RobotAgent implements AutoCloseable {
   /**
    * Records the event as of now, waits for its sync, and then runs the action. If the sync has
    * taken longer than the mission's clock tolerance, the action is not run, though the event
-   * counts.
+   * counts. If the action returns after the tolerance, its time is recorded as doubt.
    *
    * @return whether it has run
    */
   public boolean act(Event event, Runnable action) {
-    long dueMs =
-        steadyMs() + sleptMs() + Math.max(RobotClock.SLACK_MS, mission().tolerance().clockMs());
+    long beganMs = steadyMs() + sleptMs();
+    long dueMs = beganMs + Math.max(RobotClock.SLACK_MS, mission().tolerance().clockMs());
     seqOf(join(submit(Line.of(event).onArrival())));
-    boolean inTime = steadyMs() + sleptMs() <= dueMs;
-    if (inTime) {
-      action.run();
+    if (steadyMs() + sleptMs() > dueMs) {
+      return false;
     }
-    return inTime;
+    try {
+      action.run();
+    } finally {
+      if (steadyMs() + sleptMs() > dueMs) {
+        tellSteady(Line.of(StandIns.of(event, Math.max(0, beganMs - sleptMs()), steadyMs() + 1)));
+      }
+    }
+    return true;
   }
 
   /** Any line of any source, with times by the system clock. A refusal is in the receipt. */

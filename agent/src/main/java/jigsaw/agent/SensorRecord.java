@@ -1,20 +1,21 @@
 package jigsaw.agent;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.IntStream;
 import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
@@ -25,8 +26,9 @@ import jigsaw.core.spec.Unicode;
  * card. Its times are the cluster's.
  *
  * @param collects in time order
+ * @param trueTimes its user has checked its clock
  */
-public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans) {
+public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans, boolean trueTimes) {
   /** A record may give only whole seconds, of which the middle is taken. */
   private static final long ROUNDING_MS = 500;
 
@@ -39,10 +41,15 @@ public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans) {
     }
   }
 
+  public SensorRecord(List<Event> collects, List<RecoveredSpan> spans) {
+    this(collects, spans, false);
+  }
+
   /** Whether {@link #missingFrom} should be given that event of the log. */
   boolean needs(Event event) {
-    long timeMs = LateRecord.unwrapped(event).timeMs();
-    return fromMs() - MARGIN_MS <= timeMs && timeMs <= untilMs() + MARGIN_MS;
+    Event said = LateRecord.unwrapped(event);
+    long lastMs = Math.max(said.timeMs(), said.type() == EventType.BLIND ? said.value() : 0);
+    return fromMs() - MARGIN_MS <= lastMs && said.timeMs() <= untilMs() + MARGIN_MS;
   }
 
   /** How far apart two accounts of one collect may date it. */
@@ -64,53 +71,125 @@ public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans) {
   }
 
   /**
-   * The collects that the log lacks. Each that it has stands for one at most. Time and kind tell
-   * which, since a robot is in one place at a time.
+   * The collects that the log lacks. Each that it has stands for one at most.
    *
-   * @throws IllegalArgumentException if the log shows that the robot was not where one was made, or
-   *     has one that the record lacks
+   * @throws IllegalArgumentException if the log contradicts the record, or they can be read
+   *     together in two ways
    */
   List<Event> missingFrom(Collection<Event> log, RosterHistory rows, Mission mission) {
     NavigableMap<Long, Event> fixes = new TreeMap<>();
-    NavigableSet<Event> logged =
-        new TreeSet<>(Comparator.comparingLong(Event::timeMs).thenComparingLong(Event::seq));
-    for (Event event : log) {
-      if (event.hasFix()) {
-        fixes.put(event.timeMs(), event);
-      }
-      if (LateRecord.unwrapped(event).type() == EventType.COLLECT) {
-        logged.add(LateRecord.unwrapped(event));
-      }
-    }
+    log.stream().filter(Event::hasFix).forEach(fix -> fixes.put(fix.timeMs(), fix));
+    collects.forEach(collect -> requireInReach(collect, fixes, rows, mission));
+    List<Event> logged = ofType(EventType.COLLECT, log);
     long slackMs = slackMs(mission);
-    List<Event> missing = new ArrayList<>();
-    for (Event collect : collects) {
-      long timeMs = collect.timeMs();
-      double speedMps = rows.loosestDuring(timeMs - MARGIN_MS, timeMs + MARGIN_MS).maxSpeedMps();
-      for (Map.Entry<Long, Event> fix :
-          Arrays.asList(fixes.floorEntry(timeMs), fixes.ceilingEntry(timeMs))) {
-        if (fix != null
-            && collect.hasFix()
-            && metres(fix.getValue(), collect)
-                > mission.positionErrorM()
-                    + speedMps * (double) (Math.abs(fix.getKey() - timeMs) + slackMs) / 1000) {
-          throw new IllegalArgumentException(
-              "it has a collect at %s, %s m from the robot's fix of %s. Its clock or time zone is wrong, or it is another robot's"
-                  .formatted(
-                      Instant.ofEpochMilli(timeMs),
-                      Math.round(metres(fix.getValue(), collect)),
-                      Instant.ofEpochMilli(fix.getKey())));
-        }
-      }
-      logged
-          .subSet(collect.stamped(0, timeMs - slackMs), collect.stamped(0, timeMs + slackMs + 1))
-          .stream()
-          .filter(other -> Unicode.same(other.label(), collect.label()))
-          .findFirst()
-          .ifPresentOrElse(logged::remove, () -> missing.add(collect));
+    double fixesM = Math.max(1, 2 * mission.tolerance().fixM());
+    List<Alignment.Pair> pairs =
+        Alignment.of(
+            collects,
+            logged,
+            slackMs,
+            other -> surrounds(other, slackMs),
+            (row, other) -> misfit(row, other, slackMs, fixesM));
+    BitSet known = new BitSet();
+    BitSet found = new BitSet();
+    for (Alignment.Pair pair : pairs) {
+      requireSure(collects.get(pair.row()), logged.get(pair.logged()), slackMs);
+      known.set(pair.row());
+      found.set(pair.logged());
     }
-    logged.forEach(unmatched -> requireOutside(unmatched, slackMs));
-    return missing;
+    without(found, logged).forEach(unmatched -> requireOutside(unmatched, slackMs));
+    if (pairs.isEmpty() && !trueTimes) {
+      requireWithinDoubt(ofType(EventType.BLIND, log), slackMs);
+    }
+    return without(known, collects);
+  }
+
+  private static List<Event> ofType(EventType type, Collection<Event> log) {
+    return log.stream()
+        .map(LateRecord::unwrapped)
+        .filter(event -> event.type() == type)
+        .sorted(Comparator.comparingLong(Event::timeMs).thenComparingLong(Event::seq))
+        .toList();
+  }
+
+  private static List<Event> without(BitSet paired, List<Event> events) {
+    return IntStream.range(0, events.size())
+        .filter(i -> !paired.get(i))
+        .mapToObj(events::get)
+        .toList();
+  }
+
+  /** Two receivers may differ, so places only choose the row, unless there need be none. */
+  private double misfit(Event row, Event logged, long slackMs, double fixesM) {
+    double apart = row.hasFix() && logged.hasFix() ? metres(row, logged) / fixesM : 0;
+    double late = (double) (row.timeMs() - logged.timeMs()) / (double) slackMs;
+    boolean mayBeSame =
+        Unicode.same(row.label(), logged.label()) && (apart <= 1 || isSure(row, logged, slackMs));
+    return mayBeSame ? apart * apart + late * late : Double.POSITIVE_INFINITY;
+  }
+
+  /** Whether the files reach so far on both sides that they would hold its row. */
+  private boolean surrounds(Event logged, long slackMs) {
+    return fromMs() + slackMs <= logged.timeMs() && logged.timeMs() <= untilMs() - slackMs;
+  }
+
+  private boolean isSure(Event row, Event logged, long slackMs) {
+    return surrounds(logged, slackMs)
+        || Math.abs(row.timeMs() - logged.timeMs()) <= RobotClock.SLACK_MS
+        || row.timeMs() < spans.getFirst().fromMs() - slackMs
+        || row.timeMs() > spans.getLast().untilMs() + slackMs;
+  }
+
+  private void requireSure(Event row, Event logged, long slackMs) {
+    if (!isSure(row, logged, slackMs)) {
+      throw new IllegalArgumentException(
+          "its collect at %s may or may not be the log's of %s. Widen --from and --until by 2 s, and give that time's rows too"
+              .formatted(
+                  Instant.ofEpochMilli(row.timeMs()), Instant.ofEpochMilli(logged.timeMs())));
+    }
+  }
+
+  /** A wrong clock may have moved a collect out of the very doubt that the record would lift. */
+  private void requireWithinDoubt(List<Event> blinds, long slackMs) {
+    RangeSet doubted = new RangeSet();
+    blinds.stream()
+        .filter(blind -> Concerns.of(blind).includes(spans.getFirst().concerns()))
+        .forEach(
+            blind ->
+                doubted.add(
+                    Math.max(0, blind.timeMs() - slackMs),
+                    Math.max(blind.timeMs(), blind.value()) + slackMs));
+    boolean lifts = !doubted.within(spans.getFirst().fromMs(), spans.getLast().untilMs()).isEmpty();
+    for (Event collect : collects) {
+      if (lifts && !doubted.contains(collect.timeMs())) {
+        throw new IllegalArgumentException(
+            "it has a collect at %s, when the robot has said that it made none, and nothing in the log confirms its clock. Once its times are right, add --true-times"
+                .formatted(Instant.ofEpochMilli(collect.timeMs())));
+      }
+    }
+  }
+
+  private static void requireInReach(
+      Event collect, NavigableMap<Long, Event> fixes, RosterHistory rows, Mission mission) {
+    long timeMs = collect.timeMs();
+    double speedMps = rows.loosestDuring(timeMs - MARGIN_MS, timeMs + MARGIN_MS).maxSpeedMps();
+    for (Map.Entry<Long, Event> fix :
+        Arrays.asList(fixes.floorEntry(timeMs), fixes.ceilingEntry(timeMs))) {
+      if (fix != null
+          && collect.hasFix()
+          && metres(fix.getValue(), collect)
+              > mission.positionErrorM()
+                  + speedMps
+                      * (double) (Math.abs(fix.getKey() - timeMs) + slackMs(mission))
+                      / 1000) {
+        throw new IllegalArgumentException(
+            "it has a collect at %s, %s m from the robot's fix of %s. Its clock or time zone is wrong, or it is another robot's"
+                .formatted(
+                    Instant.ofEpochMilli(timeMs),
+                    Math.round(metres(fix.getValue(), collect)),
+                    Instant.ofEpochMilli(fix.getKey())));
+      }
+    }
   }
 
   /** A record that lacks a collect of its own time is not whole, or is by another clock. */

@@ -34,6 +34,7 @@ final class Timekeeper {
   private final RobotClock clock;
 
   private final ResentLines repeats;
+  private final FirstLines firstLines;
   private final SpooledLog log;
   private final Staging staging;
   private final Merge merge;
@@ -75,6 +76,7 @@ final class Timekeeper {
     staging = log.staging();
 
     repeats = new ResentLines(staging, clock, recorder.doubts());
+    firstLines = new FirstLines(staging, clock);
     startSteadyMs = clock.steadyMs();
     room =
         new WaitingRoom(
@@ -105,7 +107,7 @@ final class Timekeeper {
     } else if (finding == ResentLines.Finding.REPEAT) {
       return Receipt.REPEAT;
     } else if (finding == ResentLines.Finding.REFUSED) {
-      return Receipt.refused("it was dated ahead of the clock when it first came");
+      return Receipt.refused("its time was refused when it first came");
     }
 
     if (line.timeMs() > nowMs + RobotClock.SLACK_MS) {
@@ -144,8 +146,14 @@ final class Timekeeper {
     } else if (!line.isNumbered() && line.kind() == Line.Kind.ALIVE && !line.ownTime()) {
       timed = timed.at(Math.max(0, timed.timeMs() - lagMs));
     }
+    boolean losesTime = !isSure() && firstLines.losesTime(timed);
     Receipt receipt = pass(timed);
     if (receipt.refusal() == null) {
+      if ((losesTime || receipt.undated()) && line.hasEvent() && StandIns.isAction(line.event())) {
+        repeats.rememberRefused(line);
+        return Receipt.refused(
+            "the clock may have been set since its 't', so it is kept only as doubt; give it a 'clock_set'");
+      }
       repeats.remember(line);
     }
     return receipt;

@@ -10,6 +10,7 @@ import jigsaw.core.log.LateRecord;
 import jigsaw.host.Disk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A spool holds many times what fits in memory. */
@@ -21,10 +22,12 @@ class PagedSpoolTest {
   private final LineRig robot = new LineRig(1, 10_000, 2000, SETTINGS);
   private final List<Long> picturesMs = new ArrayList<>();
   private long mostHeldBytes;
+  private boolean tellsOfClock;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLongJamLosesNothingAndEndsClear(boolean bootsInIt) {
+    tellsOfClock = bootsInIt;
     work(5);
     robot.rig.robot.radio().jam();
     if (bootsInIt) {
@@ -65,6 +68,20 @@ class PagedSpoolTest {
       robot.world.runFor(1);
     }
     assertThat(robot.squad.events.size()).isLessThan((int) (robot.squad.events.lastKey() / 2));
+  }
+
+  @Test
+  void withNoWordOfTheClockABlindStandsForEachPictureThatFollowsABootAndIsNotStored() {
+    work(5);
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, -3_600_000);
+    work(600);
+    robot.rig.robot.radio().up();
+    work(30);
+
+    assertEachPictureOnceOrInDoubt(List.of(5, 6));
+    assertThat(robot.verdicts())
+        .noneMatch(verdict -> verdict.isAllClear() && verdict.toMs() > picturesMs.get(5));
   }
 
   /** An agent of 0.4.0 leaves all its lines so, however many. A page must fit the memory. */
@@ -144,8 +161,18 @@ class PagedSpoolTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 7, 23, 61})
-  void powerCutsWhileThePagesComeBackLoseNothing(int stepMs) {
+  @CsvSource({
+    "1,true",
+    "7,true",
+    "23,true",
+    "61,true",
+    "1,false",
+    "7,false",
+    "23,false",
+    "61,false"
+  })
+  void powerCutsWhileThePagesComeBackLoseNothing(int stepMs, boolean tells) {
+    tellsOfClock = tells;
     robot.rig.robot.radio().jam();
     robot.reboot(0, 3_600_000);
     work(400);
@@ -162,7 +189,7 @@ class PagedSpoolTest {
     work(30);
 
     assertThat(cuts).isGreaterThan(2);
-    assertEachPictureOnce();
+    assertEachPictureOnceOrInDoubt(tells ? List.of() : List.of(0, 1, 400, 401));
     robot.assertNoViolation();
   }
 
@@ -296,9 +323,10 @@ class PagedSpoolTest {
     for (int second = 0; second < seconds; second++) {
       long number = picturesMs.size() + 1L;
       picturesMs.add(robot.world.wallMs() - 200);
-      assertThat(
-              robot.tell(robot.picture(200).afterClockSet(0).numbered("camera", number)).refusal())
-          .isNull();
+      Line picture = tellsOfClock ? robot.picture(200).afterClockSet(0) : robot.picture(200);
+      if (robot.tell(picture.numbered("camera", number)).refusal() != null) {
+        assertThat(!tellsOfClock && number <= 2).as("a new source's first lines").isTrue();
+      }
       for (int i = 0; i < 19; i++) {
         assertThat(robot.tell(robot.numbered(robot.position(0))).refusal()).isNull();
         robot.world.runFor(51);
@@ -314,6 +342,16 @@ class PagedSpoolTest {
     List<Long> storedMs = storedPicturesMs();
     assertThat(storedMs).hasSameSizeAs(picturesMs);
     assertThat(picturesMs).allMatch(timeMs -> isNear(storedMs, timeMs));
+  }
+
+  /** Only those may be in doubt, which came within a second or so of a boot with another clock. */
+  private void assertEachPictureOnceOrInDoubt(List<Integer> afterBoots) {
+    List<Long> storedMs = storedPicturesMs();
+    assertThat(picturesMs)
+        .filteredOn(timeMs -> !isNear(storedMs, timeMs))
+        .hasSize(picturesMs.size() - storedMs.size())
+        .allMatch(timeMs -> afterBoots.contains(picturesMs.indexOf(timeMs)))
+        .allMatch(timeMs -> timeMs < robot.mission.startsMs() || robot.doubtsPictureAt(timeMs));
   }
 
   private List<Long> storedPicturesMs() {

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -185,6 +187,24 @@ class RecoveryTest {
           .isInstanceOf(NotRecordedException.class);
     }
     assertThat(done).containsExactly(5L);
+  }
+
+  @Test
+  void theLibraryDoubtsTheTimeOfAnActionThatOverruns(@TempDir Path folder) throws IOException {
+    RobotAgent.Enrolment enrolment =
+        new RobotAgent.Enrolment(
+            robot.mission, Rig.PLACEMENT, Authority.create().trust(), "robot", Rig.KEY);
+    try (RobotAgent agent = new RobotAgent(enrolment, folder, AgentSettings.DEFAULT, _ -> {})) {
+      agent.recordFirst();
+      Runnable slow =
+          () -> new CompletableFuture<>().completeOnTimeout(0, 300, TimeUnit.MILLISECONDS).join();
+      long seq;
+      do {
+        seq = agent.position(1, 1);
+      } while (!agent.act(Event.emit(0, 1, 1, 5), slow));
+
+      assertThat(agent.position(1, 1)).as("after the emit and a blind").isEqualTo(seq + 3);
+    }
   }
 
   @Test

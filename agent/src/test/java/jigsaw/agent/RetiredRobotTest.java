@@ -60,6 +60,25 @@ class RetiredRobotTest {
     assertThat(robot.doubtsPictureAt(goneMs + 2000)).isTrue();
   }
 
+  @Test
+  void anEndOfTheMissionThatIsPutOffInAJamCostsNoFix() {
+    robot.work(3);
+    Mission ending =
+        Amendment.apply(robot.mission, robot.mission.endingAt(LEAVES_MS), LEAVES_MS - 10_000)
+            .mission();
+    robot.squad.follow(ending);
+    idle(6);
+    assertThat(robot.rig.agent().mission().endsMs()).isEqualTo(LEAVES_MS);
+    robot.rig.robot.radio().jam();
+    robot.squad.follow(Amendment.apply(ending, robot.mission, LEAVES_MS - 10_000).mission());
+    idle(40);
+    robot.rig.robot.radio().up();
+    idle(30);
+
+    assertThat(robot.squad.blinds()).isEmpty();
+    assertThat(robot.stored(EventType.POSITION)).hasSizeGreaterThan(75);
+  }
+
   private void idle(int seconds) {
     for (int i = 0; i < seconds; i++) {
       robot.tell(robot.alive());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -14,6 +15,7 @@ import jigsaw.host.sim.World;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The robot took one picture that is in its log, and another while its agent was dead. */
@@ -89,6 +91,72 @@ class SensorRecordTest {
         .map(LateRecord::unwrapped)
         .filteredOn(StandIns::isAction)
         .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0", "1,0", "3,0", "0,450", "3,-450"})
+  void ofAQuickSeriesThePictureThatWasLostIsAdded(int lost, long cardAheadMs) {
+    List<Event> log = new ArrayList<>(series(0));
+    log.remove(lost);
+    SensorRecord record =
+        new SensorRecord(series(cardAheadMs), List.of(span(World.START_MS + 20_000)));
+
+    assertThat(missing(record, log)).containsExactly(series(cardAheadMs).get(lost));
+  }
+
+  @Test
+  void aCardsFirstPictureIsNotTakenForTheLoggedOneBeforeIt() {
+    Event logged = series(0).getFirst();
+    List<RecoveredSpan> since =
+        List.of(new RecoveredSpan(logged.timeMs(), logged.timeMs() + 9000, Concerns.COLLECT));
+    List<Event> further = series(0).subList(1, 2);
+
+    assertThat(missing(new SensorRecord(further, since), List.of(logged))).isEqualTo(further);
+    assertThatThrownBy(() -> missing(new SensorRecord(series(600), since), List.of(logged)))
+        .hasMessageContaining("may or may not");
+  }
+
+  @Test
+  void aClockThatNothingConfirmsMustPutEachPictureWithinTheDoubt() {
+    Event blind = Event.blind(World.START_MS + 15_000, 0, 0, World.START_MS + 19_000);
+    List<RecoveredSpan> spans = List.of(span(World.START_MS + 20_000));
+
+    assertThat(missing(new SensorRecord(series(6000), spans), List.of(blind))).hasSize(4);
+    assertThat(missing(new SensorRecord(series(0), spans, true), List.of(blind))).hasSize(4);
+    assertThatThrownBy(() -> missing(new SensorRecord(series(0), spans), List.of(blind)))
+        .hasMessageContaining("--true-times");
+  }
+
+  @Test
+  void noneOfManyImportedCollectsCountsTwice() {
+    Event lost = card.getLast();
+    IntStream.range(1, 1500).forEach(i -> card.add(lost.stamped(0, lost.timeMs() + 3L * i)));
+    recover(robot.world.wallMs() - 5000);
+    for (Event picture : card.subList(1, card.size())) {
+      robot.tell(Line.of(picture));
+    }
+    robot.work(15);
+
+    assertThat(
+            robot.squad.events.values().stream()
+                .map(LateRecord::unwrapped)
+                .filter(StandIns::isAction)
+                .count())
+        .isEqualTo(card.size());
+  }
+
+  /** A picture every 0.6 s and 15 m. */
+  private static List<Event> series(long aheadMs) {
+    return IntStream.range(0, 4)
+        .mapToObj(
+            i ->
+                Event.collect(0, LineRig.LAT + i * 1350, LineRig.LON, "imagery", "")
+                    .stamped(i + 1L, World.START_MS + 10_001 + i * 600L + aheadMs))
+        .toList();
+  }
+
+  private List<Event> missing(SensorRecord record, List<Event> log) {
+    return record.missingFrom(log, robot.mission.rosterHistory(0), robot.mission);
   }
 
   @Test

@@ -3,11 +3,13 @@ package jigsaw.agent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.Marker;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Rig} with the calls of a {@link RobotAgent}, for the tests of what feeds one. */
 public final class SimAgent {
@@ -50,6 +52,18 @@ public final class SimAgent {
     CompletableFuture<Receipt> answer = new CompletableFuture<>();
     rig.submit(line, answer::complete);
     return answer;
+  }
+
+  /** Imports a card, and gives null if the agent is not ready for one. */
+  public void recover(SensorRecord card, Consumer<@Nullable Receipt> answer) {
+    rig.execute(
+        () -> {
+          if (rig.agent().isSettled()) {
+            rig.agent().recover(card, answer::accept);
+          } else {
+            answer.accept(null);
+          }
+        });
   }
 
   public long sleptMs() {

@@ -68,7 +68,6 @@ final class LineSoftware implements Software {
 
   private boolean stoppedCleanly;
   private long setMs;
-  private long firstRunMs = Long.MAX_VALUE;
 
   private long restsUntilMs;
 
@@ -109,7 +108,6 @@ final class LineSoftware implements Software {
   @Override
   public void connect() {
     feed = newFeed();
-    firstRunMs = Math.min(firstRunMs, nowMs());
     for (Program program : programs) {
       boolean slow = way == Way.SOCKET && story.isFaulty() && random.nextBoolean();
       program.connectsMs = nowMs() + (slow ? random.nextLong(5000) : 0);
@@ -452,8 +450,7 @@ final class LineSoftware implements Software {
       said.stored |= recorded;
 
       if (said.action != null && recorded && way != Way.LIBRARY) {
-        // Only clock_set dates a line from before the agent's first run. Without it, it is doubt.
-        said.action.confirmed = keeps || said.action.event.timeMs() >= firstRunMs;
+        said.action.confirmed = true;
       } else if (said.action != null && !recorded) {
         story.note("%s is refused", said.action);
       }

@@ -4,9 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.AgentSettings;
+import jigsaw.agent.SensorRecord;
 import jigsaw.agent.SimAgent;
 import jigsaw.agent.Trouble;
 import jigsaw.core.change.Amendment;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
@@ -67,6 +71,7 @@ final class Story {
   private final Software software;
   private Mission mission;
   private State state = State.AWAKE;
+  private boolean importsCards;
   private long sinceMs;
   private long untilMs;
   private long jammedUntilMs;
@@ -84,6 +89,13 @@ final class Story {
   /** Its software is a {@link RecoveringProgram}. */
   static Story ofRecoveries(long seed) {
     return new Story(seed, false, true);
+  }
+
+  /** The same, and now and then its operator imports the camera's card. */
+  static Story ofCards(long seed) {
+    Story story = ofRecoveries(seed);
+    story.importsCards = true;
+    return story;
   }
 
   private Story(long seed, boolean vehicleEmits, boolean recovers) {
@@ -132,6 +144,12 @@ final class Story {
       truth.advanceTo(world.wallMs());
       recover();
       software.step();
+      if (importsCards
+          && isAwake()
+          && world.wallMs() < CALM_FROM_MS + 20_000
+          && random.nextInt(100) == 0) {
+        importCard();
+      }
       if (world.wallMs() < CALM_FROM_MS) {
         work();
       } else if (!software.isResting()) {
@@ -209,6 +227,24 @@ final class Story {
     } else if (!isAsleep()) {
       note("%s, which nothing reports", truth.act(deed));
     }
+  }
+
+  private void importCard() {
+    long toMs = world.wallMs() - random.nextLong(10_000);
+    long fromMs = random.nextBoolean() ? World.START_MS - 10_000 : toMs - random.nextLong(40_000);
+    List<Event> card =
+        truth.actions.stream()
+            .filter(action -> action.deed.equals(RobotTruth.IMAGERY))
+            .map(action -> action.event)
+            .filter(picture -> fromMs <= picture.timeMs() && picture.timeMs() <= toMs)
+            .toList();
+    RecoveredSpan span = new RecoveredSpan(fromMs, toMs, Concerns.collect(RobotTruth.IMAGERY));
+    agent.recover(
+        new SensorRecord(card, List.of(span)),
+        receipt ->
+            note(
+                "a card of %d to %d: %s",
+                fromMs - World.START_MS, toMs - World.START_MS, String.valueOf(receipt)));
   }
 
   private void suffer(Fault fault) {

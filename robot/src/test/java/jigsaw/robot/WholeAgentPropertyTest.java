@@ -30,6 +30,11 @@ class WholeAgentPropertyTest {
     }
   }
 
+  @Test
+  void andOfOneWhoseCardsAreImportedToo() {
+    assertTrueOfEach(Story::ofCards);
+  }
+
   private static void assertTrueOfEach(LongFunction<Story> stories) {
     long first = Long.getLong("firstSeed", 0);
     List<String> broken =

@@ -200,9 +200,12 @@ final class Imagery {
       shutters.echo(takenMs);
       return;
     }
-    shutters.report(takenMs);
+    if (!shutters.report(takenMs)) {
+      return;
+    }
     if (place.hasFix()) {
-      out.add(collectAt(fixed ? place.stamped(0, takenMs) : Event.position(takenMs, 0, 0)));
+      boolean believed = fixed && !track.wasLostAt(takenMs);
+      out.add(collectAt(believed ? place.stamped(0, takenMs) : Event.position(takenMs, 0, 0)));
     } else if (!dated.ownClock() && picture.unixMs() == 0 && takenMs < dated.timeMs() - PROMPT_MS) {
       // Either the report is late or the camera booted later, and no place tells which.
       out.add(Event.blind(takenMs, 0, 0, dated.timeMs() + 1, Concerns.collect(kind)));

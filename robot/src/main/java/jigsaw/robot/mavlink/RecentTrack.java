@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,12 @@ final class RecentTrack {
 
   boolean reaches(long timeMs) {
     return positions.ceilingKey(timeMs) != null;
+  }
+
+  /** Whether a position on either side of that time had no fix. */
+  boolean wasLostAt(long timeMs) {
+    return Stream.of(positions.floorEntry(timeMs), positions.ceilingEntry(timeMs))
+        .anyMatch(near -> near != null && !near.getValue().hasFix());
   }
 
   /** The position between the fixes on either side. It has no fix if they are lacking. */

@@ -25,6 +25,7 @@ final class Shutters {
   private final NavigableSet<Long> picturesMs = new TreeSet<>();
   private final NavigableSet<Long> unechoedMs = new TreeSet<>();
   private final NavigableSet<Long> unpairedEchoesMs = new TreeSet<>();
+  private final NavigableSet<Long> givenUpMs = new TreeSet<>();
   private long lastKeptMs = Long.MIN_VALUE;
   private long lastSignMs = Long.MIN_VALUE;
 
@@ -65,12 +66,15 @@ final class Shutters {
     picture(timeMs);
   }
 
-  /** Takes a report, which the caller records. */
-  void report(long takenMs) {
+  /** Takes a report. The caller records it, unless a lesser sign has been given up for it. */
+  boolean report(long takenMs) {
+    boolean isNew = true;
     if (triggersMs.subSet(takenMs - LAG_MS, true, takenMs + SAME_MS, true).pollLast() == null) {
       untriggeredMs.add(takenMs);
+      isNew = around(givenUpMs, takenMs).pollFirst() == null;
     }
     picture(takenMs);
+    return isNew;
   }
 
   /** The earliest that waits, or Long.MAX_VALUE. */
@@ -87,6 +91,10 @@ final class Shutters {
       NavigableSet<Long> due = waiting.headSet(nowMs - WAIT_MS, true);
       timesMs.addAll(due);
       due.clear();
+    }
+    givenUpMs.addAll(timesMs);
+    if (!givenUpMs.isEmpty()) {
+      givenUpMs.headSet(givenUpMs.last() - RecentTrack.LENGTH_MS).clear();
     }
     return timesMs;
   }

@@ -7,10 +7,13 @@ import static jigsaw.robot.mavlink.Flight.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
+import io.dronefleet.mavlink.ardupilotmega.DigicamControl;
 import io.dronefleet.mavlink.common.Attitude;
 import io.dronefleet.mavlink.common.CameraCaptureStatus;
 import io.dronefleet.mavlink.common.CameraImageCaptured;
 import io.dronefleet.mavlink.common.CameraTrigger;
+import io.dronefleet.mavlink.common.GpsFixType;
+import io.dronefleet.mavlink.common.GpsRawInt;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
@@ -87,6 +90,47 @@ class SeveralSendersTest {
     assertThat(Flight.live(flight.over(List::of), cameras))
         .filteredOn(event -> event.type() == EventType.COLLECT)
         .hasSize(pictures);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1400, 2400, 8000})
+  void anOrderedPictureCountsOnceHoweverLateItsReport(long lateMs) throws IOException {
+    flight.heartbeats(CAMERA, 20_000);
+    flight.send(4950, AUTOPILOT, DigicamControl.builder().shot(1).build());
+    flight.send(5050 + lateMs, CAMERA, pictureOf(5050));
+
+    assertThat(Flight.logged(flight.over(List::of), Flight.named("100:stills")))
+        .filteredOn(event -> event.type() == EventType.COLLECT)
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPictureHasAPlaceOnlyIfThereWasAFixWhenItWasTaken(boolean jammed) throws IOException {
+    if (jammed) {
+      flight.send(
+          5010,
+          AUTOPILOT,
+          GpsRawInt.builder()
+              .timeUsec(BigInteger.ONE)
+              .fixType(GpsFixType.GPS_FIX_TYPE_NO_FIX)
+              .build());
+    }
+    flight.send(7050, CAMERA, pictureOf(5250));
+
+    assertThat(Flight.logged(flight.over(List::of), Flight.named("100:stills")))
+        .filteredOn(event -> event.type() == EventType.COLLECT)
+        .singleElement()
+        .matches(picture -> picture.hasFix() != jammed);
+  }
+
+  private static Object pictureOf(long ms) {
+    return CameraImageCaptured.builder()
+        .timeUtc(BigInteger.valueOf((START_MS + ms) * 1000))
+        .captureResult(1)
+        .lat(Flight.latE7(ms))
+        .lon(Flight.LON_E7)
+        .build();
   }
 
   private static BigInteger usec(long ms) {

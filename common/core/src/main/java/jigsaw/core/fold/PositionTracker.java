@@ -23,6 +23,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.StandDown;
 import jigsaw.core.spec.StandDowns;
 import jigsaw.core.verdict.Missing;
@@ -228,6 +229,9 @@ final class PositionTracker {
     }
     doubts.checkLimits(held);
     uncertain.accept(held, true, disproof());
+    if (held.timeMs() < countsFromMs) {
+      doubtIfOfEarlierLog(held);
+    }
     Lookalike lookalike = Lookalike.of(held);
     Concerns second = lookalike == null || isOwnAction(held) ? null : lookalike.actions();
     for (Rule rule : rulebook.rules()) {
@@ -245,6 +249,36 @@ final class PositionTracker {
         for (int place : rule.filter().laterPlacesNeedingFix(held)) {
           doubtLate(rule, place, held, Missing.Cause.NO_FIX, held.timeMs());
         }
+      }
+    }
+  }
+
+  /**
+   * A robot may hand a new log an action that it has kept from the time of its last. That log may
+   * have it too, so it cannot be counted.
+   */
+  private void doubtIfOfEarlierLog(Event early) {
+    Mission mission = rulebook.mission();
+    if (!early.mayBeAction()
+        || early.timeMs() < mission.startsMs()
+        || mission.service(agent).earlierLog() == ServicePeriod.FIRST_LOG) {
+      return;
+    }
+    for (Rule rule : rulebook.rules()) {
+      if (!rule.filter().reads().position() && rule.filter().takes(early)) {
+        sink.doubt(
+            new Doubt(
+                rule.index(),
+                agent,
+                early.seq(),
+                Missing.Cause.BLIND,
+                early.timeMs(),
+                early.timeMs(),
+                early.hasFix() ? fixOf(early) : null,
+                List.of(),
+                Doubt.ANY_PLACE,
+                true,
+                new DoubtTerms.Lasting()));
       }
     }
   }
@@ -318,6 +352,9 @@ final class PositionTracker {
     uncertain.accept(event, false, disproof());
     if (recovered != null) {
       doubts.recovered(event, recovered);
+    }
+    if (event.timeMs() < countsFromMs) {
+      doubtIfOfEarlierLog(event.toEvent());
     }
     Concerns actions =
         lookalike == null || lookalike.isBlind() || isOwnAction(event) ? null : lookalike.actions();

@@ -39,6 +39,19 @@ class ReplacedLogTest {
   }
 
   @Test
+  void aCollectThatTheNewLogHasKeptFromBeforeItPutsThatTimeInQuestion() {
+    shard.follow(Amendment.end(shard.mission(), "a", at(10), false));
+    shard.follow(Amendment.enrolAgain(shard.mission(), "a", "new key", null, at(30)));
+    shard.seal(10, 0);
+    shard.run(10, 30, 1);
+    assertThat(shard.verdict(ScriptedShard.SITES, 20).isAllClear()).isTrue();
+    shard.record(2, Event.collect(at(21), lat(0), lon(0), "a", "near"));
+    shard.run(40, 40, 1, 2);
+
+    assertThat(shard.verdict(ScriptedShard.SITES, 20).isAllClear()).isFalse();
+  }
+
+  @Test
   void andAClearThatItBreaksIsMarked() {
     Fix far = new Fix(at(10), lat(3000), lon(0));
     shard.follow(Amendment.enrolAgain(shard.mission(), "a", "new key", far, at(10)));

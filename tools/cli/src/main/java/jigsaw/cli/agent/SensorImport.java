@@ -120,7 +120,8 @@ final class SensorImport {
               notes);
         }
       }
-      return all.record();
+      SensorRecord record = all.record();
+      return new SensorRecord(record.collects(), record.spans(), trueTimes);
     } catch (IllegalArgumentException e) {
       throw new InputException(files.getFirst().toString(), 0, String.valueOf(e.getMessage()));
     }

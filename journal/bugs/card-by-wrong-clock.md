@@ -5,5 +5,5 @@
 - **Cause.** A file's times were taken as the cluster's.
 - **Fix.** The import refuses a record that lacks a collect which the log has in its span. On a robot whose clock is wrong it also needs `--true-times`.
 - **Test.** SensorRecordTest, for the first refusal.
-- **Cost.** More refusals. A camera's own wrong clock still passes if the log has no collect of that time and the robot hovered.
+- **Cost.** More refusals. If the log has none of the rows, each must lie within its doubt, or the import needs `--true-times`. A hovering robot's wrong times that do so look just like right ones.
 - **Options.** Converting by the robot's offset would guess which clock wrote the file.

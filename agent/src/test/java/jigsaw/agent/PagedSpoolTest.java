@@ -21,6 +21,7 @@ class PagedSpoolTest {
 
   private final LineRig robot = new LineRig(1, 10_000, 2000, SETTINGS);
   private final List<Long> picturesMs = new ArrayList<>();
+  private final List<Long> refusedMs = new ArrayList<>();
   private long mostHeldBytes;
   private boolean tellsOfClock;
 
@@ -325,7 +326,7 @@ class PagedSpoolTest {
       picturesMs.add(robot.world.wallMs() - 200);
       Line picture = tellsOfClock ? robot.picture(200).afterClockSet(0) : robot.picture(200);
       if (robot.tell(picture.numbered("camera", number)).refusal() != null) {
-        assertThat(!tellsOfClock && number <= 2).as("a new source's first lines").isTrue();
+        refusedMs.add(picturesMs.getLast());
       }
       for (int i = 0; i < 19; i++) {
         assertThat(robot.tell(robot.numbered(robot.position(0))).refusal()).isNull();
@@ -340,6 +341,7 @@ class PagedSpoolTest {
 
   private void assertEachPictureOnce() {
     List<Long> storedMs = storedPicturesMs();
+    assertThat(refusedMs).isEmpty();
     assertThat(storedMs).hasSameSizeAs(picturesMs);
     assertThat(picturesMs).allMatch(timeMs -> isNear(storedMs, timeMs));
   }
@@ -350,6 +352,7 @@ class PagedSpoolTest {
     assertThat(picturesMs)
         .filteredOn(timeMs -> !isNear(storedMs, timeMs))
         .hasSize(picturesMs.size() - storedMs.size())
+        .matches(lost -> lost.containsAll(refusedMs))
         .allMatch(timeMs -> afterBoots.contains(picturesMs.indexOf(timeMs)))
         .allMatch(timeMs -> timeMs < robot.mission.startsMs() || robot.doubtsPictureAt(timeMs));
   }

@@ -9,7 +9,6 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
-import org.jspecify.annotations.Nullable;
 
 /** A {@link Rig} with the calls of a {@link RobotAgent}, for the tests of what feeds one. */
 public final class SimAgent {
@@ -54,14 +53,13 @@ public final class SimAgent {
     return answer;
   }
 
-  /** Imports a card, and gives null if the agent is not ready for one. */
-  public void recover(SensorRecord card, Consumer<@Nullable Receipt> answer) {
+  public void recover(SensorRecord card, Consumer<Receipt> answer) {
     rig.execute(
         () -> {
           if (rig.agent().isSettled()) {
-            rig.agent().recover(card, answer::accept);
+            rig.agent().recover(card, answer);
           } else {
-            answer.accept(null);
+            answer.accept(Receipt.refused("it is not ready"));
           }
         });
   }

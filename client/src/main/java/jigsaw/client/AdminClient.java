@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.node.ObjectNode;
@@ -54,6 +55,8 @@ public final class AdminClient {
         (part, own) -> {
           part.remember(HistoryStamp.parse(own.path("stamp").asString()));
           own.remove("stamp");
+          folder.withdraw(
+              kept -> kept.after(action, fields, Times.parse(own.path("at").asString())));
         });
     return entry;
   }

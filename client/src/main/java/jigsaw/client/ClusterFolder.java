@@ -14,6 +14,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
@@ -58,6 +59,7 @@ public final class ClusterFolder extends SettingsFolder {
   private static final String HEARD_NODES = "heard-nodes.bin";
   private static final String KEY_RING = "key-ring.bin";
   private static final String LATEST_MISSION = "latest-mission.bin";
+  private static final String WITHDRAWALS = "withdrawals.bin";
   private static final String GIVEN_REVOCATIONS = "given-revocations.bin";
 
   /** Each region has its own of these. All share the rest. */
@@ -209,6 +211,7 @@ public final class ClusterFolder extends SettingsFolder {
           write(LATEST_ATLAS, latestAtlas().knowing(told).encode());
           write(PrometheusTargets.FILE, PrometheusTargets.of(whole().latestNodes()));
         });
+    sides.keySet().forEach(name -> new ClusterFolder(path(), name, token).updateNodeFolders());
   }
 
   /** Whom this region's robots ask if its nodes are gone. */
@@ -368,6 +371,25 @@ public final class ClusterFolder extends SettingsFolder {
   /** Oldest first. */
   public List<GivenRevocation> givenRevocations() {
     return has(GIVEN_REVOCATIONS) ? read(GIVEN_REVOCATIONS, GivenRevocation::decodeAll) : List.of();
+  }
+
+  /** Those of the orders that were given from this folder. */
+  public Withdrawals withdrawals() {
+    return has(WITHDRAWALS) ? read(WITHDRAWALS, Withdrawals::decode) : Withdrawals.NONE;
+  }
+
+  /** {@code order} adds what it has ended. */
+  void withdraw(UnaryOperator<Withdrawals> order) {
+    if (!order.apply(Withdrawals.NONE).equals(Withdrawals.NONE) && Files.isWritable(path())) {
+      inTurn(() -> write(WITHDRAWALS, order.apply(withdrawals()).encode()));
+    }
+  }
+
+  /** Whether its files still have the tokens that its own latest renewal made. */
+  public boolean hasRenewedTokens() {
+    return Files.isReadable(fileOf(ADMIN_TOKEN))
+        && Files.isReadable(fileOf(READ_TOKEN))
+        && OperatorTokens.sha256(adminToken()).equals(withdrawals().adminSha256());
   }
 
   public void keep(GivenRevocation given) {

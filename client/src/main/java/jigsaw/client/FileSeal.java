@@ -31,7 +31,7 @@ enum FileSeal {
    */
   static Optional<FileSeal> of(String name) {
     if (name.matches(
-        "((latest-)?(mission|placement|atlas)|revoked-keys|given-revocations|key-ring)\\.bin")) {
+        "((latest-)?(mission|placement|atlas)|revoked-keys|given-revocations|withdrawals|key-ring)\\.bin")) {
       return Optional.of(BINARY);
     }
     return Optional.of(TEXT)

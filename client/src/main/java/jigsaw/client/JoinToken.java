@@ -1,7 +1,9 @@
 package jigsaw.client;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -17,13 +19,28 @@ import jigsaw.wire.Placement;
 public record JoinToken(String secret, ClusterTrust trust, List<Placement.Node> nodes) {
   private static final int FORMAT = 1;
   private static final int MAX_NODES = 5;
+  private static final int MAX_PARTNERS = 3;
 
-  /** A new secret, and some of the nodes that are in service in each of the agents' regions. */
-  public static JoinToken create(ClusterTrust trust, Placement... regions) {
+  /**
+   * A new secret, some of the nodes in service in each of the agents' regions, and some of those
+   * that would pass a robot on if these were gone.
+   */
+  public static JoinToken create(ClusterFolder folder, Collection<ClusterFolder> homes) {
+    List<Placement.Node> nodes = new ArrayList<>();
+    homes.forEach(home -> someNodesOf(ClusterClient.connect(home).placement()).forEach(nodes::add));
+    homes.stream()
+        .filter(home -> !home.region().isEmpty())
+        .flatMap(JoinToken::somePartnersOf)
+        .forEach(nodes::add);
     return new JoinToken(
-        OperatorTokens.newToken(),
-        trust,
-        Stream.of(regions).flatMap(JoinToken::someNodesOf).toList());
+        OperatorTokens.newToken(), folder.trust(), nodes.stream().distinct().toList());
+  }
+
+  private static Stream<Placement.Node> somePartnersOf(ClusterFolder home) {
+    return NewRegions.atlasKnownTo(home).knowerOf(home.region()).stream()
+        .flatMap(partner -> partner.nodes().stream())
+        .filter(node -> !node.isRevoked())
+        .limit(MAX_PARTNERS);
   }
 
   private static Stream<Placement.Node> someNodesOf(Placement placement) {

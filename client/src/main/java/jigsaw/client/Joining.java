@@ -79,6 +79,8 @@ public final class Joining {
       }
     }
     throw new UnreachableException(
-        "no node could enrol it; run this again (" + String.join("; ", failures) + ")");
+        "no node could enrol it; run this again, or ask for a new token if these are gone for good ("
+            + String.join("; ", failures)
+            + ")");
   }
 }

@@ -17,6 +17,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -160,12 +161,17 @@ public final class NodeBackup {
    */
   public static void restore(Path backup, NodeFolder node, Consumer<Function<String, Disk>> fit)
       throws IOException {
-    if (!Files.exists(backup.resolve(SUMS))) {
-      throw new InputException(backup.toString(), 0, "is not a finished backup: it has no " + SUMS);
-    }
+    restore(backup, node, node.data(), fit);
+  }
+
+  /** The same for the data of a stand-in, which lies within its host's. */
+  public static void restore(
+      Path backup, NodeFolder node, Path data, Consumer<Function<String, Disk>> fit)
+      throws IOException {
+    requireFinished(backup);
     try (NodeLock _ = NodeLock.acquire(node)) {
-      if (Files.exists(node.data())) {
-        throw new InputException(node.data().toString(), 0, "is in the way; move it aside first");
+      if (Files.exists(data)) {
+        throw new InputException(data.toString(), 0, "is in the way; move it aside first");
       }
       Path draft = Files.createTempDirectory(node.path(), "restoring");
       if (!copy(backup.resolve(DATA), draft).equals(Files.readString(backup.resolve(SUMS)))) {
@@ -181,8 +187,23 @@ public final class NodeBackup {
       RestoreMark.put(
           new FileDisk(draft.resolve(RestoreMark.FOLDER)), new SecureRandom().nextLong());
       new FileDisk(draft).syncFolder();
-      Files.move(draft, node.data());
-      new FileDisk(node.path()).syncFolder();
+      FileDisk parent = new FileDisk(Objects.requireNonNull(data.getParent()));
+      Files.move(draft, data);
+      parent.syncFolder();
+    }
+  }
+
+  /** One of a backup's folders, unchecked, if it has that. */
+  public static Optional<Disk> peek(Path backup, String name) {
+    requireFinished(backup);
+    return Optional.of(backup.resolve(DATA).resolve(name))
+        .filter(Files::isDirectory)
+        .map(FileDisk::new);
+  }
+
+  private static void requireFinished(Path backup) {
+    if (!Files.exists(backup.resolve(SUMS))) {
+      throw new InputException(backup.toString(), 0, "is not a finished backup: it has no " + SUMS);
     }
   }
 

@@ -97,6 +97,13 @@ public record OperatorTokens(long generation, String adminSha256, String read) {
     return settings.containsKey(SETTING) ? parse(settings.get(SETTING)).generation() : 0;
   }
 
+  /** The cluster's folder dates a renewal by its audit entry, a moment after the cluster does. */
+  public boolean supersede(Map<String, String> settings) {
+    long inForce = generationIn(settings);
+    return generation > inForce
+        && !new OperatorTokens(inForce, adminSha256, read).text().equals(settings.get(SETTING));
+  }
+
   public String text() {
     return generation + " " + adminSha256 + " " + read;
   }

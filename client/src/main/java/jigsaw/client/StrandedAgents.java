@@ -3,6 +3,7 @@ package jigsaw.client;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import jigsaw.core.spec.Mission;
@@ -12,7 +13,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Finds the agents that might know no node, were one more to go. Every agent knows the nodes that
- * the cluster was made with, and any that it has had a link to.
+ * the cluster was made with, and any that it has had a link to. One that knows no node of its own
+ * region asks another region's first nodes.
  */
 public final class StrandedAgents {
   /** An agent that is in range has followed a move by then. */
@@ -24,6 +26,7 @@ public final class StrandedAgents {
   private final int founders;
   private final int leaving;
   private final Set<String> unsure = new TreeSet<>();
+  private boolean founderStays;
 
   private StrandedAgents(ClusterFolder folder, String leaving) {
     client = ClusterClient.connect(folder);
@@ -33,7 +36,7 @@ public final class StrandedAgents {
     long nowMs = client.nowMs();
     for (int agent = 0; agent < mission.agents().size(); agent++) {
       ServicePeriod service = mission.service(agent);
-      if (!service.lost() && !service.isOverBy(nowMs)) {
+      if (!mission.isGuest(agent) && !service.lost() && !service.isOverBy(nowMs)) {
         unsure.add(mission.agents().get(agent).name());
       }
     }
@@ -45,7 +48,28 @@ public final class StrandedAgents {
    * @throws UnreachableException with the agents that may not
    */
   public static void requireNoneWithout(ClusterFolder folder, String node) {
-    StrandedAgents agents = new StrandedAgents(folder, node);
+    StrandedAgents own = new StrandedAgents(folder, node);
+    requireNone(own, node);
+    if (own.founderStays || own.leaving >= own.founders) {
+      return;
+    }
+    for (ClusterFolder other : folder.whole().parts()) {
+      if (!other.region().equals(folder.region())) {
+        ifAnswering(other, node).ifPresent(agents -> requireNone(agents, node));
+      }
+    }
+  }
+
+  /** The drain has already waited for each silent region that the node may mirror. */
+  private static Optional<StrandedAgents> ifAnswering(ClusterFolder region, String leaving) {
+    try {
+      return Optional.of(new StrandedAgents(region, leaving));
+    } catch (UnreachableException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static void requireNone(StrandedAgents agents, String node) {
     if (!Polling.until(PATIENCE, agents::look)) {
       List<String> named = agents.unsure.stream().limit(MOST_NAMED).toList();
       int more = agents.unsure.size() - named.size();
@@ -59,7 +83,7 @@ public final class StrandedAgents {
 
   private boolean look() {
     List<Placement.Node> nodes = client.placement().nodes();
-    for (int node = 0; node < nodes.size() && !unsure.isEmpty(); node++) {
+    for (int node = 0; node < nodes.size() && !founderStays; node++) {
       if (node != leaving && !nodes.get(node).isRevoked()) {
         excuseThoseWhoKnow(node);
       }
@@ -78,6 +102,7 @@ public final class StrandedAgents {
       return;
     }
     if (node < founders) {
+      founderStays = true;
       unsure.clear();
     } else {
       unsure.removeAll(told.path("clock_offsets_ms").propertyNames());

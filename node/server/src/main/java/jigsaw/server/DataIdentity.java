@@ -53,6 +53,11 @@ record DataIdentity(long clusterId, String nodeName) {
     return parsed(disk).filter(mark -> mark.group(2).equals(owner())).isPresent();
   }
 
+  /** The name of the node whose data that is, in whatever cluster. */
+  static Optional<String> nodeOf(Disk disk) {
+    return parsed(disk).map(mark -> mark.group(2).replaceFirst("^node (\\S+) .*", "$1"));
+  }
+
   /** Whosever it was. */
   void mark(Disk disk) {
     write(Math.max(Release.BASE_FORMAT, formatOf(disk)), disk);

@@ -8,12 +8,10 @@ import jigsaw.client.OperatorTokens;
 import jigsaw.host.Loop;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.Invitations;
 import jigsaw.mission.control.KeyChanges;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Order;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.server.takeover.LostWithdrawals;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.RevokedKeys;
 import org.slf4j.Logger;
@@ -66,34 +64,11 @@ final class FolderKeeper {
     List<Placement.Node> nodes = folder.latestPlacement().nodes();
     if (!revoked.unknownTo(known.mission(), known.keys()).isEmpty()) {
       order("key-revoke", known, KeyChanges.revokeAgain(revoked));
-    } else if (supersedes(tokens, known)) {
-      order("tokens-renew", known, renewal(tokens));
+    } else if (tokens.supersede(known.settings())) {
+      order("tokens-renew", known, LostWithdrawals.renewal(tokens));
     } else if (!known.placement().knowing(nodes).equals(known.placement())) {
       order("nodes-recall", known, NodeChanges.recall(nodes));
     }
-  }
-
-  /** The cluster's folder dates a renewal by its audit entry, a moment after the cluster does. */
-  static boolean supersedes(OperatorTokens tokens, Configuration configuration) {
-    String setting = configuration.settings().get(OperatorTokens.SETTING);
-    if (setting == null) {
-      return tokens.generation() > 0;
-    }
-    OperatorTokens inForce = OperatorTokens.parse(setting);
-    return tokens.generation() > inForce.generation()
-        && !new OperatorTokens(inForce.generation(), tokens.adminSha256(), tokens.read())
-            .equals(inForce);
-  }
-
-  static Administration.Change renewal(OperatorTokens tokens) {
-    return (current, nowMs) -> {
-      if (!supersedes(tokens, current)) {
-        throw new RefusedChangeException("those tokens are not the latest");
-      }
-      return new Outcome(
-          Invitations.endAll(current, nowMs).withSetting(OperatorTokens.SETTING, tokens.text()),
-          List.of("~ the admin token and the read-only token"));
-    };
   }
 
   private void order(String action, Configuration known, Administration.Change change) {

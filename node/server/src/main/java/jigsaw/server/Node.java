@@ -218,7 +218,7 @@ public final class Node {
     control.start(
         () -> missionTier.groups().stream().allMatch(Group::serving), missionTier::isRenumbered);
     regional.follow();
-    growth.start();
+    growth.start(regional::throughMs);
   }
 
   public Control control() {

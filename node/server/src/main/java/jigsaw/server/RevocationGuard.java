@@ -143,7 +143,7 @@ public record RevocationGuard(String name, Map<Integer, Answer> answers) {
               "%s is changing its members, and has no quorum without %s".formatted(group, name));
         } else if (!isQuorum(serving, view, placed)) {
           risks.add(
-              "%s would have no quorum until %s serves"
+              "%s would have no quorum until %s serves, and may then need 'jigsaw cluster override-gate'"
                   .formatted(
                       group,
                       left.stream()

@@ -9,6 +9,7 @@ import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.mission.control.Order;
 import jigsaw.schema.orders.StoredTokens;
+import jigsaw.server.takeover.LostWithdrawals;
 
 /**
  * All regions take the same tokens. One that is cut off must be able to renew them, to shut a
@@ -77,7 +78,7 @@ public final class SharedTokens {
     StoredTokens stored = RegionMessages.parse(StoredTokens.parser(), request);
     OperatorTokens tokens =
         new OperatorTokens(stored.getGeneration(), stored.getAdminSha256(), stored.getRead());
-    if (!FolderKeeper.supersedes(tokens, node.control().current())) {
+    if (!tokens.supersede(node.control().current().settings())) {
       return CompletableFuture.completedFuture(new byte[0]);
     }
     Order order =
@@ -87,7 +88,7 @@ public final class SharedTokens {
             "tokens-renew",
             "another region has renewed them");
     return node.administration()
-        .commit(order, FolderKeeper.renewal(tokens))
+        .commit(order, LostWithdrawals.renewal(tokens))
         .thenApply(_ -> new byte[0]);
   }
 }

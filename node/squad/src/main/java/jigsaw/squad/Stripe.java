@@ -207,6 +207,7 @@ final class Stripe implements PeerChannels.Listener {
 
   private void place(Placement placement, Checkpoint checkpoint) {
     this.placement = placement;
+    reconciler.follow(placement);
     int self = context.peers().self();
     Set<Integer> peerNodes = new HashSet<>();
     for (int index = 0; index < placement.squadReplicas().size(); index++) {

@@ -24,6 +24,8 @@ import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Restores;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The region mid is homed with west, and gets n10 to n12. It has the border's places, which w-2 and
@@ -43,8 +45,15 @@ class AddedRegionTest {
 
   @Test
   void piecesFromBeforeAndAfterMakeOneViolationAlsoForANeighbourThatWasCutOff() {
-    regions.cutOff("n4", "n5", "n6");
     order();
+    world.runFor(2000);
+    List<Integer> east = ThreeRegions.machinesOf("east");
+    // East is west's partner too, and no split goes ahead of the mirror.
+    world
+        .network()
+        .dropIf(
+            (from, to, topic, _) ->
+                east.contains(from) != east.contains(to) && !topic.startsWith("mirror"));
     long windowMs = regions.intoNextWindow(500);
     regions.robot("e-2").collect("a", "border");
     finish();
@@ -52,7 +61,8 @@ class AddedRegionTest {
     regions.intoNextWindow(3000);
     assertThat(borderAt(windowMs).answer()).isEqualTo(Answer.UNKNOWN);
 
-    world.network().heal();
+    assertThat(regions.configuration("east").atlas().names()).doesNotContain("mid");
+    world.network().dropIf((_, _, _, _) -> false);
     long laterMs = regions.intoNextWindow(23_000) + 10_000;
 
     assertThat(borderAt(windowMs))
@@ -174,6 +184,43 @@ class AddedRegionTest {
     assertRefused("middle", NEW, "only of west, mid");
     assertRefused("mid", NEW.subList(0, 2), "at least three");
     assertRefused("mid", List.of(NEW.get(0), NEW.get(1), ThreeRegions.at(4)), "one of those names");
+  }
+
+  @Test
+  void noSplitGoesAheadOfTheMirror() {
+    regions.cutOff("n4", "n5", "n6");
+    order();
+    boot();
+    world.runFor(20_000);
+    assertThat(west().atlas().names()).doesNotContain("mid");
+
+    world.network().heal();
+    regions.await("the new region", 20_000, () -> Growth.in(west()).isEmpty());
+    regions.burn("n1", "n2", "n3");
+    regions.takeOver("west", regions.node("n4"));
+
+    assertThat(regions.configuration("west").atlas().names()).contains("mid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMirrorThatHasJustMissedTheSplitIsNotTakenOver(boolean partnerHears) {
+    order();
+    boot();
+    regions.await(() -> Growth.isHalted(west()));
+    if (partnerHears) {
+      world.network().dropIf((_, _, topic, _) -> topic.startsWith("mirror@"));
+    } else {
+      regions.cutOff("east", "far");
+    }
+    world.runFor(5000);
+    assertThat(regions.node("n10").control().current().region()).isEqualTo("mid");
+    regions.burn("n1", "n2", "n3");
+    world.network().heal();
+    world.runFor(5000);
+
+    assertThatThrownBy(() -> regions.takeOver("west", regions.node("n4")))
+        .hasMessageContaining("two owners");
   }
 
   private void assertRefused(String region, List<Placement.Node> nodes, String cause) {

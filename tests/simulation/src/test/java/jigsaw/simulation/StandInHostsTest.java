@@ -8,7 +8,9 @@ import java.util.NavigableMap;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.Succession;
 import jigsaw.server.Node;
@@ -187,6 +189,43 @@ class StandInHostsTest {
 
     assertThat(regions.entryOf("west").nodes())
         .contains(new Placement.Node("n3@n10", "", "host-10", 73, 74, 75));
+  }
+
+  @Test
+  void nodesThatWereHandedARegionTakeUpItsEpochIfTheirBackupLacksIt() {
+    long brokenMs = breakTheRule();
+    Atlas.Region backedUp = regions.entryOf("west");
+    takeWestOver();
+    List<String> standIns = westsNodes();
+    for (int number = 10; number <= 12; number++) {
+      regions.order("west", NodeChanges.add(ThreeRegions.at(number)));
+      regions.boot("n" + number, "west", regions.configuration("west").placement());
+      regions.world.runFor(2000);
+    }
+    standIns.forEach(name -> regions.order("west", NodeChanges.drain(name)));
+    regions.world.runFor(20_000);
+    standIns.forEach(name -> regions.order("west", NodeChanges.revoke(name)));
+    regions.world.runFor(3000);
+
+    regions.order(
+        "west", (now, _) -> new Outcome(now.withAtlas(now.atlas().with(backedUp)), List.of()));
+
+    assertWestServes(brokenMs);
+    assertThat(Partners.own(regions.configuration("west")).epoch())
+        .isEqualTo(regions.entryOf("west").epoch());
+  }
+
+  @Test
+  void twoNodesAnswerForTheirEvidenceOnceTheThirdIsRevokedThoughThereIsNoSpare() {
+    long brokenMs = breakTheRule();
+    regions.burn("n1");
+    regions.order("west", NodeChanges.revoke("n1"));
+    regions.world.runFor(3000);
+
+    regions.machine("n2").restart();
+    regions.machine("n3").restart();
+
+    assertWestServes(brokenMs);
   }
 
   private void orderTakeOver(boolean acceptLoss) {

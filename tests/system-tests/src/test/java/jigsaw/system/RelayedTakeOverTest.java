@@ -50,6 +50,10 @@ class RelayedTakeOverTest {
                   "agent", "join-token", "w-1", "--reason", "test", "--cluster", regions.dir())
               .strip();
       Jigsaw.succeed("agent", "enrol", "w-1", "--join-token", token, "--cluster", robot);
+      String unused =
+          Jigsaw.succeed(
+                  "agent", "join-token", "w-2", "--reason", "test", "--cluster", regions.dir())
+              .strip();
       long joinedMs = System.currentTimeMillis();
       ClusterClient west = ClusterClient.connect(regions.folder().region("west"));
       assertThat(
@@ -93,6 +97,10 @@ class RelayedTakeOverTest {
 
       assertThat(agent.waitFor(60, TimeUnit.SECONDS)).isTrue();
       assertThat(Jigsaw.run(evidence).out()).contains("position");
+
+      Jigsaw.succeed("cluster", "resume", "--reason", "test", "--cluster", regions.dir());
+      Jigsaw.succeed(
+          "agent", "enrol", "w-2", "--join-token", unused, "--cluster", scratch.resolve("late"));
     }
   }
 

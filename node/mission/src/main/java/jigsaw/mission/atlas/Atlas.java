@@ -122,12 +122,16 @@ public record Atlas(List<Region> regions, Ground ground) {
    * Whom the region's agents ask if its nodes are gone. With no partner, any other region will hear
    * where.
    */
-  public Optional<ToAgent.Partner> partnerOf(String name) {
+  public Optional<Region> knowerOf(String name) {
     return Stream.concat(
             region(name).flatMap(own -> region(own.partner)).stream(), regions.stream())
         .filter(other -> !other.name.equals(name))
-        .findFirst()
-        .map(other -> ToAgent.Partner.of(name, other.nodes));
+        .findFirst();
+  }
+
+  /** The same, as agents are told it. */
+  public Optional<ToAgent.Partner> partnerOf(String name) {
+    return knowerOf(name).map(other -> ToAgent.Partner.of(name, other.nodes));
   }
 
   /**

@@ -242,9 +242,11 @@ public record Growth(String region, String rest, List<Integer> nodes, long halt,
   /** What it waits for now, for a person. */
   public String progress(Configuration current, long nowMs) {
     String awaited =
-        split ? "all its nodes must be up for its first start" : awaited(current, nowMs);
+        split
+            ? "all its nodes must be up for its first start, and so must any partner of the old ones"
+            : awaited(current, nowMs);
     return awaited.isEmpty()
-        ? "verdicts and orders are being copied, for which every old and new node must be up"
+        ? "verdicts and orders are being copied, for which every old and new node must be up, and so must any partner"
         : awaited;
   }
 

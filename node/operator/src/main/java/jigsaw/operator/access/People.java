@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.client.Withdrawals;
 import jigsaw.core.spec.Unicode;
 import jigsaw.files.text.Json;
 import jigsaw.mission.atlas.RegionMessages;
@@ -29,7 +30,7 @@ public final class People {
   private static final String SETTING = "person ";
 
   // No token's name has a space, so these are free.
-  private static final String PROVIDER = "single sign-on";
+  private static final String PROVIDER = Withdrawals.PROVIDER;
   private static final String GROUP = "group ";
 
   private final Map<String, StoredPerson> byName = new TreeMap<>();
@@ -188,11 +189,55 @@ public final class People {
 
   /** Ends every named token. The names stay listed with their roles, to be given new ones. */
   public static Outcome endingTokens(Configuration current, long nowMs) {
+    return endingTokens(current, nowMs, Long.MAX_VALUE);
+  }
+
+  /** By name, when it was removed. */
+  public Map<String, Long> removedMs() {
+    return byName.values().stream()
+        .filter(People::isRemoved)
+        .collect(Collectors.toMap(StoredPerson::getName, StoredPerson::getChangedMs));
+  }
+
+  /** When {@link #endingTokens} last ended a token that has not been replaced since, or 0. */
+  public long tokensEndedMs() {
+    return byName.keySet().stream()
+        .filter(name -> !name.equals(PROVIDER) && lacksToken(name))
+        .mapToLong(this::changedMsOf)
+        .max()
+        .orElse(0);
+  }
+
+  /** Repeats lost removals and a lost end of all tokens. What was granted after each stays. */
+  public static Outcome withdrawing(
+      Configuration current, Map<String, Long> removedMs, long tokensEndedMs) {
+    Configuration next = current;
+    List<String> changes = new ArrayList<>();
+    Map<String, Long> byComposed =
+        removedMs.entrySet().stream()
+            .collect(
+                Collectors.toMap(
+                    one -> Unicode.composed(one.getKey()), Map.Entry::getValue, Math::max));
+    for (StoredPerson one : new People(current.settings()).byName.values()) {
+      long atMs = byComposed.getOrDefault(Unicode.composed(one.getName()), 0L);
+      if (!isRemoved(one) && one.getChangedMs() < atMs) {
+        StoredPerson removed =
+            StoredPerson.newBuilder().setName(one.getName()).setChangedMs(atMs).build();
+        next = with(next, removed);
+        changes.add(describe(removed));
+      }
+    }
+    Outcome ended = endingTokens(next, tokensEndedMs, tokensEndedMs);
+    changes.addAll(ended.changes());
+    return new Outcome(ended.next(), changes);
+  }
+
+  private static Outcome endingTokens(Configuration current, long nowMs, long madeBeforeMs) {
     People known = new People(current.settings());
     Configuration next = current;
     List<String> changes = new ArrayList<>();
     for (StoredPerson one : known.byName.values()) {
-      if (!one.getTokenSha256().isEmpty()) {
+      if (!one.getTokenSha256().isEmpty() && one.getChangedMs() < madeBeforeMs) {
         next =
             with(
                 next,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
@@ -15,6 +16,7 @@ import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.mission.MissionTier;
+import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.mission.control.Administration;
@@ -46,6 +48,7 @@ public final class GrowthDriver {
   private static final long MOST_PAUSE_MS = 60_000;
   private static final String RUNS = "region-runs";
   private static final long PATIENCE_MS = 2000;
+  private static final long MOST_MIRROR_LAG_MS = 5000;
 
   private record Member(String group, int node) {}
 
@@ -57,8 +60,13 @@ public final class GrowthDriver {
   private final Loop worker;
   private final List<MemberImage> images = new ArrayList<>();
   private final Map<Member, Heard> heard = new HashMap<>();
+  private volatile LongSupplier mirroredMs = () -> 0;
   private boolean ticking;
   private boolean committing;
+
+  /** When this node first saw the present growth, or 0. */
+  private long seenMs;
+
   private long halt;
   private long haltedMs;
   private long nextHaltMs = Long.MIN_VALUE;
@@ -95,7 +103,9 @@ public final class GrowthDriver {
             images.add(new MemberImage(group, folders, peers, control, shards, worker)));
   }
 
-  public void start() {
+  /** {@code mirroredMs} gives the time up to which the region's mirror has all. */
+  public void start(LongSupplier mirroredMs) {
+    this.mirroredMs = mirroredMs;
     regions.serve(RUNS, worker, (_, _) -> control.confirm(PATIENCE_MS).thenApply(_ -> new byte[0]));
     peers.listen(
         PROGRESS,
@@ -133,6 +143,7 @@ public final class GrowthDriver {
 
   private void lead(Configuration current) {
     Growth growth = Growth.in(current).orElse(null);
+    seenMs = growth == null ? 0 : seenMs == 0 ? worker.wallMs() : seenMs;
     if (growth == null || growth.split()) {
       pauseMs = FIRST_PAUSE_MS;
       nextHaltMs = Long.MIN_VALUE;
@@ -146,6 +157,9 @@ public final class GrowthDriver {
       return;
     }
     if (growth.split()) {
+      if (!isMirrored(current, growth, current.entryAt(growth.halt() + 1).orElseThrow().atMs())) {
+        return;
+      }
       await(
           regions
               .call(growth.region(), RUNS, new byte[0], PATIENCE_MS)
@@ -160,9 +174,21 @@ public final class GrowthDriver {
       endHalt(current);
     } else if (nowMs() >= nextHaltMs
         && all(current, ImageProgress::getKeepsUp)
+        && isMirrored(current, growth, Math.max(seenMs, worker.wallMs() - MOST_MIRROR_LAG_MS))
         && growth.awaited(current, worker.wallMs()).isEmpty()) {
       await(commit(current, "region-halt", "the new nodes have nearly all", Growth::halt));
     }
+  }
+
+  /**
+   * A take-over from a mirror that lacks the split would give places two owners. A cluster's first
+   * split has no earlier mirror.
+   */
+  private boolean isMirrored(Configuration current, Growth growth, long throughMs) {
+    String partner = current.atlas().region(current.region()).map(Atlas.Region::partner).orElse("");
+    return partner.isEmpty()
+        || partner.equals(growth.region())
+        || mirroredMs.getAsLong() > throughMs;
   }
 
   private void endHalt(Configuration current) {

@@ -266,7 +266,7 @@ public final class HttpApi implements AutoCloseable {
         new ReconstructionEndpoint(gateway, incidents, services, operator.client(), node.index());
     ReaderLimit pastReaders = new ReaderLimit(MAX_RECONSTRUCTIONS, "reconstructions");
     get.accept("/v1/reconstruction", () -> pastReaders.around(past::reconstruction));
-    JoinEndpoint join = new JoinEndpoint(services, operator.client());
+    JoinEndpoint join = new JoinEndpoint(services, operator.client(), operator.gateway());
     config.routes.post(JoinEndpoint.PATH, request -> Reply.serve(request, join::join));
     config.routes.before("/", SignOuts::markBrowser);
     config.routes.get("/", operator::console);

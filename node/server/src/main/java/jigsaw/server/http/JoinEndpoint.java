@@ -4,7 +4,10 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -18,6 +21,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.text.Json;
+import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Invitations;
@@ -28,6 +32,7 @@ import jigsaw.operator.access.Warrant;
 import jigsaw.wire.agent.ToAgent;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Takes a robot's own public key in exchange for its join token, and gives it what it needs to run.
@@ -41,14 +46,20 @@ final class JoinEndpoint {
   /** An agent that is running with its last key has this long to be restarted. */
   private static final long GRACE_MS = Duration.ofDays(1).toMillis();
 
+  private static final String PART = "join";
+
   private final NodeServices services;
+  private final Gateway gateway;
   private final Supplier<ClusterClient> cluster;
   private final Administration administration;
 
-  JoinEndpoint(NodeServices services, Supplier<ClusterClient> cluster) {
+  JoinEndpoint(NodeServices services, Supplier<ClusterClient> cluster, Gateway gateway) {
+    this.gateway = gateway;
     this.cluster = cluster;
     this.services = services;
     administration = services.administration();
+    gateway.define(PART, (_, asked) -> joinIfHome(asked));
+    gateway.needNoShard(PART);
   }
 
   /** The order that makes a join token. */
@@ -81,20 +92,65 @@ final class JoinEndpoint {
         OperatorTokens.sha256(
             Objects.requireNonNullElse(request.header("Authorization"), "")
                 .replaceFirst("^Bearer ", ""));
+    Map<String, String> asked = new HashMap<>(Map.of("agent", agent, "digest", digest));
+    String home = homeFor(asked);
+    if (request.body().isBlank()) {
+      throw ApiException.badRequest("the body must have the robot's 'key'");
+    }
+    asked.put("body", request.body());
+    ObjectNode answer = ask(home, asked);
+    if (answer.isEmpty()) {
+      throw ApiException.unavailable("the region of " + agent + " has just got other nodes");
+    }
+    reply.document(answer);
+  }
+
+  /** The nodes that a token names may no longer be those of its robot's region. */
+  private String homeFor(Map<String, String> asked) {
+    List<String> regions = new ArrayList<>(gateway.known().others());
+    regions.addFirst(gateway.known().own());
+    ApiException ifNone = unknownToken(asked.getOrDefault("agent", ""));
+    for (String region : regions) {
+      try {
+        if (!ask(region, asked).isEmpty()) {
+          return region;
+        }
+      } catch (RegionAwayException away) {
+        ifNone = ApiException.unavailable(String.valueOf(away.getMessage()));
+      }
+    }
+    throw ifNone;
+  }
+
+  private ObjectNode ask(String region, Map<String, String> asked) {
+    return gateway.partOf(region, gateway.known().scopeOf(List.of()), PART, new Parameters(asked));
+  }
+
+  private static ApiException unknownToken(String agent) {
+    return new ApiException(
+        HttpStatus.UNAUTHORIZED, "this is not the latest join token of an agent named " + agent);
+  }
+
+  /**
+   * The answer is empty if the agent is another region's, or nobody's. With no body it only checks
+   * the token.
+   */
+  private ObjectNode joinIfHome(Parameters asked) {
+    String agent = asked.text("agent");
+    String digest = asked.text("digest");
     // This node's copy may lack a new token, or hold one that has been replaced.
     new ConfirmedAnswers(administration).require();
     Mission mission = administration.current().mission();
     int index = new Roster(mission).agentNamed(agent);
     if (mission.homes().isSlice() && (index < 0 || mission.isGuest(index))) {
-      // A token may name nodes of several regions, and the robot tries the next.
-      throw ApiException.unavailable(
-          "region " + mission.homes().own() + " is not the home of an agent named " + agent);
+      return Json.MAPPER.createObjectNode();
     } else if (!Invitations.knows(administration.current(), agent, digest)) {
-      throw new ApiException(
-          HttpStatus.UNAUTHORIZED, "this is not the latest join token of an agent named " + agent);
+      throw unknownToken(agent);
+    } else if (asked.text("body").isEmpty()) {
+      return Json.MAPPER.createObjectNode().put("home", true);
     }
     try {
-      JsonNode body = Json.STRICT.readTree(request.bodyAsBytes());
+      JsonNode body = Json.STRICT.readTree(asked.text("body"));
       String key = SecretActions.key(body, "key");
       long nowMs = services.clusterTimeMs().getAsLong();
       if (!Invitations.hasJoined(administration.current(), agent, digest, key, nowMs)) {
@@ -108,7 +164,7 @@ final class JoinEndpoint {
             new Order(
                 OperatorTokens.sha256(digest + key), agent, "agent-join", "It had a join token.");
         var _ =
-            reply.awaitOutcome(
+            Reply.awaitSilently(
                 administration.commit(
                     order,
                     (current, atMs) -> {
@@ -126,18 +182,13 @@ final class JoinEndpoint {
     int log = roster.agentNamed(agent);
     current.placement().forAgent(roster, log).write(placement);
     Briefing briefing = new Briefing(current.keys().withNewestKeys(current.mission()), log);
-    reply.document(
-        Json.MAPPER
-            .createObjectNode()
-            .put("mission", MissionCodec.encode(briefing.mission()))
-            .put("placement", placement.toBytes())
-            .put(
-                "partner",
-                current
-                    .atlas()
-                    .partnerOf(current.region())
-                    .map(ToAgent.Partner::encode)
-                    .orElse(null)));
+    return Json.MAPPER
+        .createObjectNode()
+        .put("mission", MissionCodec.encode(briefing.mission()))
+        .put("placement", placement.toBytes())
+        .put(
+            "partner",
+            current.atlas().partnerOf(current.region()).map(ToAgent.Partner::encode).orElse(null));
   }
 
   /** The shard hears of a log only with its first marker, so this asks the squad's replicas. */

@@ -1,9 +1,16 @@
 package jigsaw.server.http;
 
+import java.util.List;
 import java.util.Map;
+import jigsaw.client.OperatorTokens;
+import jigsaw.client.Withdrawals;
+import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.KeyChanges;
+import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Restores;
+import jigsaw.server.takeover.LostWithdrawals;
 import jigsaw.wire.keys.RevokedKeys;
+import tools.jackson.databind.JsonNode;
 
 /** Reads the orders that follow a restore. */
 final class RestoreActions {
@@ -12,9 +19,33 @@ final class RestoreActions {
   static void addTo(Map<String, AdminEndpoints.Action> actions) {
     actions.put("restore-resume", AdminActions.of(_ -> Restores.resume()));
     actions.put(
+        "access-recall",
+        AdminActions.of(
+            body ->
+                LostWithdrawals.recall(
+                    Withdrawals.decode(body.required("withdrawals").binaryValue())),
+            "withdrawals"));
+    actions.put(
+        "tokens-recall",
+        AdminActions.of(RestoreActions::recallTokens, "admin_sha256", "read", "renewed_ms"));
+    actions.put(
         "keys-recall",
         AdminActions.of(
             body -> KeyChanges.revokeAgain(RevokedKeys.decode(body.required("keys").binaryValue())),
             "keys"));
+  }
+
+  /** It changes nothing if those tokens are in force, or later ones. */
+  private static Administration.Change recallTokens(JsonNode body) {
+    Administration.Change renewal = SecretActions.renew(body);
+    OperatorTokens lost =
+        new OperatorTokens(
+            OrderFields.whole(body, "renewed_ms", 1, Long.MAX_VALUE),
+            AdminEndpoints.text(body, "admin_sha256"),
+            AdminEndpoints.text(body, "read"));
+    return (current, nowMs) ->
+        lost.supersede(current.settings())
+            ? renewal.applyTo(current, Math.min(nowMs, lost.generation()))
+            : new Outcome(current, List.of());
   }
 }

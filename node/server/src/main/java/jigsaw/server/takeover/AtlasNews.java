@@ -19,6 +19,7 @@ import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.RegionSplit;
+import jigsaw.mission.control.Succession;
 import jigsaw.server.mirror.Partners;
 import jigsaw.wire.Placement;
 
@@ -123,6 +124,25 @@ final class AtlasNews {
               RegionSplit.knowing(current, current.atlas().knowing(new Atlas(news, Ground.NONE))),
               news.stream().map(AtlasNews::describe).toList());
         });
+  }
+
+  /** Takes up this region's own epoch from another's atlas, since a restore has lost it. */
+  void rejoin(Atlas.Region told) {
+    var _ =
+        control.commit(
+            new Order(
+                "epoch %d at %d".formatted(told.epoch(), control.current().revision()),
+                "the cluster",
+                "region-news",
+                "its backup is from before a take-over"),
+            (current, _) -> {
+              if (Partners.own(current).epoch() >= told.epoch()) {
+                throw new RefusedChangeException("it knows that");
+              }
+              Configuration next = current.withAtlas(current.atlas().with(told));
+              return new Outcome(
+                  Succession.mayHaveShownUntil(next, told.shownUntilMs()), List.of(describe(told)));
+            });
   }
 
   /** Only the region itself writes its own entry, and every move of a squad raises the version. */

@@ -1,10 +1,13 @@
 package jigsaw.server.takeover;
 
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import jigsaw.core.region.Ground;
@@ -33,6 +36,8 @@ final class EpochWatch {
   private static final String ANSWERS = "former-answers";
   private static final String FILE = "successor";
   private static final long ASK_MICROS = 250_000;
+  private static final int PROBES = 6;
+  private static final long BEFORE_ALL_EPOCHS = -1;
 
   private final FarPeers far;
   private final Loop worker;
@@ -43,6 +48,9 @@ final class EpochWatch {
   private volatile Atlas.@Nullable Region successor;
   private int turn;
 
+  /** By node that has been asked what it knows of its own region, its answer. */
+  private final Map<String, CompletableFuture<Atlas>> probed = new HashMap<>();
+
   /** The disk outlives an emptying of the node's data. */
   EpochWatch(FarPeers far, Loop worker, Disk disk, Supplier<Configuration> current, int self) {
     this.far = far;
@@ -50,11 +58,20 @@ final class EpochWatch {
     this.disk = disk;
     this.current = current;
     this.self = self;
-    SealedFile.read(disk, FILE).flatMap(this::laterEntryIn).ifPresent(this::follow);
+    SealedFile.read(disk, FILE)
+        .flatMap(this::laterEntryIn)
+        .filter(told -> !servesIn(told))
+        .ifPresent(this::follow);
   }
 
-  /** {@code learn} takes an encoded atlas, in which another region has a later epoch. */
-  void start(BooleanSupplier isMirrored, Function<byte[], CompletableFuture<?>> learn) {
+  /**
+   * {@code learn} takes an encoded atlas, in which another region has a later epoch. {@code rejoin}
+   * takes this region's entry, if this node serves in a later epoch than its backup knew.
+   */
+  void start(
+      BooleanSupplier isMirrored,
+      Function<byte[], CompletableFuture<?>> learn,
+      Consumer<Atlas.Region> rejoin) {
     far.listen(
         QUESTIONS,
         worker,
@@ -64,7 +81,9 @@ final class EpochWatch {
         ANSWERS,
         worker,
         (name, _, atlas) -> {
-          hear(name, atlas);
+          Optional.ofNullable(probed.remove(name))
+              .ifPresent(probe -> probe.complete(Atlas.decode(atlas)));
+          hear(name, atlas, rejoin);
           if (formerSelf().filter(node -> node.name().equals(name)).isPresent()) {
             var _ = learn.apply(atlas);
           }
@@ -79,6 +98,35 @@ final class EpochWatch {
 
   CompletableFuture<Void> superseded() {
     return superseded;
+  }
+
+  /** Whether that node of the region says that it has gone to another. Any thread may call this. */
+  CompletableFuture<Boolean> hasDeparted(Placement.Node node, Atlas.Region region) {
+    return CompletableFuture.completedFuture(node.name())
+        .thenComposeAsync(
+            name -> {
+              CompletableFuture<Atlas> answer =
+                  probed.computeIfAbsent(name, _ -> new CompletableFuture<>());
+              probe(node, region.name(), answer, PROBES);
+              return answer;
+            },
+            worker)
+        .thenApply(
+            told ->
+                told.region(region.name())
+                    .filter(entry -> entry.nodes().contains(node.departed()))
+                    .isPresent());
+  }
+
+  private void probe(
+      Placement.Node node, String region, CompletableFuture<Atlas> answer, int left) {
+    if (left == 0) {
+      probed.remove(node.name(), answer);
+      answer.complete(Atlas.NONE);
+    } else if (!answer.isDone()) {
+      ask(node, region, BEFORE_ALL_EPOCHS);
+      worker.schedule(ASK_MICROS, () -> probe(node, region, answer, left - 1));
+    }
   }
 
   private void tick(BooleanSupplier isMirrored) {
@@ -120,13 +168,17 @@ final class EpochWatch {
 
   /** Whether it knows of a later epoch of that region. */
   private void ask(Placement.Node node, Atlas.Region about) {
+    ask(node, about.name(), about.epoch());
+  }
+
+  private void ask(Placement.Node node, String region, long epoch) {
     Placement.Node own = Partners.own(current.get()).nodes().get(self);
     far.send(
         new FarPeers.Address(node.name(), node.host(), node.peerPort()),
         QUESTIONS,
         EpochQuestion.newBuilder()
-            .setRegion(about.name())
-            .setEpoch(about.epoch())
+            .setRegion(region)
+            .setEpoch(epoch)
             .setHost(own.host())
             .setPort(own.peerPort())
             .build()
@@ -148,13 +200,18 @@ final class EpochWatch {
   }
 
   /** The word of a revoked node must not stop a region. */
-  private void hear(String name, byte[] atlas) {
+  private void hear(String name, byte[] atlas, Consumer<Atlas.Region> rejoin) {
     if (current.get().atlas().regions().stream()
-            .flatMap(Partners::inService)
-            .anyMatch(node -> node.name().equals(name))
-        && laterEntryIn(atlas).isPresent()) {
+        .flatMap(Partners::inService)
+        .noneMatch(node -> node.name().equals(name))) {
+      return;
+    }
+    Atlas.Region told = laterEntryIn(atlas).orElse(null);
+    if (told != null && !servesIn(told)) {
       SealedFile.write(disk, FILE, atlas);
-      laterEntryIn(atlas).ifPresent(this::follow);
+      follow(told);
+    } else if (told != null && !told.nodes().get(self).isStandIn()) {
+      rejoin.accept(told);
     }
   }
 
@@ -162,8 +219,7 @@ final class EpochWatch {
     Atlas.Region own = Partners.own(current.get());
     return Atlas.decode(atlas)
         .region(own.name())
-        .filter(told -> told.epoch() > own.epoch() && told.isAfter(successor().orElse(own)))
-        .filter(told -> !servesIn(told));
+        .filter(told -> told.epoch() > own.epoch() && told.isAfter(successor().orElse(own)));
   }
 
   /** A take-over keeps only a stand-in, or a node that has joined after one. */

@@ -3,6 +3,7 @@ package jigsaw.server.takeover;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import jigsaw.client.OperatorTokens;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.FormatChange;
@@ -146,6 +148,7 @@ final class Handover {
     var _ =
         announce(PATIENCE_MS)
             .thenCompose(_ -> sendRevocations())
+            .thenCompose(_ -> sendWithdrawals())
             .thenCompose(
                 _ ->
                     control.member().isEmpty()
@@ -173,6 +176,16 @@ final class Handover {
     return revoked.byKey().isEmpty() || !FormatChange.WHOLE_HANDOVER.isInUse()
         ? CompletableFuture.allOf()
         : ask(HandoverDesk.REVOKED_KEYS, BytesValue.of(ByteString.copyFrom(revoked.encode())));
+  }
+
+  private CompletableFuture<?> sendWithdrawals() {
+    if (!FormatChange.WHOLE_HANDOVER.isInUse()) {
+      return CompletableFuture.allOf();
+    }
+    byte[] ended = LostWithdrawals.in(control.current()).encode();
+    String tokens = control.current().settings().getOrDefault(OperatorTokens.SETTING, "");
+    return ask(HandoverDesk.WITHDRAWALS, BytesValue.of(ByteString.copyFrom(ended)))
+        .thenCompose(_ -> ask(HandoverDesk.TOKENS, StringValue.of(tokens)));
   }
 
   private void onEnd(@Nullable Throwable failure) {

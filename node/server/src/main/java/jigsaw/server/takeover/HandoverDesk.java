@@ -2,6 +2,7 @@ package jigsaw.server.takeover;
 
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Parser;
+import com.google.protobuf.StringValue;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,8 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.client.OperatorTokens;
+import jigsaw.client.Withdrawals;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.change.LostPlaces;
 import jigsaw.core.log.EventBatch;
@@ -44,6 +47,8 @@ final class HandoverDesk {
   static final String SHOWN_UNTIL = "shown-until";
   static final String REVOKED_KEYS = "revoked-keys";
   static final String PLACES = "places";
+  static final String WITHDRAWALS = "withdrawals";
+  static final String TOKENS = "tokens";
   static final String VERDICTS = "verdicts";
   static final String LOG = "log";
   static final String DONE = "done";
@@ -97,6 +102,11 @@ final class HandoverDesk {
         BytesValue.parser(),
         (caller, part) ->
             onPlaces(caller, MissionCodec.decode(part.getValue().toByteArray()).rules()));
+    serve(
+        WITHDRAWALS,
+        BytesValue.parser(),
+        (caller, ended) -> onWithdrawn(caller, Withdrawals.decode(ended.getValue().toByteArray())));
+    serve(TOKENS, StringValue.parser(), (caller, text) -> onTokens(caller, text.getValue()));
     serve(LOG, HandedLog.parser(), (_, log) -> onLog(log));
     serve(DONE, HandoverNote.parser(), this::onDone);
   }
@@ -211,6 +221,38 @@ final class HandoverDesk {
     return orders
         .commit(order, MissionChanges.addLostPlaces(judged))
         .handle((_, _) -> HandoverAnswer.newBuilder());
+  }
+
+  private CompletableFuture<HandoverAnswer.Builder> onWithdrawn(String caller, Withdrawals ended) {
+    Configuration known = control.current();
+    Administration.Change recall = LostWithdrawals.recall(ended);
+    if (recall.applyTo(known, worker.wallMs()).changes().isEmpty()) {
+      return CompletableFuture.completedFuture(HandoverAnswer.newBuilder());
+    }
+    Order order =
+        new Order(
+            "withdrawals of %s at %d".formatted(caller, known.revision()),
+            "the cluster",
+            "access-recall",
+            caller + " has handed it over");
+    return control.commit(order, recall).thenApply(_ -> HandoverAnswer.newBuilder());
+  }
+
+  /** The text is empty if the old epoch has only had the cluster's first ones. */
+  private CompletableFuture<HandoverAnswer.Builder> onTokens(String caller, String text) {
+    if (text.isEmpty() || !OperatorTokens.parse(text).supersede(control.current().settings())) {
+      return CompletableFuture.completedFuture(HandoverAnswer.newBuilder());
+    }
+    OperatorTokens tokens = OperatorTokens.parse(text);
+    Order order =
+        new Order(
+            "tokens %d of %s".formatted(tokens.generation(), caller),
+            "the cluster",
+            "tokens-renew",
+            caller + " has handed it over");
+    return control
+        .commit(order, LostWithdrawals.renewal(tokens))
+        .thenApply(_ -> HandoverAnswer.newBuilder());
   }
 
   private CompletableFuture<HandoverAnswer.Builder> onDone(String caller, HandoverNote note) {

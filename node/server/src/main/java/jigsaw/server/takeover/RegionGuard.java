@@ -74,7 +74,7 @@ public final class RegionGuard implements Mirroring {
     nodes =
         NodeCalls.among(
             parts.peers, () -> control.current().placement(), worker, disks.newRandom());
-    planner = new TakeOverPlanner(control, parts.regions, nodes, worker);
+
     watch =
         new EpochWatch(
             parts.far,
@@ -82,6 +82,7 @@ public final class RegionGuard implements Mirroring {
             disks.disk(Control.WITNESS_FOLDER),
             control::current,
             parts.peers.self());
+    planner = new TakeOverPlanner(control, parts.regions, nodes, watch, worker);
     news = new AtlasNews(control, parts.regions, worker);
     hosts = new HostWatch(parts, worker);
     regions = parts.regions;
@@ -102,7 +103,7 @@ public final class RegionGuard implements Mirroring {
     source.start(mirrorAfterMs);
     news.start();
     desk.start();
-    watch.start(source::isHeard, news::learn);
+    watch.start(source::isHeard, news::learn, news::rejoin);
     hosts.start();
   }
 

@@ -20,7 +20,7 @@ import jigsaw.store.image.DataImage;
 /**
  * Turns a lost node's image into the data of its stand-in. Each step can be repeated, and blocks.
  */
-record StandInData(DataImage image, Disk folder) {
+public record StandInData(DataImage image, Disk folder) {
   private static final String SUCCESSION = "succession";
   private static final String FITTED = "fitted";
 
@@ -39,6 +39,12 @@ record StandInData(DataImage image, Disk folder) {
                     .map(Lineage::first)
                     .or(() -> RegionOrigin.firstIn(image.folder(RegionOrigin.FOLDER)))
                     .map(first -> Lineage.in(image::folder, first)));
+  }
+
+  /** Has a stand-in start from a backup of its own data as that is. It is durable on return. */
+  public static void markAsRestored(Disk folder, Lineage backedUp) {
+    SealedFile.write(folder, SUCCESSION, backedUp.encode());
+    folder.replace(FITTED, new byte[0]);
   }
 
   static boolean isSettled(Lineage lineage, Atlas.Region region) {

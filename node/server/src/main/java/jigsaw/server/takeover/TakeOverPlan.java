@@ -2,6 +2,7 @@ package jigsaw.server.takeover;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import jigsaw.mission.atlas.Atlas;
+import jigsaw.mission.atlas.Descent;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
@@ -31,7 +33,7 @@ import jigsaw.wire.Placement;
  */
 record TakeOverPlan(
     Atlas.Region lost, List<Placement.Node> standIns, List<String> imageless, long throughMs) {
-  private static final int COPIES = 3;
+  static final int COPIES = 3;
 
   /**
    * Plans it.
@@ -107,6 +109,14 @@ record TakeOverPlan(
         List.copyOf(standIns),
         imageless,
         throughs.get(Math.max(0, COPIES - 1 - (names.size() - throughs.size()))));
+  }
+
+  /** Whether every image is from before a split that the region has taken part in. */
+  static boolean missesASplit(Atlas atlas, String region, Collection<TakeOverOffer> offers) {
+    long shared = atlas.descentsOf(region).mapToLong(Descent::placementVersion).max().orElse(0);
+    return offers.stream()
+        .flatMap(offer -> offer.getImagesMap().values().stream())
+        .allMatch(stamp -> MirrorKeeper.regionOf(stamp).placementVersion() <= shared);
   }
 
   /** Whether all the nodes of some squad or shard may be among those with no image. */

@@ -35,8 +35,11 @@ public final class TakeOverPlanner {
   private final Control control;
   private final RegionCalls regions;
   private final RegionCalls nodes;
+  private final EpochWatch watch;
 
-  TakeOverPlanner(Control control, RegionCalls regions, RegionCalls nodes, Loop loop) {
+  TakeOverPlanner(
+      Control control, RegionCalls regions, RegionCalls nodes, EpochWatch watch, Loop loop) {
+    this.watch = watch;
     this.control = control;
     this.regions = regions;
     this.nodes = nodes;
@@ -112,7 +115,25 @@ public final class TakeOverPlanner {
             (answerer, offers) ->
                 answerer.isEmpty()
                     ? change(lost, offers, again, acceptLoss)
-                    : refusal(stillAnswers(region, answerer)));
+                    : refusal(stillAnswers(region, answerer)))
+        .thenCombine(
+            hasLostNodesToASplit(lost),
+            (change, split) -> split ? refusal(missesSplit(region)) : change);
+  }
+
+  /** A region that was split off is heard by no other until its parent has told of it. */
+  private CompletableFuture<Boolean> hasLostNodesToASplit(Atlas.Region lost) {
+    return Partners.inService(lost)
+        .skip(TakeOverPlan.COPIES)
+        .map(node -> watch.hasDeparted(node, lost))
+        .reduce(
+            CompletableFuture.completedFuture(false),
+            (some, more) -> some.thenCombine(more, Boolean::logicalOr));
+  }
+
+  private static String missesSplit(String region) {
+    return "the mirror of region %s is from before 'cluster add-region' split it, so places would get two owners. Start its nodes, or restore every region from a backup"
+        .formatted(region);
   }
 
   private static Administration.Change change(
@@ -122,7 +143,9 @@ public final class TakeOverPlanner {
       boolean acceptLoss) {
     return (latest, nowMs) -> {
       TakeOverPlan plan = TakeOverPlan.of(lost, offers);
-      if (again && plan.imageless().isEmpty()) {
+      if (!again && TakeOverPlan.missesASplit(latest.atlas(), lost.name(), offers.values())) {
+        throw new RefusedChangeException(missesSplit(lost.name()));
+      } else if (again && plan.imageless().isEmpty()) {
         throw new RefusedChangeException(
             "region %s has been taken over, and its stand-ins are starting".formatted(lost.name()));
       } else if (again && !acceptLoss) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.squad.context.Priority;
 import jigsaw.squad.context.StripeContext;
@@ -15,13 +16,15 @@ import jigsaw.squad.state.AgentReplica;
 import jigsaw.squad.state.Replicas;
 import jigsaw.squad.state.SquadReplica;
 import jigsaw.wire.Membership;
+import jigsaw.wire.Placement;
 
 /**
  * Finds out when this replica holds every event that had been acknowledged at some moment. Such an
  * event is on two members' disks, so it asks the members what they have and waits for repair to
  * bring it. A disk that has not been reconciled since its node started may be old, and counts for
  * nothing: then all three members must be heard, or one that holds everything because the squad has
- * shrunk. Only answers from the same epoch count.
+ * shrunk. A revoked member can never be heard, so the other two then count as all. Only answers
+ * from the same epoch count.
  */
 public final class Reconciler {
   private static final long REPEAT_MS = 200;
@@ -38,7 +41,7 @@ public final class Reconciler {
     PAIR
   }
 
-  private static final class Barrier {
+  private final class Barrier {
     final Purpose purpose;
     final SquadReplica squad;
     final List<Peer> unanswered = new ArrayList<>();
@@ -73,10 +76,16 @@ public final class Reconciler {
       unanswered.addAll(
           squad.peersAmong(
               switch (purpose) {
-                case RECONCILE, QUERY -> membership.members();
+                case RECONCILE, QUERY -> audible(membership.members());
                 case MOVE -> membership.survivors();
                 case PAIR -> membership.voters();
               }));
+    }
+
+    /** No replica vouches for itself, so two must be left. */
+    private List<Integer> audible(List<Integer> members) {
+      List<Integer> left = members.stream().filter(node -> !revoked.contains(node)).toList();
+      return left.size() < 2 ? members : left;
     }
 
     /** Two that do without the third's word must each be sure of their own disk. */
@@ -121,6 +130,7 @@ public final class Reconciler {
   private final PeerChannels channels;
   private final Summaries summaries;
   private final Map<Long, Barrier> barriers = new LinkedHashMap<>();
+  private List<Integer> revoked = List.of();
 
   public Reconciler(
       StripeContext stripe, Replicas replicas, PeerChannels channels, Summaries summaries) {
@@ -128,6 +138,16 @@ public final class Reconciler {
     this.replicas = replicas;
     this.channels = channels;
     this.summaries = summaries;
+  }
+
+  /** Call it before any squad enters its epoch in that placement. */
+  public void follow(Placement placement) {
+    List<Placement.Node> nodes = placement.nodes();
+    revoked =
+        IntStream.range(0, nodes.size())
+            .filter(node -> nodes.get(node).isRevoked())
+            .boxed()
+            .toList();
   }
 
   /** Marks the squad as not reconciled until it has caught up with what its peers have from now. */

@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import jigsaw.agent.RobotAgent;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
-import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.HomeFinder;
 import jigsaw.client.JoinToken;
@@ -20,7 +19,6 @@ import jigsaw.files.text.Durations;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.TextFile;
-import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,11 +60,9 @@ final class JoinCommands {
         throw new InputException("--valid", 0, String.valueOf(e.getMessage()));
       }
       List<String> names = named(WholeMission.bestKnown(order.folder()));
-      Placement[] homes =
-          HomeFinder.ofAgents(order.folder().whole(), names).keySet().stream()
-              .map(home -> ClusterClient.connect(home).placement())
-              .toArray(Placement[]::new);
-      JoinToken token = JoinToken.create(order.folder().trust(), homes);
+      JoinToken token =
+          JoinToken.create(
+              order.folder(), HomeFinder.ofAgents(order.folder().whole(), names).keySet());
       ObjectNode fields =
           Json.MAPPER
               .createObjectNode()

@@ -6,8 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterFolder;
@@ -36,6 +39,13 @@ final class NodeDirectory {
   private final Consumer<String> notes;
   private final long placementVersion;
   private final Map<String, ToAgent.Address> nodes = new ConcurrentSkipListMap<>();
+  private final AtomicInteger turn = new AtomicInteger();
+
+  /**
+   * By each node that has answered the latest round with any answer, those that it has in service.
+   */
+  private volatile Map<ToAgent.Address, List<ToAgent.Address>> answers = Map.of();
+
   private long lookedNanos = System.nanoTime() - LOOK_EVERY_NANOS;
 
   /** The loop must come from {@link NettyHost#newLoop}. */
@@ -47,13 +57,28 @@ final class NodeDirectory {
     readFolder();
   }
 
-  /** Where the node takes agents. It may block. */
+  /**
+   * Where the node takes agents. For one that is gone it gives another, since the agent may know no
+   * more, and accepts any newer node. It may block.
+   */
   Optional<InetSocketAddress> addressOf(String name) {
     if (!nodes.containsKey(name)) {
       lookFor(name);
     }
-    return Optional.ofNullable(nodes.get(name))
+    return substituteFor(name)
+        .or(() -> Optional.ofNullable(nodes.get(name)))
         .map(node -> InetSocketAddress.createUnresolved(node.host(), node.port()));
+  }
+
+  private Optional<ToAgent.Address> substituteFor(String name) {
+    Map<ToAgent.Address, List<ToAgent.Address>> latest = answers;
+    List<ToAgent.Address> live = List.copyOf(latest.keySet());
+    boolean serves =
+        Stream.concat(live.stream(), latest.values().stream().flatMap(List::stream))
+            .anyMatch(node -> node.name().equals(name));
+    return serves || live.isEmpty()
+        ? Optional.empty()
+        : Optional.of(live.get(Math.floorMod(turn.getAndIncrement(), live.size())));
   }
 
   /** Asks for the nodes now and then, for as long as the loop runs. */
@@ -94,12 +119,21 @@ final class NodeDirectory {
   }
 
   private void askAll(Runnable onAnswer) {
-    List<Runnable> calls = nodes.values().stream().map(node -> ask(node, onAnswer)).toList();
+    Map<ToAgent.Address, List<ToAgent.Address>> round = new ConcurrentHashMap<>();
+    BiConsumer<ToAgent.Address, List<ToAgent.Address>> take =
+        (node, told) -> {
+          round.put(node, told);
+          answers = round;
+          learn(told);
+          onAnswer.run();
+        };
+    List<Runnable> calls = nodes.values().stream().map(node -> ask(node, take)).toList();
     loop.schedule(TimeUnit.SECONDS.toMicros(PATIENCE_S), () -> calls.forEach(Runnable::run));
   }
 
   /** A node that has joined since may answer at that address. The result hangs up. */
-  private Runnable ask(ToAgent.Address node, Runnable onAnswer) {
+  private Runnable ask(
+      ToAgent.Address node, BiConsumer<ToAgent.Address, List<ToAgent.Address>> take) {
     TlsDialer dialer = new TlsDialer(folder.trust(), List.of()).knowing(placementVersion);
     dialer.learn(0, node.name(), node.host(), node.port());
     return dialer.dial(
@@ -110,8 +144,7 @@ final class NodeDirectory {
           @Override
           public void onFrame(byte[] frame) {
             if (ToAgent.decode(frame) instanceof ToAgent.Nodes told) {
-              learn(told.addresses());
-              onAnswer.run();
+              take.accept(node, told.addresses());
             }
           }
 

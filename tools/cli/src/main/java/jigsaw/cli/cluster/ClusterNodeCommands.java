@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import jigsaw.cli.io.OrderOptions;
+import jigsaw.cli.io.Output;
 import jigsaw.cli.io.RegionOption;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
@@ -20,9 +21,8 @@ import jigsaw.client.StrandedAgents;
 import jigsaw.client.UnreachableException;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
-import jigsaw.mission.control.Configuration;
 import jigsaw.net.Authority;
-import jigsaw.server.RestoredData;
+import jigsaw.server.BackupRestore;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -321,15 +321,9 @@ final class ClusterNodeCommands {
 
     @Override
     public Integer call() throws IOException {
-      NodeFolder folder = NodeFolder.open(node);
-      Configuration first = folder.firstConfiguration();
-      NodeBackup.restore(
-          backup,
-          folder,
-          copy ->
-              new RestoredData(copy, folder.trust().clusterId(), first)
-                  .fitTo(folder.latestPlacement(), folder.name())
-                  .forEach(System.err::println));
+      BackupRestore.onto(NodeFolder.open(node), backup).stream()
+          .map(Output::printable)
+          .forEach(System.err::println);
       System.err.println(
           "Restored. Start all nodes, give the orders since the backup again, and run 'jigsaw cluster"
               + " resume'.");

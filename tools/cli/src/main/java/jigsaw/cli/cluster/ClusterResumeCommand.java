@@ -7,6 +7,7 @@ import java.util.stream.Gatherers;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.NewRegions;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.text.InputException;
@@ -29,14 +30,29 @@ final class ClusterResumeCommand implements Callable<Integer> {
     List<ClusterFolder> inDoubt = parts.size() == 1 ? parts : inDoubt(parts);
     for (ClusterFolder region : inDoubt) {
       order.in(region);
+      requireEverySplit(region);
       // The nodes take a resume only from one whose part has all their agents.
       ClusterClient client =
           order.recallRevokedKeys(ClusterClient.connect(region).requireOwnPartConfirmed());
       revokeAgain(region, client);
+      EndedTrust.recallAccess(order);
       joinAgain(region, client);
       order.sendAndKeep("restore-resume", Json.MAPPER.createObjectNode());
     }
+    EndedTrust.recallTokens(order);
     return 0;
+  }
+
+  /** A node that was deployed from an old copy of its folder takes any backup. */
+  private static void requireEverySplit(ClusterFolder region) {
+    long splits = region.latestAtlas().descentsOf(region.region()).count();
+    if (splits > 0
+        && NewRegions.atlasKnownTo(region).descentsOf(region.region()).count() < splits) {
+      throw new InputException(
+          region.region(),
+          0,
+          "its nodes have data from before 'cluster add-region', so places would get two owners. Use a later backup. Or stop every other region, and resume from the copy of this folder that was kept with that one");
+    }
   }
 
   /** A region that is away matters only if no other is in doubt. */

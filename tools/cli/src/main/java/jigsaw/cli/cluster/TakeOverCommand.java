@@ -56,6 +56,8 @@ final class TakeOverCommand implements Callable<Integer> {
     order.send("take-over", fields);
     if (!order.dryRun()) {
       RegionSearch.awaitTakenOver(lost, PATIENCE);
+      order.in(lost);
+      EndedTrust.recallAccess(order);
       System.err.printf(
           "Region %s serves again, and its agents send what the mirror lacked. It decides nothing yet.%n"
               + "Give its lost orders again, and run 'jigsaw cluster resume --region %s'.%n",

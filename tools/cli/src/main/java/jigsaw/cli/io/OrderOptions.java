@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import jigsaw.cli.shift.AuditCommand;
 import jigsaw.client.AdminClient;
@@ -318,6 +319,11 @@ public final class OrderOptions {
    * @return whether it was given, which it is not if a dry run shows no change
    */
   public boolean sendUnlessIdle(String action, ObjectNode fields) {
+    return sendUnlessIdle(action, fields, entry -> folder().catchUp(entry));
+  }
+
+  /** The same, with what is to be done in place of bringing the folder up to date. */
+  public boolean sendUnlessIdle(String action, ObjectNode fields, Consumer<ObjectNode> keep) {
     ObjectNode entry = client().dryRun(action, withRegion(fields));
     if (entry.path("changes").isEmpty()) {
       return false;
@@ -325,7 +331,7 @@ public final class OrderOptions {
     String told = action + ":" + AuditCommand.changesOf(entry);
     if (!dryRun) {
       entry = client().commit(action, withRegion(fields), who, reason);
-      folder().catchUp(entry);
+      keep.accept(entry);
       told = AuditCommand.describe(entry);
     }
     told.lines().map(Output::printable).forEach(System.err::println);

@@ -33,23 +33,8 @@ class NodeDirectoryTest {
     List<String> notes = new ArrayList<>();
 
     try (NettyHost host = new NettyHost(scratch)) {
-      AgentListener.open(
-          host,
-          folder.node(0)::identity,
-          new InetSocketAddress(first.host(), first.agentPort()),
-          Set::of,
-          () -> true,
-          _ -> host.newLoop("node"),
-          (link, _) -> {
-            link.send(told.encode());
-            return new Link.Handler() {
-              @Override
-              public void onFrame(byte[] frame) {}
+      answerAs(0, folder, host, told);
 
-              @Override
-              public void onClose() {}
-            };
-          });
       assertThat(new NodeDirectory(folder, host.newLoop("relay"), notes::add).addressOf("n4"))
           .contains(added);
     }
@@ -58,5 +43,47 @@ class NodeDirectoryTest {
           .contains(added);
     }
     assertThat(notes).isEmpty();
+  }
+
+  @Test
+  void anAgentThatKnowsOnlyNodesThatAreGoneIsPassedToOneThatAnswers() throws Exception {
+    ClusterFolder folder =
+        LocalCluster.create(scratch.resolve("c"), Field.mission(Field.agent("a", 0)), 3, 0)
+            .folder();
+    List<Placement.Node> nodes = folder.placement().nodes();
+    List<InetSocketAddress> addresses =
+        nodes.stream()
+            .map(at -> InetSocketAddress.createUnresolved(at.host(), at.agentPort()))
+            .toList();
+    try (NettyHost host = new NettyHost(scratch)) {
+      answerAs(2, folder, host, ToAgent.Nodes.of(0, nodes.subList(1, 3)));
+      NodeDirectory directory = new NodeDirectory(folder, host.newLoop("relay"), _ -> {});
+
+      assertThat(directory.addressOf("n0")).contains(addresses.get(2));
+      assertThat(directory.addressOf("n1")).contains(addresses.get(2));
+      assertThat(directory.addressOf("n2")).contains(addresses.get(1));
+    }
+  }
+
+  private static void answerAs(int node, ClusterFolder folder, NettyHost host, ToAgent.Nodes told)
+      throws Exception {
+    Placement.Node at = folder.placement().nodes().get(node);
+    AgentListener.open(
+        host,
+        folder.node(node)::identity,
+        new InetSocketAddress(at.host(), at.agentPort()),
+        Set::of,
+        () -> true,
+        _ -> host.newLoop("node"),
+        (link, _) -> {
+          link.send(told.encode());
+          return new Link.Handler() {
+            @Override
+            public void onFrame(byte[] frame) {}
+
+            @Override
+            public void onClose() {}
+          };
+        });
   }
 }

@@ -1,0 +1,64 @@
+package jigsaw.server.takeover;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import jigsaw.client.OperatorTokens;
+import jigsaw.client.Withdrawals;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Invitations;
+import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.mission.control.Succession;
+import jigsaw.operator.access.People;
+import jigsaw.wire.Placement;
+
+/** Carries {@link Withdrawals} from one history of a region to another. */
+public final class LostWithdrawals {
+  private LostWithdrawals() {}
+
+  static Withdrawals in(Configuration configuration) {
+    People people = new People(configuration.settings());
+    Set<String> nodes =
+        configuration.placement().nodes().stream()
+            .filter(Placement.Node::isRevoked)
+            .map(Placement.Node::name)
+            .filter(name -> Succession.distrust(configuration, name).isEmpty())
+            .collect(Collectors.toSet());
+    return new Withdrawals(nodes, people.removedMs(), people.tokensEndedMs(), 0, "");
+  }
+
+  /** The order that ends that trust in former nodes and in people again. It may change nothing. */
+  public static Administration.Change recall(Withdrawals lost) {
+    return (current, nowMs) -> {
+      Map<String, Long> removedMs = new TreeMap<>(lost.removedMs());
+      removedMs.replaceAll((_, atMs) -> Math.min(atMs, nowMs));
+      Outcome people =
+          People.withdrawing(current, removedMs, Math.min(lost.namedTokensEndedMs(), nowMs));
+      Configuration next = people.next();
+      List<String> changes = new ArrayList<>(people.changes());
+      for (String node : lost.nodes()) {
+        Outcome distrusted = Succession.distrust(next, node).orElse(new Outcome(next, List.of()));
+        next = distrusted.next();
+        changes.addAll(distrusted.changes());
+      }
+      return new Outcome(next, Outcome.abridged(changes));
+    };
+  }
+
+  /** It is refused unless they are later than those in force. */
+  public static Administration.Change renewal(OperatorTokens tokens) {
+    return (current, nowMs) -> {
+      if (!tokens.supersede(current.settings())) {
+        throw new RefusedChangeException("those tokens are not the latest");
+      }
+      return new Outcome(
+          Invitations.endAll(current, nowMs).withSetting(OperatorTokens.SETTING, tokens.text()),
+          List.of("~ the admin token and the read-only token"));
+    };
+  }
+}

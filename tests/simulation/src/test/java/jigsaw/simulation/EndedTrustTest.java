@@ -1,0 +1,61 @@
+package jigsaw.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.client.OperatorTokens;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.Succession;
+import jigsaw.operator.access.People;
+import jigsaw.operator.access.Person;
+import jigsaw.server.Node;
+import jigsaw.server.takeover.LostWithdrawals;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Test;
+
+/** West ends some trust behind a cut, and is taken over without those orders. */
+class EndedTrustTest {
+  private final ThreeRegions regions = new ThreeRegions(1);
+
+  @Test
+  void theOldNodesHandItOverAndWhatWasGrantedSinceStays() {
+    List.of("ada", "bo", "cy").forEach(name -> regions.order("west", adding(name, name)));
+    regions.awaitMirrored("west");
+    regions.cutOff("west");
+    regions.machine("n3").crash();
+    Node old = regions.node("n1");
+    regions.order(old, People.removing("ada", _ -> {}));
+    regions.order(old, People.removing("bo", _ -> {}));
+    regions.order(old, NodeChanges.revoke("n3"));
+    regions.order(old, People::endingTokens);
+    OperatorTokens renewed = new OperatorTokens(regions.world.wallMs(), "digest", "read");
+    regions.order(old, LostWithdrawals.renewal(renewed));
+    regions.takeOver("west", regions.node("n4"));
+    regions.order("west", People.removing("bo", _ -> {}));
+    regions.order("west", adding("bo", "later"));
+
+    regions.world.network().heal();
+    regions.world.runFor(15_000);
+
+    Configuration west = regions.configuration("west");
+    People people = new People(west.settings());
+    assertThat(
+            Stream.of("ada", "bo", "cy", "later")
+                .filter(token -> people.withToken(token).isPresent()))
+        .containsExactly("later");
+    assertThat(west.settings()).containsEntry(OperatorTokens.SETTING, renewed.text());
+    assertThat(people.lacksToken("cy")).isTrue();
+    assertThat(people.lacksToken("ada")).isFalse();
+    assertThat(Succession.formerNodes(west))
+        .filteredOn(node -> !node.isRevoked())
+        .map(Placement.Node::name)
+        .containsExactly("n1", "n2");
+  }
+
+  private static Administration.Change adding(String name, String token) {
+    return People.adding(new Person(name, Person.Role.ADMIN, List.of()), token, _ -> {});
+  }
+}

@@ -60,6 +60,9 @@ public record AlertRoute(
           "secret",
           "proxy");
 
+  /** In a removal, the address at which the route goes on for the regions of another home. */
+  public static final String GOES_ON_AT = "goes_on_at";
+
   /** By default Alertmanager looks at a group every five minutes. */
   private static final String ALERTMANAGER_HOLD = "6m";
 
@@ -263,7 +266,6 @@ public record AlertRoute(
     };
   }
 
-  /** A body with the route's {@code url} says that it goes on, for the regions of another home. */
   public static Administration.Change removing(JsonNode body) {
     String name = body.path("name").asString("");
     return (current, nowMs) -> {
@@ -274,7 +276,7 @@ public record AlertRoute(
                   () -> new RefusedChangeException(Spelling.unknown("route", name, names)));
       return new Outcome(
           removed.removedFrom(
-              current, nowMs, removed.url.equals(body.path("url").asString("").strip())),
+              current, nowMs, removed.url.equals(body.path(GOES_ON_AT).asString("").strip())),
           List.of("alerts no longer go to " + name));
     };
   }

@@ -274,7 +274,8 @@ class RegionalPagingTest {
     south.add(_ -> {});
     hear(south, crowded(0, 1));
     south.order(
-        AlertRoute.removing(Json.MAPPER.createObjectNode().put("name", "pager").put("url", url)));
+        AlertRoute.removing(
+            Json.MAPPER.createObjectNode().put("name", "pager").put(AlertRoute.GOES_ON_AT, url)));
     hear(south, clear(2), crowded(1, 3));
     assertThat(south.active).hasSize(left);
     assertThat(south.pages()).isOne();

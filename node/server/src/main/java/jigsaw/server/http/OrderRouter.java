@@ -138,7 +138,7 @@ final class OrderRouter {
         body.deepCopy()
             .without(AlertRoute.FIELDS)
             .put("name", name)
-            .put("url", body.path("url").asString("")),
+            .put(AlertRoute.GOES_ON_AT, body.path("url").asString("")),
         wasForAll);
   }
 

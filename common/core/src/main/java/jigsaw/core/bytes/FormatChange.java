@@ -53,6 +53,8 @@ public enum FormatChange {
   STAND_INS_MOVE(3),
   /** A record can end an Unknown that no verdict will follow. */
   ENDED_UNKNOWNS(3),
+  /** A route keeps the regions of the confined admin who gave it. */
+  CONFINED_ROUTES(3),
   ;
 
   private final int format;

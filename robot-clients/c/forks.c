@@ -28,11 +28,13 @@ static void release_in_child(void) {
 }
 
 static void *map_flag(int file) {
-  if (lseek(file, 0, SEEK_END) == 0 && write(file, "", 1) != 1) return MAP_FAILED;
-  void *flag = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  while (lseek(file, 0, SEEK_END) < (off_t)sizeof(jr_loss)) {
+    if (write(file, "", 1) != 1) return MAP_FAILED;
+  }
+  void *flag = mmap(NULL, sizeof(jr_loss), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
   if (flag != MAP_FAILED || (errno != ENODEV && errno != EINVAL)) return flag;
   /* This file system shares no pages, so only this run can hear. */
-  return mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  return mmap(NULL, sizeof(jr_loss), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
 }
 
 int jr_forks_watch(jr_forks *forks, int folder, const char *name, int *lock, int *socket) {
@@ -60,10 +62,12 @@ void jr_forks_unwatch(jr_forks *forks) {
   while (*link != forks) link = &(*link)->next;
   *link = forks->next;
   unlock_list();
-  munmap((void *)forks->lost, 1);
+  munmap((void *)forks->lost, sizeof(jr_loss));
 }
 
-void jr_forks_tell_loss(jr_forks *forks) {
-  *forks->lost = 1;
-  msync((void *)forks->lost, 1, MS_SYNC);
+void jr_forks_tell_loss(jr_forks *forks, int64_t t_ms) {
+  int64_t first_ms = forks->lost->first_ms;
+  if (t_ms > 0 && (!first_ms || t_ms < first_ms)) forks->lost->first_ms = t_ms;
+  forks->lost->any = 1;
+  msync((void *)forks->lost, sizeof(jr_loss), MS_SYNC);
 }

@@ -4,11 +4,17 @@
 #define JIGSAW_FORKS_H
 
 #include <stdbool.h>
+#include <stdint.h>
+
+typedef struct {
+  char any, padding[7];
+  int64_t first_ms; /* The earliest time that a lost event gave, or 0. */
+} jr_loss;
 
 typedef struct jr_forks {
   struct jr_forks *next;
   int *descriptors[2];
-  volatile char *lost; /* A file's byte, since a child may outlive its parent's run. */
+  volatile jr_loss *lost; /* In a file, since a child may outlive its parent's run. */
   bool in_child;
 } jr_forks;
 
@@ -17,6 +23,6 @@ int jr_forks_watch(jr_forks *forks, int folder, const char *name, int *lock, int
 /* Also for one that is all zeros. */
 void jr_forks_unwatch(jr_forks *forks);
 /* In a child: an event has gone unrecorded. */
-void jr_forks_tell_loss(jr_forks *forks);
+void jr_forks_tell_loss(jr_forks *forks, int64_t t_ms);
 
 #endif

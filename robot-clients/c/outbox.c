@@ -47,6 +47,20 @@ static void frame_state(jr_text *out, const jr_outbox *box) {
   frame(out, &body);
 }
 
+static void frame_recovery(jr_text *out, const jr_recovery *recovery) {
+  jr_text body = {0};
+  jr_text_format(&body, "R %" PRId64, recovery->after_ms);
+  for (int i = 0; i < recovery->count; i++)
+    jr_text_format(&body, " %" PRId64, recovery->times_ms[i]);
+  frame(out, &body);
+}
+
+static void load_recovery(jr_recovery *recovery, const char *numbers) {
+  char *rest;
+  *recovery = (jr_recovery){.after_ms = strtoll(numbers, &rest, 10)};
+  for (int64_t t_ms; (t_ms = strtoll(rest, &rest, 10)) > 0;) jr_recovery_remember(recovery, t_ms);
+}
+
 static int write_at(int file, const jr_text *content, size_t offset) {
   if (content->failed) return -ENOMEM;
   for (size_t done = 0; done < content->size;) {
@@ -109,13 +123,18 @@ static int64_t bounds_recovery_ms(const jr_line *line) {
   return acts ? line->time.ms : 0;
 }
 
-static void hold(jr_outbox *box, jr_line *line) {
+static void hold(jr_outbox *box, jr_line *line, bool dated) {
   *(box->first ? &box->newest->next : &box->first) = line;
   box->newest = line;
   box->kept_bytes += line->size;
   if (line->number > box->last) box->last = line->number;
   int64_t bound_ms = bounds_recovery_ms(line);
   if (bound_ms > box->latest_ms) box->latest_ms = bound_ms;
+  if (dated) {
+    jr_recovery_remember(&box->recovery, bound_ms);
+  } else {
+    jr_recovery_begin_after(&box->recovery, bound_ms);
+  }
 }
 
 static size_t drop_through(jr_outbox *box, int64_t number) {
@@ -129,7 +148,7 @@ static size_t drop_through(jr_outbox *box, int64_t number) {
   return count;
 }
 
-static int load_record(jr_outbox *box, const char *body, size_t size) {
+static int load_record(jr_outbox *box, const char *body, size_t size, int64_t dated_number) {
   int64_t number, answered, lost, latest_ms;
   jr_time time;
   char boot[JR_BOOT_BYTES];
@@ -140,7 +159,7 @@ static int load_record(jr_outbox *box, const char *body, size_t size) {
     jr_line *line = new_line(number, time, body + start, size - (size_t)start);
     if (!line) return -ENOMEM;
     line->of_this_boot = strcmp(boot, box->boot) == 0;
-    hold(box, line);
+    hold(box, line, number == dated_number);
   } else if (sscanf(body, "S %" SCNd64 " %" SCNd64 " %" SCNd64 " %d %" SCNd64, &number, &answered,
                     &lost, &exposed, &latest_ms) == 5) {
     box->last = number;
@@ -165,7 +184,8 @@ static int load(jr_outbox *box) {
   char *record = NULL, sum[SUM_BYTES + 1];
   size_t room = 0;
   int result = 0;
-  bool ends_damaged = true;
+  bool ends_damaged = true, has_recovery = false;
+  int64_t dated_number = 0;
   box->exposed = true; /* Until a record says otherwise. */
   for (ssize_t size; !result && (size = getline(&record, &room, in)) > 0;) {
     if (record[size - 1] == '\n') record[--size] = '\0';
@@ -174,8 +194,14 @@ static int load(jr_outbox *box) {
     size_t body_size = (size_t)size - SUM_BYTES;
     write_sum(sum, record + SUM_BYTES, body_size);
     ends_damaged = memcmp(sum, record, SUM_BYTES) != 0;
-    if (!ends_damaged) result = load_record(box, record + SUM_BYTES, body_size);
+    if (ends_damaged) continue;
+    const char *body = record + SUM_BYTES;
+    result = load_record(box, body, body_size, dated_number);
+    dated_number = body[0] == 'T' ? strtoll(body + 1, NULL, 10) : 0;
+    if (body[0] == 'R') load_recovery(&box->recovery, body + 1);
+    has_recovery |= body[0] == 'R';
   }
+  if (!has_recovery) jr_recovery_begin_after(&box->recovery, box->latest_ms);
   /* The agent may know the numbers that were there, and must not know the crash's. No run takes as
    * many as the clock has milliseconds. */
   if (ends_damaged && box->exposed) box->last += jr_now().ms;
@@ -223,6 +249,7 @@ int jr_outbox_rewrite(jr_outbox *box) {
   if (file < 0) return -errno;
   jr_text content = {0};
   for (const jr_line *line = box->first; line; line = line->next) frame_line(&content, box, line);
+  frame_recovery(&content, &box->recovery);
   frame_state(&content, box);
   int result = write_at(file, &content, 0);
   if (!result && (fsync(file) || renameat(box->folder, box->draft, box->folder, box->path))) {
@@ -241,18 +268,25 @@ int jr_outbox_rewrite(jr_outbox *box) {
   return result;
 }
 
-int jr_outbox_keep(jr_outbox *box, jr_time time, bool of_this_boot, const jr_text *text) {
+int jr_outbox_keep(jr_outbox *box, jr_time time, bool of_this_boot, bool dated,
+                   const jr_text *text) {
   if (box->kept_bytes + text->size > box->max_bytes) return -ENOBUFS;
   jr_line *line = new_line(box->last + 1, time, text->bytes, text->size);
   if (!line) return -ENOMEM;
   line->of_this_boot = of_this_boot;
   jr_text record = {0};
+  dated = dated && !has_type(line, "blind") && bounds_recovery_ms(line) > 0;
+  if (dated) {
+    jr_text body = {0};
+    jr_text_format(&body, "T %" PRId64, line->number);
+    frame(&record, &body);
+  }
   frame_line(&record, box, line);
   int result = append(box, &record, true);
   if (result) {
     free(line);
   } else {
-    hold(box, line);
+    hold(box, line, dated);
   }
   return result;
 }

@@ -4,6 +4,7 @@
 #define JIGSAW_OUTBOX_H
 
 #include "clock.h"
+#include "recovery.h"
 #include "text.h"
 
 /* The agent knows a source's last 1,024 lines exactly. After a power cut the lines that are sent
@@ -26,7 +27,8 @@ typedef struct {
   int64_t answered;  /* The agent knows of every number up to this one. */
   int64_t lost;      /* The last number that stands for something unrecorded. */
   bool exposed;      /* Whether a crash now could hide an action. */
-  int64_t latest_ms; /* Where a recovery would begin. */
+  int64_t latest_ms; /* Of the latest action or blind. */
+  jr_recovery recovery;
   bool last_is_unstored;
   size_t max_bytes, kept_bytes, file_bytes, unsynced_answers;
   int folder, lock, file;
@@ -36,8 +38,9 @@ typedef struct {
 /* Locks and reads it. It must be rewritten before use, and closed also after a failure. */
 int jr_outbox_open(jr_outbox *box, const char *folder, const char *name, size_t max_bytes);
 int jr_outbox_rewrite(jr_outbox *box);
-/* The line has the next number, and is synced on return. */
-int jr_outbox_keep(jr_outbox *box, jr_time time, bool of_this_boot, const jr_text *text);
+/* The line has the next number, and is synced on return. `dated`: the program gave its time. */
+int jr_outbox_keep(jr_outbox *box, jr_time time, bool of_this_boot, bool dated,
+                   const jr_text *text);
 /* Leaves a number out, for which the agent records doubt since the source's last word. */
 void jr_outbox_skip(jr_outbox *box);
 /* A crash skips the number after the stored one, which shows only if the agent lacks it. */

@@ -20,6 +20,7 @@ struct jigsaw_source {
   int tolerance_ms;
   int64_t crashed_after_ms;
   int64_t opened_at_ms; /* As an uptime. */
+  jr_recovery repeats;
   jr_forks forks;
 };
 
@@ -68,10 +69,20 @@ static void release(jigsaw_source *source) {
   free(source);
 }
 
+static int keep(jigsaw_source *source, const char *type, int64_t t_ms, const jr_text *fields);
+
 static void skip_for_forks(jigsaw_source *source) {
-  if (!*source->forks.lost) return;
+  if (!source->forks.lost->any) return;
   jr_outbox_skip(&source->outbox);
-  *source->forks.lost = 0;
+  int64_t first_ms = source->forks.lost->first_ms, now_ms = jr_now().ms;
+  jr_text fields = {0};
+  jr_text_format(&fields, ",\"until\":%" PRId64, now_ms);
+  jr_text_add(&fields, source->link.concerns.bytes, source->link.concerns.size);
+  /* After a failure the flag stays, so the next call tries again. */
+  if (!first_ms || !keep(source, "blind", first_ms < now_ms ? first_ms : now_ms, &fields)) {
+    *source->forks.lost = (jr_loss){0};
+  }
+  jr_text_free(&fields);
 }
 
 int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
@@ -86,9 +97,13 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
   size_t max_bytes = options->max_bytes ? options->max_bytes : 16 << 20;
   int result = jr_outbox_open(box, options->folder, options->name, max_bytes);
   int64_t now_ms = jr_now().ms;
-  if ((!box->exposed || !box->latest_ms) && now_ms > box->latest_ms) box->latest_ms = now_ms;
+  if (!box->exposed || !box->latest_ms) {
+    if (now_ms > box->latest_ms) box->latest_ms = now_ms;
+    jr_recovery_begin_after(&box->recovery, box->latest_ms);
+  }
   if (box->exposed) {
-    source->crashed_after_ms = box->latest_ms;
+    source->crashed_after_ms = box->recovery.after_ms;
+    source->repeats = box->recovery;
     box->lost = ++box->last;
   }
   box->exposed = !options->records_first;
@@ -163,7 +178,7 @@ static int keep(jigsaw_source *source, const char *type, int64_t t_ms, const jr_
   bool unchanged = time.ms >= loaded.ms && llabs(time.lead_ms - loaded.lead_ms) <= JR_JITTER_MS;
   /* How the clock stood at any other time is not known, as if on another boot. */
   bool known = is_of_this_run(source, time) || unchanged;
-  if (!result) result = jr_outbox_keep(&source->outbox, time, known, &line);
+  if (!result) result = jr_outbox_keep(&source->outbox, time, known, t_ms != 0, &line);
   jr_text_free(&line);
   return result;
 }
@@ -174,7 +189,7 @@ static bool is_action(const char *type) {
 
 int jigsaw_record(jigsaw_source *source, const jigsaw_event *event) {
   if (!is_own(source)) {
-    jr_forks_tell_loss(&source->forks);
+    jr_forks_tell_loss(&source->forks, event->t_ms);
     return -ECHILD;
   }
   jr_text fields = {0};
@@ -183,10 +198,13 @@ int jigsaw_record(jigsaw_source *source, const jigsaw_event *event) {
   if (!result && strcmp(event->type, "blind") == 0) {
     jr_text_add(&fields, source->link.concerns.bytes, source->link.concerns.size);
   }
-  if (!result) result = keep(source, event->type, event->t_ms, &fields);
+  jr_time dated = {.ms = event->t_ms, .lead_ms = jr_now().lead_ms};
+  bool repeats = !result && is_action(event->type) && !is_of_this_run(source, dated) &&
+                 jr_recovery_take(&source->repeats, event->t_ms);
+  if (!result && !repeats) result = keep(source, event->type, event->t_ms, &fields);
   if (result) jr_outbox_skip(&source->outbox);
   source->link.has_fix |=
-      !result && is_of_this_run(source, source->outbox.newest->time) && is_fix(event);
+      !result && !repeats && is_of_this_run(source, source->outbox.newest->time) && is_fix(event);
   jr_text_free(&fields);
   jr_link_exchange(&source->link, 0);
   return result;
@@ -202,6 +220,7 @@ int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms) {
   jr_text_add(&fields, source->link.concerns.bytes, source->link.concerns.size);
   /* The agent knows this line by `from`, so a greeting that borrows its time needs that. */
   int result = keep(source, "recovered", from_ms, &fields);
+  if (!result) jr_recovery_begin_after(&source->repeats, until_ms);
   jr_text_free(&fields);
   jr_link_exchange(&source->link, 0);
   return result;

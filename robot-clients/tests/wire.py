@@ -273,14 +273,32 @@ class Cases(unittest.TestCase):
         program = self.start()
         self.assertEqual(int(program.ask("crashed")), self.drain(program, 2)[1]["t"])
 
-    @unittest.expectedFailure
-    def test_a_recovery_begins_before_an_action_that_another_has_overtaken(self) -> None:
+    def test_a_recovery_adds_just_the_actions_that_others_have_overtaken(self) -> None:
         program = self.start()
-        time.sleep(0.02)
-        overtaken_ms = now_ms()
-        program.record("emit", "later")
+        time.sleep(0.4)
+        last_ms = now_ms() - 20
+        kept = [("kept", last_ms - ago) for ago in reversed(range(300))]
+        for note, t_ms in kept:
+            program.report("record", "emit", note, t=t_ms)
         program.kill()
-        self.assertLess(int(self.start().ask("crashed")), overtaken_ms)
+        for language in DRIVERS:
+            self.start(language).kill()
+        program = self.start()
+        after_ms = int(program.ask("crashed"))
+        own_log = [*kept, ("overtaken", last_ms - 200), ("twin", last_ms)]
+        for note, t_ms in own_log:
+            if t_ms > after_ms:
+                program.report("record", "emit", note, t=t_ms)
+        lines = self.drain(program, len(own_log))[1:-1]
+        self.assertEqual([(line["note"], line["t"]) for line in lines], own_log)
+
+    def test_a_forks_refused_record_is_doubt_from_its_own_time(self) -> None:
+        program = self.start()
+        lost_ms = now_ms() - 5000
+        self.assertFalse(program.report("fork\trecord", "emit", "lost", t=lost_ms))
+        program.record("emit", "b")
+        line = self.drain(program, 2)[1]
+        self.assertEqual((line["type"], line["t"]), ("blind", lost_ms))
 
     def test_a_recovery_begins_after_the_programs_own_blind(self) -> None:
         program = self.start()

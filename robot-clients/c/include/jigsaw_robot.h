@@ -77,8 +77,8 @@ JIGSAW_API JIGSAW_CHECK int jigsaw_act(jigsaw_source *source, const jigsaw_event
  * gives its actions to jigsaw_act. */
 JIGSAW_API int jigsaw_record(jigsaw_source *source, const jigsaw_event *event);
 
-/* 0 unless the last run crashed and did not record first. Then it is the time of the latest action
- * or blind that was kept, or of that run's start. A recovery begins there. */
+/* 0 unless the last run crashed and did not record first. Then a recovery gives each action after
+ * this time. Those that were kept with the same t_ms are not recorded again. */
 JIGSAW_API int64_t jigsaw_crashed_after_ms(const jigsaw_source *source);
 
 /* Says that each of its actions in that span has now been recorded, which ends doubt. */

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ._clock import now_and_lead_ms
+from ._recovery import Recovery
 
 # The agent knows a source's last 1,024 lines exactly. After a power cut the lines that are sent
 # again are those in flight and those whose answers were not synced, so both stay well below that.
@@ -60,7 +61,8 @@ class Outbox:
         self.answered = 0  # The agent knows of every number up to this one.
         self.lost = 0  # The last number that stands for something unrecorded.
         self.exposed = False  # Whether a crash now could hide an action.
-        self.latest_ms = 0  # Where a recovery would begin.
+        self.latest_ms = 0  # Of the latest action or `blind`.
+        self.recovery = Recovery(0)
         self._last_is_stored = True
         self._max_bytes = max_bytes
         self._kept_bytes = self._file_bytes = self._unsynced_answers = 0
@@ -83,6 +85,7 @@ class Outbox:
         if not self._path.exists():
             return
         lines = []
+        dated_number, has_recovery = 0, False
         self.exposed = ends_damaged = True  # Until a record says otherwise.
         for record in self._path.read_bytes().split(b"\n"):
             ends_damaged = record[:9] != b"%08x " % zlib.crc32(record[9:])
@@ -92,10 +95,18 @@ class Outbox:
             if kind == "L":
                 line = Line(int(words[0]), int(words[1]), int(words[2]), words[3], words[4])
                 lines.append(line)
-                self._count(line)
+                self._count(line, line.number == dated_number)
+            elif kind == "T":
+                dated_number = int(words[0])
+                continue
+            elif kind == "R":
+                self.recovery, has_recovery = Recovery(*map(int, record[11:].split())), True
             elif kind == "S":
                 self.last, self.answered, self.lost, exposed, self.latest_ms = map(int, words)
                 self.exposed = bool(exposed)
+            dated_number = 0
+        if not has_recovery:
+            self.recovery.begin_after(self.latest_ms)
         if ends_damaged and self.exposed:
             # The agent may know the numbers that were there, and must not know the crash's. No run
             # takes as many as the clock has milliseconds.
@@ -103,18 +114,25 @@ class Outbox:
         self.lines.extend(line for line in lines if line.number > self.answered)
         self._kept_bytes = sum(len(line.text) for line in self.lines)
 
-    def keep(self, line: Line) -> None:
-        """The line has the next number, and is synced on return."""
+    def keep(self, line: Line, dated: bool) -> None:
+        """It has the next number, and is synced on return. `dated`: the program gave its `t`."""
         if self._kept_bytes + len(line.text) > self._max_bytes:
             raise OSError(errno.ENOBUFS, "too many lines are unanswered", str(self._path))
-        self._append(line.encode(), sync=True)
+        dated = dated and not line.text.startswith('{"type":"blind"')
+        dated = dated and line.bounds_recovery_ms() > 0
+        self._append((_frame("T", line.number) if dated else b"") + line.encode(), sync=True)
         self.lines.append(line)
         self._kept_bytes += len(line.text)
-        self._count(line)
+        self._count(line, dated)
 
-    def _count(self, line: Line) -> None:
+    def _count(self, line: Line, dated: bool) -> None:
         self.last = max(self.last, line.number)
-        self.latest_ms = max(self.latest_ms, line.bounds_recovery_ms())
+        bound_ms = line.bounds_recovery_ms()
+        self.latest_ms = max(self.latest_ms, bound_ms)
+        if dated:
+            self.recovery.remember(bound_ms)
+        elif bound_ms:
+            self.recovery.begin_after(bound_ms)
 
     def skip(self) -> None:
         """Leaves a number out, for which the agent records doubt since the source's last word."""
@@ -146,7 +164,8 @@ class Outbox:
         self._append(self._state(), sync=True)
 
     def rewrite(self) -> None:
-        content = b"".join(line.encode() for line in self.lines) + self._state()
+        content = b"".join(line.encode() for line in self.lines)
+        content += _frame("R", self.recovery.after_ms, *self.recovery.times_ms) + self._state()
         draft = self._path.with_suffix(".draft")
         file = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
         try:

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, Awaitable, Callable, Iterator, Sequence, TypeVar, cast
 
 from ._clock import now_and_lead_ms, uptime_ms
-from ._forks import map_loss_flag
+from ._forks import LOSS, map_loss_flag
 from ._link import JITTER_MS, Link, encode
 from ._outbox import Line, Outbox
 
@@ -43,8 +43,8 @@ class Source:
     `recovered` and `close` then take effect as that call ends, and it cannot wait for the agent.
     """
 
-    #: None unless the last run crashed and did not record first. Then it is the time of the latest
-    #: action or `blind` that was kept, or of that run's start. A recovery begins there.
+    #: None unless the last run crashed and did not record first. Then a recovery gives each
+    #: action after this time. Those that were kept with the same `t` are not recorded again.
     crashed_after_ms: int | None
 
     def __init__(
@@ -93,15 +93,17 @@ class Source:
         try:
             if not outbox.exposed or not outbox.latest_ms:
                 outbox.latest_ms = max(outbox.latest_ms, now_and_lead_ms()[0])
-            self.crashed_after_ms = outbox.latest_ms if outbox.exposed else None
+                outbox.recovery.begin_after(outbox.latest_ms)
+            self.crashed_after_ms = outbox.recovery.after_ms if outbox.exposed else None
+            self._repeats_ms = list(outbox.recovery.times_ms)
             if outbox.exposed:
                 outbox.last = outbox.lost = outbox.last + 1
             outbox.exposed = not records_first
             self._lost_in_fork = map_loss_flag(Path(folder) / f"{name}.lost")
             outbox.rewrite()
-            self._skip_for_forks()
             about: dict[str, object] = {"source": name, "concerns": self._concerns}
             self._link = Link(os.fspath(socket), outbox, about, records_first, on_trouble)
+            self._skip_for_forks()
         except BaseException:
             outbox.close()
             raise
@@ -164,7 +166,9 @@ class Source:
         A source that records first gives its actions to `act`.
         """
         if os.getpid() != self._pid:
-            self._lost_in_fork[0] = 1
+            times_ms = (LOSS.unpack(self._lost_in_fork)[1], t if isinstance(t, int) else 0)
+            first_ms = min((ms for ms in times_ms if 0 < ms < 1 << 63), default=0)
+            self._lost_in_fork[:] = LOSS.pack(True, first_ms)
             self._lost_in_fork.flush()
         called = now_and_lead_ms()  # Its turn may come much later.
 
@@ -177,7 +181,15 @@ class Source:
                     raise ValueError(f"a source that records first gives a '{type}' to act")
                 if type == "blind":
                     fields.setdefault("concerns", self._concerns)
-                self._keep(type, t, fields, called)
+                if (
+                    t is not None
+                    and t in self._repeats_ms
+                    and type not in _NOT_ACTIONS
+                    and not self._is_of_this_run(t, called[1])
+                ):
+                    self._repeats_ms.remove(t)
+                else:
+                    self._keep(type, t, fields, called)
             except BaseException:
                 if self._outbox.last == last:
                     self._outbox.skip()
@@ -199,6 +211,7 @@ class Source:
             span = {"from": from_ms, "until": until_ms, "concerns": self._concerns}
             # The agent knows this line by `from`, so a greeting that borrows its time needs that.
             self._keep("recovered", from_ms, span, now_and_lead_ms())
+            self._repeats_ms = [t_ms for t_ms in self._repeats_ms if t_ms > until_ms]
             self._link.exchange()
 
         self._in_turn(keep)
@@ -287,7 +300,17 @@ class Source:
     def _skip_for_forks(self) -> None:
         if self._lost_in_fork[0] and not self._closed:
             self._outbox.skip()
-            self._lost_in_fork[0] = 0
+            now = now_and_lead_ms()
+            if first_ms := LOSS.unpack(self._lost_in_fork)[1]:
+                span = {"until": now[0], "concerns": self._concerns}
+                with contextlib.suppress(OSError):  # The flag stays, so the next call tries again.
+                    self._keep("blind", min(first_ms, now[0]), span, now)
+                    first_ms = 0
+            if not first_ms:
+                self._lost_in_fork[:] = bytes(LOSS.size)
+
+    def _is_of_this_run(self, t_ms: int, lead_ms: int) -> bool:
+        return t_ms - lead_ms >= self._opened_at_ms - JITTER_MS
 
     def _in_turn(self, step: Callable[[], None]) -> None:
         with self._turn() as free:
@@ -330,16 +353,17 @@ class Source:
         self, type: str, t_ms: int | None, fields: dict[str, object], called: tuple[int, int]
     ) -> None:
         now_ms, lead_ms = called
+        dated = t_ms is not None
         t_ms = now_ms if t_ms is None else t_ms
         if not isinstance(t_ms, int) or not 0 < t_ms <= now_ms + 100:
             raise ValueError("t is whole epoch milliseconds, and not in the future")
         number = self._outbox.last + 1
         text = self._text(type, number, t_ms, fields)
-        of_this_run = t_ms - lead_ms >= self._opened_at_ms - JITTER_MS
+        of_this_run = self._is_of_this_run(t_ms, lead_ms)
         unchanged = t_ms >= _LOADED_MS and abs(lead_ms - _LOADED_LEAD_MS) <= JITTER_MS
         # How the clock stood at any other time is not known, as if on another boot.
         boot = self._link.boot if of_this_run or unchanged else "-"
-        self._outbox.keep(Line(number, t_ms, lead_ms, boot, text))
+        self._outbox.keep(Line(number, t_ms, lead_ms, boot, text), dated)
         self._link.has_fix |= of_this_run and _is_fix(type, fields)
 
     def _record_first(self, type: str, fields: dict[str, object]) -> tuple[int, int]:

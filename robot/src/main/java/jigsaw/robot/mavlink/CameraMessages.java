@@ -216,7 +216,7 @@ final class CameraMessages {
   private static List<CameraReport> accepted(int from, EnumValue<MavCmd> command) {
     Order series = new Order(from, Activity.PICTURES, true);
     return switch (command.entry()) {
-      case MAV_CMD_IMAGE_START_CAPTURE -> List.of(new Shutter(), series);
+      case MAV_CMD_IMAGE_START_CAPTURE -> List.of(new CameraReport.Accepted(), series);
       // Both autopilots report each picture that they trigger.
       case MAV_CMD_DO_SET_CAM_TRIGG_DIST, MAV_CMD_DO_SET_CAM_TRIGG_INTERVAL ->
           from == Frame.AUTOPILOT ? List.of() : List.of(series);

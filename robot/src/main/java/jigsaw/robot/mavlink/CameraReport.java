@@ -50,6 +50,9 @@ sealed interface CameraReport {
     }
   }
 
+  /** An order for a picture is accepted. */
+  record Accepted() implements CameraReport {}
+
   /**
    * The sender's word about one of its own activities.
    *

@@ -110,8 +110,10 @@ final class Imagery {
     for (CameraReport report : CameraMessages.reportsIn(dated.frame())) {
       switch (report) {
         case Picture picture -> picture(picture, dated, fixed, out);
-        case Shutter _ when waited -> out.add(doubt(dated.earliestMs(), nowMs));
+        case Shutter _, CameraReport.Accepted _ when waited ->
+            out.add(doubt(dated.earliestMs(), nowMs));
         case Shutter shutter -> shutters.sign(nowMs, shutter.again());
+        case CameraReport.Accepted _ -> shutters.answer(nowMs);
         case Word word when waited -> {
           out.add(doubt(dated.earliestMs(), nowMs));
           boolean ends = word.state() == State.IDLE || word.state() == State.STOPPED;
@@ -189,6 +191,7 @@ final class Imagery {
         .count(picture, boots, takenMs, dated.timeMs())
         .ifPresent(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
     if (!picture.taken()) {
+      shutters.report(takenMs);
       return;
     }
     cameras.reportedPicture(dated.frame().component());

@@ -26,6 +26,7 @@ final class Shutters {
   private final NavigableSet<Long> unechoedMs = new TreeSet<>();
   private final NavigableSet<Long> unpairedEchoesMs = new TreeSet<>();
   private final NavigableSet<Long> givenUpMs = new TreeSet<>();
+  private long unansweredMs = Long.MIN_VALUE;
   private long lastKeptMs = Long.MIN_VALUE;
   private long lastSignMs = Long.MIN_VALUE;
 
@@ -33,10 +34,19 @@ final class Shutters {
   void sign(long timeMs, boolean again) {
     boolean repeats = again && lastSignMs >= timeMs - WAIT_MS;
     lastSignMs = timeMs;
+    unansweredMs = timeMs;
     if (!repeats && lastKeptMs < timeMs - SAME_MS && around(picturesMs, timeMs).isEmpty()) {
       lastKeptMs = timeMs;
       signsMs.add(timeMs);
     }
+  }
+
+  /** A camera's answer is a sign only if its order went unheard. */
+  void answer(long timeMs) {
+    if (unansweredMs < timeMs - LAG_MS) {
+      sign(timeMs, false);
+    }
+    unansweredMs = Long.MIN_VALUE;
   }
 
   /** Triggers are numbered, so each is a picture, and a report stands for only one. */

@@ -12,8 +12,12 @@ import io.dronefleet.mavlink.common.Attitude;
 import io.dronefleet.mavlink.common.CameraCaptureStatus;
 import io.dronefleet.mavlink.common.CameraImageCaptured;
 import io.dronefleet.mavlink.common.CameraTrigger;
+import io.dronefleet.mavlink.common.CommandAck;
+import io.dronefleet.mavlink.common.CommandLong;
 import io.dronefleet.mavlink.common.GpsFixType;
 import io.dronefleet.mavlink.common.GpsRawInt;
+import io.dronefleet.mavlink.common.MavCmd;
+import io.dronefleet.mavlink.common.MavResult;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
@@ -97,7 +101,7 @@ class SeveralSendersTest {
   void anOrderedPictureCountsOnceHoweverLateItsReport(long lateMs) throws IOException {
     flight.heartbeats(CAMERA, 20_000);
     flight.send(4950, AUTOPILOT, DigicamControl.builder().shot(1).build());
-    flight.send(5050 + lateMs, CAMERA, pictureOf(5050));
+    flight.send(5050 + lateMs, CAMERA, pictureOf(5050).build());
 
     assertThat(Flight.logged(flight.over(List::of), Flight.named("100:stills")))
         .filteredOn(event -> event.type() == EventType.COLLECT)
@@ -116,7 +120,7 @@ class SeveralSendersTest {
               .fixType(GpsFixType.GPS_FIX_TYPE_NO_FIX)
               .build());
     }
-    flight.send(7050, CAMERA, pictureOf(5250));
+    flight.send(7050, CAMERA, pictureOf(5250).build());
 
     assertThat(Flight.logged(flight.over(List::of), Flight.named("100:stills")))
         .filteredOn(event -> event.type() == EventType.COLLECT)
@@ -124,13 +128,33 @@ class SeveralSendersTest {
         .matches(picture -> picture.hasFix() != jammed);
   }
 
-  private static Object pictureOf(long ms) {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void neitherTheAnswerToARepeatedOrderNorAFailureIsAPicture(int result) throws IOException {
+    MavCmd capture = MavCmd.MAV_CMD_IMAGE_START_CAPTURE;
+    for (int again = 0; again < 2; again++) {
+      flight.send(
+          4950 + again * 1000L,
+          AUTOPILOT,
+          CommandLong.builder().command(capture).param3(1).confirmation(again).build());
+      flight.send(
+          4990 + again * 1000L,
+          CAMERA,
+          CommandAck.builder().command(capture).result(MavResult.MAV_RESULT_ACCEPTED).build());
+    }
+    flight.send(5060, CAMERA, pictureOf(5050).captureResult(result).build());
+
+    assertThat(Flight.logged(flight.over(List::of), Flight.named("100:stills")))
+        .filteredOn(event -> event.type() == EventType.COLLECT)
+        .hasSize(result);
+  }
+
+  private static CameraImageCaptured.Builder pictureOf(long ms) {
     return CameraImageCaptured.builder()
         .timeUtc(BigInteger.valueOf((START_MS + ms) * 1000))
         .captureResult(1)
         .lat(Flight.latE7(ms))
-        .lon(Flight.LON_E7)
-        .build();
+        .lon(Flight.LON_E7);
   }
 
   private static BigInteger usec(long ms) {

@@ -12,4 +12,4 @@
 
 **Cost.** The doubt is a late record, so the jam's windows can be plainly Clear until it is sealed, and are then marked.
 
-**Options.** Unknown from the first would need the log to say what its sources report, which is a new form for every node. A rule with no place in a robot's briefing has no start there, and is doubted only from when it is heard.
+**Options.** Unknown from the first would need the log to say what its sources report, which is a new form for every node. The agent could instead hold its markers until that doubt is stored. But a node tells of a change only after its Welcome, so every link of every robot would have to hold them, and markers also prove crowds. A rule with no place in a robot's briefing has no start there, and is doubted only from when it is heard.

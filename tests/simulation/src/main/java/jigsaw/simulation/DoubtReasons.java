@@ -115,8 +115,7 @@ final class DoubtReasons {
       return !truth.isBroken(cell, Reference::oracle, Held.EVERYTHING);
     }
     IntPredicate offends = agent -> truth.keptLimitsUntilMs(agent) < other.toMs();
-    boolean mayDiffer =
-        truth.isCloseBy(other, offends.or(agent -> isNearAfterService(agent, cell)));
+    boolean mayDiffer = truth.isCloseBy(other, offends);
     return other.missing().stream()
         .allMatch(
             gap ->
@@ -148,19 +147,6 @@ final class DoubtReasons {
         .eventsOf(new EventRange(agent, blind.seq() + 1, Long.MAX_VALUE))
         .flatMap(event -> Stream.ofNullable(RecoveredSpan.of(event)))
         .anyMatch(span -> span.fromMs() <= blind.value() && span.untilMs() >= blind.timeMs());
-  }
-
-  /**
-   * An agent that has left is in no cell. If its fixes come before that window settles, the way to
-   * and from them may still be rounded into it.
-   */
-  private boolean isNearAfterService(int agent, Cell cell) {
-    ServicePeriod service = mission.service(agent);
-    long startMs = mission.startOf(cell.window());
-    return isOfPresence(cell)
-        && service.isOverBy(startMs)
-        && (truth.keptServiceUntilMs(agent) != Mission.NO_END
-            || startMs <= service.leavesMs() + mission.tolerance().clockMs());
   }
 
   /** Doubt that a shard held before it heard of the order is cut by time alone, not by reach. */

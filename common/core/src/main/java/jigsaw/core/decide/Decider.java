@@ -29,6 +29,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +126,7 @@ public final class Decider {
     report.breaches().forEach(this::accept);
     List<Doubt> spreading = new ArrayList<>(0);
     for (Doubt doubt : report.doubts()) {
-      if (doubt.terms().isOnlyForOtherRegions()) {
+      if (doubt.terms().isOnlyForOtherRegions() || wasCounted(doubt)) {
         continue;
       }
       if (mission.isDelegate(doubt.agent()) && !doubt.isOfLatePiece()) {
@@ -144,6 +145,16 @@ public final class Decider {
     for (Outline outline : report.outlines()) {
       coverage.accept(stream, outline);
     }
+  }
+
+  /**
+   * Whether a new fold could not add a piece to its expired second, though an earlier one has
+   * sealed it. That one had counted it first, or raised this doubt itself.
+   */
+  private boolean wasCounted(Doubt doubt) {
+    return doubt.cause() == Missing.Cause.EXPIRED
+        && doubt.anchor() != null
+        && coverage.sealedSeq(doubt.agent()) >= doubt.seq();
   }
 
   private void acceptShare(Doubt word) {

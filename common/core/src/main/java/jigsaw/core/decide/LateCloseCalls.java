@@ -55,10 +55,7 @@ final class LateCloseCalls {
     RangeSet unbroken = findings.withoutBroken(atHand.minus(atHand.minus(closed.get())));
     LostSpans close = new LostSpans();
     for (int i = 0; i < unbroken.rangeCount(); i++) {
-      findings
-          .state()
-          .nearMisses()
-          .clearsTooClose(unbroken.first(i), unbroken.last(i) + 1, close::add);
+      findings.state().nearMisses().tooClose(unbroken.first(i), unbroken.last(i) + 1, close::add);
     }
     raise(close, new LostSpans());
     for (int i = 0; i < unbroken.rangeCount(); i++) {

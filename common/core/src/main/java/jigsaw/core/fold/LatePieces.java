@@ -136,6 +136,28 @@ final class LatePieces {
     announce(rulebook, agent, action, action.timeMs(), tracks, sink);
   }
 
+  /**
+   * Takes an event that no Clear has waited for, with the fix before it. Either may be a close
+   * call.
+   */
+  void noteAfterService(@Nullable Event before, Event event) {
+    announce(rulebook, agent, event, event.timeMs(), tracks, sink);
+    if (before == null || rulebook.mission().tolerance().isNone()) {
+      return;
+    }
+    for (Rule rule : rulesCounting(rulebook, agent, event)) {
+      Consumer<Fact> notice =
+          way ->
+              sink.doubt(
+                  Doubt.ofLatePiece(
+                      way.rule(), way.place(), agent, event.seq(), way.fromMs(), way.throughMs()));
+      rule.summary()
+          .newReducer(rulebook.roster().squadOf(agent), new FactsOnly(notice))
+          .newTrack(agent)
+          .moved(before, null, event, false);
+    }
+  }
+
   private static List<Rule> rulesCounting(Rulebook rulebook, int agent, EventView event) {
     return rulebook.mission().service(agent).standDowns().holds(event.timeMs())
         ? rulebook.rules().stream().filter(rule -> !rule.filter().reads().position()).toList()

@@ -134,6 +134,9 @@ final class OrderedChecks {
       if (stayedAt != null) {
         late.noteRuledOut(stayedAt, first.timeMs());
       }
+      if (first.timeMs() >= leavesMs && first.toEvent().showsService()) {
+        late.noteAfterService(stayedAt, first.toEvent());
+      }
       positionTracker.accept(run);
       reportIfBehindMarker(first);
     } else {

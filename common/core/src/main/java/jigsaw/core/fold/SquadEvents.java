@@ -77,6 +77,11 @@ record SquadEvents(
   }
 
   @Override
+  public RangeSet expiredOf(int agent) {
+    return LogBase.expiredUnder(source.base(agent));
+  }
+
+  @Override
   public long expiredThroughMs() {
     long throughMs = -1;
     for (int agent : members) {

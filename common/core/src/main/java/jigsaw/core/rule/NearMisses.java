@@ -34,11 +34,6 @@ public interface NearMisses {
     }
   }
 
-  /** The same for windows that are Clear already, and so rest on the ends of agents' services. */
-  default void clearsTooClose(long fromWindow, long toWindow, CloseWindows found) {
-    tooClose(fromWindow, toWindow, found);
-  }
-
   /**
    * False only if the suspects, within their limits, cannot make {@code [fromMs, toMs)} too close
    * to call.

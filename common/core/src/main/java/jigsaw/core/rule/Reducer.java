@@ -79,6 +79,8 @@ public interface Reducer {
     /** No event that has expired is dated later. */
     long expiredThroughMs();
 
+    RangeSet expiredOf(int agent);
+
     /** Whether a scan would miss none of those events. */
     boolean holds(int agent, RangeSet numbers);
 

@@ -11,11 +11,15 @@ import java.time.DayOfWeek;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RecoveredSpan;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Hours;
 import jigsaw.core.spec.Mission;
@@ -135,6 +139,47 @@ class EdgesOfDoubtTest {
 
     assertThat(shard.verdict(0, 58 * DAY).isAllClear()).isTrue();
     assertThat(shard.verdict(0, 60 * DAY - 1).answer()).isEqualTo(answer);
+  }
+
+  @Test
+  void aCloseCallNamesAPieceOnlyWhileItCounts() {
+    Mission mission =
+        Edits.withRule(
+            Edits.endless(Field.agent("d", 62), Field.agent("e", 62))
+                .withTolerance(Tolerance.DEFAULT),
+            SITES,
+            sites -> sites.with("any", new SettingValue.Whole(1)));
+    ScriptedShard shard = new ScriptedShard(mission);
+
+    shard.record(0, Event.collect(at(10) - 500, lat(0), lon(62), "a", ""));
+    shard.record(1, Event.collect(at(20) - 1, lat(0), lon(62), "b", ""));
+    shard.run(20, 20, 0, 1);
+    shard.run(40, 40, 0, 1);
+
+    assertThat(shard.verdict(SITES, 35).missing()).extracting(Missing::agent).containsExactly(1);
+  }
+
+  @Test
+  void aProofWithALateRecordNamesNoExpiredEventBeforeIt() {
+    ScriptedShard shard = new ScriptedShard(Field.agent("d", 0));
+    shard.record(0, Event.emit(at(8), lat(0), lon(0), 60));
+    shard.record(0, Event.emit(at(9), lat(0), lon(0), 60));
+    for (int second = 10; second <= 300; second += 10) {
+      shard.record(0, Event.position(at(second) - 1, lat(0), lon(12)));
+      shard.run(second, second, 0);
+    }
+    shard.expire();
+    shard.record(
+        0,
+        Objects.requireNonNull(
+            LateRecord.holding(Event.emit(at(9), lat(0), lon(0), 1), fix(at(301)))));
+
+    assertThat(shard.expired(0).isEmpty()).isFalse();
+    EventResponse proof =
+        shard.foldOf(0).respondTo(new EventRequest(ZONES, 0, 0, at(5), at(10), List.of(0)));
+    assertThat(proof.amount()).isEqualTo(121);
+    assertThat(proof.events())
+        .noneMatch(range -> shard.expired(0).intersects(range.first(), range.last()));
   }
 
   private static Event fix(long timeMs) {

@@ -8,12 +8,16 @@ import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import java.util.List;
 import java.util.Objects;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RecoveredSpan;
+import jigsaw.core.report.Doubt;
+import jigsaw.core.report.Report;
+import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -45,6 +49,67 @@ class NeedlessMarkTest {
 
     assertThat(shard.verdict(CELLS, 20).missing())
         .anyMatch(gap -> gap.agent() == 0 && gap.cause() == Missing.Cause.TOO_CLOSE);
+  }
+
+  @Test
+  void alsoBesideAnAgentWithNoFix() {
+    ScriptedShard shard = lostFrom20();
+    shard.record(1, Event.position(at(1), 0, 0));
+    shard.run(10, 40, 1);
+    assertThat(shard.verdict(CELLS, 20).isAllClear()).isTrue();
+
+    assertThat(staysAllClear(shard, true)).isTrue();
+  }
+
+  @Test
+  void alsoIfTheSpoolComesFirst() {
+    ScriptedShard shard = lostFrom20();
+    shard.record(1, Event.position(at(1), lat(0), lon(0)));
+    shard.seal(40, 1);
+
+    assertThat(staysAllClear(shard, false)).isTrue();
+  }
+
+  @Test
+  void aCloseCallOfAnAgentThatFliesOnMarksTheClearThatCameFirst() {
+    ScriptedShard shard = clearWithoutIt();
+    shard.record(0, Event.position(at(21), lat(0), lon(35)));
+    shard.record(0, Event.position(at(29), lat(0), lon(35)));
+    shard.decide(44);
+
+    assertThat(shard.verdict(CELLS, 20).missing()).anyMatch(gap -> gap.agent() == 0);
+    assertThat(shard.verdict(CELLS, 10).contradicted()).isFalse();
+  }
+
+  @Test
+  void aNewFoldDoesNotDoubtALateEmissionThatWasCountedBeforeItsSecondExpired() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0));
+    shard.record(0, Event.emit(at(2), lat(0), lon(0), 1));
+    Event late = Event.emit(at(2), lat(0), lon(0), 1);
+    for (int second = 10; second <= 200; second += 10) {
+      Event emit = Event.emit(at(second - 1), lat(0), lon(0), 1);
+      shard.record(
+          0,
+          second == 10
+              ? Objects.requireNonNull(
+                  LateRecord.holding(late, Event.position(at(9), lat(0), lon(0))))
+              : emit);
+      shard.run(second, second, 0);
+    }
+    Doubt again =
+        new Doubt(
+            ScriptedShard.ZONES,
+            0,
+            2,
+            Missing.Cause.EXPIRED,
+            at(2),
+            at(2),
+            new Fix(at(2), lat(0), lon(0)));
+
+    shard.decider().accept(2, new Report(List.of(), List.of(again), List.of(), List.of()));
+    shard.decide(204);
+
+    assertThat(shard.verdict(ScriptedShard.ZONES, 2).isAllClear()).isTrue();
   }
 
   @Test
@@ -87,12 +152,17 @@ class NeedlessMarkTest {
     return shard.verdict(ScriptedShard.SITES, 0);
   }
 
-  private static ScriptedShard clearWithoutIt() {
+  private static ScriptedShard lostFrom20() {
     ScriptedShard shard =
         new ScriptedShard(
             Edits.endless(agent("lost", 0), agent("other", 0))
                 .withTolerance(new Tolerance(1500, 1, 3_600_000)));
     shard.follow(Amendment.end(shard.mission(), "lost", at(20), true));
+    return shard;
+  }
+
+  private static ScriptedShard clearWithoutIt() {
+    ScriptedShard shard = lostFrom20();
     shard.record(1, Event.position(at(1), lat(0), lon(0)));
     shard.run(10, 40, 1);
     assertThat(shard.verdict(CELLS, 20).isAllClear()).isTrue();
@@ -100,7 +170,10 @@ class NeedlessMarkTest {
   }
 
   private static boolean staysAllClear(boolean withLateFix) {
-    ScriptedShard shard = clearWithoutIt();
+    return staysAllClear(clearWithoutIt(), withLateFix);
+  }
+
+  private static boolean staysAllClear(ScriptedShard shard, boolean withLateFix) {
     Event last = Event.position(at(20) - 100, lat(0), lon(0));
     shard.record(0, last);
     if (withLateFix) {

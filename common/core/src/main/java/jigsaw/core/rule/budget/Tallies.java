@@ -43,6 +43,9 @@ final class Tallies {
     /** False once only the total is kept. */
     boolean knowsEvents = true;
 
+    /** For a sum of tallies: whether it counts an event that has expired. */
+    private boolean countsExpired;
+
     /** True once it is no longer among the squad's tallies. */
     boolean dropped;
 
@@ -95,6 +98,10 @@ final class Tallies {
       for (int at = 0; at < used; at += 3) {
         int agent = (int) extents[at];
         RangeSet durable = folded.of(agent).within(extents[at + 1], extents[at + 2]);
+        if (!countsExpired) {
+          // A late record lies far on in the log from the pieces of its time.
+          durable.removeAll(folded.expiredOf(agent));
+        }
         for (int i = 0; i < durable.rangeCount(); i++) {
           events.add(new EventRange(agent, durable.first(i), durable.last(i)));
         }
@@ -207,9 +214,15 @@ final class Tallies {
 
   EventResponse respondTo(EventRequest eventRequest, int squad, Reducer.FoldedEvents folded) {
     Tally sum = new Tally(0);
+    long expiredThroughMs = folded.expiredThroughMs();
     for (Tally tally : between(eventRequest.fromMs() / 1000, eventRequest.toMs() / 1000)) {
       if (tally.zone == eventRequest.place()) {
         sum.addAll(tally);
+        for (int at = 0; tally.second * 1000 <= expiredThroughMs && at < tally.used; at += 3) {
+          RangeSet expired = folded.expiredOf((int) tally.extents[at]);
+          sum.countsExpired |=
+              expired.contains(tally.extents[at + 1]) || expired.contains(tally.extents[at + 2]);
+        }
       }
     }
     return sum.eventResponse(eventRequest, squad, folded);

@@ -55,13 +55,11 @@ final class TolerantSite extends TolerantState<SiteState> {
       }
       Arrays.sort(lapsesMs);
       long throughMs = lapsesMs[kindCount - breaksAt];
-      name(
-          lapsing(piecesAt(atMs, unplaced), throughMs),
-          atMs,
-          throughMs,
-          fromWindow,
-          toWindow,
-          found);
+      for (Missing piece : piecesAt(atMs, unplaced)) {
+        // Where not all kinds are needed, the close call can outlast some of its pieces.
+        long lastMs = Math.min(throughMs, piece.sinceMs() + lookbackMs);
+        name(lapsing(List.of(piece), lastMs), atMs, lastMs, fromWindow, toWindow, found);
+      }
       // Only a sighting that is later than these can add a window.
       atMs =
           Math.max(nextSightingMs(atMs, unplaced), mission.endOf(mission.windowOf(throughMs)) - 1);

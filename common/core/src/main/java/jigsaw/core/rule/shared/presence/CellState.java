@@ -460,12 +460,26 @@ final class CellState implements PlaceState, Outlook {
     agents.forEach(
         (agent, stays) -> {
           for (int i = stays.size() - 1; i >= 0 && stays.get(i).toMs() > fromMs; i--) {
-            if (stays.get(i).fromMs() < toMs && !ignored.contains(agent)) {
-              visits.add(new Visit(agent, stays.get(i)));
+            Stay stay = near ? unrounded(agent, stays.get(i)) : stays.get(i);
+            if (stay.fromMs() < toMs && stay.toMs() > fromMs && !ignored.contains(agent)) {
+              visits.add(new Visit(agent, stay));
             }
           }
         });
     return visits;
+  }
+
+  /**
+   * A near stay that passes the end of its agent's service by no more than the clock's error is
+   * only rounded past it. A fix that is stamped after that end reaches further.
+   */
+  private Stay unrounded(int agent, Stay stay) {
+    long leavesMs = mission.service(agent).leavesMs();
+    return stay.fromMs() < leavesMs
+            && leavesMs < stay.toMs()
+            && stay.toMs() <= leavesMs + mission.tolerance().clockMs()
+        ? stay.cutTo(stay.fromMs(), leavesMs)
+        : stay;
   }
 
   private static List<Visit> firstCrowd(long room, List<Visit> visits) {

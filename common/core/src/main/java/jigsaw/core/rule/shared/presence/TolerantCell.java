@@ -42,31 +42,6 @@ final class TolerantCell extends TolerantState<CellState> {
         one.agent(), new Stay(one.fromMs(), one.throughMs() + 1, one.seq(), one.seq(), false));
   }
 
-  @Override
-  public void clearsTooClose(long fromWindow, long toWindow, CloseWindows found) {
-    List<Visit> visits = possibleVisits(mission.startOf(fromWindow), mission.startOf(toWindow));
-    visits.replaceAll(this::inService);
-    nameCrowds(visits, fromWindow, toWindow, found);
-  }
-
-  /**
-   * A stay that passes the end of its agent's service by no more than the clock's error is only
-   * rounded past it. A fix that is stamped after that end reaches further.
-   */
-  private Visit inService(Visit visit) {
-    Stay stay = visit.stay();
-    long leavesMs = mission.service(visit.agent()).leavesMs();
-    boolean rounded =
-        stay.fromMs() < leavesMs
-            && leavesMs < stay.toMs()
-            && stay.toMs() <= leavesMs + mission.tolerance().clockMs();
-    return rounded
-        ? new Visit(
-            visit.agent(),
-            new Stay(stay.fromMs(), leavesMs, stay.firstSeq(), stay.lastSeq(), false))
-        : visit;
-  }
-
   private void nameCrowds(List<Visit> visits, long fromWindow, long toWindow, CloseWindows found) {
     if (visits.size() <= atMost) {
       return;

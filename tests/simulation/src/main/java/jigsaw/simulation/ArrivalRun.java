@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>a Violation came before what undid its proof;
- *   <li>the doubt is of an agent that had broken its limits, or whose service is over. For a close
- *       call, the latter holds only in cells, just after that end or if it records more;
+ *   <li>the doubt is of an agent that had broken its limits, or whose service is over. The latter
+ *       does not go for a close call;
  *   <li>an order came too late in one schedule, and was refused.
  * </ul>
  */

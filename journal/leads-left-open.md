@@ -21,7 +21,7 @@ With one node dead, every sync on a Violation's path is the slow disk's, and the
 | 21061000458 at `3d9943b2`; 9000500261 showed the same, but its build is gone | One replica was dead and another found damage, so no node could tell an agent what the cluster holds | The agent is right to wait. The check now allows that one wait until the faults end (`SimRobot.finishedButForAsking`) |
 | `--revocations` 7061020159, 7061020177 and 20061030087 at `627d7fb4` | One of a pair was revoked before the third was back. Its partner waits for the override, and says so | That is the listed limit of pairs. `RevokedGates` took it for a wait at the gate |
 | 9061010350 at `627d7fb4` | A late record was dated after its own stamp, and so could not be read. A later `recovered` then lifted nothing before it | That is by design (`AgentDoubts.noteUnread`). The oracle lacked the rule, and now has it |
-| `--upgrades` 20061030024 at `627d7fb4` | A window of 20 to 22 s became a Violation at 49 s, and names events 30 to 140 of one agent, of which 39 to 46 and 58 to 60 had expired. Probably 140 is a late record, and one range spans both pieces | Open. The guess is not confirmed |
-| `--arrivals` 7061020067 at `627d7fb4` | A Clear was marked as too close once a lost agent's events came, beside another's `no_fix`. The judge finds no ground for the mark | Open. Which of the two is wrong is not known |
+| `--upgrades` 20061030024 at `627d7fb4` | A window of 20 to 22 s became a Violation at 49 s, and names events 30 to 140 of one agent, of which 39 to 46 and 58 to 60 had expired. Probably 140 is a late record, and one range spans both pieces | [Fixed](bugs/seeds-with-needless-marks-and-names.md) |
+| `--arrivals` 7061020067 at `627d7fb4` | A Clear was marked as too close once a lost agent's events came, beside another's `no_fix`. The judge finds no ground for the mark | [Fixed](bugs/seeds-with-needless-marks-and-names.md) |
 | `--arrivals` 20061030037 at `627d7fb4` | `ARRIVAL_DECIDES_NOTHING` | [Traced](bugs/seeds-that-might-hide-a-false-clear.md) to a retired agent's close call |
-| `--retention` 9061010006 at `627d7fb4` | A late emission for second 2 was counted at 11 s, and the window became Clear. That second expired. A new fold met the late record at 18 s, could not count the second again, and marked the Clear | Open; it errs towards doubt. The shard could ignore that doubt if it already has the agent sealed past the record, but a mistake there would hide a true mark |
+| `--retention` 9061010006 at `627d7fb4` | A late emission for second 2 was counted at 11 s, and the window became Clear. That second expired. A new fold met the late record at 18 s, could not count the second again, and marked the Clear | [Fixed](bugs/seeds-with-needless-marks-and-names.md) |

@@ -30,7 +30,6 @@ the state after 600 windows is within 100 bytes of that after 60.
 - A replica that folds events past a change before it hears of it (two replicas cut off from the control group, or a
   change dated in the past) folds the squad anew, which prevents a false Clear. What it had already reported stays: a
   breach of the old limits, or a sighting by a name that the old version did not know.
-- An Unknown that the feed announced for a window from which the place is then removed gets no further record.
 - A node that has not heard of a change is refused by the shards, and lists as unavailable only the places that it knows.
 - `jigsaw swarm` plays the roster that the cluster was made with.
 

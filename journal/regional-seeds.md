@@ -19,4 +19,4 @@ Two sweeps hung in the judge's parallel streams, which cost over an hour. Their 
 | 9107000045, 9107000286 | A Clear went back to a settled Unknown | [Fixed](bugs/lifted-clear-goes-back-after-take-over.md). [Both pass with the fix](bugs/seeds-that-might-hide-a-false-clear.md) |
 | 9007010275, 9007010738 | A guest of an abandoned order stayed | [Fixed](bugs/abandoned-order-stayed-at-a-neighbour.md). The second passes with the fix too |
 | 21007020106 | A needless Unknown | [Fixed](bugs/many-blinds-were-not-narrowed.md) |
-| 9507050166, 21007060043, 21007060123, 21007060155 | A site's right Unknown names an agent that the oracle does not allow, as `blind` or `too_close` | **Open**, and not traced |
+| 9507050166, 21007060043, 21007060123, 21007060155 | A site's right Unknown names an agent that the oracle does not allow, as `blind` or `too_close` | [Fixed](bugs/seeds-with-needless-marks-and-names.md) |

@@ -13,5 +13,4 @@ The seven seeds that hung in the judge were not written down, and have not been 
 One agent was inside, and a second had no fix from 15.000 to 15.250 s. A third had been retired since 7 s, and flew on. Its fix at 16.250 s showed that it could have been inside at 15.150 s.
 With prompt markers the window was Clear at 16.101 s, before that fix. With a jam it settled at 17.100 s, and the three together were too close.
 
-The logs show no breach, and the Clear rests rightly on the retirement. It stays open that the order of arrival decides this close call. The check was not changed.
-An untried fix: give notice of a retired agent's near stays, as of a late record's, so that they mark the Clear.
+The logs show no breach, and the Clear rests rightly on the retirement. The retired agent's close call now [marks it](seeds-with-needless-marks-and-names.md).

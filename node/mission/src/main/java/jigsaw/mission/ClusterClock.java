@@ -35,6 +35,9 @@ final class ClusterClock {
   /** Two clocks this close need no third to say which is right. */
   private static final long AGREEMENT_MS = 250;
 
+  /** A node takes another's time for its own only if it has read it this closely. */
+  private static final long SHARP_MS = 100;
+
   /** A node that has not answered for this long may be dead, and its clock with it. */
   private static final long STALE_MS = 3000;
 
@@ -53,6 +56,14 @@ final class ClusterClock {
 
     boolean confirms(long ahead) {
       return ahead >= most - AGREEMENT_MS && ahead <= least + AGREEMENT_MS;
+    }
+
+    boolean isSharp() {
+      return most - least <= SHARP_MS;
+    }
+
+    Reading plus(long ms) {
+      return new Reading(least + ms, most + ms, atMs);
     }
   }
 
@@ -112,23 +123,26 @@ final class ClusterClock {
       long theirsMs = in.signed();
       long nowMs = clock.monotonicMs();
       Reading fresh = new Reading(theirsMs - nowMs - 1, theirsMs - askedMs + SLACK_MS, nowMs);
-      readings.merge(node, fresh, (earlier, later) -> later.narrowedBy(earlier));
-      hold(votes(), in.remaining() == 0 ? 0 : in.signed());
+      Reading read = readings.merge(node, fresh, (earlier, later) -> later.narrowedBy(earlier));
+      hold(votes(), in.remaining() == 0 ? null : read.plus(in.signed()));
     }
   }
 
   /**
-   * {@code correctionMs} is how far the node that has just answered is held ahead of its own clock.
+   * {@code agreedThere} is the time of the node that has just answered, if that is agreed. Two
+   * clocks stand behind it, so it outvotes one that has never been confirmed.
    */
-  private void hold(List<Reading> votes, long correctionMs) {
+  private void hold(List<Reading> votes, @Nullable Reading agreedThere) {
     List<Reading> known = new ArrayList<>(votes);
     if (votes.size() == 1) {
       Reading other = votes.getFirst();
       long own = clock.machineMs() - clock.monotonicMs();
       if (other.confirms(own)) {
         lastAgreed = new Reading(Math.min(own, other.least), Math.min(own, other.most), other.atMs);
-      } else if (other.confirms(own - correctionMs)) {
+      } else if (agreedThere != null && agreedThere.confirms(own)) {
         lastAgreed = new Reading(own, own + SLACK_MS, other.atMs);
+      } else if (agreedThere != null && agreedThere.isSharp() && lastAgreed == null) {
+        lastAgreed = agreedThere;
       }
       if (lastAgreed != null) {
         known.add(lastAgreed);

@@ -86,6 +86,20 @@ class ClockVotesTest {
     assertRightOn(0, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000", "-1000", "3600000", "-3600000"})
+  void aNodeWhoseOwnClockIsWrongTakesThePartnersAgreedTime(long stepMs) {
+    cluster.world.machine(1).stepClock(stepMs);
+    restartBesideADeadNode();
+    assertRightOn(0, 1);
+
+    cluster.world.runFor(15_000);
+    cluster.world.machine(0).restart();
+    cluster.world.runFor(60_000);
+    assertThat(cluster.world.machine(0).host().clock().isAgreed()).isTrue();
+    assertRightOn(0, 1);
+  }
+
   private void restartBesideADeadNode() {
     cluster.world.runFor(1000);
     cluster.world.machine(2).crash();

@@ -76,7 +76,7 @@ public final class Settling {
 
   private boolean look(List<String> leaving) {
     try {
-      client = client.refreshed();
+      client = refreshed();
     } catch (UnreachableException e) {
       awaited = List.of(String.valueOf(e.getMessage()));
       return false;
@@ -89,6 +89,18 @@ public final class Settling {
             .flatMap(Optional::stream)
             .toList();
     return awaited.isEmpty();
+  }
+
+  /** Only a new connection asks other regions, which know if this one has been taken over. */
+  private ClusterClient refreshed() {
+    try {
+      return client.refreshed();
+    } catch (UnreachableException gone) {
+      if (folder.region().isEmpty()) {
+        throw gone;
+      }
+      return ClusterClient.connect(folder);
+    }
   }
 
   /** Looks at what the nodes' machines do besides their own work. */

@@ -47,6 +47,7 @@ final class JoinEndpoint {
   private static final long GRACE_MS = Duration.ofDays(1).toMillis();
 
   private static final String PART = "join";
+  private static final long COMMIT_PATIENCE_MS = 60_000;
 
   private final NodeServices services;
   private final Gateway gateway;
@@ -98,7 +99,7 @@ final class JoinEndpoint {
       throw ApiException.badRequest("the body must have the robot's 'key'");
     }
     asked.put("body", request.body());
-    ObjectNode answer = ask(home, asked);
+    ObjectNode answer = reply.awaitOutcome(OperatorEndpoints.inBackground(() -> ask(home, asked)));
     if (answer.isEmpty()) {
       throw ApiException.unavailable("the region of " + agent + " has just got other nodes");
     }
@@ -171,7 +172,8 @@ final class JoinEndpoint {
                       requireMaker(current, agent, digest);
                       return Invitations.join(agent, digest, key, hasSpool ? GRACE_MS : 0)
                           .applyTo(current, atMs);
-                    }));
+                    }),
+                COMMIT_PATIENCE_MS);
       }
     } catch (IllegalArgumentException | MalformedException | JacksonException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));

@@ -2,10 +2,12 @@ package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.Mission;
@@ -26,6 +28,8 @@ import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * The region mid is homed with west, and gets n10 to n12. It has the border's places, which w-2 and
@@ -221,6 +225,24 @@ class AddedRegionTest {
 
     assertThatThrownBy(() -> regions.takeOver("west", regions.node("n4")))
         .hasMessageContaining("two owners");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nobody tells the partner of the split",
+      withExceptions = AssertionFailedError.class)
+  void norWhileTheNewRegionIsCutOff() {
+    order();
+    boot();
+    regions.await(() -> Growth.isHalted(west()));
+    regions.cutOff("east", "far");
+    regions.await(
+        "the split", 5000, () -> regions.node("n10").control().current().region().equals("mid"));
+    regions.burn("n1", "n2", "n3");
+
+    Throwable refusal = catchThrowable(() -> regions.takeOver("west", regions.node("n4")));
+
+    assertThat(refusal instanceof CompletionException).as("it is refused").isTrue();
   }
 
   private void assertRefused(String region, List<Placement.Node> nodes, String cause) {

@@ -260,7 +260,7 @@ final class HandoverDesk {
         new Order(
             "handed over by %s but %d".formatted(caller, note.getUnmatched()),
             "the cluster",
-            "region-handed-over",
+            Succession.HANDED_OVER,
             caller + " has handed over its part");
     String change =
         note.getUnmatched() == 0

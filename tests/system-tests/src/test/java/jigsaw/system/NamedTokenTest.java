@@ -120,6 +120,14 @@ class NamedTokenTest {
     Path files = pockets.resolve("files");
     as("wendy", 0, "mission export " + files + " --region west");
     assertThat(files.resolve("roster.csv")).content().contains("w-1").doesNotContain("e-1");
+    assertThat(
+            as(
+                    "wendy",
+                    2,
+                    "explain %s border %d --share far"
+                        .formatted(Borderland.mission().rules().getFirst().name(), Field.START_MS))
+                .err())
+        .contains("may not see the agents of far");
     as("wendy", 0, "key rotate w-1 --region west --reason -");
     as("wendy", 2, "alerts add hers " + pagerAddress + " --region west --reason -");
     as("ada", 0, "alerts add hers " + pagerAddress + " --region west --reason -");

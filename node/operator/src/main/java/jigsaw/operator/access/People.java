@@ -33,6 +33,9 @@ public final class People {
   private static final String PROVIDER = Withdrawals.PROVIDER;
   private static final String GROUP = "group ";
 
+  /** Every token from before its time has ended. To 0.6.0 it is just a removed name. */
+  public static final String EARLIER_TOKENS = "all earlier named tokens";
+
   private final Map<String, StoredPerson> byName = new TreeMap<>();
   private final Map<String, StoredPerson> byDigest = new HashMap<>();
 
@@ -157,7 +160,7 @@ public final class People {
       }
       StoredPerson stored =
           known
-              .next(person.name(), nowMs)
+              .next(person.name(), Math.max(nowMs, known.tokensEndedMs()))
               .setRole(Json.word(person.role()))
               .addAllRegions(person.regions())
               .setTokenSha256(tokenSha256)
@@ -189,23 +192,27 @@ public final class People {
 
   /** Ends every named token. The names stay listed with their roles, to be given new ones. */
   public static Outcome endingTokens(Configuration current, long nowMs) {
-    return endingTokens(current, nowMs, Long.MAX_VALUE);
+    long afterAllMs =
+        new People(current.settings())
+            .byDigest.values().stream()
+                .mapToLong(one -> one.getChangedMs() + 1)
+                .reduce(nowMs, Math::max);
+    Outcome ended = endingTokensBefore(current, afterAllMs);
+    return new Outcome(
+        ended.next(),
+        Stream.concat(Stream.of("- " + EARLIER_TOKENS), ended.changes().stream()).toList());
   }
 
   /** By name, when it was removed. */
   public Map<String, Long> removedMs() {
     return byName.values().stream()
-        .filter(People::isRemoved)
+        .filter(one -> isRemoved(one) && !one.getName().equals(EARLIER_TOKENS))
         .collect(Collectors.toMap(StoredPerson::getName, StoredPerson::getChangedMs));
   }
 
-  /** When {@link #endingTokens} last ended a token that has not been replaced since, or 0. */
+  /** When {@link #endingTokens} was last given, or 0. */
   public long tokensEndedMs() {
-    return byName.keySet().stream()
-        .filter(name -> !name.equals(PROVIDER) && lacksToken(name))
-        .mapToLong(this::changedMsOf)
-        .max()
-        .orElse(0);
+    return changedMsOf(EARLIER_TOKENS);
   }
 
   /** Repeats lost removals and a lost end of all tokens. What was granted after each stays. */
@@ -227,29 +234,33 @@ public final class People {
         changes.add(describe(removed));
       }
     }
-    Outcome ended = endingTokens(next, tokensEndedMs, tokensEndedMs);
+    Outcome ended = endingTokensBefore(next, tokensEndedMs);
     changes.addAll(ended.changes());
     return new Outcome(ended.next(), changes);
   }
 
-  private static Outcome endingTokens(Configuration current, long nowMs, long madeBeforeMs) {
+  /** Each end is dated just after its token, so that any other later word of the name wins. */
+  private static Outcome endingTokensBefore(Configuration current, long atMs) {
     People known = new People(current.settings());
-    Configuration next = current;
+    Configuration next =
+        atMs > known.tokensEndedMs()
+            ? with(current, known.next(EARLIER_TOKENS, atMs).build())
+            : current;
     List<String> changes = new ArrayList<>();
     for (StoredPerson one : known.byName.values()) {
-      if (!one.getTokenSha256().isEmpty() && one.getChangedMs() < madeBeforeMs) {
+      if (known.isOutdated(one, atMs)) {
         next =
             with(
                 next,
-                known
-                    .next(one.getName(), nowMs)
-                    .setRole(one.getRole())
-                    .addAllRegions(one.getRegionsList())
-                    .build());
+                one.toBuilder().clearTokenSha256().setChangedMs(one.getChangedMs() + 1).build());
         changes.add("- the token of " + personOf(one).describe());
       }
     }
     return new Outcome(next, changes);
+  }
+
+  private boolean isOutdated(StoredPerson one, long atMs) {
+    return !one.getTokenSha256().isEmpty() && one.getChangedMs() < Math.max(atMs, tokensEndedMs());
   }
 
   /** Whether the other has a later word of any name. */
@@ -266,7 +277,9 @@ public final class People {
         next = with(next, one);
         changes.add(describe(one));
       }
-      return new Outcome(next, Outcome.abridged(changes));
+      Outcome ended = endingTokensBefore(next, told.tokensEndedMs());
+      changes.addAll(ended.changes());
+      return new Outcome(ended.next(), Outcome.abridged(changes));
     };
   }
 

@@ -3,7 +3,9 @@ package jigsaw.operator.alert;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -39,6 +41,7 @@ public record AlertRoute(
     ReceiverOptions options,
     List<String> rules,
     List<String> regions,
+    GiversSight sight,
     long unknownAfterMs,
     long heartbeatMs,
     long addedMs,
@@ -59,6 +62,9 @@ public record AlertRoute(
           "headers",
           "secret",
           "proxy");
+
+  /** In a confined admin's order, their regions. No caller can send this field. */
+  public static final String CONFINED_TO = "confined_to";
 
   /** In a removal, the address at which the route goes on for the regions of another home. */
   public static final String GOES_ON_AT = "goes_on_at";
@@ -103,6 +109,7 @@ public record AlertRoute(
         ReceiverOptions.NONE,
         List.of(),
         List.of(),
+        GiversSight.ALL,
         usualMs,
         usualMs,
         addedMs,
@@ -146,6 +153,7 @@ public record AlertRoute(
         options,
         Successors.ofRules(rules, mission, sinceMs),
         Successors.ofRegions(regions, mission, sinceMs),
+        sight.in(mission),
         unknownAfterMs,
         heartbeatMs,
         addedMs,
@@ -163,6 +171,7 @@ public record AlertRoute(
         newOptions,
         rules,
         regions,
+        sight,
         unknownAfterMs,
         heartbeatMs,
         addedMs,
@@ -181,6 +190,7 @@ public record AlertRoute(
         options,
         rules,
         regions,
+        sight,
         unknownAfterMs,
         heartbeatMs,
         Math.max(addedMs, sinceMs),
@@ -210,9 +220,18 @@ public record AlertRoute(
     Format format = Json.MAPPER.treeToValue(json.get("format"), Format.class);
     json.put("holdMs", json.path("holdMs").asLong(Durations.parse(usualHold(format))));
     json.putIfAbsent("options", Json.MAPPER.valueToTree(ReceiverOptions.NONE));
+    json.putIfAbsent("sight", Json.MAPPER.valueToTree(GiversSight.ALL));
     json.put("endedMs", json.path("endedMs").asLong(0)).putArray("earlier");
     return Json.MAPPER.treeToValue(
         json.put("serial", json.path("serial").asString("")), AlertRoute.class);
+  }
+
+  String text() {
+    ObjectNode json = Json.MAPPER.valueToTree(this);
+    if (sight.regions().isEmpty() || !FormatChange.CONFINED_ROUTES.isInUse()) {
+      json.remove("sight");
+    }
+    return Json.MAPPER.writeValueAsString(json);
   }
 
   private static String usualHold(Format format) {
@@ -250,6 +269,8 @@ public record AlertRoute(
               options,
               known(body, "rule", rules),
               known(body, "region", mission.agents().stream().map(AgentSpec::region)),
+              new GiversSight(
+                  body.path(CONFINED_TO).valueStream().map(JsonNode::asString).toList(), Set.of()),
               unknownAfterMs,
               heartbeatMs,
               nowMs,
@@ -261,7 +282,7 @@ public record AlertRoute(
           replaced
               .map(was -> RouteHistory.ending(was, current, nowMs, false))
               .orElse(current)
-              .withSetting(SETTING + name, Json.MAPPER.writeValueAsString(route)),
+              .withSetting(SETTING + name, route.text()),
           List.of("alerts go to " + name + " at " + host));
     };
   }
@@ -292,9 +313,10 @@ public record AlertRoute(
   }
 
   boolean isForRegionsOf(Incident incident) {
-    return regions.isEmpty()
-        || incident.kind() == Incident.Kind.CONTRADICTION
-        || incident.concerns(regions);
+    return sight.holds(incident)
+        && (regions.isEmpty()
+            || incident.kind() == Incident.Kind.CONTRADICTION
+            || incident.concerns(regions));
   }
 
   Receiver receiver() {

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import jigsaw.files.text.Json;
 import jigsaw.mission.control.Configuration;
 
 /**
@@ -32,8 +31,7 @@ final class RouteHistory {
     String url = route.format() == AlertRoute.Format.WEBHOOK && !goesOn ? "" : route.url();
     return current.withSetting(
         SETTING + route.name() + "/" + route.addedMs(),
-        Json.MAPPER.writeValueAsString(
-            route.ended(url, url.isEmpty() ? ReceiverOptions.NONE : route.options(), nowMs)));
+        route.ended(url, url.isEmpty() ? ReceiverOptions.NONE : route.options(), nowMs).text());
   }
 
   List<AlertRoute> named(String name) {

@@ -1,5 +1,6 @@
 package jigsaw.operator.explain;
 
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import jigsaw.client.ClusterClient;
 import jigsaw.core.rule.Explanation;
@@ -42,5 +43,15 @@ public final class SharePages {
     return document
         .put("total", mission.agents().size())
         .put("next_offset", end < mission.agents().size() ? Integer.valueOf(end) : null);
+  }
+
+  /** Leaves only those agents' events. One region's nodes may serve several of the roster. */
+  public static void narrow(ObjectNode page, Predicate<String> agents) {
+    if (page.path("events") instanceof ArrayNode rows) {
+      rows.removeIf(row -> !agents.test(row.at("/event/agent").asString("")));
+    }
+    if (page.path("expired") instanceof ArrayNode rows) {
+      rows.removeIf(row -> !agents.test(row.path("agent").asString("")));
+    }
   }
 }

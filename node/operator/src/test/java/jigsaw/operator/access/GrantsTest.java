@@ -57,6 +57,32 @@ class GrantsTest {
         .hasMessageContaining("in use");
   }
 
+  @Test
+  void anEndOfTokensInACutRevivesNoNameAndMissesNoEarlierToken() {
+    give(admin("ada"));
+    Configuration south = People.endingTokens(now, 500).next();
+    Configuration north = People.removing("ada", _ -> {}).applyTo(now, 100).next();
+    north = admin("bob").applyTo(north, 200).next();
+    north = admin("cy").applyTo(north, 600).next();
+    south = admin("slow-clock").applyTo(south, 400).next();
+
+    for (int round = 0; round < 2; round++) {
+      south = People.learning(new People(north.settings())).applyTo(south, 700).next();
+      north = People.learning(new People(south.settings())).applyTo(north, 700).next();
+      assertThat(north.settings()).isEqualTo(south.settings());
+      People both = new People(north.settings());
+      assertThat(both.all().map(Person::name)).contains("bob").doesNotContain("ada");
+      assertThat(List.of("ada", "bob", "cy", "slow-clock"))
+          .filteredOn(token -> both.withToken(token).isPresent())
+          .containsExactly("cy", "slow-clock");
+      assertThat(both.removedMs()).containsOnlyKeys("ada");
+    }
+  }
+
+  private static Administration.Change admin(String name) {
+    return People.adding(new Person(name, Person.Role.ADMIN, List.of()), name, _ -> {});
+  }
+
   private void grant(String group, Person.Role role, String... regions) {
     give(People.adding(new Person(People.nameOfGroup(group), role, List.of(regions)), "", _ -> {}));
   }

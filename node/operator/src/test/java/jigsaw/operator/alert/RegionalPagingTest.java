@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -279,6 +280,38 @@ class RegionalPagingTest {
     hear(south, clear(2), crowded(1, 3));
     assertThat(south.active).hasSize(left);
     assertThat(south.pages()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'',east,1", "south,east,0", "south,south,1", "north,east,1"})
+  void aConfinedAdminsRouteGetsNothingOfARegionThatItsNodesOnlyHost(
+      String giver, String owner, int pages) {
+    Mission mission = south.shift.mission;
+    RuleSpec cells = mission.rules().getFirst();
+    south.change(
+        mission
+            .withRules(
+                List.of(
+                    cells.withPlaces(
+                        cells.places().stream().map(place -> place.inRegion(owner)).toList())))
+            .withHomes(
+                new Homes(
+                    "south",
+                    Map.of("north", "south", "south", "south", "east", "south"),
+                    Map.of())));
+    Release release = new Release("test", 3);
+    release.use(3);
+    release.run(
+        () ->
+            south.add(
+                route -> {
+                  route.putArray("regions").add("south");
+                  if (!giver.isEmpty()) {
+                    route.putArray("confined_to").add(giver);
+                  }
+                }));
+    hear(south, crowded(0, 1));
+    assertThat(south.pages()).isEqualTo(pages);
   }
 
   private static List<JsonNode> ofKind(ScriptedPager pager, String kind) {

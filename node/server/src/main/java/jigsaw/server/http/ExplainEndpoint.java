@@ -201,6 +201,12 @@ final class ExplainEndpoint {
   private ObjectNode share(JsonNode verdict, Parameters parameters, Reply reply)
       throws IOException {
     String region = parameters.text(SHARE);
+    Person caller = parameters.caller();
+    Rights.require(
+        !caller.isConfined()
+            || caller.regions().stream().map(gateway.known()::homeOf).anyMatch(region::equals),
+        caller,
+        "see the agents of " + region);
     LongSummaryStatistics seconds =
         verdict
             .path("events")
@@ -223,6 +229,7 @@ final class ExplainEndpoint {
     if (!page.has("events")) {
       throw ApiException.unavailable("region " + region + " is away");
     }
+    SharePages.narrow(page, agent -> Rights.hasAgent(caller, agent, gateway.known()));
     page.putArray("blockers");
     return page.set("verdict", verdict);
   }

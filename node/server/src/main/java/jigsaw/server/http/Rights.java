@@ -13,6 +13,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.Unicode;
 import jigsaw.operator.access.Person;
+import jigsaw.operator.alert.AlertRoute;
 import jigsaw.operator.region.RosterRegion;
 import jigsaw.server.far.KnownSlice;
 import tools.jackson.databind.node.ObjectNode;
@@ -25,7 +26,7 @@ final class Rights {
   private static final String ORDERS = "/v1/admin/";
 
   /** Nodes of 0.6.0 check only this, by their own region's name. No caller can send it. */
-  static final String CONFINED_TO = "confined_to";
+  static final String CONFINED_TO = AlertRoute.CONFINED_TO;
 
   /** They narrow their answers by {@link #regions}, or tell nothing of any agent or place. */
   private static final Set<String> NARROWED =

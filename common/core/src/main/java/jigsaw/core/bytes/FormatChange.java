@@ -55,6 +55,8 @@ public enum FormatChange {
   ENDED_UNKNOWNS(3),
   /** A route keeps the regions of the confined admin who gave it. */
   CONFINED_ROUTES(3),
+  /** The audit log has the account of one who signed on. */
+  AUDITED_ACCOUNTS(3),
   ;
 
   private final int format;

@@ -1,6 +1,7 @@
 package jigsaw.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -126,6 +127,25 @@ class OneChangeOfMissionTest {
       }
     }
     assertThat(silent).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Fleet of Ft. Worth,false",
+    "'Detroit, MI',false",
+    "Ranges in ft.,true",
+    "RANGES IN FT. SPEEDS AS USUAL,true",
+    "',,,ft/s',true",
+    "',,,mi',true",
+    "',,,m/s',false"
+  })
+  void aLineAboveTheRosterIsRefusedJustIfItNamesAnotherUnit(String line, boolean isRefused) {
+    splice("roster.csv", 0, 0, line + "\n");
+    if (isRefused) {
+      assertThatThrownBy(this::read).hasMessageContaining("another unit");
+    } else {
+      assertThatCode(this::read).doesNotThrowAnyException();
+    }
   }
 
   @ParameterizedTest

@@ -72,6 +72,7 @@ class OneChangeOfTracksTest {
           """
       time;lat;lon;amsl                        | 1.250   | two readings
       Heights in feet/time;lat;lon;amsl        | 1250    | --column amsl=amsl:
+      Heights in cm/time;lat;lon;amsl          | 1250    | --column amsl=amsl:
       time;lat;lon;amsl;alt_unit               | 1250;ft | alt_unit
       s;deg;deg;ft/time;lat;lon;amsl_m         | 1250    | --column amsl=amsl_m:
       1799128700;53,9;-1,5;7/time;lat;lon;amsl | 381     | above the header

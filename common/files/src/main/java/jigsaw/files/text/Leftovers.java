@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class Leftovers {
   private static final Pattern UNIT_KEY = Pattern.compile("\\b(units?|uom)\\b");
   private static final Pattern OTHER_UNIT =
-      Pattern.compile("\\b(kts?|knots|mph|kph|km ?h|miles|nm|yards|yds?)\\b");
+      Pattern.compile(
+          "\\b(kts?|knots|mph|kph|km ?h|(ft|cm) s|(ft|m) min|fpm|miles|nmi?|yards|yds?)\\b");
+
+  /** In capitals it is Michigan. */
+  private static final Pattern MILES = Pattern.compile("\\bmi\\b");
 
   private final Set<String> names;
 
@@ -58,6 +62,7 @@ public final class Leftovers {
   /** Whether it names a unit of length or speed in which no bare number is read. */
   public static boolean namesOtherUnit(String text) {
     return OTHER_UNIT.matcher(Spelling.words(text)).find()
+        || MILES.matcher(text).find()
         || Lengths.unitsIn(text).stream().anyMatch(unit -> unit != Lengths.Unit.M);
   }
 }

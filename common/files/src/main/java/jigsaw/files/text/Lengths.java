@@ -59,9 +59,13 @@ public final class Lengths {
     return unit.get().toMetres(Values.number(length.group(1)));
   }
 
-  /** The units that a heading or a title names. That of a speed, such as km/h, is none. */
+  /**
+   * The units that a heading or a title names. That of a speed, such as km/h, is none, nor is the
+   * fort in Ft. Worth.
+   */
   public static List<Unit> unitsIn(String text) {
-    return wordsOf(text.replaceAll("(?i)(m|ft)/(h|s|min)", "x"))
+    return wordsOf(
+            text.replaceAll("(?i:(m|ft)/(h|s|min))|(?<![Ii]n )\\bFt\\.? (?=\\p{Lu}\\p{Ll})", "x"))
         .flatMap(word -> Unit.named(word).stream())
         .distinct()
         .toList();

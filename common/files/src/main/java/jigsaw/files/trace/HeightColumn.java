@@ -95,8 +95,10 @@ record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
         return "the column '" + headings.get(i) + "' names another than metres";
       }
     }
-    return table.above().stream().anyMatch(line -> Lengths.unitsIn(line).contains(Unit.FT))
-        ? "a line above the header speaks of feet"
+    return table.above().stream()
+            .flatMap(line -> Lengths.unitsIn(line).stream())
+            .anyMatch(unit -> unit != Unit.M && unit != Unit.KM)
+        ? "a line above the header names another than metres"
         : null;
   }
 

@@ -20,8 +20,11 @@ import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.mission.control.MissionChanges;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -192,6 +195,31 @@ class RegionsAsOneTest {
 
     twins.assertAlike(false);
     assertThat(twins.isBroken("jigsaw", "barn")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "8", "12"})
+  void aRobotThatIsParkedAtANeighboursCellHoldsUpNoOrder(double fromCentreM) {
+    PlaceSpec cell =
+        place("quay", BORDER_M - 5 + fromCentreM, "east")
+            .withPermits(List.of(new Permit("job", List.of("e-2"), 0, Mission.NO_END)));
+    RuleSpec cells = Field.mission().rules().getLast().withPlaces(List.of(cell.withLimit(2)));
+    TwinClusters twins =
+        new TwinClusters(
+            1,
+            Borderland.mission()
+                .withAgents(ROSTER)
+                .withRules(List.of(cells))
+                .withTolerance(Tolerance.DEFAULT));
+    twins.robot("w-2", ThreeRegions.Robot::park);
+    twins.runFor(2 * WINDOW_MS);
+    long givenMs = twins.nowMs();
+
+    twins.apply(List.of(cells.withPlaces(List.of(cell.withLimit(3), MILL))));
+
+    assertThat(twins.regional.slice("east").latestOrderedFromMs())
+        .isBetween(givenMs, givenMs + 2 * WINDOW_MS);
+    twins.assertAlike(false);
   }
 
   static LongStream seeds() {

@@ -418,15 +418,11 @@ public final class Exports {
   }
 
   private Fact exportable(Fact fact, long nowMs) {
-    if (fact instanceof Near) {
-      reachesMs = Math.max(reachesMs, Math.min(fact.throughMs(), Math.max(fact.fromMs(), nowMs)));
-      return fact;
-    }
     Fact sure = fact.promisedOnlyUntil(promisedToMs);
     if (!sure.equals(fact)) {
       promising.add(HotPlaces.key(fact.rule(), fact.place()));
     }
-    reachesMs = Math.max(reachesMs, sure.throughMs());
+    reachesMs = Math.max(reachesMs, sure.bindsThroughMs(nowMs));
     return sure;
   }
 

@@ -115,7 +115,7 @@ final class Imports {
       return;
     }
     Mission mission = rulebook.mission();
-    keptThroughMs = Math.max(keptThroughMs, fact.throughMs());
+    keptThroughMs = Math.max(keptThroughMs, fact.bindsThroughMs(coverage.nowMs()));
     PlaceState state =
         kept.computeIfAbsent(
             HotPlaces.key(fact.rule(), fact.place()), _ -> summary.newPlaceState(fact.place()));

@@ -53,6 +53,11 @@ public interface Fact {
   /** The same in another mission's numbers. */
   Fact renumbered(Renumbering to);
 
+  /** Once it has gone to another region, no order may reach back to this instant. */
+  default long bindsThroughMs(long nowMs) {
+    return throughMs();
+  }
+
   /** Without what only its agent's word says of that time or later. */
   default Fact promisedOnlyUntil(long timeMs) {
     return this;

@@ -38,6 +38,12 @@ public record Near(Fact fact) implements Fact {
     return fact.firstThroughMs();
   }
 
+  /** It can lie as far ahead as an {@code off} reaches, and proves nothing there. */
+  @Override
+  public long bindsThroughMs(long nowMs) {
+    return Math.min(throughMs(), nowMs);
+  }
+
   @Override
   public long key() {
     return ~fact.key();

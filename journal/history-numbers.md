@@ -49,4 +49,4 @@ marks every Clear from that absence's start. That includes those which a blocked
 So those Clears are shown unmarked for that long, and for good if nobody ever does.
 
 **A cursor raises no doubt.** At first one within a stretch did, for an hour after the absence. That was wrong: cursors are not sealed, since clients merge them, so after an honest outage any viewer
-could [make one up](bugs/made-up-cursor-halts-verdicts.md). The price is that a rollback which lost no order is again unnoticed. Noticing it needs a seal on each shard's position, which is not built.
+could [make one up](bugs/made-up-cursor-halts-verdicts.md). A rollback that lost no order is noticed by [sealed pulses](bugs/excused-agents-violation-read-clear.md), which agents hold.

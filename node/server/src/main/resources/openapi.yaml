@@ -600,7 +600,7 @@ components:
         last: {type: [integer, "null"]}
         since: {type: string, format: date-time}
         until: {type: string, format: date-time, description: When the doubt recorded so far stops blocking the place}
-        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired, revoked_key, too_close, unknown_action, region_clock, stood_down]}
+        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired, revoked_key, too_close, unknown_action, region_clock, stood_down, history_lost]}
     Expired:
       type: object
       required: [agent, expired, first, last]

@@ -125,7 +125,8 @@ public final class Agent {
                     .key()
                     .hello(mission.name(), name, group.loop().wallMs(), binding)
                     .offering(offeredVersion)
-                    .knowing(group.clusterCache().stamp()));
+                    .knowing(group.clusterCache().stamp())
+                    .withPulse(group.clusterCache().pulse()));
     uplink =
         new Uplink(
             group.loop(),
@@ -160,6 +161,8 @@ public final class Agent {
     redelivery = new Redelivery(group, log, uplink, markerSigner);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
     markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);
+    // Even one that hears of no change must sign its last window, should it stop during an off.
+    log.endAt(Math.min(group.clusterCache().endsMs(), group.stopsMs()));
     if (kept.isPresent()) {
       adopt(false);
     }

@@ -24,6 +24,7 @@ const CAUSES = {
   unknown_action: "sent an action of an unknown type",
   region_clock: "its region's time was off",
   stood_down: "stood down before it was heard",
+  history_lost: "unheard since history was lost",
   future_dated: "clock ahead",
   other_mission: "another mission",
 };

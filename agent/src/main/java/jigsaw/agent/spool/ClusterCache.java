@@ -37,6 +37,10 @@ public final class ClusterCache {
   private int missionVersion;
   private long endsMs;
   private HistoryStamp stamp = HistoryStamp.NONE;
+
+  /** It is not stored, since it changes every second. */
+  private HistoryStamp pulse = HistoryStamp.NONE;
+
   private ToAgent.@Nullable Partner partner;
 
   public ClusterCache(Disk disk, Loop worker, Mission mission, Placement placement) {
@@ -100,8 +104,14 @@ public final class ClusterCache {
     return stamp;
   }
 
+  public HistoryStamp pulse() {
+    return pulse;
+  }
+
   public void keep(HistoryStamp told) {
-    if (told.isAfter(stamp)) {
+    if (told.isPulse()) {
+      pulse = told.givenMs() > pulse.givenMs() ? told : pulse;
+    } else if (told.isAfter(stamp)) {
       stamp = told;
       store();
     }

@@ -25,6 +25,14 @@ public interface Histories {
    */
   boolean accountsFor(HistoryStamp known);
 
+  /** The {@linkplain HistoryStamp#isPulse pulse} to give out now, or {@link HistoryStamp#NONE}. */
+  default HistoryStamp pulse() {
+    return HistoryStamp.NONE;
+  }
+
+  /** An agent shows the last pulse that it was given. */
+  default void hearPulse(HistoryStamp pulse) {}
+
   /** An agent has called with a stamp that was accounted for. */
   default void heardAgent() {}
 }

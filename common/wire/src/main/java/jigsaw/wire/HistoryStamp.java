@@ -27,6 +27,14 @@ public record HistoryStamp(long history, long revision, int second, long seal) {
     return Integer.toUnsignedLong(second) * 1000;
   }
 
+  /**
+   * A pulse says only that a shard had decided up to its second. It has no revision, so it outranks
+   * no stamp of its history.
+   */
+  public boolean isPulse() {
+    return revision == 0 && second != 0;
+  }
+
   public boolean isAfter(HistoryStamp other) {
     return history != other.history ? history > other.history : revision > other.revision;
   }

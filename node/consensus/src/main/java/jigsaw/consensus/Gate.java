@@ -48,6 +48,7 @@ final class Gate {
       RaftHistory history,
       boolean mayLackCommits,
       boolean overridden,
+      boolean mostHeldNothing,
       boolean fromRunningMembers,
       List<Integer> promiseHolders) {}
 
@@ -364,6 +365,12 @@ final class Gate {
             own.continuedBy(best, term),
             mayLackCommits,
             overridden,
+            vouchers().isEmpty()
+                && voters().stream()
+                        .map(answers::get)
+                        .filter(one -> one != null && one.holdsNothing())
+                        .count()
+                    > voters().size() / 2,
             !overridden && !mayLackCommits && reliesOnRunningMembers(),
             standings.keySet().stream()
                 .filter(node -> says(node, standing -> standing.promise().binds()))

@@ -278,6 +278,9 @@ final class GatedGroup implements Group {
       LOG.warn("Two members of group {} may have lost entries that no other has", name);
       Objects.requireNonNull(machine).onCommitsInDoubt();
     }
+    if (overridden || passage.mostHeldNothing()) {
+      Objects.requireNonNull(machine).onStartFromMinority(overridden);
+    }
     parts.store().adopt(history, parts.channel().self(), passage.mayLackCommits());
     parts.pairing().start(passage);
     gate = null;

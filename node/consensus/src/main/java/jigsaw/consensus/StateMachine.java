@@ -54,6 +54,12 @@ public interface StateMachine {
   default void onCommitsInDoubt() {}
 
   /**
+   * This member is about to start with no proof that its log has every commit: the gate was
+   * overridden, or else most voters held nothing.
+   */
+  default void onStartFromMinority(boolean overridden) {}
+
+  /**
    * A peer has started, or is heard for the first time. That run has yet to vote for this member or
    * to take an entry from it.
    */

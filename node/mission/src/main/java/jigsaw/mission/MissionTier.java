@@ -22,6 +22,7 @@ import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.mission.atlas.RegionLinks;
 import jigsaw.mission.border.PostOffice;
+import jigsaw.mission.control.HistoryStamps;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Start;
 import jigsaw.mission.ledger.FormerLedger;
@@ -30,17 +31,19 @@ import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.QueryService;
 import jigsaw.mission.query.ShardNeeds;
 import jigsaw.mission.shard.NarrowLinks;
+import jigsaw.mission.shard.Pulses;
 import jigsaw.mission.shard.Recollection;
 import jigsaw.mission.shard.ShardConfig;
 import jigsaw.mission.shard.ShardMember;
 import jigsaw.mission.shard.TrialStart;
+import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
 
 /**
  * A node's part of the mission tier: its members of shards, if any, and the query service. It
  * starts when it is made. Any thread may call it.
  */
-public final class MissionTier {
+public final class MissionTier implements HistoryStamps.Shards {
   private static final long RETIRE_CHECK_MICROS = 10_000_000;
 
   private final Host host;
@@ -150,6 +153,21 @@ public final class MissionTier {
   /** Whether its members' feeds have skipped all positions that a restore may have lost. */
   public boolean isRenumbered() {
     return members.values().stream().allMatch(ShardMember::isRenumbered);
+  }
+
+  @Override
+  public Map<Integer, Long> pulsesMs() {
+    Map<Integer, Long> times = new TreeMap<>();
+    members.forEach((shard, member) -> times.put(shard, member.pulseMs()));
+    return times;
+  }
+
+  @Override
+  public void showPulse(int shard, HistoryStamp pulse) {
+    List<List<Integer>> placed = placement.shardMembers();
+    if (shard < placed.size()) {
+      Pulses.show(pulse, shard, placed.get(shard), peers);
+    }
   }
 
   /** The shards in which this node votes and answers. */

@@ -183,7 +183,7 @@ public final class Node {
     revocations =
         new RevocationSurvey(
             host, follower, peers, control::current, this::groupStatuses, squads::checkCopies);
-    stamps = new HistoryStamps(control, secrets);
+    stamps = new HistoryStamps(control, missionTier, secrets);
     squads.stampBy(stamps);
     followMission(known);
     retention = new Retention(host, peers.self(), control, missionTier, squads, regionCalls);
@@ -385,6 +385,7 @@ public final class Node {
             Restores.doubtSinceMs(latest).isPresent(),
             Plans.heldFromMs(latest),
             Succession.shownUntilMsByRegion(latest),
+            Succession.othersLostUntilMs(latest),
             Growth.isHalted(latest)));
     squads.apply(latest.keys());
     squads.apply(rulebook, latest.placement());

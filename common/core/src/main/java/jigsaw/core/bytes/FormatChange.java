@@ -15,6 +15,9 @@ package jigsaw.core.bytes;
 public enum FormatChange {
   /** A hand-over carries revoked keys, lost places, breaches of limits and every mark. */
   WHOLE_HANDOVER(3),
+  /** A shard notes when it has lost history, and agents get pulses by which to tell it. */
+  LOST_HISTORY(3),
+
   /** A node tells how far the agreed time is from its own clock. */
   AGREED_TIME(3),
   /** Nodes compare digests of their first mission and placement. */

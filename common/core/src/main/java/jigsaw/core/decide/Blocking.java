@@ -92,6 +92,25 @@ public record Blocking(Rulebook rulebook) {
     return ofStints(coverage, endedByMs, Missing.Cause.STOOD_DOWN, rule, place, window);
   }
 
+  /** The same for a fold's entry that is excused before that time. See {@link LostHistory}. */
+  Losses ofExcused(Coverage entry, long lostUntilMs, Rule rule, int place, long window) {
+    Mission mission = rulebook.mission();
+    long byMs = LostHistory.owedUntilMs(entry, lostUntilMs, mission);
+    Coverage bare = entry.withoutExcuses(mission, byMs);
+    RangeSet counted = countedTimes(bare, rule, place, entry.excusedFromMs(mission), byMs);
+    if (counted.isEmpty()) {
+      return Losses.NONE;
+    }
+    long from = mission.windowOf(counted.first(0));
+    // No later window was shown, so there the agent is trusted as ever.
+    long to = mission.windowOf(Math.min(lostUntilMs - 1, rule.lastCloseMs(counted.max()))) + 1;
+    if (window < from || window >= to) {
+      return Losses.NONE.until(window < from ? from : Long.MAX_VALUE);
+    }
+    List<Missing> gap = List.of(LostHistory.missingOf(entry, mission));
+    return new Losses(gap, gap, to);
+  }
+
   private Losses ofStints(
       Coverage coverage, long endedByMs, Missing.Cause cause, Rule rule, int place, long window) {
     Mission mission = rulebook.mission();

@@ -560,6 +560,11 @@ public final class Decider {
     trimStays();
   }
 
+  /** It is not saved, so give it again before {@link #restore}. */
+  public void follow(LostHistory lost) {
+    coverage.follow(lost);
+  }
+
   /** Marks the Clears from that time on. Orders that applied to them may have been lost. */
   public void questionClearsFrom(long fromMs) {
     for (int i = 0; i < placeDeciders.all().size(); i++) {

@@ -169,6 +169,11 @@ public final class DeciderView {
     return limits.backdated(agent);
   }
 
+  /** When a breach of the agent's limits may have been shown and lost. See {@link LostHistory}. */
+  public RangeSet unheardTimes(int agent) {
+    return coverage.unheardTimes(agent);
+  }
+
   /** The most that any replica has reported of the agent. */
   public Coverage coverageOf(int agent) {
     return coverage.of(agent);

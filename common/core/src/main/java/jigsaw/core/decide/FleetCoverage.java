@@ -46,6 +46,7 @@ final class FleetCoverage {
   private long[] revisions;
   private long revision;
   private List<SquadCoverage> withLosses;
+  private LostHistory lostHistory = LostHistory.NONE;
   private boolean lossesChanged;
   private long nowMs;
   private long horizonMs;
@@ -86,11 +87,25 @@ final class FleetCoverage {
     for (int squad = 0; squad < former.length; squad++) {
       squads[squad].takeOver(former[squad]);
     }
-    withLosses = Arrays.stream(squads).filter(SquadCoverage::mayHaveLosses).toList();
+    follow(lostHistory);
     withLosses.forEach(squad -> squad.endStintsBy(overdueToMs));
     reaches = new Box[squads.length];
     revisions = new long[squads.length];
     Arrays.fill(revisions, ++revision);
+  }
+
+  void follow(LostHistory next) {
+    lostHistory = next;
+    Arrays.stream(squads).forEach(squad -> squad.follow(next));
+    withLosses = Arrays.stream(squads).filter(SquadCoverage::mayHaveLosses).toList();
+  }
+
+  /** Those of this shard's lost times that the agent has not marked. */
+  RangeSet unheardTimes(int agent) {
+    RangeSet lost = lostHistory.ownTimes();
+    return lost.isEmpty()
+        ? lost
+        : lost.within(of(agent).markedEndMs(), mission.service(agent).leavesMs() - 1);
   }
 
   /** No window that ends after the horizon will be asked about. */

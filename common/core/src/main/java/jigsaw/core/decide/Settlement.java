@@ -107,9 +107,10 @@ final class Settlement {
       long from,
       long to,
       @Nullable Proof proof,
-      Losses losses,
+      Losses possible,
       Weighing spells,
       List<Verdict> out) {
+    Losses losses = proof == null ? possible : possible.besideViolation();
     Verdict.Subject about = open.subject(from, to);
     List<Missing> missing = open.lostAt(from, proof, spells);
     if (losses.missing().isEmpty()) {
@@ -117,7 +118,7 @@ final class Settlement {
     } else {
       findings.reserved().add(from, to - 1);
       losses.missing().forEach(gap -> reviews.namedAsLost().add(gap.agent(), gap.agent()));
-      missing = Stream.concat(missing.stream(), losses.missing().stream()).toList();
+      missing = Stream.concat(missing.stream(), losses.missing().stream().distinct()).toList();
     }
 
     if (missing.isEmpty()) {

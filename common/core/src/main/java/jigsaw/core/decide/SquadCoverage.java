@@ -24,6 +24,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.StandDowns;
+import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
 /** What each open stream has said of one squad. The squad is complete wherever any one view is. */
@@ -57,6 +58,8 @@ final class SquadCoverage {
 
   /** The last of those whose markers are overdue, or -1. */
   private long endedByMs = -1;
+
+  private long lostUntilMs;
 
   SquadCoverage(Rulebook rulebook, int squad) {
     this.rulebook = rulebook;
@@ -130,7 +133,12 @@ final class SquadCoverage {
 
   /** Whether {@link #losses} can ever name one of its agents. */
   boolean mayHaveLosses() {
-    return hasLosses() || !stintEndsMs.isEmpty();
+    return hasLosses() || !stintEndsMs.isEmpty() || lostUntilMs > 0;
+  }
+
+  void follow(LostHistory history) {
+    lostUntilMs = history.untilMs(rulebook.mission(), roster.getFirst().agent());
+    Arrays.stream(views).forEach(view -> view.loseHistoryUntil(lostUntilMs));
   }
 
   /** See {@link SquadView#endStintsBy}. Says whether any stint has ended since the last call. */
@@ -148,9 +156,11 @@ final class SquadCoverage {
   boolean mayResolveLoss(long stream, Coverage coverage) {
     SquadView view = streams.get(stream);
     // A view that is catching up may complete windows which another has left waiting.
-    if (endedByMs > 0
+    if ((endedByMs > 0 || lostUntilMs > 0)
         && (view == null
             || view.hasLapsed(coverage.agent())
+            || (LostHistory.isUnmarked(view.of(coverage.agent()), lostUntilMs, rulebook.mission())
+                && coverage.markedEndMs() > view.of(coverage.agent()).markedEndMs())
             || view.of(coverage.agent()).sealedThroughMs()
                 < marks.sealed(rulebook.roster().slotOf(coverage.agent())).throughMs())) {
       return true;
@@ -168,7 +178,8 @@ final class SquadCoverage {
   /** The fewest losses by any one view in which nobody else blocks the window. */
   Losses losses(Rule rule, int place, long window, long horizonMs) {
     Mission mission = rulebook.mission();
-    if (mission.startOf(window) > rule.lastCloseMs(Math.max(lastLossMs, endedByMs))
+    if (mission.startOf(window)
+            > Math.max(lostUntilMs - 1, rule.lastCloseMs(Math.max(lastLossMs, endedByMs)))
         || !countsAt(rule, place)) {
       return Losses.NONE;
     }
@@ -195,7 +206,25 @@ final class SquadCoverage {
             fewest == null || losses.missing().size() < fewest.missing().size() ? losses : fewest;
       }
     }
-    return fewest != null ? fewest.until(to) : newView().losses(rule, place, window, window);
+    return fewest != null ? fewest.until(to) : lossesWhileBlocked(rule, place, window);
+  }
+
+  /** For a settled window that no view completes any more, as when an off has been broken. */
+  private Losses lossesWhileBlocked(Rule rule, int place, long window) {
+    Mission mission = rulebook.mission();
+    SquadView bare = newView();
+    bare.loseHistoryUntil(0);
+    Losses losses = bare.losses(rule, place, window, window);
+    if (mission.startOf(window) >= lostUntilMs) {
+      return losses;
+    }
+    List<Missing> unheard =
+        roster.stream()
+            .map(entry -> best(entry.agent()))
+            .filter(best -> LostHistory.isUnmarked(best, lostUntilMs, mission))
+            .map(best -> LostHistory.missingOf(best, mission))
+            .toList();
+    return losses.plus(new Losses(unheard, unheard, mission.windowOf(lostUntilMs)));
   }
 
   /** The same by the most that is known of each lost agent, for a window that others may block. */
@@ -272,6 +301,7 @@ final class SquadCoverage {
     Box later = squadReach.later(reach, aheadMs);
     return hasLosses()
         || hasLapsed()
+        || (lostUntilMs > 0 && Arrays.stream(views).allMatch(SquadView::hasEntriesFromBeforeLoss))
         || (!strayedSeqs.isEmpty() && Arrays.stream(views).anyMatch(SquadView::hasUnsealedStrays))
         || shardArea.stream().anyMatch(later::intersects);
   }
@@ -467,6 +497,7 @@ final class SquadCoverage {
 
   private SquadView newView() {
     SquadView view = new SquadView(rulebook, squadReach, roster, endedByMs);
+    view.loseHistoryUntil(lostUntilMs);
     strayedSeqs.forEach((agent, seq) -> view.amend(agent, entry -> entry.strayedAt(seq)));
     return view;
   }

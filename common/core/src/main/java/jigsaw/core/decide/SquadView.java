@@ -45,6 +45,10 @@ final class SquadView {
   /** The slots whose agents owe something from such a stint. It holds up no later window. */
   private final BitSet lapsed = new BitSet();
 
+  /** The slots whose agents are excused in {@link LostHistory}, and have not marked it. */
+  private final BitSet unheard = new BitSet();
+
+  private long lostUntilMs;
   private long endedByMs;
 
   private final int revokedInChangeNumber;
@@ -144,15 +148,36 @@ final class SquadView {
     IntStream.range(0, entries.length).forEach(this::derive);
   }
 
+  void loseHistoryUntil(long timeMs) {
+    if (timeMs != lostUntilMs) {
+      lostUntilMs = timeMs;
+      IntStream.range(0, entries.length).forEach(this::derive);
+    }
+  }
+
+  /** Whether some agent owes something that holds up no later window. */
   boolean hasLapsed() {
-    return !lapsed.isEmpty();
+    return !lapsed.isEmpty() || !unheard.isEmpty();
   }
 
   boolean hasLapsed(int agent) {
-    return lapsed.get(rulebook.roster().slotOf(agent));
+    int slot = rulebook.roster().slotOf(agent);
+    return lapsed.get(slot) || unheard.get(slot);
+  }
+
+  /** An outline does not say who is off, so such an entry may hide an excused agent. */
+  boolean hasEntriesFromBeforeLoss() {
+    return lostUntilMs > 0
+        && Arrays.stream(entries)
+            .anyMatch(entry -> LostHistory.isUnmarked(entry, lostUntilMs, mission));
   }
 
   private void derive(int slot) {
+    Coverage entry = entries[slot];
+    unheard.set(
+        slot,
+        lostUntilMs > 0
+            && entry.excusedFromMs(mission) < LostHistory.owedUntilMs(entry, lostUntilMs, mission));
     agents[slot] = entries[slot].withOrders(mission);
     StandDowns standDowns = mission.service(agents[slot].agent()).standDowns();
     Coverage stint = agents[slot];
@@ -269,11 +294,14 @@ final class SquadView {
 
   /** The lost agents that leave the place in doubt in the window. */
   Losses losses(Rule rule, int place, long window, long cap) {
+    Losses losses = Losses.NONE;
+    for (int slot = unheard.nextSetBit(0); slot >= 0; slot = unheard.nextSetBit(slot + 1)) {
+      losses = losses.plus(blocking.ofExcused(entries[slot], lostUntilMs, rule, place, window));
+    }
     long excusedTo = excusedTo(rule, place, window, cap);
     if (excusedTo > window) {
-      return Losses.NONE.until(excusedTo);
+      return losses.until(excusedTo);
     }
-    Losses losses = Losses.NONE;
     for (int slot = lost.nextSetBit(0); slot >= 0; slot = lost.nextSetBit(slot + 1)) {
       losses = losses.plus(blocking.ofLost(agents[slot], rule, place, window));
     }

@@ -163,6 +163,26 @@ public record Coverage(
     return next == null || !next.isResumed() ? null : moved(next.untilMs(), 0, next.base());
   }
 
+  /** A fold's entry with no trust in an off, nor in where a robot that is stood down is kept. */
+  public Coverage withoutExcuses(Mission mission, long untilMs) {
+    boolean isCarried = stoodDownFromMs(mission) < untilMs;
+    return moved(
+        markedEndMs, 0, isCarried || anchor == null ? null : anchor.heldOnlyUntil(markedEndMs));
+  }
+
+  /**
+   * Of a fold's entry, the first unmarked time for which it is not awaited, or {@link
+   * Mission#NO_END}.
+   */
+  public long excusedFromMs(Mission mission) {
+    return offUntilMs > markedEndMs ? markedEndMs : stoodDownFromMs(mission);
+  }
+
+  private long stoodDownFromMs(Mission mission) {
+    StandDowns standDowns = mission.service(agent).standDowns();
+    return standDowns.holds(markedEndMs) ? markedEndMs : standDowns.nextFromMs(markedEndMs);
+  }
+
   private @Nullable StandDown reachedStandDown(Mission mission) {
     StandDowns standDowns = mission.service(agent).standDowns();
     return standDowns.at(Math.min(sealedThroughMs(), standDowns.promiseEndMs(markedEndMs)));

@@ -66,11 +66,13 @@ public record Missing(
      * It was stood down before this was sealed. That is still awaited, but holds up no later
      * window.
      */
-    STOOD_DOWN;
+    STOOD_DOWN,
+    /** It was stood down or off while history was lost, and has not been heard since. */
+    HISTORY_LOST;
 
     /** Whether a settled window that lacks it is decided again, should it arrive. */
     public boolean mayTurnUp() {
-      return this == DECLARED_LOST || this == STOOD_DOWN;
+      return this == DECLARED_LOST || this == STOOD_DOWN || this == HISTORY_LOST;
     }
   }
 

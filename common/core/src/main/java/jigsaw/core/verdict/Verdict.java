@@ -191,12 +191,16 @@ public record Verdict(
   }
 
   /**
-   * The evidence as readers are told it. A window that waits for an agent which has been stood down
-   * is settled, so that later ones can be, but nothing of it is lost.
+   * The evidence as readers are told it. A window that waits for an agent which owes no markers is
+   * settled, so that later ones can be, but nothing of it is lost.
    */
   public Evidence shownEvidence() {
     return evidence == Evidence.LOST
-            && missing.stream().anyMatch(gap -> gap.cause() == Missing.Cause.STOOD_DOWN)
+            && missing.stream()
+                .anyMatch(
+                    gap ->
+                        gap.cause() == Missing.Cause.STOOD_DOWN
+                            || gap.cause() == Missing.Cause.HISTORY_LOST)
         ? Evidence.INCOMPLETE
         : evidence;
   }

@@ -154,6 +154,7 @@ public final class VerdictText {
               + numbers(missing.first(), missing.last())
               + " looks like an action, but its type is not 'collect' or 'emit'";
       case STOOD_DOWN -> awaits + ": stood down while sealed only through " + since;
+      case HISTORY_LOST -> awaits + ": unheard since " + since + ", and history was lost meanwhile";
       case DECLARED_LOST -> "lost: an operator gave up on " + agent + " from " + since;
     };
   }

@@ -97,7 +97,8 @@ public sealed interface FromAgent {
                   in.text(),
                   in.varint(),
                   in.raw(Marker.SIGNATURE_BYTES),
-                  in.remaining() == 0 ? null : HistoryStamp.read(in));
+                  in.remaining() == 0 ? null : HistoryStamp.read(in),
+                  in.remaining() == 0 ? HistoryStamp.NONE : HistoryStamp.read(in));
           case PING -> new Ping(ToAgent.Pong.NO_TIME);
           case TIMED_PING -> new Ping(in.varint());
           case ASK -> new Ask(in.index(), in.index());
@@ -121,6 +122,7 @@ public sealed interface FromAgent {
    *
    * @param wallMs the agent's clock, for operators to see; it decides nothing
    * @param known the latest stamp that it has been given; null if it keeps none, and is sent none
+   * @param pulse the latest that it has been given, or {@link HistoryStamp#NONE}
    */
   record Hello(
       int version,
@@ -128,18 +130,23 @@ public sealed interface FromAgent {
       String agent,
       long wallMs,
       byte[] signature,
-      @Nullable HistoryStamp known)
+      @Nullable HistoryStamp known,
+      HistoryStamp pulse)
       implements FromAgent {
     public Hello(int version, String mission, String agent, long wallMs, byte[] signature) {
-      this(version, mission, agent, wallMs, signature, null);
+      this(version, mission, agent, wallMs, signature, null, HistoryStamp.NONE);
     }
 
     public Hello offering(int other) {
-      return new Hello(other, mission, agent, wallMs, signature, known);
+      return new Hello(other, mission, agent, wallMs, signature, known, pulse);
     }
 
     public Hello knowing(HistoryStamp stamp) {
-      return new Hello(version, mission, agent, wallMs, signature, stamp);
+      return new Hello(version, mission, agent, wallMs, signature, stamp, pulse);
+    }
+
+    public Hello withPulse(HistoryStamp latest) {
+      return new Hello(version, mission, agent, wallMs, signature, known, latest);
     }
 
     @Override
@@ -152,7 +159,10 @@ public sealed interface FromAgent {
               .text(agent)
               .varint(wallMs)
               .raw(signature);
-      return (known == null ? out : known.write(out)).toBytes();
+      if (known != null) {
+        known.write(out);
+      }
+      return (known == null || pulse.equals(HistoryStamp.NONE) ? out : pulse.write(out)).toBytes();
     }
   }
 

@@ -21,6 +21,7 @@ import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -370,6 +371,11 @@ public final class Control implements Administration, Start {
             ask((_, _, _, _) -> {});
           }
         });
+  }
+
+  @Override
+  public void hasGoneBack(HistoryStamp pulse) {
+    lacks(LaterState.ofPulse(pulse));
   }
 
   @Override

@@ -3,11 +3,15 @@ package jigsaw.mission.control;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.wire.Histories;
 import jigsaw.wire.HistoryStamp;
 
@@ -19,13 +23,24 @@ public final class HistoryStamps implements Histories {
 
   private record Issued(Configuration of, String secret, HistoryStamp stamp) {}
 
+  /** This node's way to the shards. Any thread may call it. */
+  public interface Shards {
+    /** By shard of which this node is a member, the time for a pulse, or 0. */
+    Map<Integer, Long> pulsesMs();
+
+    void showPulse(int shard, HistoryStamp pulse);
+  }
+
   private final Control control;
+  private final Shards shards;
   private final Function<Configuration, String> secrets;
   private final AtomicLong calls = new AtomicLong();
   private volatile Issued issued;
+  private volatile HistoryStamp pulse = HistoryStamp.NONE;
 
   /** {@code secrets} gives what all nodes know under a configuration, and no agent or reader. */
-  public HistoryStamps(Control control, Function<Configuration, String> secrets) {
+  public HistoryStamps(Control control, Shards shards, Function<Configuration, String> secrets) {
+    this.shards = shards;
     this.control = control;
     this.secrets = secrets;
     issued = issue(control.current());
@@ -60,6 +75,38 @@ public final class HistoryStamps implements Histories {
     }
     control.lacks(new LaterState(known));
     return false;
+  }
+
+  @Override
+  public HistoryStamp pulse() {
+    List<Map.Entry<Integer, Long>> times = List.copyOf(shards.pulsesMs().entrySet());
+    long latestMs = times.stream().mapToLong(Map.Entry::getValue).max().orElse(0);
+    if (latestMs > 0 && FormatChange.LOST_HISTORY.isInUse()) {
+      Map.Entry<Integer, Long> turn = times.get((int) (latestMs / 1000 % times.size()));
+      if (turn.getValue() != pulse.givenMs()) {
+        Issued now = issued;
+        pulse =
+            sealedFor(
+                turn.getKey(),
+                new HistoryStamp(now.stamp.history(), 0, HistoryStamp.secondOf(turn.getValue()), 0),
+                now);
+      }
+    }
+    return pulse;
+  }
+
+  @Override
+  public void hearPulse(HistoryStamp shown) {
+    Issued now = issued;
+    if (shown.isPulse() && shown.history() == now.stamp.history()) {
+      IntStream.range(0, control.current().placement().shardCount())
+          .filter(shard -> shown.equals(sealedFor(shard, shown, now)))
+          .forEach(shard -> shards.showPulse(shard, shown));
+    }
+  }
+
+  private static HistoryStamp sealedFor(int shard, HistoryStamp pulse, Issued by) {
+    return sealed(pulse, by.secret + " shard " + shard);
   }
 
   @Override

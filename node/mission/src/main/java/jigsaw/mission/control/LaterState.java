@@ -11,6 +11,13 @@ import jigsaw.wire.HistoryStamp;
 record LaterState(HistoryStamp stamp) {
   static final LaterState NONE = new LaterState(HistoryStamp.NONE);
 
+  /** That of the first configuration, which no order made. */
+  private static final long NO_ORDER = 1;
+
+  static LaterState ofPulse(HistoryStamp pulse) {
+    return new LaterState(new HistoryStamp(pulse.history(), NO_ORDER, pulse.second(), 0));
+  }
+
   /** The part that the configuration neither holds nor has raised a doubt for. */
   LaterState beyond(Configuration current) {
     return Restores.accountsFor(current, stamp) ? NONE : this;
@@ -30,6 +37,9 @@ record LaterState(HistoryStamp stamp) {
   }
 
   String describe() {
+    if (stamp.revision() == NO_ORDER) {
+      return "an agent knows that it was deciding at a time of which it has no record";
+    }
     return "an agent or an operator knows of order #%d, which it lacks".formatted(stamp.revision());
   }
 }

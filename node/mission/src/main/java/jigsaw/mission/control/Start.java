@@ -3,6 +3,7 @@ package jigsaw.mission.control;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import jigsaw.core.spec.Mission;
+import jigsaw.wire.HistoryStamp;
 
 /** What a node knows of the disk that it started from. Any thread may ask. */
 public interface Start {
@@ -20,6 +21,9 @@ public interface Start {
   default long lostMomentMs(long afterRevision, long throughRevision) {
     return Mission.NO_END;
   }
+
+  /** Has the cluster raise a restore's doubt, since a shard lacks the time of this pulse. */
+  default void hasGoneBack(HistoryStamp pulse) {}
 
   default boolean isFromBackup() {
     return false;

@@ -92,6 +92,18 @@ public final class Succession {
     return times;
   }
 
+  /** By region of a guest, the end of the window in which it was last taken over. */
+  public static Map<String, Long> othersLostUntilMs(Configuration configuration) {
+    Map<String, Long> times = shownUntilMsByRegion(configuration);
+    times.remove(configuration.region());
+    times.replaceAll(
+        (name, _) ->
+            configuration
+                .mission()
+                .edgeFrom(configuration.atlas().region(name).orElseThrow().epoch()));
+    return times;
+  }
+
   /** An earlier epoch turns out to have run on until that window's end. */
   public static Configuration mayHaveShownUntil(Configuration current, long untilMs) {
     return shownUntil(

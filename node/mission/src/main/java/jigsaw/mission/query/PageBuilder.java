@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.DeciderView;
+import jigsaw.core.decide.LostHistory;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.ServingTimes;
 import jigsaw.core.report.Coverage;
@@ -117,7 +118,8 @@ final class PageBuilder {
   private boolean mayLackBreaches(int agent, Decider decider) {
     long shownUntilMs = formerEpochs.ownShownUntilMs(selector.mission());
     return shownUntilMs > 0
-        && Math.min(decider.view().sealed(agent).throughMs(), doubtFromMs) < shownUntilMs;
+        && (Math.min(decider.view().sealed(agent).throughMs(), doubtFromMs) < shownUntilMs
+            || !decider.view().unheardTimes(agent).isEmpty());
   }
 
   /** An agent's own seal matters only once the places' blockers are too many to list. */
@@ -293,10 +295,20 @@ final class PageBuilder {
         unsealed
             .minus(owed)
             .within(0, mission.startOf(mission.windowOf(Math.min(nowMs, doubtFromMs))) - 1);
-    for (int i = 0; i < excused.rangeCount(); i++) {
-      addClears(agent, excused.first(i), excused.last(i) + 1, records);
+    excused.add(span.fromMs(), Math.min(clearToMs, toMs) - 1);
+    RangeSet unheard = excused.sharedWith(decider.view().unheardTimes(span.place()));
+    for (int i = 0; i < unheard.rangeCount(); i++) {
+      records.add(
+          Verdict.unknown(
+              agent.over(unheard.first(i), unheard.last(i) + 1),
+              Evidence.LOST,
+              List.of(LostHistory.missingOf(coverage, mission)),
+              true));
     }
-    addClears(agent, span.fromMs(), Math.min(clearToMs, toMs), records);
+    RangeSet clear = excused.minus(unheard);
+    for (int i = 0; i < clear.rangeCount(); i++) {
+      addClears(agent, clear.first(i), clear.last(i) + 1, records);
+    }
     if (scan.detail() == ShardQuery.Detail.WITH_SEALS) {
       RangeSet overturned = decider.view().overturned(span.place());
       for (int i = 0; i < overturned.rangeCount(); i++) {

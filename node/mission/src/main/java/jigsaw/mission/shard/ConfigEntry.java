@@ -24,6 +24,7 @@ sealed interface ConfigEntry extends ShardInput {
    * Number the feed's next record after this position, which no lost record can have had.
    *
    * @param afterAbsence if nothing is known to be lost: see {@link ShardAbsences}
+   * @param lostUntilMs see {@link jigsaw.core.decide.LostHistory}; 0 if none may be
    */
-  record Renumber(long position, boolean afterAbsence) implements ConfigEntry {}
+  record Renumber(long position, boolean afterAbsence, long lostUntilMs) implements ConfigEntry {}
 }

@@ -3,6 +3,7 @@ package jigsaw.mission.shard;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import jigsaw.consensus.Group;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.mission.control.Start;
 import jigsaw.wire.Cursor;
 
@@ -14,6 +15,7 @@ final class ConfigProposer {
   private final Supplier<ShardConfig> known;
   private final Start start;
   private final LostPositions lost;
+  private final Pulses pulses;
   private final BooleanSupplier othersRanOn;
   private final Runnable onHalt;
   private boolean renumbered;
@@ -26,11 +28,13 @@ final class ConfigProposer {
       Supplier<ShardConfig> known,
       Start start,
       LostPositions lost,
+      Pulses pulses,
       BooleanSupplier othersRanOn,
       Runnable onHalt) {
     this.onHalt = onHalt;
     this.othersRanOn = othersRanOn;
     this.lost = lost;
+    this.pulses = pulses;
     this.start = start;
     this.group = group;
     this.proposer = proposer;
@@ -71,7 +75,11 @@ final class ConfigProposer {
     if (mustRenumber()) {
       if (start.confirmedRevision() != Start.NOT_CONFIRMED) {
         long present = group.loop().wallMs() * Cursor.POSITIONS_PER_MS;
-        propose(new ConfigEntry.Renumber(Math.max(present, lost.end()), !knowsOfLoss()));
+        boolean isLoss =
+            (knowsOfLoss() || pulses.lieAhead()) && FormatChange.LOST_HISTORY.isInUse();
+        propose(
+            new ConfigEntry.Renumber(
+                Math.max(present, lost.end()), !knowsOfLoss(), isLoss ? group.loop().wallMs() : 0));
       }
     } else if (latest.revision() > held.revision()) {
 
@@ -103,7 +111,7 @@ final class ConfigProposer {
           proposing = false;
           if (committed) {
             renumbered =
-                configEntry instanceof ConfigEntry.Renumber(_, boolean afterAbsence)
+                configEntry instanceof ConfigEntry.Renumber(_, boolean afterAbsence, _)
                     && !afterAbsence;
             advance();
           }

@@ -91,9 +91,12 @@ record Decision(
                   .setFromRevision(fromRevision)
                   .setConfig(config)
                   .setQuestionsFromMs(questionsFromMs));
-      case ConfigEntry.Renumber(long position, boolean afterAbsence) ->
+      case ConfigEntry.Renumber(long position, boolean afterAbsence, long lostUntilMs) ->
           stored.setRenumber(
-              StoredRenumber.newBuilder().setPosition(position).setAfterAbsence(afterAbsence));
+              StoredRenumber.newBuilder()
+                  .setPosition(position)
+                  .setAfterAbsence(afterAbsence)
+                  .setLostUntilMs(lostUntilMs));
       case ShardInput.Checkpoint(byte[] state) -> stored.setCheckpoint(ByteString.copyFrom(state));
       case Recollection handed -> stored.setRecollection(ByteString.copyFrom(handed.encode()));
     }
@@ -131,7 +134,9 @@ record Decision(
                   stored.getAdvance().getQuestionsFromMs());
           case RENUMBER ->
               new ConfigEntry.Renumber(
-                  stored.getRenumber().getPosition(), stored.getRenumber().getAfterAbsence());
+                  stored.getRenumber().getPosition(),
+                  stored.getRenumber().getAfterAbsence(),
+                  stored.getRenumber().getLostUntilMs());
           case CHECKPOINT -> new ShardInput.Checkpoint(stored.getCheckpoint().toByteArray());
           case RECOLLECTION -> Recollection.decode(stored.getRecollection().toByteArray());
           case INPUT_NOT_SET -> throw new MalformedException("a decision has no known input");

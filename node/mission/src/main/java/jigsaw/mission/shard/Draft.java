@@ -45,7 +45,7 @@ final class Draft {
     place();
     long ledgerBytes = ledger.sizeBytes();
     outputs.clear();
-    if (input instanceof ConfigEntry.Renumber(long position, _)) {
+    if (input instanceof ConfigEntry.Renumber(long position, _, long _)) {
       ledger.skipTo(position, decider.timeMs());
     }
     int doubts = doubtsIn(input);

@@ -61,6 +61,13 @@ final class LostPositions {
     }
   }
 
+  /** Founders hold nothing too, and have lost nothing. */
+  void presumeAfterStartFromMinority(boolean overridden) {
+    if (overridden || emptied) {
+      end = Math.max(end, loop.wallMs() * Cursor.POSITIONS_PER_MS);
+    }
+  }
+
   /** For a leader. If it was emptied and no member had records to give it, all were emptied. */
   void presumeIfAllWereEmptied(long term) {
     if (emptied && ledger.records() == 0) {

@@ -36,6 +36,11 @@ final class ShardAbsences {
         .reduce(lostMs, Math::min);
   }
 
+  /** Whether the shard was away at that time. */
+  boolean hold(long timeMs) {
+    return absences.stream().anyMatch(one -> one.getFromMs() < timeMs && timeMs < endMs(one));
+  }
+
   private static long endMs(StoredShardAbsence absence) {
     return absence.getEndPosition() / Cursor.POSITIONS_PER_MS;
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionDelta;
@@ -20,6 +21,7 @@ import jigsaw.wire.Placement;
  * @param heldFromMs the time of the first planned change, from which nothing is decided until it is
  *     in the mission or cancelled; or {@link Mission#NO_END}
  * @param shownUntilMs see {@link jigsaw.mission.query.FormerEpochs}
+ * @param othersLostUntilMs see {@link jigsaw.core.decide.LostHistory}
  * @param halted whether the shard takes no input, so that its members can be copied alike
  */
 public record ShardConfig(
@@ -29,10 +31,11 @@ public record ShardConfig(
     boolean inDoubt,
     long heldFromMs,
     Map<String, Long> shownUntilMs,
+    Map<String, Long> othersLostUntilMs,
     boolean halted) {
 
   public ShardConfig(long revision, Rulebook rules, Placement placement) {
-    this(revision, rules, placement, false, Mission.NO_END, Map.of(), false);
+    this(revision, rules, placement, false, Mission.NO_END, Map.of(), Map.of(), false);
   }
 
   /** For a reader that has the earlier one. Of the placement, only places concern it. */
@@ -45,6 +48,9 @@ public record ShardConfig(
             .setInDoubt(inDoubt)
             .setHalted(halted)
             .putAllShownUntilMs(shownUntilMs);
+    if (FormatChange.LOST_HISTORY.isInUse()) {
+      stored.putAllOthersLostUntilMs(othersLostUntilMs);
+    }
     if (heldFromMs != Mission.NO_END) {
       stored.setHeldFromMs(heldFromMs);
     }
@@ -72,6 +78,7 @@ public record ShardConfig(
           stored.getInDoubt(),
           nextHeldMs,
           stored.getShownUntilMsMap(),
+          stored.getOthersLostUntilMsMap(),
           stored.getHalted());
     }
     Rulebook next =
@@ -86,6 +93,7 @@ public record ShardConfig(
         stored.getInDoubt(),
         nextHeldMs,
         stored.getShownUntilMsMap(),
+        stored.getOthersLostUntilMsMap(),
         stored.getHalted());
   }
 

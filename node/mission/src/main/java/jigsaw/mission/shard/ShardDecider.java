@@ -10,7 +10,9 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.decide.Archive;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.decide.LostHistory;
 import jigsaw.core.decide.Ownership;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.query.Fencing;
@@ -38,6 +40,7 @@ final class ShardDecider {
   private FormerEpochs former = FormerEpochs.NONE;
   private WithheldUnknowns withheld = new WithheldUnknowns();
   private QuestionedWindows questioned = QuestionedWindows.NONE;
+  private RangeSet lostTimes = new RangeSet();
 
   /** The config as a snapshot holds it, which is costly to write and seldom changes. */
   private @Nullable StoredShardConfig savedConfig;
@@ -70,6 +73,10 @@ final class ShardDecider {
             ? like.config
             : origin.next(savedConfig, known.get());
     decider = newDecider();
+    if (!head.getLostTimes().isEmpty()) {
+      lostTimes = RangeSet.read(Protos.reader(head.getLostTimes()));
+    }
+    tellOfLostHistory();
     decider.restore(saved);
   }
 
@@ -85,6 +92,7 @@ final class ShardDecider {
     fenceMs = like.fenceMs;
     questioned = like.questioned;
     former = like.former;
+    lostTimes = like.lostTimes;
     withheld = like.withheld;
     savedConfig = like.savedConfig;
     decider = like.decider;
@@ -128,6 +136,9 @@ final class ShardDecider {
     if (!former.clearSeconds().isEmpty()) {
       head.setFormerClears(Protos.bytes(former::writeClears));
     }
+    if (!lostTimes.isEmpty()) {
+      head.setLostTimes(Protos.bytes(lostTimes::write));
+    }
     out.now().blob(head.build().toByteArray());
     decider.write(out);
   }
@@ -160,6 +171,23 @@ final class ShardDecider {
 
   QuestionedWindows questioned() {
     return questioned;
+  }
+
+  RangeSet lostTimes() {
+    return lostTimes;
+  }
+
+  private void loseHistoryUntil(long untilMs) {
+    Mission mission = config.rules().mission();
+    if (untilMs > 0) {
+      lostTimes = lostTimes.copy();
+      lostTimes.add(mission.startOf(mission.windowOf(timeMs)), mission.edgeFrom(untilMs) - 1);
+      tellOfLostHistory();
+    }
+  }
+
+  private void tellOfLostHistory() {
+    decider.follow(new LostHistory(lostTimes, config.othersLostUntilMs()));
   }
 
   private List<Verdict> asShown(List<Verdict> records) {
@@ -227,7 +255,11 @@ final class ShardDecider {
       }
       case ConfigEntry.Advance advance -> advance(advance);
       case Recollection handed -> out.accept(recollect(handed));
-      case ConfigEntry.Renumber _, ShardInput.Checkpoint _ -> {
+      case ConfigEntry.Renumber skip -> {
+        loseHistoryUntil(skip.lostUntilMs());
+        return;
+      }
+      case ShardInput.Checkpoint _ -> {
         return;
       }
     }
@@ -253,7 +285,8 @@ final class ShardDecider {
       case Entry entry -> accept(entry);
       case ConfigEntry.Advance advance -> advance(advance);
       case Recollection handed -> recollect(handed);
-      case ConfigEntry.Fence _, ConfigEntry.Renumber _, ShardInput.Checkpoint _ -> {}
+      case ConfigEntry.Renumber skip -> loseHistoryUntil(skip.lostUntilMs());
+      case ConfigEntry.Fence _, ShardInput.Checkpoint _ -> {}
     }
     if (fenceMs != decision.fenceMs()) {
       setFence(decision.fenceMs());
@@ -322,6 +355,7 @@ final class ShardDecider {
     if (amended) {
       decider.amend(config.rules(), ownership());
     }
+    tellOfLostHistory();
     if (advance.questionsFromMs() != Mission.NO_END) {
       Mission mission = config.rules().mission();
       long toMs = Math.max(timeMs, decider.view().undecidedFromMs());

@@ -44,6 +44,7 @@ public final class ShardMember implements StateMachine {
   private final Proposer proposer;
   private final ConfigProposer configProposer;
   private final LostPositions lost;
+  private final Pulses pulses;
   private final NewRuns newRuns;
   private final Supplier<Placement> placement;
   private final Group group;
@@ -91,6 +92,7 @@ public final class ShardMember implements StateMachine {
     ledger = new Ledger(host.disk(Ledger.folderOf(shard)), writeDelay::write);
     state = new ShardState(shard, origin, known, ledger);
     lost = new LostPositions(peers, shard, group.loop(), ledger, start);
+    pulses = new Pulses(peers, shard, group.loop(), state, start);
     newRuns = new NewRuns(peers.self(), start, group.loop(), this::onRoleChange);
     Loop archiveWorker = host.newWorker("archive-" + shard);
     proposer = new Proposer(shard, group, state, peers, archiveWorker);
@@ -102,6 +104,7 @@ public final class ShardMember implements StateMachine {
             known,
             start,
             lost,
+            pulses,
             newRuns::haveOthersRunOn,
             this::endLeadership);
     // While the members change, the only whole ledgers may be those of voters that are to leave.
@@ -182,6 +185,11 @@ public final class ShardMember implements StateMachine {
   /** Any thread may call this. */
   public boolean isRenumbered() {
     return lost.wereSkipped();
+  }
+
+  /** See {@link Pulses#latestMs}. */
+  public long pulseMs() {
+    return pulses.latestMs();
   }
 
   /** Takes up the node's latest configuration, if this member leads. Any thread may call this. */
@@ -326,6 +334,11 @@ public final class ShardMember implements StateMachine {
     newRuns.rejoined(node);
   }
 
+  @Override
+  public void onStartFromMinority(boolean overridden) {
+    lost.presumeAfterStartFromMinority(overridden);
+  }
+
   private void onReportsLost() {
     lost.presume(group.status().term());
     configProposer.advance();
@@ -387,6 +400,7 @@ public final class ShardMember implements StateMachine {
     if (closed) {
       return;
     }
+    pulses.beat();
     lost.tell(placement.get().shardMembers().get(shard));
     configProposer.advance();
     proposer.askForCheckpointIfAdopting();

@@ -112,8 +112,9 @@ final class ShardState implements ShardView {
               + decision.ledgerBytes());
     }
     List<OwnOutputs.Committed> pages = new ArrayList<>(0);
-    if (decision.input() instanceof ConfigEntry.Renumber(long position, boolean afterAbsence)) {
-      if (afterAbsence) {
+    if (decision.input()
+        instanceof ConfigEntry.Renumber(long position, boolean afterAbsence, long lostUntilMs)) {
+      if (afterAbsence || lostUntilMs > 0) {
         absences.add(decision.timeMs(), ledger.records(), position);
       }
       ledger.skipTo(position, decision.timeMs());
@@ -334,6 +335,10 @@ final class ShardState implements ShardView {
   @Override
   public PlaceLoads loads() {
     return loads;
+  }
+
+  boolean knowsAsLost(long timeMs) {
+    return own.lostTimes().contains(timeMs);
   }
 
   ShardAbsences absences() {

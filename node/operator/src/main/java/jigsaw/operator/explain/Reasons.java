@@ -44,6 +44,10 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
           "it was stood down while sealed only through "
               + since
               + ", and what it did before then is still awaited";
+      case HISTORY_LOST ->
+          "it is sealed only through "
+              + since
+              + ", and the cluster may have lost what it sent later";
       case FOLDING -> "its squad is still reading the past since " + since + " for this place";
       case EXPIRED -> "its evidence up to that number had expired before this place could read it";
       case STRAYED -> "its unsealed events break its limits, so it could be anywhere";

@@ -27,7 +27,14 @@ public final class Causes {
     return switch (cause) {
       case SILENT, REPLAYING, STRAYED, WRONG_DIGEST, TWO_ACCOUNTS, FOLDING, REVOKED_KEY ->
           Remedy.CHASE;
-      case BLIND, NO_FIX, UNKNOWN_ACTION, REGION_CLOCK, DECLARED_LOST, EXPIRED, STOOD_DOWN ->
+      case BLIND,
+          NO_FIX,
+          UNKNOWN_ACTION,
+          REGION_CLOCK,
+          DECLARED_LOST,
+          EXPIRED,
+          STOOD_DOWN,
+          HISTORY_LOST ->
           Remedy.NONE_LEFT;
       case TOO_CLOSE -> Remedy.NONE_NEEDED;
     };

@@ -32,7 +32,7 @@ public enum Remedy {
           case WRONG_DIGEST, TWO_ACCOUNTS -> ENROL_AGAIN;
           case REVOKED_KEY -> NEW_KEY;
           case BLIND -> FETCH_RECORD;
-          case STOOD_DOWN -> SWITCH_ON;
+          case STOOD_DOWN, HISTORY_LOST -> SWITCH_ON;
           case DECLARED_LOST -> FETCH_SPOOL;
           case REPLAYING, FOLDING, NO_FIX, UNKNOWN_ACTION, REGION_CLOCK, EXPIRED, TOO_CLOSE -> null;
         });

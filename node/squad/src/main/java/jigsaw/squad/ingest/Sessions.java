@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits agents' links to one stripe, and passes their frames to the two lanes. */
 public final class Sessions {
+  /** So many agents get each pulse, in turns. One that shows it back is enough. */
+  private static final int WITNESSES = 16;
+
   /** An agent needs one; a second covers a link whose end this node has not noticed. */
   private static final int LINKS_PER_AGENT = 2;
 
@@ -65,6 +68,7 @@ public final class Sessions {
   private Histories histories = Histories.NONE;
   private Mirroring mirroring = Mirroring.NONE;
   private HistoryStamp stamp = HistoryStamp.NONE;
+  private long pulseMs;
 
   public Sessions(
       StripeContext stripe,
@@ -109,6 +113,17 @@ public final class Sessions {
       stamp = latest;
       byAgent.values().forEach(sessions -> sessions.forEach(this::sendStamp));
     }
+    HistoryStamp next = histories.pulse();
+    if (next.givenMs() > pulseMs && !byAgent.isEmpty()) {
+      pulseMs = next.givenMs();
+      byAgent.values().stream()
+          .skip(pulseMs / 1000 % Math.ceilDiv(byAgent.size(), WITNESSES) * WITNESSES)
+          .limit(WITNESSES)
+          .flatMap(Deque::stream)
+          .filter(session -> session.keepsStamps)
+          .toList()
+          .forEach(session -> session.send(new ToAgent.Stamp(next)));
+    }
   }
 
   private void sendStamp(Session session) {
@@ -129,6 +144,7 @@ public final class Sessions {
       caller.refuse(Refused.Cause.BUSY, "this node lacks orders that the agent knows of");
       return caller;
     } else if (hello.known() != null) {
+      histories.hearPulse(hello.pulse());
       histories.heardAgent();
     }
     int index = stripe.rulebook().roster().agentNamed(hello.agent());

@@ -1,0 +1,75 @@
+package jigsaw.mission.shard;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.mission.control.Start;
+import jigsaw.wire.HistoryStamp;
+
+/**
+ * One member's side of {@linkplain HistoryStamp#isPulse pulses}. No pulse is given for a time in
+ * which the shard was away, so one that is shown for such a time proves that it has gone back. The
+ * shard's loop owns it.
+ */
+public final class Pulses {
+  private final ShardState state;
+  private final Start start;
+
+  /** The latest that was shown and lies ahead of this member, which may only be behind. */
+  private HistoryStamp ahead = HistoryStamp.NONE;
+
+  private volatile long latestMs;
+
+  Pulses(Peers peers, int shard, Loop loop, ShardState state, Start start) {
+    this.state = state;
+    this.start = start;
+    peers.listen(
+        topic(shard), loop, (_, _, message) -> hear(HistoryStamp.read(new ByteReader(message))));
+  }
+
+  /** Passes a pulse, whose seal has been checked, to the members of its shard. */
+  public static void show(HistoryStamp pulse, int shard, List<Integer> members, Peers peers) {
+    if (FormatChange.LOST_HISTORY.isInUse()) {
+      byte[] message = pulse.write(new ByteWriter()).toBytes();
+      members.forEach(node -> peers.send(node, topic(shard), message));
+    }
+  }
+
+  private static String topic(int shard) {
+    return "pulses-" + shard;
+  }
+
+  private void hear(HistoryStamp pulse) {
+    long timeMs = pulse.givenMs();
+    if (timeMs > state.timeMs()) {
+      ahead = timeMs > ahead.givenMs() ? pulse : ahead;
+    } else if (state.absences().hold(timeMs) && !state.knowsAsLost(timeMs)) {
+      // Its windows may have been decided meanwhile, and must be marked.
+      start.hasGoneBack(pulse);
+    }
+  }
+
+  void beat() {
+    if (!ahead.equals(HistoryStamp.NONE) && !lieAhead()) {
+      hear(ahead);
+      ahead = HistoryStamp.NONE;
+    }
+    long secondMs = state.timeMs() / 1000 * 1000;
+    if (!state.absences().hold(secondMs)) {
+      latestMs = secondMs;
+    }
+  }
+
+  /** For a leader whose next entry commits, this means that the shard has gone back. */
+  boolean lieAhead() {
+    return ahead.givenMs() > state.timeMs();
+  }
+
+  /** The time for the next pulse, or 0. Any thread may ask. */
+  long latestMs() {
+    return latestMs;
+  }
+}

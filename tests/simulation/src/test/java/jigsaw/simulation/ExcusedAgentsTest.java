@@ -1,0 +1,213 @@
+package jigsaw.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.sample.Borderland;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.sim.Drive;
+import jigsaw.host.sim.Machine;
+import jigsaw.mission.control.Control;
+import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.control.Restores;
+import jigsaw.mission.control.StintOrders;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An agent for which no verdict waits breaks a zone, and the history that shows it is lost. */
+class ExcusedAgentsTest {
+  private static final List<String> NODES = List.of("n1", "n2", "n3");
+
+  private ThreeRegions regions =
+      ThreeRegions.undivided(
+          1,
+          Borderland.mission()
+              .withAgents(
+                  List.of(
+                      Borderland.agent("w-1", "west", 0, 300),
+                      Borderland.agent("e-1", "east", Borderland.EAST_M, 300))));
+  private String culprit = "w-1";
+  private String zone = "west";
+  private String reader = "n2";
+  private long brokenMs;
+
+  @ParameterizedTest
+  @CsvSource({"west,w-1,west,false", "west,w-1,west,true", "east,e-2,border,false"})
+  void afterATakeOver(String lost, String agent, String place, boolean parks) {
+    regions = ThreeRegions.withBorder();
+    culprit = agent;
+    zone = place;
+    reader = lost.equals("west") ? "n2" : "n5";
+    excuse(parks);
+    regions.awaitMirrored(lost);
+    regions.cutOff(lost);
+    regions.robot(culprit).jumpTo(lost.equals("west") ? 0 : Borderland.BORDER_M);
+    breakZone();
+
+    ThreeRegions.machinesOf(lost).forEach(machine -> regions.burn("n" + (machine + 1)));
+    regions.takeOver(lost, regions.node(lost.equals("west") ? "n4" : "n7"));
+    regions.order(lost, Restores.resume());
+    reader = regions.entryOf("west").nodes().getLast().name();
+
+    assertThatItIsAwaited();
+    // Only with a mirror do these robots keep what has been acknowledged.
+    assertThat(verdictAt(brokenMs).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(verdictAt(brokenMs - 1).isAllClear()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterTwoLostDisks(boolean parks) {
+    excuse(parks);
+    regions.machine("e-1").radio().jam();
+    regions.machine("n3").crash();
+    breakZone();
+
+    for (Machine machine : machines("n1", "n2")) {
+      machine.crash();
+      machine.disk().wipeBeside(Control.WITNESS_FOLDER);
+    }
+    NODES.forEach(node -> regions.machine(node).restart());
+
+    assertThatItIsAwaited();
+  }
+
+  @Test
+  void afterAnOverride() {
+    excuse(false);
+    regions.machine("e-1").radio().jam();
+    regions.intoNextWindow(9000);
+    regions.machine("n3").crash();
+    Drive.Image old = regions.machine("n2").disk().image();
+    breakZoneAtOnce();
+
+    machines("n1", "n2").forEach(Machine::crash);
+    regions.machine("n2").disk().restoreBeside(Control.WITNESS_FOLDER, old);
+    machines("n2", "n3").forEach(Machine::restart);
+    regions.world.runFor(10_000);
+    Stream.of("n2", "n3")
+        .flatMap(node -> regions.node(node).groups().stream())
+        .forEach(group -> group.overrideGate(_ -> {}));
+    regions.world.runFor(30_000);
+
+    assertThat(verdictAt(brokenMs).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAllGoBackToSnapshots(boolean witnessIsLate) {
+    excuse(false);
+    List<Drive.Image> old = NODES.stream().map(n -> regions.machine(n).disk().image()).toList();
+    breakZone();
+
+    if (witnessIsLate) {
+      regions.machine("e-1").radio().jam();
+    }
+    for (String node : NODES) {
+      regions.machine(node).crash();
+      regions.machine(node).disk().restore(old.get(NODES.indexOf(node)));
+      regions.machine(node).restart();
+    }
+
+    if (witnessIsLate) {
+      regions.world.runFor(30_000);
+      settle();
+      assertThat(verdictAt(brokenMs).isAllClear()).isFalse();
+    } else {
+      assertThatItIsAwaited();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPowerCutThatLosesNothingLeavesItExcused(boolean losesOneDisk) {
+    excuse(false);
+    regions.machine(culprit).radio().jam();
+    regions.world.runFor(10_000);
+
+    NODES.forEach(node -> regions.machine(node).crash());
+    if (losesOneDisk) {
+      regions.machine("n1").disk().wipeBeside(Control.WITNESS_FOLDER);
+    }
+    long darkMs = regions.intoNextWindow(15_000);
+    NODES.forEach(node -> regions.machine(node).restart());
+    regions.world.runFor(30_000);
+
+    assertThat(isInDoubt()).isFalse();
+    assertThat(verdictAt(darkMs).isAllClear()).isTrue();
+  }
+
+  private void excuse(boolean parks) {
+    regions.world.runFor(5000);
+    if (parks) {
+      regions.robot(culprit).park();
+    } else {
+      regions.order(
+          regions.node(reader),
+          (current, nowMs) ->
+              new StintOrders(
+                      List.of(culprit),
+                      "",
+                      MissionChanges.SOON,
+                      agent -> Coverage.initial(current.mission(), agent))
+                  .standDown(true, nowMs)
+                  .applyTo(current, nowMs));
+    }
+    regions.world.runFor(30_000);
+  }
+
+  /** The window before is lost too, and has no breach. */
+  private void breakZone() {
+    regions.intoNextWindow(0);
+    breakZoneAtOnce();
+  }
+
+  private void breakZoneAtOnce() {
+    brokenMs = regions.intoNextWindow(4000);
+    regions.robot(culprit).emit(1000);
+    regions.world.runFor(1000);
+    assertThat(verdictAt(brokenMs).answer()).isEqualTo(Answer.VIOLATION);
+    regions.machine(culprit).radio().jam();
+  }
+
+  private void assertThatItIsAwaited() {
+    settle();
+    assertThat(verdictAt(brokenMs).answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(verdictAt(brokenMs).missing())
+        .extracting(Missing::agent)
+        .map(agent -> regions.node(reader).control().current().mission().agents().get(agent).name())
+        .containsExactly(culprit);
+    assertThat(verdictAt(regions.world.wallMs() - 15_000).isAllClear()).isTrue();
+
+    regions.machine(culprit).radio().up();
+    regions.world.runFor(30_000);
+    assertThat(verdictAt(brokenMs).answer()).isNotEqualTo(Answer.CLEAR);
+  }
+
+  private void settle() {
+    regions.machine("e-1").radio().up();
+    regions.world.runFor(20_000);
+    if (isInDoubt()) {
+      regions.order(regions.node(reader), Restores.resume());
+    }
+    regions.world.runFor(30_000);
+  }
+
+  private boolean isInDoubt() {
+    return Restores.doubtSinceMs(regions.node(reader).control().current()).isPresent();
+  }
+
+  private List<Machine> machines(String... nodes) {
+    return Stream.of(nodes).map(regions::machine).toList();
+  }
+
+  private Verdict verdictAt(long timeMs) {
+    return regions.place(regions.node(reader), 1, zone).floorEntry(timeMs).getValue();
+  }
+}

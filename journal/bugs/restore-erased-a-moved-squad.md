@@ -8,6 +8,9 @@
 
 **Test.** `RestoreOntoSuccessorsTest.aSquadThatHasLeftTheRestoredNodeGetsWhatOnlyTheBackupHolds`.
 
-**Cost.** Before `cluster finalize` the logs are kept and not sent. While they travel, a member's answer lacks them, so query after `cluster ready`.
+**What the first fix missed,** as another tester's `restore_before_finalize_drops_moved_squad` showed. The logs were sent only after `cluster finalize`, and neither `cluster ready` nor a drain asked a node that is a member of nothing.
+They are now sent at once, since 0.6.0 merely drops such a message. Meanwhile the node tells the members, who call no log of that squad whole (`ReturnedLogsTest`).
+
+**Cost.** One member must run this release. Until the restored node has started, nobody knows what it holds.
 
 **Options.** Refusing the restore cannot work, since only the survivor knows of the move. Moving the squad back would use the existing repair, but a move copies from the members and never to them.

@@ -11,6 +11,7 @@ import jigsaw.files.text.Json;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.control.Duties;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.wire.Membership;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
 
@@ -84,8 +85,8 @@ public final class Settling {
     Placement placement = client.placement();
     awaited =
         IntStream.range(0, placement.nodes().size())
-            .filter(placement::holdsAnything)
-            .mapToObj(node -> lack(node, leaving))
+            .mapToObj(
+                node -> placement.holdsAnything(node) ? lack(node, leaving) : lackOfIdle(node))
             .flatMap(Optional::stream)
             .toList();
     return awaited.isEmpty();
@@ -166,6 +167,15 @@ public final class Settling {
     } catch (RefusedException _) {
       // Release 0.6.0 takes no parameter.
       return client.documentOf(node, "ready");
+    }
+  }
+
+  /** It may be dead, and then holds up nothing. */
+  private Optional<String> lackOfIdle(int node) {
+    try {
+      return lack(node, List.of()).filter(cause -> cause.contains(Membership.STILL_RETURNING));
+    } catch (RefusedException _) {
+      return Optional.empty();
     }
   }
 

@@ -24,6 +24,10 @@ public record Membership(
     int learner,
     List<Integer> givenUp,
     Absence absence) {
+  /** Why a node that is a member of nothing may still be needed. */
+  public static final String STILL_RETURNING =
+      "it is still giving restored evidence to squads that have left it";
+
   /** The leaver and the learner of a stable squad. */
   public static final int NOBODY = -1;
 

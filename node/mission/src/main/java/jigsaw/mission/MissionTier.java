@@ -150,6 +150,16 @@ public final class MissionTier implements HistoryStamps.Shards {
         .allMatch(member -> !isPlaced(member.getKey()) || member.getValue().isLedgerVerified());
   }
 
+  /** Reads its members' ledgers again, and says whether all were whole. */
+  public CompletableFuture<Boolean> readThrough() {
+    return members.values().stream()
+        .filter(member -> member.group().serving())
+        .map(ShardMember::readLedgerThrough)
+        .reduce(
+            CompletableFuture.completedFuture(true),
+            (some, more) -> some.thenCombine(more, Boolean::logicalAnd));
+  }
+
   /** Whether its members' feeds have skipped all positions that a restore may have lost. */
   public boolean isRenumbered() {
     return members.values().stream().allMatch(ShardMember::isRenumbered);

@@ -278,7 +278,11 @@ public final class NodeProcess {
             node::groups,
             node::groupStatuses,
             node::checkCopies,
-            node.squads()::readThrough,
+            node.squads()::rewriteJournals,
+            () ->
+                node.squads()
+                    .readThrough()
+                    .thenCombine(node.missionTier().readThrough(), Boolean::logicalAnd),
             node.revocations()::ask,
             node.upgrades()::finalization,
             node.administration(),

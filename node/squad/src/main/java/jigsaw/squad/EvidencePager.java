@@ -13,6 +13,7 @@ import jigsaw.squad.context.Scheduler;
 import jigsaw.squad.context.StoredLogs;
 import jigsaw.squad.query.EvidencePage;
 import jigsaw.squad.repair.Reconciler;
+import jigsaw.squad.retention.ReturnedLogs;
 import jigsaw.squad.state.AgentReplica;
 import jigsaw.squad.state.Replicas;
 import jigsaw.store.Wanted;
@@ -24,8 +25,10 @@ final class EvidencePager {
   private final StoredLogs logs;
   private final Replicas replicas;
   private final Reconciler reconciler;
+  private final ReturnedLogs returns;
 
-  EvidencePager(StoredLogs logs, Replicas replicas, Reconciler reconciler) {
+  EvidencePager(StoredLogs logs, Replicas replicas, Reconciler reconciler, ReturnedLogs returns) {
+    this.returns = returns;
     this.logs = logs;
     this.replicas = replicas;
     this.reconciler = reconciler;
@@ -43,7 +46,11 @@ final class EvidencePager {
       reconciler.awaitAcknowledged(
           agent,
           caughtUp -> {
-            if (caughtUp) {
+            if (returns.areAwaited(agent.squad.index)) {
+              answer.accept(
+                  new EvidencePage.Unavailable(
+                      "a restored node is still sending it the squad's logs"));
+            } else if (caughtUp) {
               readLater(agent, agent.durable().events().nextPresent(fromSeq), answer);
             } else {
               answer.accept(new EvidencePage.Unavailable("it cannot catch up with its peers"));

@@ -389,6 +389,19 @@ public final class SquadTier {
         CopyCheck::plus);
   }
 
+  /**
+   * Writes the journals' evidence anew, from memory, since nothing reads a journal before a start.
+   */
+  public CompletableFuture<Boolean> rewriteJournals() {
+    return fromAll(
+        slot ->
+            slot.ask(
+                false,
+                (stripe, answer) ->
+                    stripe.logs.store().whenAllInSegments(() -> answer.accept(true))),
+        Boolean::logicalAnd);
+  }
+
   /** Reads all stored evidence again, and says whether none was found lost meanwhile. */
   public CompletableFuture<Boolean> readThrough() {
     return fromAll(

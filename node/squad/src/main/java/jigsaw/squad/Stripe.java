@@ -123,7 +123,6 @@ final class Stripe implements PeerChannels.Listener {
     summaries = new Summaries(context, replicas, channels, repair);
     reconciler = new Reconciler(context, replicas, channels, summaries);
     copyChecker = new CopyChecker(context, logs, replicas, reconciler);
-    evidence = new EvidencePager(logs, replicas, reconciler);
     sessions =
         new Sessions(
             context,
@@ -143,6 +142,7 @@ final class Stripe implements PeerChannels.Listener {
             logs,
             (agent, batches, answer) ->
                 reconfirmer.takeIn(agent, batches, replication.copy, answer));
+    evidence = new EvidencePager(logs, replicas, reconciler, returns);
     eraser =
         new MovedSquadCleaner(
             context, logs, returns, placement, () -> place(this.placement, Checkpoint.NONE));
@@ -272,7 +272,7 @@ final class Stripe implements PeerChannels.Listener {
       return CopyCheck.lacking("it is still checking its disk for damage");
     }
     return eraser.isReturning()
-        ? CopyCheck.lacking("it is still giving restored evidence to squads that have left it")
+        ? CopyCheck.lacking(Membership.STILL_RETURNING)
         : CopyCheck.NOTHING_HELD;
   }
 

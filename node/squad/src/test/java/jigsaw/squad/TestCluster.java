@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +32,7 @@ import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
 import jigsaw.squad.context.Counters;
+import jigsaw.squad.context.PlacementAuthority;
 import jigsaw.squad.query.AgentProblem;
 import jigsaw.squad.query.CopyCheck;
 import jigsaw.squad.query.EvidencePage;
@@ -66,6 +68,7 @@ final class TestCluster {
   private final Machine robots;
   private final Loop robotLoop;
   Placement placement = placement(List.of(0, 1, 2));
+  boolean restored;
 
   TestCluster(long seed) {
     this(seed, List.of());
@@ -117,7 +120,17 @@ final class TestCluster {
         new SquadTier(
             host,
             host.peers(),
-            answer -> answer.accept(placement.version()),
+            new PlacementAuthority() {
+              @Override
+              public void askVersion(LongConsumer answer) {
+                answer.accept(placement.version());
+              }
+
+              @Override
+              public boolean hasBeenRestored() {
+                return restored;
+              }
+            },
             known,
             placement,
             StoreSettings.DEFAULT);

@@ -318,8 +318,8 @@ public final class DiskStore implements EvidenceStore {
     }
   }
 
-  /** Calls back once all that is appended so far has left the journal and the memory. */
-  void whenAllInSegments(Runnable done) {
+  @Override
+  public void whenAllInSegments(Runnable done) {
     long active = catalog.active().number();
     awaitSegment(catalog.active().weightBytes() > 0 ? active : active - 1, done);
   }

@@ -111,6 +111,9 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
    */
   void readThrough(Consumer<Boolean> wasWhole);
 
+  /** Calls back once all that is appended so far has left the journal and the memory. */
+  void whenAllInSegments(Runnable done);
+
   Expiry expiry();
 
   BlockShipping shipping();

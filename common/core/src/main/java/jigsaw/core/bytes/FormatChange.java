@@ -22,8 +22,6 @@ public enum FormatChange {
   AGREED_TIME(3),
   /** Nodes compare digests of their first mission and placement. */
   FIRST_DIGESTS(3),
-  /** After a restore, a node gives a squad that has left it what the squad's members lack. */
-  RETURNED_LOGS(3),
   /** A plan keeps its items as its author found them. */
   PLAN_BASES(3),
   /** A node carries messages to other regions for one that has lost its uplink. */

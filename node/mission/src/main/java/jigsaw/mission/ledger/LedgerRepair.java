@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
@@ -47,6 +48,7 @@ public final class LedgerRepair {
   private final IntSupplier nodeCount;
   private volatile @Nullable Pass pass;
   private volatile boolean verified = true;
+  private long fetches;
 
   /** By node, the offset that it has been asked for and has yet to answer. On the worker. */
   private final Map<Integer, Long> asked = new HashMap<>();
@@ -101,6 +103,34 @@ public final class LedgerRepair {
             now.pauseMicros = 0;
           }
         });
+  }
+
+  /** Reads the whole file from now on, and says whether nothing had to be fetched meanwhile. */
+  public void readThrough(Consumer<Boolean> wasWhole) {
+    Extent target = ledger.extent();
+    worker.execute(
+        () -> {
+          long before = fetches;
+          whenIdle(
+              before,
+              () -> {
+                if (pass == null) {
+                  begin(new Pass(target, Extent.EMPTY, () -> {}));
+                }
+                whenIdle(before, () -> wasWhole.accept(fetches == before));
+              });
+        });
+  }
+
+  /** Hurries the check in progress, and waits until it has ended or has had to fetch. */
+  private void whenIdle(long fetchesBefore, Runnable task) {
+    Pass now = pass;
+    if (now == null || fetches != fetchesBefore) {
+      task.run();
+    } else {
+      now.pauseMicros = 0;
+      worker.schedule(PAUSE_MICROS, () -> whenIdle(fetchesBefore, task));
+    }
   }
 
   /** Checks the whole file slowly, unless a check is in progress. */
@@ -267,6 +297,7 @@ public final class LedgerRepair {
     }
 
     private void fetch() {
+      fetches++;
       verified = false;
       List<Integer> nodes = others.get();
       if (!nodes.isEmpty()) {

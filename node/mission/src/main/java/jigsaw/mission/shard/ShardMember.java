@@ -187,6 +187,13 @@ public final class ShardMember implements StateMachine {
     return lost.wereSkipped();
   }
 
+  /** See {@link LedgerRepair#readThrough}. Any thread may call this. */
+  public CompletableFuture<Boolean> readLedgerThrough() {
+    CompletableFuture<Boolean> wasWhole = new CompletableFuture<>();
+    group.loop().execute(() -> repair.readThrough(wasWhole::complete));
+    return wasWhole;
+  }
+
   /** See {@link Pulses#latestMs}. */
   public long pulseMs() {
     return pulses.latestMs();

@@ -182,6 +182,23 @@ class LedgerTest {
   }
 
   @Test
+  void damageSinceTheStartFailsOneReadingThrough() {
+    archive(ledgers.get(0), 1);
+    archive(ledgers.get(2), 1);
+    repairs.get(0).scrub();
+    world.runFor(2000);
+    world.machine(0).disk().flipBit("ledger", "verdicts.ledger", 100);
+    List<Boolean> wasWhole = new ArrayList<>();
+
+    for (int reading = 0; reading < 2; reading++) {
+      repairs.get(0).readThrough(wasWhole::add);
+      world.runFor(5000);
+    }
+
+    assertThat(wasWhole).containsExactly(false, true);
+  }
+
+  @Test
   void aLongLedgerOfAnotherHistoryIsReplacedThoughItWasChecked() {
     long first = archive(ledgers.get(0), 1);
     archive(ledgers.get(1), 2);

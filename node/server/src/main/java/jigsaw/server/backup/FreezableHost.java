@@ -42,14 +42,18 @@ public final class FreezableHost extends Forwarding.ToHost {
     Lock alone = changes.writeLock();
     alone.lock();
     try {
-      if (frozen != null) {
-        throw new RefusedChangeException("another backup of this node is under way");
-      }
+      requireNotFrozen();
       FrozenData data = new FrozenData(root, folders, () -> frozen = null);
       frozen = data;
       return data;
     } finally {
       alone.unlock();
+    }
+  }
+
+  public void requireNotFrozen() {
+    if (frozen != null) {
+      throw new RefusedChangeException("another backup of this node is under way");
     }
   }
 

@@ -25,6 +25,7 @@ record BackupEndpoint(
 
   void backup(Context request, Reply reply) throws IOException {
     Terms terms = AdminEndpoints.readOrder(request, "backup", "accept_loss", Terms::new);
+    CompletableFuture<Boolean> rewriting = services.rewriteJournals().get();
     CompletableFuture<Boolean> reading = services.readThrough().get();
     // What it finds this early is repaired before the node is up to date.
     boolean isRead = Polling.until(READ_PATIENCE, reading::isDone);
@@ -41,9 +42,12 @@ record BackupEndpoint(
             .administration()
             .commit(
                 terms.order, tokens.get().guard(request, (now, _) -> new Outcome(now, changes))));
-    NodeBackup.Archive archive;
+    data.requireNotFrozen();
+    NodeBackup.Archive archive = new NodeBackup.Archive(reply.begin("application/zip"));
+    while (!Polling.until(READ_PATIENCE, rewriting::isDone) && !terms.acceptLoss) {
+      archive.keepAlive();
+    }
     try (FrozenData frozen = data.freeze()) {
-      archive = new NodeBackup.Archive(reply.begin("application/zip"));
       frozen.addTo(archive);
     }
     while (!terms.acceptLoss && !Polling.until(READ_PATIENCE, reading::isDone)) {

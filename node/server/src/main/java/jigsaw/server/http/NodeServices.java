@@ -27,7 +27,8 @@ import jigsaw.squad.query.TierStatus;
  * What the API asks of its node. Any thread may call each of them.
  *
  * @param copies see {@link jigsaw.server.Node#checkCopies(boolean)}
- * @param readThrough see {@link jigsaw.squad.SquadTier#readThrough}
+ * @param rewriteJournals see {@link jigsaw.squad.SquadTier#rewriteJournals}
+ * @param readThrough reads its segments and ledgers again, and says whether they were whole
  * @param revocations asks the other nodes whether they can do without the one of that name
  * @param finalization see {@link jigsaw.server.release.Upgrades#finalization}
  * @param awaited what the node lacks before it serves, for a person; empty once it does
@@ -45,6 +46,7 @@ public record NodeServices(
     Supplier<List<Group>> groups,
     Supplier<List<GroupStatus>> groupStatuses,
     Function<Boolean, CompletableFuture<CopyCheck>> copies,
+    Supplier<CompletableFuture<Boolean>> rewriteJournals,
     Supplier<CompletableFuture<Boolean>> readThrough,
     Function<String, CompletableFuture<RevocationGuard>> revocations,
     Function<Boolean, CompletableFuture<Administration.Change>> finalization,

@@ -74,6 +74,7 @@ final class ScriptedNode implements MissionQueries, Administration {
   private CompletableFuture<Boolean> published = new CompletableFuture<>();
 
   volatile CopyCheck copies = CopyCheck.NOTHING_HELD;
+  volatile CompletableFuture<Boolean> journalsRewritten = CompletableFuture.completedFuture(true);
   volatile CopyCheck oldEvidence = CopyCheck.NOTHING_HELD;
   private volatile @Nullable Configuration configuration;
 
@@ -92,6 +93,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         List::of,
         () -> groups,
         whole -> CompletableFuture.completedFuture(whole ? copies.plus(oldEvidence) : copies),
+        () -> journalsRewritten,
         () -> CompletableFuture.completedFuture(true),
         name ->
             CompletableFuture.completedFuture(new RevocationGuard(name, Map.of(0, HOLDS_NO_SQUAD))),

@@ -8,6 +8,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import jigsaw.client.Settling;
 import jigsaw.consensus.GroupStatus;
@@ -67,6 +69,18 @@ class UpToDateApiTest {
 
       assertThat(post(cluster, "backup", "").body()).contains("503", "--accept-loss");
       assertThat(post(cluster, "backup", ",'accept_loss':true").statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aBackupCopiesNothingUntilTheJournalsAreWrittenAnew(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      CompletableFuture<Boolean> rewritten =
+          new CompletableFuture<Boolean>().completeOnTimeout(true, 2, TimeUnit.SECONDS);
+      cluster.nodes.getFirst().journalsRewritten = rewritten;
+
+      assertThat(post(cluster, "backup", "").statusCode()).isEqualTo(200);
+      assertThat(rewritten).isDone();
     }
   }
 

@@ -1,13 +1,14 @@
 package jigsaw.squad.retention;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.squad.context.Counters;
 import jigsaw.squad.context.StoredLogs;
 import jigsaw.squad.context.StripeContext;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the evidence of squads that have moved away. It first has the control group confirm the
@@ -24,6 +25,12 @@ public final class MovedSquadCleaner {
   private final Runnable erased;
   private Placement placement;
   private Set<Integer> released = Set.of();
+
+  /**
+   * Only these can be of a backup. The members of the others have just caught up with this node.
+   */
+  private @Nullable Set<Integer> releasedBeforeStart;
+
   private Set<Integer> erasing = Set.of();
   private long askAtMs = Long.MIN_VALUE;
 
@@ -50,11 +57,15 @@ public final class MovedSquadCleaner {
                 squad -> agentsOf(squad).stream().anyMatch(logs.store().expiry()::hasAnythingOf))
             .collect(Collectors.toSet());
     returns.keepOnly(released);
+    if (releasedBeforeStart == null) {
+      releasedBeforeStart = new HashSet<>(released);
+    }
+    releasedBeforeStart.retainAll(released);
   }
 
   /** Whether it is sending evidence that a squad's members may lack. */
   public boolean isReturning() {
-    return FormatChange.RETURNED_LOGS.isInUse() && !returns.haveAll(owed());
+    return !returns.haveAll(owed());
   }
 
   /**
@@ -75,7 +86,13 @@ public final class MovedSquadCleaner {
   }
 
   public void tick() {
-    returns.tick(owed(), placement);
+    Set<Integer> owed = owed();
+    returns.tick(owed, placement);
+    if (releasedBeforeStart != null) {
+      returns.announce(
+          owed.stream().filter(releasedBeforeStart::contains).collect(Collectors.toSet()),
+          placement);
+    }
     if (isDue() && stripe.nowMs() >= askAtMs) {
       askAtMs = stripe.nowMs() + ASK_EVERY_MS;
       stripe.authority().askVersion(latest -> stripe.loop().execute(() -> onLatest(latest)));

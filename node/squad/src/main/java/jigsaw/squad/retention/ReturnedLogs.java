@@ -9,10 +9,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.LogKind;
@@ -28,17 +28,27 @@ import jigsaw.wire.Placement;
  * a backup that is older than the move.
  *
  * <p>Each parcel is answered with all that the member knows to be durable, and the next follows
- * from that, so any may be lost or repeated.
+ * from that, so any may be lost or repeated. A member of release 0.6.0 drops them, and another is
+ * tried.
  */
 public final class ReturnedLogs {
   private static final int LOGS_AT_ONCE = 16;
   private static final int MARKERS_PER_PARCEL = 64;
   private static final long RETRY_MS = 300;
 
+  /** A notice holds this long, so a sender that dies holds up no query for good. */
+  private static final long NOTICE_HOLDS_MS = 10_000;
+
   /** Stores entries in a replica, and answers with what was durable, or empty if it cannot. */
   public interface Taker {
     void takeIn(int agent, List<EncodedBatch> batches, Consumer<Optional<EntryRanges>> answer);
   }
+
+  /**
+   * A node's word that it has logs of these squads from before its start, and has yet to return
+   * them.
+   */
+  private record Notice(List<Integer> squads, long atMs) {}
 
   /** One pass over a log, to one member. */
   private static final class Pass {
@@ -56,6 +66,11 @@ public final class ReturnedLogs {
   private final Taker taker;
   private final String parcels;
   private final String receipts;
+  private final String notices;
+  private final Map<Integer, Notice> noticesByNode = new TreeMap<>();
+  private List<Integer> announced = List.of();
+  private long noticeSentAtMs;
+  private long noticesDueUntilMs = Long.MIN_VALUE;
   private final Map<Integer, Pass> passes = new TreeMap<>();
 
   /** The logs of which the members have all that is here. */
@@ -66,10 +81,20 @@ public final class ReturnedLogs {
     this.logs = logs;
     this.taker = taker;
     parcels = "squad-returned/" + stripe.index();
+    notices = "squad-owed/" + stripe.index();
     receipts = "squad-receipts/" + stripe.index();
   }
 
   public void listen() {
+    stripe
+        .peers()
+        .listen(
+            notices,
+            stripe.loop(),
+            (node, _, bytes) ->
+                noticesByNode.put(
+                    node,
+                    new Notice(new ByteReader(bytes).list(ByteReader::index), stripe.nowMs())));
     stripe
         .peers()
         .listen(parcels, stripe.loop(), (node, _, bytes) -> onParcel(node, new ByteReader(bytes)));
@@ -77,6 +102,27 @@ public final class ReturnedLogs {
         .peers()
         .listen(
             receipts, stripe.loop(), (node, _, bytes) -> onReceipt(node, new ByteReader(bytes)));
+  }
+
+  /** Whether another node is still giving this one's squad what it may lack. */
+  public boolean areAwaited(int squad) {
+    return noticesByNode.values().stream()
+        .anyMatch(one -> stripe.nowMs() < one.atMs + NOTICE_HOLDS_MS && one.squads.contains(squad));
+  }
+
+  /** Tells all nodes which of these it still owes, and for a while that it owes none. */
+  void announce(Set<Integer> squads, Placement placement) {
+    long nowMs = stripe.nowMs();
+    List<Integer> left = squads.stream().filter(squad -> !haveAll(Set.of(squad))).sorted().toList();
+    noticesDueUntilMs = left.isEmpty() ? noticesDueUntilMs : nowMs + NOTICE_HOLDS_MS;
+    if (nowMs < noticesDueUntilMs
+        && (nowMs >= noticeSentAtMs + RETRY_MS || !left.equals(announced))) {
+      noticeSentAtMs = nowMs;
+      announced = left;
+      byte[] notice = new ByteWriter().list(left, (squad, to) -> to.varint(squad)).toBytes();
+      IntStream.range(0, placement.nodes().size())
+          .forEach(node -> stripe.peers().send(node, notices, notice));
+    }
   }
 
   /** Whether the members are known to have all that this node holds of those squads. */
@@ -94,7 +140,7 @@ public final class ReturnedLogs {
 
   void tick(Set<Integer> squads, Placement placement) {
     owed(squads)
-        .limit(FormatChange.RETURNED_LOGS.isInUse() ? LOGS_AT_ONCE : 0)
+        .limit(LOGS_AT_ONCE)
         .forEach(
             agent -> {
               Pass last = passes.get(agent);

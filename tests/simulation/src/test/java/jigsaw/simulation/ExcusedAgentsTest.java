@@ -12,7 +12,9 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.Machine;
 import jigsaw.mission.control.Control;
+import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.StintOrders;
 import org.junit.jupiter.api.Test;
@@ -144,6 +146,9 @@ class ExcusedAgentsTest {
   }
 
   private void excuse(boolean parks) {
+    regions.order(
+        regions.node(reader),
+        (current, _) -> new Outcome(FormatSetting.forNewCluster(current), List.of()));
     regions.world.runFor(5000);
     if (parks) {
       regions.robot(culprit).park();

@@ -50,7 +50,6 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.ControlSettings;
-import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.Founding;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
@@ -122,9 +121,7 @@ final class ThreeRegions {
     Mission whole = withKeys(mission);
     Placement placement = PlacementPlanner.plan(whole, List.of(at(1), at(2), at(3)), 1);
     return new ThreeRegions(
-        seed,
-        new Founding(
-            whole, List.of(FormatSetting.forNewCluster(new Configuration(whole, placement)))));
+        seed, new Founding(whole, List.of(new Configuration(whole, placement))));
   }
 
   private ThreeRegions(long seed, Founding founding) {

@@ -9,3 +9,5 @@
 **Fix.** `MissionDraft.logsFrom` gives every log of the agent that still serves, and all four orders use it. Each log keeps its own base.
 
 **Test.** `OrdersOfOneAgentTest.aNewLogForLaterSwallowsNone` gives six orders with and without such a log. All six failed first.
+
+**Found in the fix** by another independent tester (a model). The first fix gave a resume's circle to the log that had not begun, which has a base of its own (`resume_moves_planned_log`). That log now just loses the pause.

@@ -9,3 +9,5 @@
 **Fix.** Across rules, their settings must be equal too.
 
 **Test.** `PermitHistoryTest.aRenamedRuleKeepsItsPastAndAnotherOnTheSameGroundGetsNone`, which failed first.
+
+**Found in the fix** by another independent tester (a model). Equal settings alone were too strict: a rule that was renamed and given another `within` lost its permitted past (`renamed_and_edited_rule_loses_permit`). A permit of the same name now also shows that it is the same place.

@@ -11,3 +11,6 @@
 **Test.** `PlanAndOrderTest` now also adds and removes holders. It failed at its first seed.
 
 **Wrong guesses.** Cutting all three versions to the plan's time first makes a permit that runs out just then look new. And a holder who was added meanwhile came back after an earlier plan had ended the permit (seed 6), until such a holder was given the permit's own past.
+
+**Found in the fix** by another independent tester (a model). Giving every added holder that past was wrong too: one with a short row of its own got the others' extension (`plan_extends_other_holders_permit`).
+And a former holder could not be put back by a plan, as its forgotten row passed for an end (`plan_cannot_readmit_former_holder`). `PermitMergeTest` has a table of such cases.

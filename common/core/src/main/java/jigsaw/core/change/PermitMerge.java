@@ -1,9 +1,11 @@
 package jigsaw.core.change;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
@@ -18,10 +20,15 @@ record PermitMerge(long fromMs) {
   List<Permit> of(Versions<List<Permit>> permits) {
     Map<Permit, List<String>> holdersByTimes = new LinkedHashMap<>();
     for (Versions<List<Permit>> named : apart(permits, one -> List.of(one.name())).values()) {
+      Set<String> first = grouped(named.found(), Permit::agents).keySet();
+      Versions<List<Permit>> others =
+          named.of(
+              rows ->
+                  rows.stream().filter(row -> !Collections.disjoint(first, row.agents())).toList());
       apart(named, Permit::agents)
           .forEach(
               (holder, held) -> {
-                for (Permit times : ofHolder(held, named)) {
+                for (Permit times : ofHolder(withOthersPast(held, others))) {
                   holdersByTimes.computeIfAbsent(times, _ -> new ArrayList<>()).add(holder);
                 }
               });
@@ -31,16 +38,30 @@ record PermitMerge(long fromMs) {
         .toList();
   }
 
-  /** One that either side has taken off stays off. One that either has added shares its times. */
-  private List<Permit> ofHolder(Versions<List<Permit>> own, Versions<List<Permit>> ofAll) {
-    Versions<List<Permit>> held =
-        own.found().isEmpty()
-            ? new Versions<>(
-                ofAll.found(),
-                (own.planned().isEmpty() ? ofAll : own).planned(),
-                (own.present().isEmpty() ? ofAll : own).present())
-            : own;
-    Versions<Long> endMs = held.of(all -> all.stream().mapToLong(Permit::toMs).max().orElse(0));
+  /** A holder that either side has added for the same times as the others follows their edits. */
+  private Versions<List<Permit>> withOthersPast(
+      Versions<List<Permit>> own, Versions<List<Permit>> others) {
+    if (!own.found().isEmpty() || others.found().isEmpty()) {
+      return own;
+    }
+    boolean isPlanned = !own.planned().isEmpty();
+    List<Permit> given = isPlanned ? own.planned() : own.present();
+    if (others
+        .all()
+        .noneMatch(rows -> endOf(rows) == endOf(given) && timesOf(rows).equals(timesOf(given)))) {
+      return own;
+    }
+    return new Versions<>(
+        others.found(), isPlanned ? given : others.planned(), isPlanned ? others.present() : given);
+  }
+
+  private static long endOf(List<Permit> rows) {
+    return rows.stream().mapToLong(Permit::toMs).max().orElse(0);
+  }
+
+  /** One that either side has taken off stays off. */
+  private List<Permit> ofHolder(Versions<List<Permit>> held) {
+    Versions<Long> endMs = held.of(PermitMerge::endOf);
     boolean isEnded = endMs.present() < endMs.found() && endMs.present() <= fromMs;
     boolean isToEnd = held.planned().isEmpty() && !held.found().isEmpty();
     return isEnded || isToEnd ? List.of() : ofTimes(held.of(this::timesOf));

@@ -5,62 +5,65 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.spec.Settings;
 import org.locationtech.jts.geom.Geometry;
 
 /** Finds the places that a change continues under another name, their own or their rule's. */
 final class Renamings {
   private record Ground(String ruleType, Geometry shape) {}
 
+  private record Stated(MissionItem item, RuleSpec rule, PlaceSpec place) {
+    Ground ground() {
+      return new Ground(rule.type(), place.shape());
+    }
+
+    /** Whether its rule shows that it is the other's under a new name. */
+    boolean continues(Stated old) {
+      List<String> permits = old.place.terms().permits().stream().map(Permit::name).toList();
+      return rule.settings().equals(old.rule.settings())
+          || place.terms().permits().stream().map(Permit::name).anyMatch(permits::contains);
+    }
+  }
+
   private Renamings() {}
 
   /**
-   * By new place, the one on the same ground that the change drops, if that is of the same rule or
-   * of one with the same settings. Among several of the latter it must have the same name.
+   * By new place, the one on the same ground that the change drops. One of another rule must have
+   * the same settings or a permit of the same name, and be the only one or have the same name.
    */
   static Map<MissionItem, MissionItem> between(List<RuleSpec> before, List<RuleSpec> after) {
-    Map<MissionItem, Ground> was = groundsIn(before);
-    Map<MissionItem, Ground> is = groundsIn(after);
-    Map<Ground, List<MissionItem>> dropped = new HashMap<>();
-    was.keySet().stream()
-        .filter(old -> !is.containsKey(old))
-        .forEach(old -> dropped.computeIfAbsent(was.get(old), _ -> new ArrayList<>()).add(old));
+    Map<MissionItem, Stated> was = placesIn(before);
+    Map<MissionItem, Stated> is = placesIn(after);
+    Map<Ground, List<Stated>> dropped = new HashMap<>();
+    was.values().stream()
+        .filter(old -> !is.containsKey(old.item))
+        .forEach(old -> dropped.computeIfAbsent(old.ground(), _ -> new ArrayList<>()).add(old));
     is.keySet().removeAll(was.keySet());
-    Map<String, Settings> had = settingsIn(before);
-    Map<String, Settings> has = settingsIn(after);
     Map<MissionItem, MissionItem> former = new HashMap<>();
-    is.forEach(
-        (added, ground) -> {
-          List<MissionItem> there = dropped.getOrDefault(ground, List.of());
-          there.stream()
-              .filter(
-                  old ->
-                      old.rule().equals(added.rule())
-                          || (Objects.equals(had.get(old.rule()), has.get(added.rule()))
-                              && (there.size() == 1 || old.name().equals(added.name()))))
-              .findFirst()
-              .ifPresent(old -> former.put(added, old));
-        });
+    for (Stated added : is.values()) {
+      List<Stated> there = dropped.getOrDefault(added.ground(), List.of());
+      there.stream()
+          .filter(
+              old ->
+                  old.item.rule().equals(added.item.rule())
+                      || (added.continues(old)
+                          && (there.size() == 1 || old.item.name().equals(added.item.name()))))
+          .findFirst()
+          .ifPresent(old -> former.put(added.item, old.item));
+    }
     return former;
   }
 
-  private static Map<MissionItem, Ground> groundsIn(List<RuleSpec> rules) {
-    Map<MissionItem, Ground> grounds = new LinkedHashMap<>();
+  private static Map<MissionItem, Stated> placesIn(List<RuleSpec> rules) {
+    Map<MissionItem, Stated> places = new LinkedHashMap<>();
     for (RuleSpec rule : rules) {
       for (PlaceSpec place : rule.places()) {
-        grounds.put(
-            MissionItem.ofPlace(rule.name(), place.name()), new Ground(rule.type(), place.shape()));
+        MissionItem item = MissionItem.ofPlace(rule.name(), place.name());
+        places.put(item, new Stated(item, rule, place));
       }
     }
-    return grounds;
-  }
-
-  private static Map<String, Settings> settingsIn(List<RuleSpec> rules) {
-    Map<String, Settings> settings = new HashMap<>();
-    rules.forEach(rule -> settings.put(MissionItem.ofRule(rule.name()).rule(), rule.settings()));
-    return settings;
+    return places;
   }
 }

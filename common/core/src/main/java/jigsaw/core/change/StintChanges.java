@@ -73,6 +73,14 @@ public record StintChanges(Mission current, long changeMs, long fromMs) {
       long untilMs = Math.max(edgeMs, last.fromMs() + current.windowMs());
       Fix at = baseOf.apply(agent);
       Fix base = at == null ? null : new Fix(untilMs, at.latE7(), at.lonE7(), at.radiusM());
+      ServicePeriod service = current.service(agent);
+      if (service.earlierLog() != ServicePeriod.FIRST_LOG && untilMs <= service.joinsMs()) {
+        // The pause is over before this log begins, at a base of its own.
+        draft.setService(
+            agent, service.with(service.standDowns().continued(all.size() - 1, List.of())));
+        draft.note("= agent %s: its new log begins as it was to".formatted(nameOf(agent)));
+        continue;
+      }
       set(draft, agent, all.size() - 1, new StandDown(last.fromMs(), untilMs, base));
       draft.note(
           "+ agent %s: resumed from %s, %s"

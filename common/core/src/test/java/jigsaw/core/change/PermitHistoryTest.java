@@ -57,6 +57,20 @@ class PermitHistoryTest {
   }
 
   @Test
+  void aRuleThatIsRenamedAndEditedKeepsThePastOfAPermitThatItKeeps() {
+    RuleSpec old = permitting.rules().getFirst();
+    Mission before = permitting.withRules(List.of(old));
+    RuleSpec next =
+        new RuleSpec(
+            "next", old.type(), old.scope(), old.places(), 2 * old.withinMs(), old.kinds());
+
+    Mission after = Amendment.apply(before, before.withRules(List.of(next)), T + 10_000).mission();
+
+    assertThat(after.rules().getLast().places().getLast().terms().permits())
+        .containsExactly(permit(T, T + 40_000));
+  }
+
+  @Test
   void aForgottenPermitIsFoundUnderAPlacesFormerName() {
     Mission before = permitting.endingAt(Mission.NO_END);
     RuleSpec renamed =

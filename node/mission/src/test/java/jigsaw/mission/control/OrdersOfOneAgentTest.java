@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +32,7 @@ class OrdersOfOneAgentTest {
   static Stream<Named<List<Administration.Change>>> orders() {
     return Stream.of(
         Named.of("a tag", List.of(editing(row -> row.withTags(List.of("drone"))))),
-        Named.of("a range", List.of(editing(row -> row.withTether(new Tether(0, 0, 50))))),
+        Named.of("a range", List.of(editing(OrdersOfOneAgentTest::withShorterRange))),
         Named.of("a stand-down", List.of(stint(SOON).standDown(true, NOW_MS))),
         Named.of(
             "a resume",
@@ -53,7 +54,9 @@ class OrdersOfOneAgentTest {
     for (long timeMs : List.of(200_000L, 400_000L)) {
       assertThat(servingAt(timeMs, enrolled)).isEqualTo(servingAt(timeMs, plain));
     }
-    assertThat(servingAt(NEW_LOG_MS, enrolled)).hasSameSizeAs(servingAt(NEW_LOG_MS, plain));
+    assertThat(servingAt(NEW_LOG_MS, enrolled))
+        .hasSameSizeAs(servingAt(NEW_LOG_MS, plain))
+        .allMatch(row -> row.tether() != null && row.tether().baseLatE7() == FAR_E7);
   }
 
   @Test
@@ -78,6 +81,10 @@ class OrdersOfOneAgentTest {
         .filter(log -> !mission.service(log).standDowns().holds(timeMs))
         .mapToObj(log -> mission.rosterHistory(log).at(timeMs))
         .toList();
+  }
+
+  private static AgentSpec withShorterRange(AgentSpec row) {
+    return row.withTether(new Tether(Objects.requireNonNull(row.tether()).baseLatE7(), 0, 50));
   }
 
   private static Administration.Change movingTo(int latE7) {

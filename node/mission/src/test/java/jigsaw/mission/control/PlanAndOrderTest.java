@@ -136,6 +136,30 @@ class PlanAndOrderTest {
   }
 
   @Test
+  void aHolderWithTimesOfItsOwnGetsNoneOfAnothers() {
+    Permit extended = new Permit("job", List.of("a0", "a1"), 0, 9 * DAY_MS);
+    Permit own = new Permit("job", List.of("a2"), 0, 6 * DAY_MS);
+    finalized(
+        () -> {
+          apply(_ -> permitting(extended), PLANNED_MS);
+          apply(
+              _ -> permitting(extended.cutTo(0, 8 * DAY_MS).orElseThrow(), own),
+              MissionChanges.SOON);
+
+          assertThat(
+                  fromThen(Plans.eventual(known))
+                      .differingFrom(fromThen(permitting(extended, own))))
+              .isEmpty();
+        });
+  }
+
+  private Mission permitting(Permit... permits) {
+    UnaryOperator<PlaceSpec> atYard =
+        place -> place.name().equals("yard") ? place.withPermits(List.of(permits)) : place;
+    return first.withRules(List.of(first.rules().getFirst().withEachPlace(atYard)));
+  }
+
+  @Test
   void aFieldThatBothSetIsThePlansFromItsTime() {
     finalized(
         () -> {

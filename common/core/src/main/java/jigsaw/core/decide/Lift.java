@@ -60,6 +60,7 @@ record Lift(int agent, long seq, long fromMs, long throughMs, DoubtTerms.Lifting
 
   boolean changes(Spell spell) {
     return spell.agent() == agent
+        && spell.times().intersects(fromMs, throughMs)
         && speaksOf(spell)
         && spell.remaining().intersects(fromMs, throughMs);
   }

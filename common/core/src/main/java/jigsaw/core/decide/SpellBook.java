@@ -189,8 +189,12 @@ final class SpellBook {
   }
 
   boolean hasSpellSince(int agent, long timeMs) {
-    return spells.getOrDefault(agent, List.of()).stream()
-        .anyMatch(spell -> spell.times().max() >= timeMs);
+    for (Spell spell : spellsOf(agent).reversed()) {
+      if (spell.times().max() >= timeMs) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the windows whose answer may have changed. */

@@ -45,6 +45,9 @@ final class Recorder {
    */
   private final LongSupplier stampsMs;
 
+  /** A trace is a finished log, to which nothing may be added. */
+  private final boolean playsTrace;
+
   private final OffPromise off;
   private final OpenDoubts doubts;
   private final ImportedCollects imported;
@@ -84,6 +87,7 @@ final class Recorder {
     settings = group.settings();
     clockMs = group.clockMs();
     stampsMs = group.robotClock()::nowMs;
+    playsTrace = group.robotClock().isTrusted();
     off = new OffPromise(log, group.robotClock().conversionErrorMs());
     doubts = new OpenDoubts(log, mission.countsFromMs(log.agent()));
     imported = new ImportedCollects(log.staging(), SensorRecord.slackMs(mission));
@@ -199,6 +203,7 @@ final class Recorder {
     Event standing = off.inForce();
     long timeMs = log.floorMs();
     if (standing != null
+        && !playsTrace
         && !off.isFragile()
         && refused == null
         && timeMs < Math.min(retiredMs, standDowns.promiseEndMs(standing.timeMs()))

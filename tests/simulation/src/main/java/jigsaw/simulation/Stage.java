@@ -39,13 +39,17 @@ record Stage(
 
   static Stage of(World world, Setup setup) {
     world.onlyRecordFailures();
-    // Each program learns the format in use for itself, as a process does.
+    givePrograms(world);
+    return of(world, setup, new InvariantChecker(world), 0);
+  }
+
+  /** Each program learns the format in use for itself, as a process does. */
+  static void givePrograms(World world) {
     Map<SimHost, Release> programs = new WeakHashMap<>();
     int newest = Release.current().newestFormat();
     world.runProgramsBy(
         (host, code) ->
             programs.computeIfAbsent(host, _ -> new Release(Release.NAME, newest)).run(code));
-    return of(world, setup, new InvariantChecker(world), 0);
   }
 
   /** For a region whose nodes are the next machines to be added. */

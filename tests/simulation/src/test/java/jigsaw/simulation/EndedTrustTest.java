@@ -6,8 +6,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.client.OperatorTokens;
 import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.Succession;
 import jigsaw.operator.access.People;
 import jigsaw.operator.access.Person;
@@ -18,10 +22,11 @@ import org.junit.jupiter.api.Test;
 
 /** West ends some trust behind a cut, and is taken over without those orders. */
 class EndedTrustTest {
-  private final ThreeRegions regions = new ThreeRegions(1);
+  private static final String NOTHING_LEFT = "nothing is left on it";
 
   @Test
   void theOldNodesHandItOverAndWhatWasGrantedSinceStays() {
+    ThreeRegions regions = new ThreeRegions(1);
     List.of("ada", "bo", "cy").forEach(name -> regions.order("west", adding(name, name)));
     regions.awaitMirrored("west");
     regions.cutOff("west");
@@ -53,6 +58,30 @@ class EndedTrustTest {
         .filteredOn(node -> !node.isRevoked())
         .map(Placement.Node::name)
         .containsExactly("n1", "n2");
+  }
+
+  @Test
+  void nodesThatMissedTheFinalizingKeepItUntilTheNewEpochCanTakeIt() {
+    ThreeRegions regions = ThreeRegions.unfinalized();
+    regions.awaitMirrored("west");
+    regions.order("west", adding("ada", "ada"));
+    regions.awaitMirrored("west");
+    regions.cutOff("west");
+    regions.order(regions.node("n1"), People.removing("ada", _ -> {}));
+    regions.takeOver("west", regions.node("n4"));
+    regions.order("west", Restores.resume());
+    regions.world.network().heal();
+    regions.world.runFor(50_000);
+    assertThat(regions.configuration("west").audit())
+        .flatMap(AuditEntry::changes)
+        .doesNotContain(NOTHING_LEFT);
+
+    regions.order("west", (now, _) -> new Outcome(FormatSetting.forNewCluster(now), List.of()));
+    regions.world.runFor(35_000);
+
+    Configuration west = regions.configuration("west");
+    assertThat(new People(west.settings()).withToken("ada")).isEmpty();
+    assertThat(west.audit()).flatMap(AuditEntry::changes).contains(NOTHING_LEFT);
   }
 
   private static Administration.Change adding(String name, String token) {

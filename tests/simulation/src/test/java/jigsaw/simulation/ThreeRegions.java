@@ -27,6 +27,7 @@ import jigsaw.agent.AgentSettings;
 import jigsaw.agent.GroupListener;
 import jigsaw.agent.Member;
 import jigsaw.agent.Trouble;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.LateRecord;
@@ -50,6 +51,7 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.ControlSettings;
+import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.Founding;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
@@ -124,9 +126,25 @@ final class ThreeRegions {
         seed, new Founding(whole, List.of(new Configuration(whole, placement))));
   }
 
+  /** The same regions, as a cluster that has been upgraded and not yet finalized. */
+  static ThreeRegions unfinalized() {
+    Founding made = Founding.of(withKeys(Borderland.mission()), nodesByRegion(), 1);
+    List<Configuration> regions =
+        made.regions().stream()
+            .map(first -> FormatSetting.with(first, Release.BASE_FORMAT))
+            .toList();
+    World world = new World(1);
+    Stage.givePrograms(world);
+    return new ThreeRegions(world, new Founding(made.whole(), regions));
+  }
+
   private ThreeRegions(long seed, Founding founding) {
+    this(new World(seed), founding);
+  }
+
+  private ThreeRegions(World world, Founding founding) {
     this.founding = founding;
-    world = new World(seed);
+    this.world = world;
     IntStream.range(0, MACHINES).forEach(_ -> world.addMachine());
     for (Configuration first : founding.regions()) {
       first.placement().nodes().forEach(node -> boot(node.name(), first, first.placement()));

@@ -17,9 +17,9 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import jigsaw.client.OperatorTokens;
+import jigsaw.client.Withdrawals;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -93,6 +93,9 @@ final class Handover {
   private long unmatched;
   private long events;
 
+  /** It goes by the new epoch's format, since no order to finalize reaches this one any more. */
+  private volatile boolean takesAll;
+
   Handover(RegionGuard.Parts parts, Supplier<Atlas.Region> later, Loop worker) {
     control = parts.control();
     queries = parts.shards().queries();
@@ -147,8 +150,12 @@ final class Handover {
     Mission mission = control.current().mission();
     var _ =
         announce(PATIENCE_MS)
+            .thenAccept(
+                answer ->
+                    takesAll = RegionMessages.parse(HandoverAnswer.parser(), answer).getTakesAll())
             .thenCompose(_ -> sendRevocations())
             .thenCompose(_ -> sendWithdrawals())
+            .thenCompose(_ -> sendTokens())
             .thenCompose(
                 _ ->
                     control.member().isEmpty()
@@ -173,19 +180,33 @@ final class Handover {
   /** They come first, so that a stolen key seals nothing more. */
   private CompletableFuture<?> sendRevocations() {
     RevokedKeys revoked = RevokedKeys.in(control.current().mission(), control.current().keys());
-    return revoked.byKey().isEmpty() || !FormatChange.WHOLE_HANDOVER.isInUse()
+    return revoked.byKey().isEmpty()
         ? CompletableFuture.allOf()
-        : ask(HandoverDesk.REVOKED_KEYS, BytesValue.of(ByteString.copyFrom(revoked.encode())));
+        : askOrKeep(
+            HandoverDesk.REVOKED_KEYS, BytesValue.of(ByteString.copyFrom(revoked.encode())));
   }
 
   private CompletableFuture<?> sendWithdrawals() {
-    if (!FormatChange.WHOLE_HANDOVER.isInUse()) {
-      return CompletableFuture.allOf();
+    Withdrawals ended = LostWithdrawals.in(control.current());
+    return ended.equals(Withdrawals.NONE)
+        ? CompletableFuture.allOf()
+        : askOrKeep(HandoverDesk.WITHDRAWALS, BytesValue.of(ByteString.copyFrom(ended.encode())));
+  }
+
+  private CompletableFuture<?> sendTokens() {
+    String tokens = control.current().settings().get(OperatorTokens.SETTING);
+    return tokens == null
+        ? CompletableFuture.allOf()
+        : askOrKeep(HandoverDesk.TOKENS, StringValue.of(tokens));
+  }
+
+  /** What the new epoch cannot take yet counts as left on this node. */
+  private CompletableFuture<?> askOrKeep(String service, MessageLite request) {
+    if (takesAll) {
+      return ask(service, request);
     }
-    byte[] ended = LostWithdrawals.in(control.current()).encode();
-    String tokens = control.current().settings().getOrDefault(OperatorTokens.SETTING, "");
-    return ask(HandoverDesk.WITHDRAWALS, BytesValue.of(ByteString.copyFrom(ended)))
-        .thenCompose(_ -> ask(HandoverDesk.TOKENS, StringValue.of(tokens)));
+    unmatched++;
+    return CompletableFuture.allOf();
   }
 
   private void onEnd(@Nullable Throwable failure) {
@@ -197,7 +218,7 @@ final class Handover {
       worker.schedule(5 * TICK_MICROS, this::tick);
     } else if (unmatched > 0) {
       LOG.warn(
-          "{} verdicts or logs wait for orders that the region has lost, or for it to decide their windows. Keep this node running until then",
+          "{} verdicts, logs or revocations wait for orders that the region has lost, for it to decide their windows, or for 'jigsaw cluster finalize'. Keep this node running until then",
           unmatched);
       worker.schedule(AGAIN_MICROS, this::tick);
     } else if (hosts.isPresent()) {
@@ -222,14 +243,19 @@ final class Handover {
     if (!page.unavailable().isEmpty()) {
       throw new IllegalStateException("a shard of this epoch is away");
     }
+    if (!takesAll) {
+      unmatched +=
+          page.verdicts().stream()
+              .filter(run -> run.rule() == Verdict.LIMITS && run.answer() == Answer.VIOLATION)
+              .count();
+    }
     Iterator<List<Verdict>> parts =
         page.verdicts().stream()
             .filter(run -> run.answer() != Answer.UNKNOWN)
             .filter(
                 run ->
                     run.rule() == Verdict.LIMITS
-                        ? FormatChange.WHOLE_HANDOVER.isInUse()
-                            && !json.mission().isGuest(run.place())
+                        ? takesAll && !json.mission().isGuest(run.place())
                         : !json.mission().isForeign(run.rule(), run.place()))
             .gather(Gatherers.windowFixed(PAGE_ITEMS))
             .iterator();
@@ -257,7 +283,7 @@ final class Handover {
           rules.add(
               rule.withPlaces(List.of(rule.places().get(HotPlaces.placeOf(key)).during(span))));
         });
-    if (rules.isEmpty() || !FormatChange.WHOLE_HANDOVER.isInUse()) {
+    if (rules.isEmpty() || !takesAll) {
       return CompletableFuture.allOf();
     }
     Mission part =

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import jigsaw.client.OperatorTokens;
 import jigsaw.client.Withdrawals;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.LostPlaces;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
@@ -149,7 +150,8 @@ final class HandoverDesk {
                     List.of("they may have shown verdicts until " + Instant.ofEpochMilli(edgeMs))))
         // The answer sends the old epoch's readers away, perhaps to a neighbour.
         .thenCompose(_ -> news.spread(NEWS_PATIENCE_MS))
-        .thenApply(_ -> HandoverAnswer.newBuilder());
+        .thenApply(
+            _ -> HandoverAnswer.newBuilder().setTakesAll(FormatChange.WHOLE_HANDOVER.isInUse()));
   }
 
   /**
@@ -238,12 +240,12 @@ final class HandoverDesk {
     return control.commit(order, recall).thenApply(_ -> HandoverAnswer.newBuilder());
   }
 
-  /** The text is empty if the old epoch has only had the cluster's first ones. */
   private CompletableFuture<HandoverAnswer.Builder> onTokens(String caller, String text) {
-    if (text.isEmpty() || !OperatorTokens.parse(text).supersede(control.current().settings())) {
+    OperatorTokens tokens = OperatorTokens.parse(text);
+    if (!tokens.supersede(control.current().settings())) {
       return CompletableFuture.completedFuture(HandoverAnswer.newBuilder());
     }
-    OperatorTokens tokens = OperatorTokens.parse(text);
+
     Order order =
         new Order(
             "tokens %d of %s".formatted(tokens.generation(), caller),
@@ -266,7 +268,7 @@ final class HandoverDesk {
         note.getUnmatched() == 0
             ? "nothing is left on it"
             : note.getUnmatched()
-                + " verdicts or logs are left on it, which wait for orders that were lost, or for windows to be decided";
+                + " verdicts or logs are left on it, which wait for orders that were lost, for windows to be decided, or for 'cluster finalize'";
     return control
         .commit(
             order,

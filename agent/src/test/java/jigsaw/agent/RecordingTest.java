@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.RecoveredSpan;
 import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,17 @@ class RecordingTest {
         (window, atMs) -> assertThat(atMs - Rig.MISSION.endOf(window)).isBetween(0L, 650L));
     assertThat(squad.blinds()).allMatch(blind -> blind.value() < World.START_MS + 10);
     squad.assertSealed();
+  }
+
+  @Test
+  void aTraceGetsNoOffThatItDoesNotHave() {
+    rig.work(2000);
+    long nowMs = rig.world.wallMs();
+    Event recovered = new RecoveredSpan(0, nowMs, Concerns.ALL).at(Event.position(nowMs, 0, 0));
+    rig.onLoop(() -> rig.agent().record(Event.off(nowMs, 1, 1, Event.NO_UNTIL)));
+    rig.onLoop(() -> rig.agent().record(recovered));
+
+    assertThat(rig.agent().log().last().label()).isEqualTo(RecoveredSpan.TYPE);
   }
 
   @Test

@@ -14,5 +14,7 @@ A `blind`, or an action with no fix, within the tolerance of the start now reach
 
 **Cost.** For a layer, an offender's fix with no height spreads like a lost fix, so by `position_error` and not by `fix`.
 
+**Mistakes in the first fix,** both found by another tester (a model). An `off` with no `until` spread at top speed. And a backlog's doubts were not late, so they marked no Clear.
+
 **Options.** Near facts would be a little narrower. But a zone's near totals are counted again in three places, each of which would have had to read from before the start.
 A layer that holds all heights up to a disproved `max_height` still counts a fix with no height as inside. The contract says so, and a fact cannot be taken back when an earlier event arrives.

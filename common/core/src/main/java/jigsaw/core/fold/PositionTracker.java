@@ -321,8 +321,8 @@ final class PositionTracker {
 
   private void reportUncertainStay(@Nullable EventView next, long throughMs) {
     if (!disproof().isEmpty() && unplacedSince == null && isCounted()) {
-      Fix anchor = heldUntil(next == null ? Mission.NO_END : throughMs);
-      uncertain.stayed(lastFix, next, throughMs, anchor, disproof());
+
+      uncertain.stayed(lastFix, next, throughMs, disproof());
     }
   }
 

@@ -3,6 +3,8 @@ package jigsaw.core.fold;
 import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.filter.Filter;
+import jigsaw.core.geo.Geo;
+import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
 import jigsaw.core.report.Disproof;
 import jigsaw.core.report.Doubt;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reports the pieces of one agent that may count though the rules' tracks pass over them: those
  * from just before the start, and those that only a disproved {@code max_height} keeps from a
- * layer. Tracks take events in any order, and so cannot know of that.
+ * layer. Tracks take events in any order, and so cannot know of that. They are late, since a Clear
+ * may have rested on the limit.
  */
 final class UncertainPieces {
   private final Rulebook rulebook;
@@ -55,23 +58,23 @@ final class UncertainPieces {
   /** Takes an event for its own instant. Only a late fix has no {@linkplain #stayed stay}. */
   void accept(EventView event, boolean late, Disproof disproof) {
     if (event.timeMs() < mission.countsFromMs(agent)) {
-      rulebook.rules().forEach(rule -> acceptEarly(rule, event, late, disproof));
-    } else if (isAboveCeiling(event.timeMs(), disproof)) {
+      rulebook.rules().forEach(rule -> acceptEarly(rule, event, disproof));
+    } else if (Double.isNaN(event.height().aglM()) && isAboveCeiling(event.timeMs(), disproof)) {
       for (Rule rule : layered) {
         if (late || !rule.filter().reads().position()) {
-          report(rule, rule.filter().placesAbove(agent, event), event, late, disproof);
+          report(rule, rule.filter().placesAbove(agent, event), event, disproof);
         }
       }
     }
   }
 
-  private void acceptEarly(Rule rule, EventView event, boolean late, Disproof disproof) {
+  private void acceptEarly(Rule rule, EventView event, Disproof disproof) {
     if (mayCountFromTheStart(rule, event.timeMs())) {
       EventView moved = event.toEvent().stamped(event.seq(), mission.startsMs());
       Filter filter = rule.filter();
       int[] places = filter.placesOf(agent, moved);
-      report(rule, places, moved, late, disproof);
-      report(rule, filter.placesBeside(agent, moved, places), moved, late, disproof);
+      report(rule, places, moved, disproof);
+      report(rule, filter.placesBeside(agent, moved, places), moved, disproof);
     }
   }
 
@@ -83,7 +86,7 @@ final class UncertainPieces {
         && mission.countsFromMs(agent) == startsMs;
   }
 
-  private void report(Rule rule, int[] places, EventView piece, boolean late, Disproof disproof) {
+  private void report(Rule rule, int[] places, EventView piece, Disproof disproof) {
     for (int place : places) {
       report(
           new Doubt(
@@ -96,7 +99,7 @@ final class UncertainPieces {
               null,
               List.of(),
               place,
-              late,
+              true,
               rule.summary().weigh(piece),
               disproof));
     }
@@ -107,15 +110,11 @@ final class UncertainPieces {
    *
    * @param next the event that ends it, or null if it goes on
    */
-  void stayed(
-      EventView fix,
-      @Nullable EventView next,
-      long throughMs,
-      @Nullable Fix anchor,
-      Disproof disproof) {
+  void stayed(EventView fix, @Nullable EventView next, long throughMs, Disproof disproof) {
     if (throughMs < fix.timeMs() || !isAboveCeiling(fix.timeMs(), disproof)) {
       return;
     }
+    Fix anchor = new Fix(departureMs(fix, next, throughMs), fix.latE7(), fix.lonE7());
     if (lacksHeight(fix)) {
       reportStay(fix.seq(), fix.timeMs(), throughMs, anchor, disproof);
     } else if (next != null && lacksHeight(next)) {
@@ -123,6 +122,22 @@ final class UncertainPieces {
       long fromMs = Math.max(fix.timeMs(), mission.startOf(mission.windowOf(throughMs)));
       reportStay(fix.seq(), fromMs, throughMs, anchor, disproof);
     }
+  }
+
+  /** An agent that is off stays for as long as it can and still be where it comes back. */
+  private long departureMs(EventView fix, @Nullable EventView next, long throughMs) {
+    if (fix.type() != EventType.OFF) {
+      return fix.timeMs();
+    }
+    double movedM =
+        next == null || !next.hasFix()
+            ? 0
+            : Geo.distanceM(fix.latE7(), fix.lonE7(), next.latE7(), next.lonE7());
+    double speedMps =
+        mission.rosterHistory(agent).loosestDuring(fix.timeMs(), throughMs).maxSpeedMps();
+    return speedMps == 0
+        ? throughMs
+        : Math.max(fix.timeMs(), throughMs - (long) Math.ceil(1000 * movedM / speedMps));
   }
 
   private static boolean lacksHeight(EventView event) {
@@ -151,7 +166,7 @@ final class UncertainPieces {
                             anchor,
                             List.of(),
                             cell,
-                            false,
+                            true,
                             DoubtTerms.Unplaced.PLAIN,
                             disproof)));
       }

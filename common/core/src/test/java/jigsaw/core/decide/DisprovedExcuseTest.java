@@ -188,6 +188,35 @@ class DisprovedExcuseTest {
         });
   }
 
+  @Test
+  void aParkedOffenderStaysWhereItIs() {
+    play(
+        shard -> {
+          shard.record(0, excess(CELLS));
+          shard.record(0, Event.position(at(29), lat(0), lon(40)).at(Height.aboveGround(65)));
+          shard.record(0, Event.off(at(30), lat(0), lon(40), 0));
+          shard.run(40, 200, 0);
+          shard.record(0, Event.position(at(201), lat(0), lon(41)));
+          shard.run(210, 210, 0);
+          assertThat(shard.verdict(CELLS, 195).isAllClear()).isTrue();
+          assertThat(shard.verdict(CELLS, 205).isAllClear()).isTrue();
+        });
+  }
+
+  @Test
+  void inABacklogTheyMarkTheClearsThatRestedOnTheLimit() {
+    play(
+        shard -> {
+          shard.decide(33);
+          assertThat(shard.verdict(CELLS, 15).isAllClear()).isTrue();
+          List.of(excess(CELLS), flat(5), flat(15), hover(19, 48))
+              .forEach(one -> shard.record(0, one));
+          shard.run(40, 40, 0);
+          assertThat(shard.verdict(CELLS, 15).isAllClear()).isFalse();
+          assertThat(shard.verdict(CELLS, 25).isAllClear()).isTrue();
+        });
+  }
+
   private static Event flat(int second) {
     return Event.position(at(second), lat(0), lon(9));
   }

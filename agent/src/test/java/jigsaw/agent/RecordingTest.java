@@ -8,10 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
-import jigsaw.core.log.RecoveredSpan;
 import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
 
@@ -38,11 +36,10 @@ class RecordingTest {
   void aTraceGetsNoOffThatItDoesNotHave() {
     rig.work(2000);
     long nowMs = rig.world.wallMs();
-    Event recovered = new RecoveredSpan(0, nowMs, Concerns.ALL).at(Event.position(nowMs, 0, 0));
     rig.onLoop(() -> rig.agent().record(Event.off(nowMs, 1, 1, Event.NO_UNTIL)));
-    rig.onLoop(() -> rig.agent().record(recovered));
+    rig.onLoop(() -> rig.agent().record(Event.emit(nowMs - 1000, 1, 1, 1)));
 
-    assertThat(rig.agent().log().last().label()).isEqualTo(RecoveredSpan.TYPE);
+    assertThat(rig.agent().log().last().label()).isEqualTo("late");
   }
 
   @Test

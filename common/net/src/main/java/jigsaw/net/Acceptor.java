@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * first frame, a connection is bounded in time and size, and such connections in number.
  */
 final class Acceptor {
+  static final int DEADLINE_S = 10;
+
   private static final int MAX_OPENING = 2_048;
-  private static final int DEADLINE_S = 10;
   private static final int BACKLOG = 8_192;
   private static final long READY_POLL_MICROS = 20_000;
 

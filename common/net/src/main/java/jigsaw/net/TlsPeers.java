@@ -24,7 +24,6 @@ import jigsaw.wire.Placement;
 public final class TlsPeers implements Peers {
   // Under the second that TCP waits to repeat a lost SYN, and over a round trip round the world.
   private static final int CONNECT_TIMEOUT_MS = 400;
-  private static final int DIAL_DEADLINE_MS = 3_000;
 
   /** Keeps the index of an unknown node that joined before a caller did. */
   private static final Placement.Node UNHEARD =
@@ -64,17 +63,17 @@ public final class TlsPeers implements Peers {
       Function<Placement.Node, InetSocketAddress> addresses) {
     this.self = self;
     this.addresses = addresses;
-    pulseLoop = NettyLoop.requireSockets(host.newLoop("peer-door"));
+    pulseLoop = NettyLoop.requireSockets(host.newLoop("peer-pulse"));
     sharedLoop = NettyLoop.requireSockets(host.newLoop("peer-io"));
     terms =
         new Dial.Terms(
             new RenewedContext(identity, Tls::toPeers),
             MAX_MESSAGE_BYTES,
             CONNECT_TIMEOUT_MS,
-            DIAL_DEADLINE_MS);
+            Acceptor.DEADLINE_S * 1000);
     acceptor =
         new Acceptor(
-            pulseLoop,
+            NettyLoop.requireSockets(host.newLoop("peer-door")),
             new RenewedContext(identity, Tls::fromPeers),
             MAX_MESSAGE_BYTES,
             this::admit);

@@ -60,15 +60,27 @@ final class TopicConnection implements Link.Handler {
 
   /** Drops the connection and all that waits for it. Any thread may call this. */
   void reset() {
+    loop.execute(this::drop);
+  }
+
+  /** The peer is heard again. The same, unless the connection is sound or is being made. */
+  void resume() {
     loop.execute(
         () -> {
-          if (hangUp != null) {
-            hangUp.run();
+          Connection open = connection;
+          if (open == null ? hangUp == null : Transport.mayBeBackingOff(open.channel())) {
+            drop();
           }
-          hangUp = null;
-          connection = null;
-          while (take() != null) {}
         });
+  }
+
+  private void drop() {
+    if (hangUp != null) {
+      hangUp.run();
+    }
+    hangUp = null;
+    connection = null;
+    while (take() != null) {}
   }
 
   @Override

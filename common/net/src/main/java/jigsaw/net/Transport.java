@@ -50,6 +50,13 @@ public final class Transport {
     return NettyLoop.requireSockets(loop).events();
   }
 
+  /** Whether the kernel waits to send lost data again. Only epoll can rule that out. */
+  static boolean mayBeBackingOff(Channel socket) {
+    return !(socket instanceof EpollSocketChannel known)
+        || !known.isActive()
+        || known.tcpInfo().retransmits() > 0;
+  }
+
   /** Has the kernel close the socket once sent data has gone unacknowledged for so long. */
   static void limitRetransmission(Channel socket, int timeoutMs) {
     if (EPOLL) {

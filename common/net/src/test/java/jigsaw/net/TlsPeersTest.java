@@ -9,10 +9,13 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -25,6 +28,8 @@ import jigsaw.wire.Placement;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class TlsPeersTest {
   private record Heard(int node, long incarnation, int bytes, String thread) {}
@@ -126,6 +131,88 @@ class TlsPeersTest {
     Connection first = next(calls);
     assertThat(next(calls)).isNotSameAs(first);
     await(() -> !first.channel().isOpen());
+  }
+
+  @Test
+  @EnabledOnOs(value = OS.LINUX, disabledReason = "only epoll shows that a connection is sound")
+  void aPeerThatWasOnlySlowKeepsItsConnections() throws Exception {
+    NettyLoop busy = NettyLoop.requireSockets(sockets.newHost().newLoop("busy"));
+    PeerInbox inbox =
+        new PeerInbox(0, "n1", Map.of("live", new PeerInbox.Listener(busy, this::hear)));
+    BlockingQueue<String> calls = new LinkedBlockingQueue<>();
+    new Acceptor(
+            busy,
+            () -> Tls.fromPeers(sockets.authority.issue("n2", LOOPBACK)),
+            16,
+            (connection, arrival, frame) -> {
+              PeerHello hello = PeerHello.decode(frame);
+              calls.add(hello.topic());
+              inbox.admit(hello.incarnation(), arrival);
+              connection.handOver(inbox.attach(hello, connection));
+            })
+        .open(new InetSocketAddress(InetAddress.getLoopbackAddress(), nodes.get(1).peerPort()));
+    Running a = start(0);
+    await(() -> a.peers.send(1, "live", new byte[1]));
+    assertThat(next(heard).bytes).isEqualTo(1);
+
+    Semaphore stall = new Semaphore(0);
+    busy.execute(stall::acquireUninterruptibly);
+    await(() -> !a.peers.reaches(1));
+    stall.release();
+    await(() -> a.peers.send(1, "live", new byte[2]));
+
+    assertThat(next(heard).bytes).isEqualTo(2);
+    assertThat(calls).containsExactly(PeerHello.PULSE, "live");
+  }
+
+  @Test
+  void callersThatWaitAtTheDoorStopNoHeartbeat() throws Exception {
+    start(2);
+    nodes.removeLast();
+    Running a = start(0);
+    Running b = start(1);
+    await(() -> a.peers.reaches(1));
+
+    Semaphore stall = new Semaphore(0);
+    b.peers.learnFromCallers(
+        _ -> {
+          stall.acquireUninterruptibly();
+          return true;
+        });
+    try {
+      await(stall::hasQueuedThreads);
+      Thread.sleep(1200);
+      await(() -> a.peers.reaches(1));
+    } finally {
+      stall.release();
+    }
+  }
+
+  @Test
+  void aPeerWhoseEveryHandshakeTakesSecondsIsReached() throws Exception {
+    start(1);
+    int port = nodes.get(1).peerPort();
+    try (ServerSocket queue = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> forwardLate(queue, port));
+      nodes.set(1, new Placement.Node("n2", "", LOOPBACK, 0, queue.getLocalPort(), 0));
+      Running a = start(0);
+
+      await(() -> a.peers.reaches(1));
+    }
+  }
+
+  private static void forwardLate(ServerSocket queue, int port) {
+    try (Socket caller = queue.accept()) {
+      Thread.startVirtualThread(() -> forwardLate(queue, port));
+      Thread.sleep(3200);
+      try (Socket callee = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        Thread.startVirtualThread(
+            new FutureTask<>(() -> callee.getInputStream().transferTo(caller.getOutputStream())));
+        caller.getInputStream().transferTo(callee.getOutputStream());
+      }
+    } catch (IOException | InterruptedException _) {
+      // One end has hung up.
+    }
   }
 
   @Test

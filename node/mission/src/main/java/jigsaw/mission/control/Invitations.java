@@ -154,6 +154,10 @@ public final class Invitations {
     } else if (isAnyRevoked(current, digest)) {
       throw new RefusedChangeException(
           "a robot that this join token names has had its key revoked since");
+    } else if (invitation.history != Restores.history(current)
+        && !invitation.key.equals(newestKey(current, invitation.log))) {
+      throw new RefusedChangeException(
+          "this join token may have been used in a history that was lost. Make a new one");
     }
   }
 

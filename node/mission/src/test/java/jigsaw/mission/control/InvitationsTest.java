@@ -1,0 +1,44 @@
+package jigsaw.mission.control;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.Mission;
+import jigsaw.wire.Placement;
+import jigsaw.wire.keys.SigningKey;
+import org.junit.jupiter.api.Test;
+
+class InvitationsTest {
+  @Test
+  void aTokenFromBeforeARestoreEndsOnceItsRobotHasItsJoinedKeyBack() {
+    Mission mission =
+        Field.mission(Field.agent("a", 0).withKey(newKey()), Field.agent("b", 0).withKey(newKey()));
+    List<Placement.Node> nodes =
+        Stream.of("n1", "n2", "n3")
+            .map(name -> new Placement.Node(name, "", name, 1, 2, 3))
+            .toList();
+    long nowMs = mission.startsMs();
+    Configuration invited =
+        Invitations.invite(List.of("a", "b"), "digest", 1000, "")
+            .applyTo(new Configuration(mission, PlacementPlanner.plan(mission, nodes, 1)), nowMs)
+            .next();
+    Administration.Change rotation = KeyChanges.rotate(Map.of("a", newKey()), 0);
+    Configuration restored = Restores.begin(invited, List.of(1L), LaterState.NONE, nowMs);
+
+    Configuration resumed =
+        Restores.resume().applyTo(rotation.applyTo(restored, nowMs).next(), nowMs).next();
+
+    assertThatThrownBy(() -> Invitations.requireUsable(resumed, "a", "digest", nowMs))
+        .hasMessageContaining("may have been used");
+    Invitations.requireUsable(resumed, "b", "digest", nowMs);
+    Invitations.requireUsable(rotation.applyTo(invited, nowMs).next(), "a", "digest", nowMs);
+  }
+
+  private static String newKey() {
+    return SigningKey.generate(new SecureRandom()).publicBase64();
+  }
+}

@@ -267,7 +267,7 @@ final class NodeRequests {
       String body = error == null ? "" : new String(error.readAllBytes(), StandardCharsets.UTF_8);
       String message = ControlLine.ERROR.matches(body) ? messageOf(body) : "status " + status;
       if (status < HttpsURLConnection.HTTP_INTERNAL_ERROR) {
-        throw new RefusedException(message, status == HttpsURLConnection.HTTP_UNAUTHORIZED);
+        throw new RefusedException(message, status);
       }
       throw new IOException(message);
     }

@@ -1,19 +1,26 @@
 package jigsaw.client;
 
+import java.net.HttpURLConnection;
+
 /** A node understood a request and refused it, as every other node would. */
 public final class RefusedException extends RuntimeException {
-  private final boolean ofToken;
+  private final int status;
 
   public RefusedException(String message) {
-    this(message, false);
+    this(message, 0);
   }
 
-  RefusedException(String message, boolean ofToken) {
+  RefusedException(String message, int status) {
     super(message);
-    this.ofToken = ofToken;
+    this.status = status;
   }
 
   boolean isOfToken() {
-    return ofToken;
+    return status == HttpURLConnection.HTTP_UNAUTHORIZED;
+  }
+
+  /** Whether the token is good, and lacks the right. */
+  public boolean isOfRights() {
+    return status == HttpURLConnection.HTTP_FORBIDDEN;
   }
 }

@@ -60,9 +60,7 @@ async function send(incident, of) {
   } catch (thrown) {
     const { status, message } = /** @type {Failure} */ (thrown);
     let failure = `It may not have been recorded: ${message}. Sending it again is safe`;
-    if (status === 403)
-      failure = "This token is read-only. Copy your note, and sign in with an operator's";
-    else if (status >= 400 && status < 500) failure = `It was not recorded: ${message}`;
+    if (status >= 400 && status < 500) failure = `It was not recorded: ${message}`;
     attempts.set(incident, { of, failure });
   }
   redraw();
@@ -70,6 +68,12 @@ async function send(incident, of) {
 
 /** @param {Incident} incident */
 export function acknowledgement({ id: incident, acknowledged, episode, latest }) {
+  if (!session.you.operator)
+    return h(
+      "p",
+      { id: "acknowledge", class: "hint" },
+      "This token is read-only, so it cannot acknowledge.",
+    );
   const of = `${episode} ${session.token}`;
   const attempt = attempts.get(incident);
   const { sending, failure, recorded } = attempt?.sending || attempt?.of === of ? attempt : {};
@@ -103,7 +107,10 @@ export function acknowledgement({ id: incident, acknowledged, episode, latest })
         draftOf(incident).note ? (draftOf(incident).seen ?? latest) : latest,
       ),
     ),
-    box("Your name", localStorage.getItem(WHO) ?? "", (typed) => localStorage.setItem(WHO, typed)),
+    !session.you.named &&
+      box("Your name", localStorage.getItem(WHO) ?? "", (typed) =>
+        localStorage.setItem(WHO, typed),
+      ),
     h("button", { "aria-disabled": sending }, sending ? "Sending…" : action),
     outdated &&
       !sending &&

@@ -21,6 +21,9 @@ import { causeWords, counted, figure, position, someOf } from "./words.js";
 /** Of a longer window, only this much around the chosen time is read. */
 const MOST_EVENTS_MS = 60_000;
 
+/** A node keeps a jammed link for far longer than an agent leaves a working one unused. */
+const QUIET_MS = 8000;
+
 /** @param {Present} now @param {string} name @param {number} [chosenMs] @returns {Page} */
 export function agentPage(now, name, chosenMs) {
   const title = h("h2", null, `Agent ${name}`);
@@ -55,6 +58,7 @@ function view(now, agent) {
   const broken = now.states.has(keyOf(LIMITS, agent.agent));
   const skew = (/** @type {number} */ ms) =>
     `${Math.abs(ms) < 10_000 ? `${figure(Math.abs(ms))} ms` : age(Math.abs(ms))} ${ms < 0 ? "behind" : "ahead"}`;
+  const quiet = agent.now_ms - (contactMs ?? 0) > QUIET_MS;
   const heard = state !== "never_heard";
   const silence =
     state === "unavailable" ? "not known" : heard ? "not since its nodes started" : "never";
@@ -63,7 +67,7 @@ function view(now, agent) {
     facts([
       ["Squad", [link({ squad }, squad), `, ${agent.region}`]],
       ["Stood down", stoodDown(agent)],
-      ["Link", agent.connected ? "connected" : "not connected"],
+      ["Link", agent.connected ? (quiet ? "open, but silent" : "connected") : "not connected"],
       ["Last contact", contactMs ? ago(contactMs) : silence],
       [
         "Sealed through",

@@ -17,6 +17,8 @@ export const session = {
   id: "",
   /** Whether the cluster refused the token. */
   refused: false,
+  /** What the node last said of the token's holder. */
+  you: { operator: false, named: false },
   /** Called when a node says that another tab has signed out. */
   onEnded() {},
 };

@@ -42,6 +42,7 @@ function connection() {
       const answer = await ask("time");
       correctTime(answer.now_ms, askedAt);
       cluster = answer;
+      session.you = answer.you;
       if (showsRegions()) return null;
       return answer.version === board?.mission.version ? board.mission : await loadMission();
     },

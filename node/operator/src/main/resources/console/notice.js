@@ -1,5 +1,6 @@
 // Says that the page is not live, why, and where to go. It lies over the map, so no list moves.
 
+import { REGION } from "./address.js";
 import { retryButton } from "./parts.js";
 import { h } from "./preact.js";
 import { nodeLink } from "./signin.js";
@@ -44,6 +45,7 @@ export function notice(now, link, cluster) {
       "p",
       { class: "actions" },
       retryButton(),
+      REGION && !now && h("a", { href: "/" }, "All regions"),
       others?.map((other) => nodeLink(other)),
     ),
   );

@@ -1,6 +1,6 @@
 // The part of an incident's page that loads its reconstruction and lists what happened.
 
-import { changed, field, timeField } from "./address.js";
+import { changed, chosenMs, field, timeField } from "./address.js";
 import { ask } from "./api.js";
 import { answered, badge, hint, retryButton, section } from "./parts.js";
 import { Player } from "./player.js";
@@ -30,14 +30,16 @@ const MOST_ROWS = 20;
 export function playback(id, { board, mission }) {
   const play = field("play");
   if (!play) {
-    const open = h("a", { class: "button", href: changed({ play: "yes" }) }, "Play it back");
+    const atMs = chosenMs();
+    const href = changed({ play: atMs ? timeField(atMs) : "yes" });
+    const open = h("a", { class: "button", href }, "Play it back");
     return { content: h("p", { class: "actions" }, open) };
   }
-  const chosenMs = parseTime(play);
+  const playMs = parseTime(play);
   const answer = poll(["reconstruction", id, play], {
     load: async () =>
       new Scene(
-        await ask("reconstruction", { incident: id, from: chosenMs - LEAD_MS || "" }),
+        await ask("reconstruction", { incident: id, from: playMs - LEAD_MS || "" }),
         board.dueMs,
       ),
     pauseMs: ({ told, verdicts }) =>
@@ -54,7 +56,7 @@ export function playback(id, { board, mission }) {
     playing: scene && {
       key: `${id} ${play}`,
       scene,
-      startMs: chosenMs || scene.provedMs(mission.window_ms),
+      startMs: playMs || scene.provedMs(mission.window_ms),
     },
   };
 }

@@ -8,6 +8,7 @@ import { STATES, causeWords, figure, stateOf } from "./words.js";
 /** For the agents that the incident names. None is a verdict's colour. */
 const COLOURS = ["#1a56b0", "#00838f", "#c2338a", "#4338ca", "#6d4c41", "#0288d1"];
 const BYSTANDER = "#64748b";
+const PAUSE_MS = 60_000;
 
 /** @typedef {Told & {fromMs: number, toMs: number, geometry: GeoJSON.Geometry?, points: L.LatLng[]}} Part */
 /** @typedef {{name: string, named: boolean, colour: string, stretches: Part[]}} Mover */
@@ -75,11 +76,29 @@ export class Scene {
     return Math.max(atMs, piece?.ms ?? 0);
   }
 
-  /** What is worth stopping at, in order. An agent's like pieces are one. @returns {Moment[]} */
-  listMoments() {
-    const shares = Map.groupBy(this.pieces, (one) =>
+  /** Each agent's like pieces, parted where it paused or a Violation ended. */
+  bouts() {
+    const broken = this.verdicts.filter(({ answer }) => answer === "violation");
+    const ends = broken.map(({ toMs }) => toMs).filter((ms, i) => ms !== broken[i + 1]?.fromMs);
+    const alike = Map.groupBy(this.pieces, (one) =>
       JSON.stringify([one.agent, one.type, one.kind]),
     );
+    /** @type {Part[][]} */
+    const bouts = [];
+    for (const pieces of alike.values()) {
+      let lastMs = -Infinity;
+      for (const piece of pieces) {
+        const ended = ends.some((ms) => lastMs < ms && ms <= piece.fromMs);
+        if (ended || piece.fromMs - lastMs > PAUSE_MS) bouts.push([]);
+        bouts.at(-1)?.push(piece);
+        lastMs = piece.fromMs;
+      }
+    }
+    return bouts;
+  }
+
+  /** What is worth stopping at, in order. @returns {Moment[]} */
+  listMoments() {
     return [
       ...this.verdicts
         .filter((one, i, all) =>
@@ -97,7 +116,7 @@ export class Scene {
         word: "Change",
         text: `${place} has new terms`,
       })),
-      ...[...shares.values()].map((share) => ({
+      ...this.bouts().map((share) => ({
         ms: share[0].fromMs,
         state: "piece",
         word: "Piece",

@@ -1,6 +1,6 @@
 // The form that stands down or resumes an agent, a squad or a list of agents.
 
-import { ask } from "./api.js";
+import { ask, session } from "./api.js";
 import { section } from "./parts.js";
 import { askAgain } from "./poll.js";
 import { h } from "./preact.js";
@@ -13,6 +13,13 @@ import { counted, sentence } from "./words.js";
 /** @typedef {{agents: string[]} | {squad: string}} Whom */
 
 const WHO = "jigsaw-who";
+
+/** What the form has for each option that a node's refusal names. @type {Record<string, string>} */
+const BOXES = {
+  "--unheard": "it with “Even if unheard”",
+  "--from": "“From when”",
+  "--at": "“New base”",
+};
 
 /**
  * The last order. Its id lasts while its words do, so that sending it again is safe.
@@ -58,7 +65,7 @@ async function send(whom, form) {
     const { status, message } = /** @type {Failure} */ (thrown);
     const refused = thrown instanceof RangeError || (status >= 400 && status < 500);
     const failure = refused
-      ? `nothing has changed: ${message}`
+      ? `nothing has changed: ${message.replace(/(?<= )--[a-z]+/g, (option) => BOXES[option] ?? option)}`
       : `it may not have been carried out: ${message}. Sending it again is safe`;
     attempt = { ...order, failure };
   }
@@ -67,6 +74,7 @@ async function send(whom, form) {
 
 /** @param {Whom} whom */
 export function stintOrders(whom, title = "Stand down or resume") {
+  if (!session.you.operator) return null;
   const key = JSON.stringify(whom);
   const { sending, failure, done } = attempt.whom === key ? attempt : {};
   /** @param {string} name @param {string} label */
@@ -88,7 +96,8 @@ export function stintOrders(whom, title = "Stand down or resume") {
       // Enter would press the first button, whichever order was meant.
       h("button", { disabled: true, hidden: true }),
       box("reason", "Why", { required: true }),
-      box("who", "Your name", { required: true, defaultValue: localStorage.getItem(WHO) ?? "" }),
+      !session.you.named &&
+        box("who", "Your name", { required: true, defaultValue: localStorage.getItem(WHO) ?? "" }),
       box("from", "From when (RFC 3339), if not now", { class: "wide" }),
       h("label", null, h("input", { type: "checkbox", name: "unheard" }), " Even if unheard"),
       button("agent-stand-down", "Stand down"),

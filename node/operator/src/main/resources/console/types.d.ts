@@ -86,6 +86,8 @@ export interface Cluster {
   node: string;
   nodes: { node: string; console: string }[];
   tiles?: Tiles;
+  /** Whether the caller may give an operator's orders, and whether those bear their own name. */
+  you: { operator: boolean; named: boolean };
 }
 export interface Tiles {
   url: string;
@@ -124,6 +126,7 @@ export interface Roll extends Agent {
   clock_offset_ms: number | null;
 }
 export interface AgentNow extends Roll {
+  now_ms: number;
   kinds: string[];
   problems: { cause: string }[];
   missing: Missing[];

@@ -114,13 +114,16 @@ class ConsoleAttentionTest {
       String id = incidents(shift, "breach").path(0).path("id").asString();
       Page page = chromium.newPage(1280, 720);
       page.navigate(shift.console(0) + "#token=" + shift.folder().readToken() + "&incident=" + id);
-      acknowledge(page, "Only reading");
       assertThat(page.locator("#acknowledge")).containsText("This token is read-only");
-      page.click("header button:has-text('Sign out')");
-      page.fill("#login input", shift.folder().adminToken());
-      page.press("#login input", "Enter");
-      assertThat(page.getByLabel("Note")).hasValue("");
-      assertThat(page.getByLabel("Your name")).hasValue("");
+      for (int person = 0; person < 2; person++) {
+        page.click("header button:has-text('Sign out')");
+        page.fill("#login input", shift.folder().adminToken());
+        page.press("#login input", "Enter");
+        assertThat(page.getByLabel("Note")).hasValue("");
+        assertThat(page.getByLabel("Your name")).hasValue("");
+        page.getByLabel("Note").fill("A draft");
+        page.getByLabel("Your name").fill("day shift");
+      }
       assertThat(page.locator("#acknowledge")).not().containsText("read-only");
       acknowledge(page, "x".repeat(501));
       assertThat(page.locator("#acknowledge")).containsText("at most 500 characters");

@@ -2,7 +2,6 @@ package jigsaw.system;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.microsoft.playwright.Locator;
@@ -16,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.Polling;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,8 +23,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -45,7 +43,9 @@ class ConsoleTruthTest {
     chromium = new Chromium();
     shift.start();
     long firstMs = shift.mission.startsMs() + 5000;
-    for (long timeMs : List.of(firstMs, firstMs + 200_000)) {
+    // A window's verdict names only one proof, so each breach has a window of its own.
+    long edgeMs = shift.mission.startsMs() + shift.mission.windowMs();
+    for (long timeMs : List.of(edgeMs - 100_000, edgeMs + 100_000)) {
       for (String name : List.of("a4", "b4")) {
         shift.store(shift.agent(name), shift.agent(name).emitAt(4, timeMs, 60));
       }
@@ -71,9 +71,6 @@ class ConsoleTruthTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the offender's fixes are shown as a stay at the Clear's place",
-      withExceptions = MultipleFailuresError.class)
   void aLeapThatContradictsAClearIsShownAsTheBreachOfALimit() {
     long thenMs = shift.mission.startsMs() + 5000;
     assertThat(open("rule=crowding&place=post-2&at=" + thenMs).locator("#verdict"))
@@ -86,27 +83,20 @@ class ConsoleTruthTest {
     Locator detail = open("incident=" + incident("contradiction", "post-2")).locator("#detail");
     assertThat(detail).containsText("a0 of squad-0");
     String shown = detail.locator(".row:has-text('a0 of squad-0')").innerText();
-    assertSoftly(
-        bug -> bug.assertThat(shown).contains("broke its limit").doesNotContain("was there"));
+    Assertions.assertThat(shown).contains("broke its limit").doesNotContain("was there");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an agent's like pieces are one row, however far apart",
-      withExceptions = MultipleFailuresError.class)
   void aPlaybackListsBothBreachesOfOneIncident() {
-    String startMs = Long.toString(shift.mission.startsMs() + 30_000);
+    String startMs = Long.toString(shift.mission.startsMs() + shift.mission.windowMs() - 100_000);
     Page page = open("play=" + startMs + "&incident=" + incident("breach", "post-4"));
     assertThat(page.locator("#moments")).containsText("a4 emitted");
 
     List<String> rows = page.locator("#moments .row:has-text('a4 emitted')").allInnerTexts();
-    assertSoftly(bug -> bug.assertThat(rows).hasSize(2));
+    Assertions.assertThat(rows).hasSize(2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the playback ignores the chosen time",
-      withExceptions = MultipleFailuresError.class)
   void aPlaybackOpensAtTheChosenMoment() {
     List<String> opened = new ArrayList<>();
     for (long afterMs : List.of(10_000, 100_000)) {
@@ -114,15 +104,12 @@ class ConsoleTruthTest {
       Page page = open("at=" + chosenMs + "&incident=" + incident("breach", "post-4"));
       page.getByText("Play it back").click();
       assertThat(page.locator("#moments")).containsText("a4 emitted");
-      opened.add(page.locator("#slider").inputValue());
+      opened.add(page.locator("#moment").innerText());
     }
-    assertSoftly(bug -> bug.assertThat(opened).doesNotHaveDuplicates());
+    Assertions.assertThat(opened).doesNotHaveDuplicates();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node ends only the sessions of the token that signed out",
-      withExceptions = MultipleFailuresError.class)
   void signingOutEndsATabWithAnotherTokenAtAnotherNode() {
     Page first = open("list=nodes");
     Page second = first.context().newPage();
@@ -132,13 +119,10 @@ class ConsoleTruthTest {
     assertThat(first.locator("#login")).isVisible();
 
     boolean ended = Polling.until(A_MOMENT, () -> second.locator("#login").isVisible());
-    assertSoftly(bug -> bug.assertThat(ended).isTrue());
+    Assertions.assertThat(ended).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a link counts until its node gives it up",
-      withExceptions = MultipleFailuresError.class)
   void aRobotThatHasBeenSilentForTenSecondsIsNotConnected() {
     ScriptedAgent jammed = shift.agent("b1");
     shift.store(jammed, jammed.positionAt(1, System.currentTimeMillis()));
@@ -149,37 +133,28 @@ class ConsoleTruthTest {
     assertThat(detail).containsText("Last contact");
     String shown = String.valueOf(detail.textContent());
     assumeTrue(jammed.isLinked() || !shown.contains("not connected"), "the page came too late");
-    assertSoftly(bug -> bug.assertThat(shown).doesNotContain("Linkconnected"));
+    Assertions.assertThat(shown).doesNotContain("Linkconnected");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the page does not know its reader's role",
-      withExceptions = MultipleFailuresError.class)
   void aViewerIsShownNoFormForAnOrder() throws Exception {
     Page page = open(tokenOf("vera", "viewer"), "squad=squad-0");
     assertThat(page.locator("#detail")).containsText("Its agents now");
 
     int buttons = page.locator("#stints button").count();
-    assertSoftly(bug -> bug.assertThat(buttons).isZero());
+    Assertions.assertThat(buttons).isZero();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the page does not know its reader's name",
-      withExceptions = MultipleFailuresError.class)
   void aNamedPersonIsNotAskedForAName() throws Exception {
     Page page = open(tokenOf("otto", "operator"), "incident=" + incident("breach", "post-4"));
     assertThat(page.getByLabel("Note")).isVisible();
 
     int boxes = page.getByLabel("Your name").count();
-    assertSoftly(bug -> bug.assertThat(boxes).isZero());
+    Assertions.assertThat(boxes).isZero();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the page repeats the refusal that a command would get",
-      withExceptions = MultipleFailuresError.class)
   void aRefusalNamesNoOptionOfACommand() {
     Page page = open("agent=c3");
     Locator form = page.locator("#stints");
@@ -189,13 +164,10 @@ class ConsoleTruthTest {
     assertThat(form).containsText("Nothing has changed");
 
     String shown = form.innerText();
-    assertSoftly(bug -> bug.assertThat(shown).doesNotContain("--"));
+    Assertions.assertThat(shown).doesNotContain("--");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the page shows only the refusal",
-      withExceptions = MultipleFailuresError.class)
   void theAddressOfNoRegionHasAWayBack() {
     Page page = chromium.newPage(1280, 1400);
     page.navigate(shift.console(0) + "?region=nosuch#token=" + shift.folder().adminToken());
@@ -203,7 +175,7 @@ class ConsoleTruthTest {
 
     Object ways =
         page.evaluate("[...document.links].filter(a => !a.search.includes('nosuch')).length");
-    assertSoftly(bug -> bug.assertThat(ways).isNotEqualTo(0));
+    Assertions.assertThat(ways).isNotEqualTo(0);
   }
 
   private String tokenOf(String name, String rights) throws Exception {

@@ -1,7 +1,6 @@
 package jigsaw.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -26,8 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * West and far have nodes, and west's serve the east too. Ada is an admin, Wendy one of the west,
@@ -99,20 +96,15 @@ class NamedTokenTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "with no --region they ask about the whole cluster",
-      withExceptions = MultipleFailuresError.class)
   void aPersonOfOneRegionNeedNotNameIt() throws Exception {
     try (RunningRegions regions =
         new RunningRegions(temp.resolve("c"), Borderland.mission(), List.of("west", "far"))) {
       regions.up();
       add("fay", "admin --region far");
-      List<Jigsaw.Outcome> bare = new ArrayList<>();
       for (String command : List.of("audit", "alerts list", "mission plans")) {
         as("fay", 0, command + " --region far");
-        bare.add(run("fay", command));
+        assertThat(as("fay", 0, command).err()).contains("leaves out west");
       }
-      assertSoftly(bug -> bug.assertThat(bare).allMatch(outcome -> outcome.status() == 0));
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import no.nav.security.mock.oauth2.MockOAuth2Server;
 import no.nav.security.mock.oauth2.token.DefaultOAuth2TokenCallback;
@@ -88,12 +89,13 @@ class SingleSignOnTest {
 
   private void workTheBreach(Page page) throws Exception {
     page.click("#list .row:has-text('north-yard')");
-    page.getByLabel("Your name").fill("somebody else");
     page.getByLabel("Note").fill("Told them to part");
+    assertThat(page.getByLabel("Your name")).hasCount(0);
+    page.evaluate("localStorage.setItem('jigsaw-who', 'somebody else')");
     page.click("#acknowledge button");
     assertThat(page.locator("#detail")).containsText("Told them to part");
     assertThat(Jigsaw.succeed("audit", "--cluster", temp.resolve("c")))
-        .contains("acknowledge by ada");
+        .contains("acknowledge by ada (account u-1)");
     assertThat(page.locator("body")).not().containsText("south-yard");
     assertThat(page.evaluate("document.cookie")).isEqualTo("");
     assertThat(page.evaluate("JSON.stringify([sessionStorage, localStorage])"))
@@ -120,6 +122,26 @@ class SingleSignOnTest {
             provider.issueToken("field", "u-1", "jigsaw", Map.of()).serialize())) {
       assertThat(verdictsBy(bad).status()).isEqualTo(2);
     }
+    String breach =
+        new ClusterClient(ClusterFolder.open(temp.resolve("c")))
+            .document("incidents", "place", "north-yard")
+            .at("/incidents/0/id")
+            .asString();
+    Path namesake =
+        Files.writeString(
+            temp.resolve("namesake"),
+            provider.issueToken("field", "u-2", "jigsaw", ADA).serialize());
+    assertThat(
+            Jigsaw.succeed(
+                "acknowledge",
+                breach,
+                "--reason",
+                "-",
+                "--cluster",
+                temp.resolve("c"),
+                "--token-file",
+                namesake))
+        .contains("by ada (account u-2)");
   }
 
   private Jigsaw.Outcome verdictsBy(String token) throws Exception {

@@ -19,6 +19,7 @@ public record AuditEntry(long revision, long atMs, Order order, List<String> cha
         .setAction(order.action())
         .setReason(order.reason())
         .setTerms(order.terms())
+        .setAccount(order.account())
         .addAllChanges(changes)
         .addAllParties(order.parties())
         .build();
@@ -32,6 +33,7 @@ public record AuditEntry(long revision, long atMs, Order order, List<String> cha
             stored.getAction(),
             stored.getReason(),
             stored.getTerms(),
+            stored.getAccount(),
             List.copyOf(stored.getPartiesList()));
     return new AuditEntry(
         stored.getRevision(), stored.getAtMs(), order, List.copyOf(stored.getChangesList()));

@@ -10,10 +10,18 @@ import java.util.List;
  *     other under that id is refused
  * @param terms a digest of all else that it says; empty if the id says it all, as in the cluster's
  *     own orders
+ * @param account what the sign-on provider knows its giver by, since two may have one name; or
+ *     empty
  * @param parties the regions that were to carry it out, if it was passed on to them
  */
 public record Order(
-    String id, String who, String action, String reason, String terms, List<String> parties) {
+    String id,
+    String who,
+    String action,
+    String reason,
+    String terms,
+    String account,
+    List<String> parties) {
   /** Its texts are as the audit log gives them back, which cannot store half a character. */
   public Order {
     id = asStored(id);
@@ -22,7 +30,7 @@ public record Order(
   }
 
   public Order(String id, String who, String action, String reason, String terms) {
-    this(id, who, action, reason, terms, List.of());
+    this(id, who, action, reason, terms, "", List.of());
   }
 
   public Order(String id, String who, String action, String reason) {

@@ -156,16 +156,23 @@ public final class Explainer {
       explanationOf(violation)
           .flatMap(explanation -> explanation.ofViolation(violation, lookup))
           .ifPresent(measure -> addMeasure(measure, document));
-      if (violation.broke() == Limit.SPEED) {
-        Leap.behind(violation, rulebook, lookup)
-            .ifPresent(leap -> addLeap(violation, leap, document));
-      }
     }
+    addLeap(violation, page, document);
     return total;
   }
 
-  private void addLeap(Verdict violation, Leap leap, ObjectNode document) {
-    addMeasure(leap.measure(), document);
+  private void addLeap(Verdict violation, Page page, ObjectNode document) {
+    if (page.offset() == 0
+        && violation.broke() == Limit.SPEED
+        && violation.events().stream().noneMatch(this::isAway)) {
+      Leap.behind(violation, rulebook, lookup).ifPresent(leap -> mark(violation, leap, document));
+    }
+  }
+
+  private void mark(Verdict violation, Leap leap, ObjectNode document) {
+    if (!document.has("measure")) {
+      addMeasure(leap.measure(), document);
+    }
     String offender = json.placeName(violation.rule(), violation.place());
     for (JsonNode piece : document.path("events")) {
       JsonNode event = piece.path("event");
@@ -192,9 +199,15 @@ public final class Explainer {
   }
 
   private long addContradiction(Verdict clear, Page page, ObjectNode document) {
-    List<EventRange> events = eventsAgainst(clear, document.putArray("contradicted_by"));
-    return addProof(
-        Verdict.violation(clear.subject(), Evidence.COMPLETE, events, List.of()), page, document);
+    ArrayNode breaches = document.putArray("contradicted_by");
+    List<EventRange> events = eventsAgainst(clear, breaches);
+    long total =
+        addProof(
+            Verdict.violation(clear.subject(), Evidence.COMPLETE, events, List.of()),
+            page,
+            document);
+    breaches.forEach(breach -> addLeap(json.read(breach).verdict(), page, document));
+    return total;
   }
 
   /** The events that prove a Violation, or that proved a Clear wrong. */

@@ -155,7 +155,7 @@ final class AdminEndpoints {
           requireSameClock(Times.parse(text(body, "now")));
         }
         Rights.admitOrder(Tokens.callerOf(request), name, (ObjectNode) body, gateway.known());
-        OrderWarrant.write(Tokens.grantsOf(request).warrant(), (ObjectNode) body);
+        OrderWarrant.write(request, (ObjectNode) body);
         List<ObjectNode> parts = OrderParts.of(name, (ObjectNode) body);
         parts.forEach(part -> action.address(part, request));
         // All are read first, so that a mistake in one changes nothing.
@@ -202,6 +202,7 @@ final class AdminEndpoints {
     try {
       JsonNode body = bodyOf(request, List.of("id", "who", "reason", flag));
       Rights.sign(Tokens.callerOf(request), (ObjectNode) body);
+      OrderWarrant.write(request, (ObjectNode) body);
       return reader.apply(orderIn(body, action), OrderFields.flag(body, flag));
     } catch (IllegalArgumentException | JacksonException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
@@ -241,7 +242,14 @@ final class AdminEndpoints {
 
   static Order orderIn(JsonNode body, String action) {
     String id = body.has("id") ? text(body, "id") : UUID.randomUUID().toString();
-    return new Order(id, text(body, "who"), action, text(body, "reason"), termsOf(body));
+    return new Order(
+        id,
+        text(body, "who"),
+        action,
+        text(body, "reason"),
+        termsOf(body),
+        body.path(OrderWarrant.ACCOUNT).asString(""),
+        List.of());
   }
 
   /** It ignores the order of fields, and {@code now}, which a sender renews at each try. */
@@ -254,7 +262,7 @@ final class AdminEndpoints {
             .writeValueAsString(
                 terms
                     .without(COMMON_FIELDS)
-                    .without(List.of(OrderWarrant.FIELD, Confinement.FIELD)));
+                    .without(List.of(OrderWarrant.FIELD, OrderWarrant.ACCOUNT, Confinement.FIELD)));
     return OperatorTokens.sha256(text).substring(0, TERMS_DIGEST_CHARS);
   }
 
@@ -271,6 +279,9 @@ final class AdminEndpoints {
   static ObjectNode toJson(AuditEntry entry) {
     ObjectNode json = Json.MAPPER.createObjectNode().put("revision", entry.revision());
     json.put("at", Times.format(entry.atMs())).put("who", entry.order().who());
+    if (!entry.order().account().isEmpty()) {
+      json.put("account", entry.order().account());
+    }
     json.put("action", entry.order().action()).put("reason", entry.order().reason());
     entry.changes().forEach(json.putArray("changes")::add);
     return json;

@@ -21,6 +21,7 @@ import jigsaw.mission.query.Feed;
 import jigsaw.net.FileDisk;
 import jigsaw.operator.Console;
 import jigsaw.operator.MapTiles;
+import jigsaw.operator.access.Person;
 import jigsaw.operator.alert.Dispatcher;
 import jigsaw.operator.incident.IncidentAcknowledgements;
 import jigsaw.operator.incident.IncidentTracker;
@@ -167,6 +168,11 @@ final class OperatorEndpoints implements AutoCloseable {
         .forEach(
             node ->
                 nodes.addObject().put("node", node.name()).put("console", node.consoleAddress()));
+    Person caller = Tokens.grantsOf(request).as(Person.Role.OPERATOR);
+    document
+        .putObject("you")
+        .put("operator", caller.isAtLeast(Person.Role.OPERATOR))
+        .put("named", !caller.isOfTheFolder());
     MapTiles.in(current.get()).ifPresent(tiles -> document.set("tiles", tiles.toJson()));
     if (scope.isRegional()) {
       gateway

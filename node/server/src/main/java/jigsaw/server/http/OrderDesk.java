@@ -116,6 +116,7 @@ final class OrderDesk {
             told.action(),
             told.reason(),
             routed.getTerms(),
+            told.account(),
             List.copyOf(routed.getPartiesList()));
     Optional<AuditEntry> done = latest.entryOf(order);
     done.ifPresent(entry -> answer.addAllParties(entry.order().parties()));

@@ -1,6 +1,8 @@
 package jigsaw.server.http;
 
+import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.mission.control.Administration;
 import jigsaw.operator.access.People;
 import jigsaw.operator.access.Warrant;
@@ -12,10 +14,16 @@ final class OrderWarrant {
   /** No caller can send this field. */
   static final String FIELD = "givers_warrant";
 
+  /** Nor this, which has what the sign-on provider knows the giver by. */
+  static final String ACCOUNT = "givers_account";
+
   private OrderWarrant() {}
 
-  static void write(Warrant warrant, ObjectNode body) {
-    body.put(FIELD, warrant.text());
+  static void write(Context request, ObjectNode body) {
+    body.put(FIELD, Tokens.grantsOf(request).warrant().text());
+    if (FormatChange.AUDITED_ACCOUNTS.isInUse()) {
+      Tokens.accountOf(request).ifPresent(account -> body.put(ACCOUNT, account));
+    }
   }
 
   static Warrant in(JsonNode body) {

@@ -6,6 +6,7 @@ import io.javalin.http.HttpStatus;
 import io.javalin.http.SameSite;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -152,11 +153,13 @@ final class SignOuts {
     if (!ended.add(session)) {
       return false;
     }
-    signedOn.end(session, user);
+    List<String> marks = marksOf(user);
+    signedOn.end(session, marks.getLast());
     users.forEach(
         (other, its) -> {
-          if (its.equals(user)) {
+          if (!Collections.disjoint(marksOf(its), marks)) {
             ended.add(other);
+            signedOn.end(other, marksOf(its).getLast());
           }
         });
     users.keySet().removeIf(ended::contains);
@@ -178,15 +181,20 @@ final class SignOuts {
   }
 
   /**
-   * All that two nodes can know to be the same of one person's tabs. People may share a token, an
-   * address and a make of browser, but not an account. It does not give the token away.
+   * All that two nodes can know to be the same of one person's tabs: the browser, and then any
+   * account. People may share a token, an address and a make of browser.
    */
   private static String userOf(Context request, UUID session) {
+    String browser =
+        OperatorTokens.sha256(
+            Objects.requireNonNullElse(request.cookie(BROWSER), session.toString()));
     return Tokens.isSignedOn(request)
-        ? signedOnUser(Tokens.callerOf(request).name(), request)
-        : OperatorTokens.sha256(
-            request.header("Authorization")
-                + Objects.requireNonNullElse(request.cookie(BROWSER), session));
+        ? browser + "." + signedOnUser(Tokens.callerOf(request).name(), request)
+        : browser;
+  }
+
+  private static List<String> marksOf(String user) {
+    return List.of(user.split("[.]", -1));
   }
 
   static String signedOnUser(String name, Context request) {

@@ -68,6 +68,10 @@ final class Tokens {
     return request.attribute(SIGNED_ON) != null;
   }
 
+  static Optional<String> accountOf(Context request) {
+    return Optional.<SignedOn>ofNullable(request.attribute(SIGNED_ON)).map(SignedOn::subject);
+  }
+
   /** Whether its sign-on has expired, or been signed out. */
   boolean hasLapsed(Context request) {
     return request.attribute(SIGNED_ON) instanceof SignedOn person && !signOn.goesOn(person);

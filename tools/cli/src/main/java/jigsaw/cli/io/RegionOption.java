@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -29,13 +30,15 @@ public final class RegionOption {
 
   /**
    * Asks each region side by side. What those that answer say goes to the consumer, in their order.
+   * Regions that a confined person may not read are left out, unless that is all of them.
    *
    * @throws UnreachableException after that, if any has not answered
    */
   public void gather(
       Function<ClusterClient, Stream<JsonNode>> ask, Consumer<List<JsonNode>> consumer) {
+    List<ClusterFolder> parts = folder().parts();
     List<CompletableFuture<List<JsonNode>>> answers =
-        folder().parts().stream()
+        parts.stream()
             .map(
                 part ->
                     CompletableFuture.supplyAsync(
@@ -43,15 +46,27 @@ public final class RegionOption {
             .toList();
     List<JsonNode> all = new ArrayList<>();
     List<String> failures = new ArrayList<>();
-    for (CompletableFuture<List<JsonNode>> answer : answers) {
+    List<String> closed = new ArrayList<>();
+    for (int part = 0; part < parts.size(); part++) {
       try {
-        all.addAll(answer.join());
+        all.addAll(answers.get(part).join());
       } catch (CompletionException e) {
+        if (e.getCause() instanceof RefusedException refusal
+            && refusal.isOfRights()
+            && closed.size() + 1 < parts.size()) {
+          closed.add(parts.get(part).region());
+          continue;
+        }
         if (!(e.getCause() instanceof UnreachableException away)) {
           throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
         failures.add(String.valueOf(away.getMessage()));
       }
+    }
+    if (!closed.isEmpty()) {
+      System.err.println(
+          Output.printable(
+              "This leaves out " + String.join(", ", closed) + ", which this name may not read."));
     }
     if (failures.isEmpty() || !all.isEmpty()) {
       consumer.accept(all);

@@ -57,7 +57,11 @@ public final class AuditCommand implements Callable<Integer> {
             entry.path("revision").asLong(),
             entry.path("at").asString(),
             entry.path("action").asString(),
-            Output.printable(entry.path("who").asString()),
+            Output.printable(
+                entry.path("who").asString()
+                    + (entry.has("account")
+                        ? " (account " + entry.path("account").asString() + ")"
+                        : "")),
             Output.printable(entry.path("reason").asString()),
             changesOf(entry));
   }

@@ -22,3 +22,15 @@ A reviewer (a model) that wrote none of these changes read them against `2f77595
 | `tests/known/run.py` | It accepts the same exits in as many tries, and also compares the list with the files. Its limit grew from 600 to 900 s. A first try shares cores, so a script that times something may go on showing a bug that is fixed |
 | `ThreeRegions`, `ScriptedPager` | They gained inputs, with the old values as defaults |
 | `Story` | It lost its excuse for a line that was kept while the clock was set, and its software now loses power with the agent |
+
+## A second reading
+
+A model that had written none of them read these changes, and found each as strict as before for right behaviour.
+
+| check | what it now accepts |
+|---|---|
+| `Pieces.provedAt` | A breach that only an `off` promises is due when it happens. All others are due as before |
+| `Stopwatch.lastCaughtReturnsMs` | A Clear is timed from the return of an agent that both the oracle and the monitor awaited |
+| `SettlingWatch` | A longer wait after overload, and only while open time shrinks |
+| `OracleTerms`, `Leeways` | Doubt at a layer after a breach of `max_height`. They allow that doubt and do not demand it, so only `DisprovedExcuseTest` would catch its loss |
+| `AddedRegionTest`, the neighbour's cut | The mirror's messages pass, as a split now waits for them. It asserts that the neighbour has still not heard |

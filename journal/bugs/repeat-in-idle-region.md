@@ -11,3 +11,5 @@
 **Test.** `RegionalOrdersTest.twoRegionsCountAnOrderOnceAndListAPermitOnce`.
 
 **Options.** An empty entry in each idle region would show every order's giver and reason to people who are confined there. Passing over every region that lacks the entry would break the repeat that finishes an order which was carried out in only some.
+
+**Found in the fix** by another independent tester (a model). `alerts add` passes over a region that is away, and says to give it again, which then did nothing (`repeated_route_passes_over_cut_region`). Such a region now counts among those that were to carry it out.

@@ -27,15 +27,22 @@ public final class WholeMission {
    */
   public static Mission confirmed(ClusterFolder folder) {
     NewRegions.keep(folder);
-    return joined(
-        folder.parts(),
-        part -> {
-          ClusterClient client = ClusterClient.connect(part);
-          return (folder.region().isEmpty()
-                  ? client.requireConfirmed()
-                  : client.requireOwnPartConfirmed())
-              .mission();
-        });
+    List<Mission> all =
+        sideBySide(
+            folder.parts(),
+            part -> {
+              ClusterClient client = ClusterClient.connect(part);
+              return (folder.region().isEmpty()
+                      ? client.requireConfirmed()
+                      : client.requireOwnPartConfirmed())
+                  .mission();
+            });
+    MissionParts.namesakesIn(all)
+        .ifPresent(
+            wayOut -> {
+              throw new RefusedException(wayOut);
+            });
+    return joined(all);
   }
 
   /**
@@ -45,15 +52,16 @@ public final class WholeMission {
   public static Mission bestKnown(ClusterFolder folder) {
     NewRegions.tryToKeep(folder);
     return joined(
-        folder.whole().parts(),
-        part -> {
-          if (part.region().equals(folder.region())) {
-            return ClusterClient.connect(part).mission();
-          }
-          return folder.spansRegions()
-              ? orElse(() -> ClusterClient.connect(part).mission(), part::latestMission)
-              : part.latestMission();
-        });
+        sideBySide(
+            folder.whole().parts(),
+            part -> {
+              if (part.region().equals(folder.region())) {
+                return ClusterClient.connect(part).mission();
+              }
+              return folder.spansRegions()
+                  ? orElse(() -> ClusterClient.connect(part).mission(), part::latestMission)
+                  : part.latestMission();
+            }));
   }
 
   /**
@@ -80,8 +88,7 @@ public final class WholeMission {
     }
   }
 
-  private static Mission joined(List<ClusterFolder> parts, Function<ClusterFolder, Mission> ask) {
-    List<Mission> all = sideBySide(parts, ask);
+  private static Mission joined(List<Mission> all) {
     return all.getFirst().homes().isSlice()
         ? MissionParts.join(all)
         : StatedMission.latest(all.getFirst());

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -214,6 +215,31 @@ public final class MissionParts {
         .withStored(stored::get)
         .withTolerance(first.tolerance())
         .withHomes(first.homes().isSlice() ? new Homes("", ofRegion, ofSquad) : Homes.NONE);
+  }
+
+  /**
+   * What to do, if two of these regions each have a place of one name, which no files can state.
+   */
+  public static Optional<String> namesakesIn(List<Mission> slices) {
+    Map<MissionItem, String> owners = new HashMap<>();
+    for (Mission slice : slices) {
+      for (RuleSpec rule : StatedMission.latest(slice).rules()) {
+        for (PlaceSpec place : rule.places()) {
+          MissionItem item = MissionItem.ofPlace(rule.name(), place.name());
+          String other = owners.put(item, slice.homes().own());
+          if (other != null && !other.equals(slice.homes().own())) {
+            return Optional.of(wayOutOfNamesakes(item, List.of(other, slice.homes().own())));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  public static String wayOutOfNamesakes(MissionItem item, List<String> owners) {
+    return ("%s each have their own %s, added while they were cut apart. Give one another name:"
+            + " 'jigsaw mission export' and 'mission apply' it with --region %s")
+        .formatted(String.join(" and ", owners), item, owners.getLast());
   }
 
   private static RuleSpec withPlacesOfBoth(RuleSpec one, RuleSpec other) {

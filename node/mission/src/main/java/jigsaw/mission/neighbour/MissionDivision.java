@@ -14,6 +14,7 @@ import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
 import jigsaw.core.change.StatedMission;
+import jigsaw.core.region.MissionParts;
 import jigsaw.core.region.RosterPositions;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.FarSite;
@@ -81,6 +82,26 @@ public final class MissionDivision {
     }
   }
 
+  /** Both sides of a cut may have given out one name. Only an order for one of them can mean it. */
+  private void settleNamesakes() {
+    List<MissionItem> items = request.patch.items();
+    for (int index = 0; index < items.size(); index++) {
+      List<String> owners = ownersOf(index);
+      if (owners.contains(scope)) {
+        homes.put(items.get(index), scope);
+      } else if (owners.size() > 1 && mayBeEdited(items.get(index), false)) {
+        throw new RefusedChangeException(MissionParts.wayOutOfNamesakes(items.get(index), owners));
+      }
+    }
+  }
+
+  private List<String> ownersOf(int index) {
+    return answers.entrySet().stream()
+        .filter(one -> one.getKey().equals(one.getValue().getHomesOrDefault(index, "")))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /**
    * Each answering region's share, which may change nothing there.
    *
@@ -90,6 +111,7 @@ public final class MissionDivision {
     if (away.contains(scope)) {
       throw new RegionAwayException(scope, "none of its nodes answers");
     }
+    settleNamesakes();
     Mission values = withHomes();
     MissionItems stated = MissionItems.of(values);
     refuseStaleRules();

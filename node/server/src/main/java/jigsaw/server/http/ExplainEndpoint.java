@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -66,9 +67,7 @@ final class ExplainEndpoint {
     List<RegionPart> parts =
         reply.awaitDocument(gateway.ask(scope, ROUTE, gateway.withFixedTimes(scope, parameters)));
     RegionPart best =
-        parts.stream()
-            .filter(part -> part.document().has("verdict"))
-            .max(Comparator.comparingInt(ExplainEndpoint::weight))
+        bestOf(parts)
             .orElseThrow(
                 () ->
                     ApiException.unavailable(
@@ -111,11 +110,21 @@ final class ExplainEndpoint {
                     .put("why", "it is another region's"));
   }
 
-  private static int weight(RegionPart part) {
-    boolean decided =
-        List.of("violation", "clear")
-            .contains(part.document().path("verdict").path("answer").asString());
-    return (decided ? 2 : 0) + (part.document().path("at_home").asBoolean() ? 1 : 0);
+  /** Both sides of a cut may have given out one name, and then the graver verdict speaks for it. */
+  static Optional<RegionPart> bestOf(List<RegionPart> parts) {
+    List<RegionPart> judging =
+        parts.stream().filter(part -> part.document().has("verdict")).toList();
+    Comparator<RegionPart> gravity =
+        Comparator.comparingInt(
+            part -> List.of("clear", "unknown", "violation").indexOf(answerOf(part)));
+    Optional<RegionPart> home =
+        judging.stream().filter(part -> part.document().path("at_home").asBoolean()).max(gravity);
+    return home.filter(part -> !answerOf(part).equals("unknown"))
+        .or(() -> Stream.concat(home.stream(), judging.stream()).max(gravity));
+  }
+
+  private static String answerOf(RegionPart part) {
+    return part.document().path("verdict").path("answer").asString();
   }
 
   private ObjectNode part(Viewpoint view, Parameters parameters) {

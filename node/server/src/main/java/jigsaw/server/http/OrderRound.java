@@ -87,13 +87,16 @@ final class OrderRound {
               }
               orders.remove(region);
               if (away) {
-                unasked.add(
-                    region
-                        + " does not answer. If it has one of that name, give this order again later");
+                unasked.add(region);
               }
             });
-    ObjectNode entry = carryOut(orders);
-    unasked.forEach(entry.withArrayProperty("changes")::add);
+    ObjectNode entry = carryOut(orders, unasked);
+    for (String region : unasked) {
+      entry
+          .withArrayProperty("changes")
+          .add(
+              region + " does not answer. If it has one of that name, give this order again later");
+    }
     return entry;
   }
 
@@ -199,9 +202,14 @@ final class OrderRound {
   }
 
   private ObjectNode carryOut(Map<String, RoutedOrder> orders) {
+    return carryOut(orders, List.of());
+  }
+
+  /** The regions that are {@code away} may carry it out when it is given again. */
+  private ObjectNode carryOut(Map<String, RoutedOrder> orders, List<String> away) {
     RoutedOrder.Builder common = RoutedOrder.newBuilder();
     if (FormatChange.ORDER_PARTIES.isInUse()) {
-      common.addAllParties(new TreeSet<>(orders.keySet()));
+      common.addAllParties(new TreeSet<>(orders.keySet())).addAllParties(away);
     }
     return merged(send(orders, common.build()));
   }

@@ -4,9 +4,15 @@
 Steps: two regions, 50 km apart. In a cut each adds cells called `camp` and `hut`. North's `camp` and south's `hut` are too full.
 The link comes back. `explain` is asked for both names. The mission is exported, and applied as a dry run.
 
-Expected: no answer says only Clear, and the cluster can read its own export. A refusal of either order is right too.
+Expected: no answer says only Clear, and the cluster can read its own export, if need be after the steps that a refusal names.
 --control gives south's cells other names.
 """
+
+import sys
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(Path("../shared/bugs/suspects").resolve()))
 
 from plain import *
 
@@ -33,13 +39,25 @@ def trial(rig):
     time.sleep(15)
     said = [rig.command("explain", "crowding", name, now() - 5000).stdout for name in ("camp", hut)]
     hidden = sum("CLEAR" in words and "VIOLATION" not in words for words in said)
-    unreadable = (
-        "duplicate name"
-        in rig.command("mission", "apply", export(rig, "all") / "mission.yaml", "--dry-run").stderr
-    )
+    first_try = rig.command("mission", "export", rig.folder / "first")
+    if first_try.returncode:
+        if "--region south" not in first_try.stderr:
+            return True, f"the export is refused with no way out: {first_try.stderr}"
+        rig.command("mission", "export", rig.folder / "own", "--region", "south")
+        places = rig.folder / "own/crowding.geojson"
+        places.write_text(places.read_text().replace("camp", "tent").replace("hut", "barn"))
+        files = places.with_name("mission.yaml")
+        renamed = rig.command("mission", "apply", files, "--region", "south", "--reason", "a trial")
+        if renamed.returncode:
+            return True, f"the way out fails: {renamed.stderr}"
+    whole = export(rig, "all")
+    names = [
+        (whole / "crowding.geojson").read_text().count(n) for n in ("camp", "hut", "tent", "barn")
+    ]
+    applied = rig.command("mission", "apply", whole / "mission.yaml", "--dry-run").stderr
     return (
-        hidden or unreadable,
-        f"`explain` says only Clear for {hidden} of 2 broken cells; the export is refused for a duplicate name: {unreadable}",
+        hidden or names != [1] * 4 or "duplicate name" in applied,
+        f"`explain` says only Clear for {hidden} of 2 broken cells; the export has each cell {names} times",
     )
 
 

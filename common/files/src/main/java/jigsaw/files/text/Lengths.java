@@ -59,13 +59,10 @@ public final class Lengths {
     return unit.get().toMetres(Values.number(length.group(1)));
   }
 
-  /**
-   * The units that a heading or a title names. That of a speed, such as km/h, is none, nor is the
-   * fort in Ft. Worth.
-   */
+  /** The units that a heading or a title names, but for those in km/h, hh:mm and the like. */
   public static List<Unit> unitsIn(String text) {
     return wordsOf(
-            text.replaceAll("(?i:(m|ft)/(h|s|min))|(?<![Ii]n )\\bFt\\.? (?=\\p{Lu}\\p{Ll})", "x"))
+            text.replaceAll("(?i)(m|ft)/(h|s|min)|(yy|dd|hh)[-/:.]?mm|mm[-/:.]?(dd|ss|yy)", "x"))
         .flatMap(word -> Unit.named(word).stream())
         .distinct()
         .toList();

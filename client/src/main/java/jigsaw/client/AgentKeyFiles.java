@@ -74,7 +74,8 @@ public final class AgentKeyFiles {
 
   /** Notes, by public key, the number of the log that each was made for. */
   public void keepLogs(Map<String, Integer> logNumbers) {
-    folder.inTurn(() -> folder.write(KEY_LOGS, keyLogs() + KeyLog.linesOfMade(logNumbers)));
+    folder.inTurn(
+        () -> folder.write(KEY_LOGS, KeyLog.append(keyLogs(), KeyLog.linesOfMade(logNumbers))));
   }
 
   /** Notes the keys of a mission that has its newest ones. Call it in the folder's turn. */
@@ -84,7 +85,7 @@ public final class AgentKeyFiles {
     String held = keyLogs();
     String news = KeyLog.parse(held).linesOfInForce(keys);
     if (!news.isEmpty()) {
-      folder.write(KEY_LOGS, held + news);
+      folder.write(KEY_LOGS, KeyLog.append(held, news));
     }
   }
 
@@ -127,7 +128,7 @@ public final class AgentKeyFiles {
   }
 
   private String keyLogs() {
-    return folder.has(KEY_LOGS) ? folder.readText(KEY_LOGS, text -> text) : "";
+    return folder.has(KEY_LOGS) ? folder.readText(KEY_LOGS, KeyLog::checked) : "";
   }
 
   /** Adds private keys, by agent name, to those that the folder holds. */

@@ -1,10 +1,14 @@
 package jigsaw.client;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Collectors;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
+import jigsaw.core.bytes.MalformedException;
 
 /**
  * What a folder has noted of agents' public keys, for after a restore.
@@ -14,8 +18,30 @@ import java.util.stream.Collectors;
  */
 record KeyLog(Map<String, String> made, SequencedMap<String, KeyLog.Owner> inForce) {
   private static final String IN_FORCE = "in-force";
+  private static final String SUM = "checksum is ";
 
   record Owner(String agent, String log) {}
+
+  /**
+   * The text with those lines, and a checksum of all. Release 0.6.0 passes over it, and adds none.
+   */
+  static String append(String text, String lines) {
+    // The empty line keeps damage from joining the last entry to the checksum's line.
+    String all = text + lines + "\n";
+    return all + sumLineFor(all) + "\n";
+  }
+
+  private static String sumLineFor(String text) {
+    return SUM + Checksums.of(new ByteWriter().raw(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  static String checked(String text) {
+    int at = text.lastIndexOf("\n" + SUM) + 1;
+    if (at > 0 && !text.startsWith(sumLineFor(text.substring(0, at)) + "\n", at)) {
+      throw new MalformedException("it does not match its checksum");
+    }
+    return text;
+  }
 
   static KeyLog parse(String text) {
     KeyLog log = new KeyLog(new HashMap<>(), new LinkedHashMap<>());

@@ -2,6 +2,7 @@ package jigsaw.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -162,6 +164,30 @@ class ClusterFolderTest {
         .forEach(CompletableFuture::join);
 
     assertThat(Files.readAllLines(folder.path().resolve("secrets/agents.keys"))).hasSize(41);
+  }
+
+  @Test
+  void noFlippedBitChangesWhatTheKeyLogSays() throws Exception {
+    ClusterFolder folder = create(MISSION);
+    SigningKey key = SigningKey.generate(new SecureRandom());
+    folder.agentKeys().keepLogs(Map.of(key.publicBase64(), 2));
+    folder.agentKeys().keep(Map.of("x", key));
+    Path file = folder.path().resolve("key-logs.txt");
+    byte[] whole = Files.readAllBytes(file);
+
+    for (int at = 0; at < whole.length; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] = (byte) (damaged[at] ^ 1);
+      Files.write(file, damaged);
+      Map<String, String> unused = new HashMap<>();
+      Throwable refusal =
+          catchThrowable(() -> unused.putAll(folder.agentKeys().unused(Map.of("x", 2), Set.of())));
+      if (refusal == null) {
+        assertThat(unused).containsValue(key.publicBase64());
+      } else {
+        assertThat(refusal).hasMessageContaining("key-logs.txt");
+      }
+    }
   }
 
   @Test

@@ -324,6 +324,12 @@ public final class SquadTier {
                 stripe.reconfirmer.takeIn(agent, batches, stripe.replication.copy, answer));
   }
 
+  /** Takes an earlier epoch's base, if this replica lacks what had expired there. */
+  public CompletableFuture<Boolean> takeIn(LogBase base) {
+    return slotOf(base.agent())
+        .ask(false, (stripe, answer) -> stripe.logs.adoptIfLacked(base, () -> answer.accept(true)));
+  }
+
   /** Nothing dated later has expired on this node, and 0 says that nothing has. */
   public long expiredThroughMs() {
     return slots.stream()

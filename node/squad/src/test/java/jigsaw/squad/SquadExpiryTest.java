@@ -225,6 +225,20 @@ class SquadExpiryTest {
   }
 
   @Test
+  void anEarlierEpochsBaseIsTakenOnlyByThoseWhoLackItsEvents() {
+    TestCluster successor = new TestCluster(3);
+    LogBase base = LogBase.bare(markers.getFirst());
+
+    for (TestCluster taker : List.of(cluster, successor)) {
+      var _ = taker.tier(0).takeIn(base);
+      taker.world.runFor(5000);
+    }
+
+    assertThat(cluster.evidence(1, 0)).startsWith(first.first());
+    assertThat(successor.page(1, 0, 1)).isEqualTo(new EvidencePage.Expired(1, 1));
+  }
+
+  @Test
   void aNamedEventStaysAndReachesANewReplica() {
     NeededEvidence needs = new NeededEvidence();
     needs.keep(new EventRange(0, 1, 1));

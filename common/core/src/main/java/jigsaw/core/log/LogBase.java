@@ -50,6 +50,11 @@ public record LogBase(
     return marker.agent();
   }
 
+  /** The same, where its agent has another number. A marker signs the name. */
+  public LogBase of(int agent) {
+    return new LogBase(marker.of(agent), throughMs, carriedEvents, keptEvents, keptWindows);
+  }
+
   public long lastSeq() {
     return marker.lastSeq();
   }

@@ -43,4 +43,9 @@ public record Marker(
     return new Marker(
         agent, window, lastSeq, in.raw(DigestChain.BYTES), in.bool(), in.raw(SIGNATURE_BYTES));
   }
+
+  /** It signs its agent's name, and each region has its own number for that. */
+  public Marker of(int otherAgent) {
+    return new Marker(otherAgent, window, lastSeq, digest, withinLimits, signature);
+  }
 }

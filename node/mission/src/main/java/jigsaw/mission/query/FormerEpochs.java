@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -12,6 +13,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 
 /**
@@ -52,7 +54,7 @@ public record FormerEpochs(Map<String, Long> shownUntilMs, Map<Long, RangeSet> c
 
   /**
    * An Unknown that may have been shown as decided is unavailable, and a Violation that was shown
-   * as Clear is marked.
+   * as Clear is marked. A Clear stands if its evidence had expired before it could be handed over.
    */
   public List<Verdict> present(Mission mission, List<Verdict> records) {
     if (shownUntilMs.isEmpty()) {
@@ -60,10 +62,12 @@ public record FormerEpochs(Map<String, Long> shownUntilMs, Map<Long, RangeSet> c
     }
     List<Verdict> shown = new ArrayList<>(records.size());
     for (Verdict record : records) {
-      if (lacksEvidence(record)) {
+      if (lacksOnlyExpired(record)) {
+        split(record, part -> Verdict.clear(part.subject(), false), shown);
+      } else if (lacksEvidence(record)) {
         shown.addAll(withhold(mission, record));
       } else if (record.answer() == Answer.VIOLATION && record.rule() != Verdict.LIMITS) {
-        mark(record, shown);
+        split(record, Verdict::asContradicted, shown);
       } else {
         shown.add(record);
       }
@@ -117,17 +121,23 @@ public record FormerEpochs(Map<String, Long> shownUntilMs, Map<Long, RangeSet> c
             || record.missing().stream().anyMatch(gap -> gap.cause().mayTurnUp()));
   }
 
-  private void mark(Verdict violation, List<Verdict> out) {
+  private static boolean lacksOnlyExpired(Verdict record) {
+    return record.answer() == Answer.UNKNOWN
+        && record.settled()
+        && !record.missing().isEmpty()
+        && record.missing().stream().allMatch(gap -> gap.cause() == Missing.Cause.EXPIRED);
+  }
+
+  private void split(Verdict record, UnaryOperator<Verdict> whereClear, List<Verdict> out) {
     RangeSet clear =
-        clearSeconds.getOrDefault(
-            HotPlaces.key(violation.rule(), violation.place()), new RangeSet());
-    for (long from = violation.fromMs() / 1000, to; from < violation.toMs() / 1000; from = to) {
-      boolean differs = clear.contains(from);
+        clearSeconds.getOrDefault(HotPlaces.key(record.rule(), record.place()), new RangeSet());
+    for (long from = record.fromMs() / 1000, to; from < record.toMs() / 1000; from = to) {
+      boolean wasClear = clear.contains(from);
       to =
           Math.min(
-              violation.toMs() / 1000, differs ? clear.nextAbsent(from) : clear.nextPresent(from));
-      Verdict part = Runs.part(violation, from * 1000, to * 1000);
-      out.add(differs ? part.asContradicted() : part);
+              record.toMs() / 1000, wasClear ? clear.nextAbsent(from) : clear.nextPresent(from));
+      Verdict part = Runs.part(record, from * 1000, to * 1000);
+      out.add(wasClear ? whereClear.apply(part) : part);
     }
   }
 }

@@ -20,6 +20,7 @@ import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.change.PermitHistory;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.decide.LostHistory;
 import jigsaw.core.decide.Ownership;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
@@ -40,13 +41,16 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.Unicode;
+import jigsaw.core.verdict.Awaited;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
+import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.files.trace.LogLines;
 import jigsaw.files.verdict.VerdictJson;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Judges a cluster's stored logs by other rules, with the engine that the cluster runs. The agents,
@@ -63,6 +67,7 @@ public final class Backtest {
   private final long toMs;
   private final Decider decider;
   private final ReportOutbox outbox = new ReportOutbox();
+  private final RangeSet lostTimes = new RangeSet();
   private final List<SquadFold> folds;
   private final Predicate<Marker> signed;
 
@@ -102,7 +107,20 @@ public final class Backtest {
 
   /** The record of every place and window, and each breach of limits. Call it once. */
   public List<Verdict> run(ClusterClient cluster) {
-    return run(agent -> cluster.wholeLog(mission, agent), twoAccountsFromMs(cluster));
+    List<Verdict> limits = limitsOf(cluster);
+    limits.stream()
+        .filter(Verdict::isUnavailable)
+        .forEach(lost -> noteLost(lost.fromMs(), lost.toMs()));
+    return run(
+        agent -> cluster.wholeLog(mission, agent),
+        limits.stream()
+            .filter(breach -> breach.broke() == Limit.TWO_ACCOUNTS)
+            .collect(Collectors.toMap(Verdict::place, Verdict::fromMs, Math::min)));
+  }
+
+  /** Before the run: see {@link LostHistory}. */
+  void noteLost(long lostFromMs, long lostToMs) {
+    lostTimes.add(lostFromMs, lostToMs - 1);
   }
 
   /** The same by these logs. The map has the agents that gave two accounts, and from when. */
@@ -118,7 +136,13 @@ public final class Backtest {
                     twoAccountsFromMs.getOrDefault(log.getKey(), Mission.NO_END)));
     Map<Long, List<Verdict>> byPlace = new HashMap<>();
     List<Verdict> records = new ArrayList<>();
-    for (Verdict record : Retrial.decideAll(decider, toMs, folds::get)) {
+    List<Verdict> decided = new ArrayList<>();
+    if (!lostTimes.isEmpty()) {
+      decided.addAll(Retrial.decideAll(decider, Math.min(toMs, lostTimes.first(0)), folds::get));
+      decider.follow(new LostHistory(lostTimes, Map.of()));
+    }
+    decided.addAll(Retrial.decideAll(decider, toMs, folds::get));
+    for (Verdict record : decided) {
       if (record.toMs() > fromMs) {
         (record.rule() == Verdict.LIMITS
                 ? records
@@ -153,17 +177,20 @@ public final class Backtest {
         new MissionHistory(ran.history().changesFromMs(), services, ran.history().revocations()));
   }
 
-  /** A replica keeps only one account, so only the cluster's verdicts tell of a second. */
-  private Map<Integer, Long> twoAccountsFromMs(ClusterClient cluster) {
+  /** No log shows a second account of itself, or that its end was lost. */
+  private List<Verdict> limitsOf(ClusterClient cluster) {
     List<String> lines = new ArrayList<>();
-    if (!cluster.verdicts(new VerdictQuery(Names.LIMITS, "", "", "", ""), lines::add)) {
+    boolean _ = cluster.verdicts(new VerdictQuery(Names.LIMITS, "", "", "", ""), lines::add);
+    List<JsonNode> records = lines.stream().map(Json.MAPPER::readTree).toList();
+    if (records.stream()
+        .anyMatch(
+            one ->
+                one.path("answer").asString().equals(VerdictQuery.UNAVAILABLE)
+                    && !one.path("awaits").asString("").equals(Json.word(Awaited.TAKE_OVER)))) {
       throw new UnreachableException("UNAVAILABLE: a shard that knows which logs can be believed");
     }
     VerdictJson json = new VerdictJson(terms.mission());
-    return lines.stream()
-        .map(line -> json.read(line).verdict())
-        .filter(breach -> breach.broke() == Limit.TWO_ACCOUNTS)
-        .collect(Collectors.toMap(Verdict::place, Verdict::fromMs, Math::min));
+    return records.stream().map(record -> json.read(record).verdict()).toList();
   }
 
   private SquadFold newFold(int squad) {

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Durations;
 import jigsaw.files.text.Times;
@@ -85,10 +86,15 @@ public final class ReportPage {
   }
 
   private static String wordsFor(Verdict verdict) {
+    if (verdict.isUnavailable()) {
+      return "Unavailable: its region was lost, and may have shown a Violation or a Clear";
+    }
     return switch (verdict.answer()) {
       case VIOLATION -> verdict.contradicted() ? "Violation, since contradicted" : "Violation";
       case UNKNOWN ->
-          verdict.settled() ? "Unknown: evidence is lost" : "Unknown: evidence is awaited";
+          verdict.shownEvidence() == Evidence.LOST
+              ? "Unknown: evidence is lost"
+              : "Unknown: evidence is awaited";
       case CLEAR ->
           verdict.isAllClear()
               ? "Clear"

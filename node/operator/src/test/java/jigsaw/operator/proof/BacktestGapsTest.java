@@ -38,20 +38,38 @@ class BacktestGapsTest {
     assertThat(answers(Map.of(0, MISSION.startOf(FIRST + 3)))).isEqualTo("CCCUUUVU");
   }
 
-  private String answers(Map<Integer, Long> twoAccountsFromMs) {
+  @Test
+  void aStoredAgentLeavesOnlyTheLostTimeUnknown() {
+    log.clear();
+    Backtest backtest = backtestOf(MISSION.withStored(agent -> agent == 0));
+    backtest.noteLost(MISSION.startOf(FIRST + 2), MISSION.startOf(FIRST + 4));
+
+    assertThat(answers(backtest, Map.of())).isEqualTo("CCUUCCCC");
+  }
+
+  private static Backtest backtestOf(Mission mission) {
     return new Backtest(
-            TestWitness.terms(MISSION),
-            MISSION,
-            MISSION.startOf(FIRST),
-            MISSION.startOf(SignedFlight.END))
-        .run(agent -> agent == 0 ? log : flight.lines(agent, FIRST), twoAccountsFromMs).stream()
-            .filter(run -> run.rule() != Verdict.LIMITS)
-            .map(
-                run ->
-                    run.answer()
-                        .name()
-                        .substring(0, 1)
-                        .repeat((int) ((run.toMs() - run.fromMs()) / MISSION.windowMs())))
-            .collect(Collectors.joining());
+        TestWitness.terms(mission),
+        mission,
+        mission.startOf(FIRST),
+        mission.startOf(SignedFlight.END));
+  }
+
+  private String answers(Map<Integer, Long> twoAccountsFromMs) {
+    return answers(backtestOf(MISSION), twoAccountsFromMs);
+  }
+
+  private String answers(Backtest backtest, Map<Integer, Long> twoAccountsFromMs) {
+    return backtest
+        .run(agent -> agent == 0 ? log : flight.lines(agent, FIRST), twoAccountsFromMs)
+        .stream()
+        .filter(run -> run.rule() != Verdict.LIMITS)
+        .map(
+            run ->
+                run.answer()
+                    .name()
+                    .substring(0, 1)
+                    .repeat((int) ((run.toMs() - run.fromMs()) / MISSION.windowMs())))
+        .collect(Collectors.joining());
   }
 }

@@ -36,6 +36,16 @@ class ReportPageTest {
   }
 
   @Test
+  void aVerdictThatALostRegionMayHaveShownIsNotCalledUnknown() {
+    ReportPage page = new ReportPage();
+    page.add(
+        Field.mission(Field.agent("a", 0)),
+        Verdict.unknown(window(0), Evidence.LOST, List.of(), false).asUnavailable());
+
+    assertThat(page.foot().getFirst()).contains("<td>Unavailable").doesNotContain("Unknown");
+  }
+
+  @Test
   void namesStayText() {
     assertThat(ReportPage.head("<script>", "a & <b", 0, 1))
         .noneMatch(line -> line.contains("<script"))

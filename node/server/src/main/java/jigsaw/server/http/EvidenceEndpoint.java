@@ -14,8 +14,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterClient.Period;
-import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.LogBase;
@@ -198,25 +196,21 @@ final class EvidenceEndpoint {
           reply);
       return;
     }
-    if (unsealed && guard.isPresent()) {
+    // One that is stood down may never seal again. Its limits say which times are in doubt.
+    if (unsealed
+        && guard.isPresent()
+        && !mission.service(agent).standDowns().holds(Event.MAX_TIME_MS)) {
       requireWhole(reply.await(guard.get().holdsAll(agent, 1, Long.MAX_VALUE, Mission.NO_END)));
     }
-    // Only a reconciled replica of the squad answers this, so the markers below are all there are.
+    // Only a replica that has caught up gives the log's end, so the markers below are all there
+    // are.
+    page(agent, Long.MAX_VALUE, Long.MAX_VALUE, reply);
     LogReader reader = new LogReader(agent, reply);
-    List<Marker> first = after < 0 ? List.of() : reply.await(markerPages.from(agent, after, after));
-    reader.page(first.isEmpty() ? 1 : first.getFirst().lastSeq() + 1, Long.MAX_VALUE);
     Optional<LogBase> base =
         reply
             .await(bases.apply(agent))
             .filter(own -> !own.expiredEvents().isEmpty())
-            .map(
-                own ->
-                    new LogBase(
-                        numbered(own.marker(), number),
-                        own.throughMs(),
-                        own.carriedEvents(),
-                        own.keptEvents(),
-                        own.keptWindows()));
+            .map(own -> own.of(number));
     long records = 0;
     long sentSeq = 0;
     long nextWindow = Math.max(0, after);
@@ -225,7 +219,7 @@ final class EvidenceEndpoint {
     while (nextWindow <= window
         && (!markers.isEmpty()
             || markers.addAll(reply.await(markerPages.from(agent, nextWindow, window))))) {
-      Marker marker = numbered(markers.removeFirst(), number);
+      Marker marker = markers.removeFirst().of(number);
       boolean skipped = after >= 0 && records == 0;
       sentSeq = skipped ? marker.lastSeq() : sentSeq;
       while (sentSeq < marker.lastSeq()) {
@@ -306,7 +300,7 @@ final class EvidenceEndpoint {
       sentSeq = events.getLast().seq();
     }
     for (Marker marker : markers) {
-      reply.line(LogLines.of(numbered(marker, number)));
+      reply.line(LogLines.of(marker.of(number)));
     }
     return records;
   }
@@ -344,13 +338,6 @@ final class EvidenceEndpoint {
       throw readerGone.getCause();
     }
     reply.end(Json.MAPPER.createObjectNode().put("records", records[0]));
-  }
-
-  /** A marker signs its agent's name, and each region has its own number for that. */
-  private static Marker numbered(Marker marker, int number) {
-    ByteWriter bytes = new ByteWriter();
-    marker.write(bytes);
-    return Marker.read(number, new ByteReader(bytes.toBytes()));
   }
 
   private String signed(LogBase base) {

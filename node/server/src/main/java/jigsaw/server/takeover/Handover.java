@@ -255,14 +255,21 @@ final class Handover {
             .filter(
                 run ->
                     run.rule() == Verdict.LIMITS
-                        ? takesAll && !json.mission().isGuest(run.place())
+                        ? !json.mission().isGuest(run.place())
                         : !json.mission().isForeign(run.rule(), run.place()))
+            .filter(this::isTakenOrElseLeft)
             .gather(Gatherers.windowFixed(PAGE_ITEMS))
             .iterator();
     return Steps.each(
         worker,
         parts,
         part -> sendPlaces(part, json.mission()).thenCompose(_ -> sendRecords(part, json)));
+  }
+
+  private boolean isTakenOrElseLeft(Verdict run) {
+    boolean isTaken = takesAll || run.rule() != Verdict.LIMITS;
+    unmatched += isTaken ? 0 : 1;
+    return isTaken;
   }
 
   /** The new epoch may have lost the orders that added them. */
@@ -331,7 +338,17 @@ final class Handover {
 
   private CompletableFuture<Void> sendLog(int agent, HandedLog log, EntryRanges held) {
     return Steps.repeat(worker, () -> sendEvents(agent, log, held.events()))
-        .thenCompose(_ -> Steps.repeat(worker, () -> sendMarkers(agent, log, held.windows())));
+        .thenCompose(_ -> Steps.repeat(worker, () -> sendMarkers(agent, log, held.windows())))
+        .thenCompose(_ -> squads.base(agent))
+        .thenComposeAsync(
+            base ->
+                base.isEmpty() || !takesAll
+                    ? CompletableFuture.allOf()
+                    : CompletableFuture.allOf(
+                        ask(
+                            HandoverDesk.LOG,
+                            log.toBuilder().setBase(bytesOf(base.get()::write)).build())),
+            worker);
   }
 
   /** Sends the next page beyond {@code passed}, adds it to that, and says whether there was one. */

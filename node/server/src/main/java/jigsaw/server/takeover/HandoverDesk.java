@@ -16,6 +16,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.LostPlaces;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.spec.Mission;
@@ -185,7 +186,14 @@ final class HandoverDesk {
         .takeIn(agent, batches)
         .thenApply(
             held ->
-                HandoverAnswer.newBuilder().setHeld(Handover.bytesOf(held.orElseThrow()::write)));
+                HandoverAnswer.newBuilder().setHeld(Handover.bytesOf(held.orElseThrow()::write)))
+        .thenCompose(
+            answer ->
+                log.getBase().isEmpty()
+                    ? CompletableFuture.completedFuture(answer)
+                    : squads
+                        .takeIn(LogBase.read(new ByteReader(log.getBase().toByteArray())).of(agent))
+                        .thenApply(_ -> answer));
   }
 
   private CompletableFuture<HandoverAnswer.Builder> onRevoked(String caller, RevokedKeys revoked) {

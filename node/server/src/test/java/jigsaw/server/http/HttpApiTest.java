@@ -129,6 +129,25 @@ class HttpApiTest {
   }
 
   @Test
+  void aReplicaThatCannotCatchUpGivesNoSignedLogAsWhole(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      String log =
+          "log?agent="
+              + URLEncoder.encode(
+                  cluster.client.mission().agents().getFirst().name(), StandardCharsets.UTF_8);
+      String token = cluster.folder.readToken();
+      cluster.nodes.getFirst().events.add(Event.position(0, 5, 5).stamped(1, 1));
+      assertThat(send(cluster, "GET", log, token).body().lines())
+          .anyMatch(ControlLine.END::matches);
+
+      cluster.nodes.getFirst().failsAfterOnePage = true;
+
+      assertThat(send(cluster, "GET", log, token).body().lines())
+          .noneMatch(ControlLine.END::matches);
+    }
+  }
+
+  @Test
   void onlyAWholeStreamHasAnEndLine(@TempDir Path temp) {
     try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
       String token = cluster.folder.readToken();

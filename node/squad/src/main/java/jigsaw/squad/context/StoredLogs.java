@@ -171,4 +171,13 @@ public final class StoredLogs {
       store.keepConflict(other.events());
     }
   }
+
+  /** For a base from outside the squad: what has expired there can never arrive. */
+  public void adoptIfLacked(LogBase base, Runnable done) {
+    if (base.expiredEvents().minus(store.heldEvents(base.agent())).isEmpty()) {
+      done.run();
+    } else {
+      store.expiry().adopt(List.of(base), done);
+    }
+  }
 }

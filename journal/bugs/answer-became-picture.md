@@ -6,4 +6,4 @@
 - **Fix.** An answer is a sign only if its order went unheard. A failure stands for its signs as a picture does.
 - **Test.** `SeveralSendersTest`.
 - **Cost.** None.
-- **Options.** Leaving out all answers would miss the orders of a ground station, which the agent does not hear.
+- **Options.** Leaving out all answers would miss the orders of a ground station, which the agent does not hear. A first version let a failure cancel another camera's trigger (`failure_cancels_other_cameras_picture`), so it now cancels nothing on a vehicle with several.

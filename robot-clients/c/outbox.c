@@ -50,15 +50,14 @@ static void frame_state(jr_text *out, const jr_outbox *box) {
 static void frame_recovery(jr_text *out, const jr_recovery *recovery) {
   jr_text body = {0};
   jr_text_format(&body, "R %" PRId64, recovery->after_ms);
-  for (int i = 0; i < recovery->count; i++)
-    jr_text_format(&body, " %" PRId64, recovery->times_ms[i]);
+  for (int i = 0; i < recovery->count; i++) jr_text_format(&body, " %" PRId64, recovery->keys[i]);
   frame(out, &body);
 }
 
 static void load_recovery(jr_recovery *recovery, const char *numbers) {
   char *rest;
   *recovery = (jr_recovery){.after_ms = strtoll(numbers, &rest, 10)};
-  for (int64_t t_ms; (t_ms = strtoll(rest, &rest, 10)) > 0;) jr_recovery_remember(recovery, t_ms);
+  for (int64_t key; (key = strtoll(rest, &rest, 10)) > 0;) jr_recovery_remember(recovery, key);
 }
 
 static int write_at(int file, const jr_text *content, size_t offset) {
@@ -131,7 +130,7 @@ static void hold(jr_outbox *box, jr_line *line, bool dated) {
   int64_t bound_ms = bounds_recovery_ms(line);
   if (bound_ms > box->latest_ms) box->latest_ms = bound_ms;
   if (dated) {
-    jr_recovery_remember(&box->recovery, bound_ms);
+    jr_recovery_remember(&box->recovery, jr_recovery_key(line->time.ms, line->text));
   } else {
     jr_recovery_begin_after(&box->recovery, bound_ms);
   }

@@ -178,7 +178,9 @@ static int keep(jigsaw_source *source, const char *type, int64_t t_ms, const jr_
   bool unchanged = time.ms >= loaded.ms && llabs(time.lead_ms - loaded.lead_ms) <= JR_JITTER_MS;
   /* How the clock stood at any other time is not known, as if on another boot. */
   bool known = is_of_this_run(source, time) || unchanged;
-  if (!result) result = jr_outbox_keep(&source->outbox, time, known, t_ms != 0, &line);
+  bool repeats = !result && !is_of_this_run(source, time) &&
+                 jr_recovery_take(&source->repeats, jr_recovery_key(time.ms, line.bytes));
+  if (!result && !repeats) result = jr_outbox_keep(&source->outbox, time, known, t_ms != 0, &line);
   jr_text_free(&line);
   return result;
 }
@@ -198,13 +200,11 @@ int jigsaw_record(jigsaw_source *source, const jigsaw_event *event) {
   if (!result && strcmp(event->type, "blind") == 0) {
     jr_text_add(&fields, source->link.concerns.bytes, source->link.concerns.size);
   }
-  jr_time dated = {.ms = event->t_ms, .lead_ms = jr_now().lead_ms};
-  bool repeats = !result && is_action(event->type) && !is_of_this_run(source, dated) &&
-                 jr_recovery_take(&source->repeats, event->t_ms);
-  if (!result && !repeats) result = keep(source, event->type, event->t_ms, &fields);
+  if (!result) result = keep(source, event->type, event->t_ms, &fields);
   if (result) jr_outbox_skip(&source->outbox);
-  source->link.has_fix |=
-      !result && !repeats && is_of_this_run(source, source->outbox.newest->time) && is_fix(event);
+  jr_time time = jr_now();
+  if (event->t_ms) time.ms = event->t_ms;
+  source->link.has_fix |= !result && is_of_this_run(source, time) && is_fix(event);
   jr_text_free(&fields);
   jr_link_exchange(&source->link, 0);
   return result;

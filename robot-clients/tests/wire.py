@@ -286,9 +286,11 @@ class Cases(unittest.TestCase):
         program = self.start()
         after_ms = int(program.ask("crashed"))
         own_log = [*kept, ("overtaken", last_ms - 200), ("twin", last_ms)]
+        program.report("record", "collect", "other", t=last_ms - 1)
         for note, t_ms in own_log:
             if t_ms > after_ms:
                 program.report("record", "emit", note, t=t_ms)
+        own_log.insert(len(kept), ("other", last_ms - 1))
         lines = self.drain(program, len(own_log))[1:-1]
         self.assertEqual([(line["note"], line["t"]) for line in lines], own_log)
 

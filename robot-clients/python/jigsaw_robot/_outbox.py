@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ._clock import now_and_lead_ms
-from ._recovery import Recovery
+from ._recovery import Recovery, key_of
 
 # The agent knows a source's last 1,024 lines exactly. After a power cut the lines that are sent
 # again are those in flight and those whose answers were not synced, so both stay well below that.
@@ -130,7 +130,7 @@ class Outbox:
         bound_ms = line.bounds_recovery_ms()
         self.latest_ms = max(self.latest_ms, bound_ms)
         if dated:
-            self.recovery.remember(bound_ms)
+            self.recovery.remember(key_of(line.t_ms, line.text))
         elif bound_ms:
             self.recovery.begin_after(bound_ms)
 
@@ -165,7 +165,7 @@ class Outbox:
 
     def rewrite(self) -> None:
         content = b"".join(line.encode() for line in self.lines)
-        content += _frame("R", self.recovery.after_ms, *self.recovery.times_ms) + self._state()
+        content += _frame("R", self.recovery.after_ms, *self.recovery.keys) + self._state()
         draft = self._path.with_suffix(".draft")
         file = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
         try:

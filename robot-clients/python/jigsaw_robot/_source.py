@@ -18,6 +18,7 @@ from ._clock import now_and_lead_ms, uptime_ms
 from ._forks import LOSS, map_loss_flag
 from ._link import JITTER_MS, Link, encode
 from ._outbox import Line, Outbox
+from ._recovery import Recovery, key_of
 
 _T = TypeVar("_T")
 _ALIVE_MS = 250
@@ -44,7 +45,7 @@ class Source:
     """
 
     #: None unless the last run crashed and did not record first. Then a recovery gives each
-    #: action after this time. Those that were kept with the same `t` are not recorded again.
+    #: action after this time. One that was kept with its `t`, type and kind counts once.
     crashed_after_ms: int | None
 
     def __init__(
@@ -95,7 +96,7 @@ class Source:
                 outbox.latest_ms = max(outbox.latest_ms, now_and_lead_ms()[0])
                 outbox.recovery.begin_after(outbox.latest_ms)
             self.crashed_after_ms = outbox.recovery.after_ms if outbox.exposed else None
-            self._repeats_ms = list(outbox.recovery.times_ms)
+            self._repeats = Recovery(0, *outbox.recovery.keys)
             if outbox.exposed:
                 outbox.last = outbox.lost = outbox.last + 1
             outbox.exposed = not records_first
@@ -181,15 +182,7 @@ class Source:
                     raise ValueError(f"a source that records first gives a '{type}' to act")
                 if type == "blind":
                     fields.setdefault("concerns", self._concerns)
-                if (
-                    t is not None
-                    and t in self._repeats_ms
-                    and type not in _NOT_ACTIONS
-                    and not self._is_of_this_run(t, called[1])
-                ):
-                    self._repeats_ms.remove(t)
-                else:
-                    self._keep(type, t, fields, called)
+                self._keep(type, t, fields, called)
             except BaseException:
                 if self._outbox.last == last:
                     self._outbox.skip()
@@ -211,7 +204,7 @@ class Source:
             span = {"from": from_ms, "until": until_ms, "concerns": self._concerns}
             # The agent knows this line by `from`, so a greeting that borrows its time needs that.
             self._keep("recovered", from_ms, span, now_and_lead_ms())
-            self._repeats_ms = [t_ms for t_ms in self._repeats_ms if t_ms > until_ms]
+            self._repeats.begin_after(until_ms)
             self._link.exchange()
 
         self._in_turn(keep)
@@ -309,9 +302,6 @@ class Source:
             if not first_ms:
                 self._lost_in_fork[:] = bytes(LOSS.size)
 
-    def _is_of_this_run(self, t_ms: int, lead_ms: int) -> bool:
-        return t_ms - lead_ms >= self._opened_at_ms - JITTER_MS
-
     def _in_turn(self, step: Callable[[], None]) -> None:
         with self._turn() as free:
             if free:
@@ -359,7 +349,10 @@ class Source:
             raise ValueError("t is whole epoch milliseconds, and not in the future")
         number = self._outbox.last + 1
         text = self._text(type, number, t_ms, fields)
-        of_this_run = self._is_of_this_run(t_ms, lead_ms)
+        of_this_run = t_ms - lead_ms >= self._opened_at_ms - JITTER_MS
+        if not of_this_run and key_of(t_ms, text) in self._repeats.keys:
+            self._repeats.keys.remove(key_of(t_ms, text))
+            return
         unchanged = t_ms >= _LOADED_MS and abs(lead_ms - _LOADED_LEAD_MS) <= JITTER_MS
         # How the clock stood at any other time is not known, as if on another boot.
         boot = self._link.boot if of_this_run or unchanged else "-"

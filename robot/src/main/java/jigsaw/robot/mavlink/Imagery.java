@@ -191,7 +191,10 @@ final class Imagery {
         .count(picture, boots, takenMs, dated.timeMs())
         .ifPresent(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
     if (!picture.taken()) {
-      shutters.report(takenMs);
+      // A sign does not say which camera it is of.
+      if (cameras.components().size() == 1) {
+        shutters.report(takenMs);
+      }
       return;
     }
     cameras.reportedPicture(dated.frame().component());
@@ -204,6 +207,8 @@ final class Imagery {
       return;
     }
     if (!shutters.report(takenMs)) {
+      // It has been counted at its order's place, from which a site may have been out of range.
+      out.add(doubt(takenMs, takenMs + 1));
       return;
     }
     if (place.hasFix()) {

@@ -16,8 +16,10 @@ final class Shutters {
   /** How far apart a picture and a sign of it may be. */
   private static final long LAG_MS = 500;
 
-  /** How long a sign waits for its report, and an order for its repeat. */
-  private static final long WAIT_MS = 2000;
+  /** How long a sign waits for its report. Events are held a little longer anyway. */
+  private static final long WAIT_MS = 3000;
+
+  private static final long REPEAT_MS = 2000;
 
   private final NavigableSet<Long> signsMs = new TreeSet<>();
   private final NavigableSet<Long> triggersMs = new TreeSet<>();
@@ -32,7 +34,7 @@ final class Shutters {
 
   /** Takes a sign with no number. An order that is sent again counts if the first went unheard. */
   void sign(long timeMs, boolean again) {
-    boolean repeats = again && lastSignMs >= timeMs - WAIT_MS;
+    boolean repeats = again && lastSignMs >= timeMs - REPEAT_MS;
     lastSignMs = timeMs;
     unansweredMs = timeMs;
     if (!repeats && lastKeptMs < timeMs - SAME_MS && around(picturesMs, timeMs).isEmpty()) {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,10 +103,22 @@ class SeveralSendersTest {
     flight.heartbeats(CAMERA, 20_000);
     flight.send(4950, AUTOPILOT, DigicamControl.builder().shot(1).build());
     flight.send(5050 + lateMs, CAMERA, pictureOf(5050).build());
+    List<Event> events = Flight.logged(flight.over(List::of), Flight.named("100:stills"));
 
-    assertThat(Flight.logged(flight.over(List::of), Flight.named("100:stills")))
+    assertThat(events)
         .filteredOn(event -> event.type() == EventType.COLLECT)
-        .hasSize(1);
+        .map(picture -> picture.timeMs() - START_MS)
+        .containsExactly(lateMs < 3000 ? 5050L : 4950L);
+    assertThat(doubts(events, 5050)).isEqualTo(lateMs > 3000);
+  }
+
+  @Test
+  void oneCamerasFailureLeavesAnothersPicture() throws IOException {
+    flight.send(5000, AUTOPILOT, CameraTrigger.builder().timeUsec(usec(5000)).build());
+    flight.send(5060, CAMERA, pictureOf(5050).captureResult(0).build());
+
+    assertThat(Flight.logged(flight.over(List::of), Flight.named("1:stills", "100:stills")))
+        .anyMatch(event -> event.type() == EventType.COLLECT);
   }
 
   @ParameterizedTest

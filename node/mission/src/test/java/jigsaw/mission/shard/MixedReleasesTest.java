@@ -4,7 +4,6 @@ import static jigsaw.core.sample.Field.START_MS;
 import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,8 +36,6 @@ import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * Members that decide differently share one shard. Here the "older release" breaks a budget at 100,
@@ -125,17 +122,31 @@ class MixedReleasesTest {
     assertThat(newer.state.snapshot().toBytes()).isEqualTo(older.state.snapshot().toBytes());
   }
 
+  /** Its leader would let that evidence go. */
   @Test
-  @ExpectedToFail(
-      value = "a member that adopts needs all evidence until the next checkpoint",
-      withExceptions = MultipleFailuresError.class)
-  void aMemberThatAdoptsLetsEvidenceExpire() {
+  void aMemberThatAdoptsHoldsTheEvidenceThatItNamesOnceItLeads() {
     emit(11, 60);
     run(10, 2000);
-
     assertThat(older.state.decider().view().needs().fromMs()).isGreaterThan(at(1000));
-    long neededFromMs = newer.state.decider().view().needs().fromMs();
-    assertSoftly(bug -> bug.assertThat(neededFromMs).isGreaterThan(at(1000)));
+    assertThat(newer.state.decider().view().needs().fromMs()).isLessThanOrEqualTo(at(11));
+
+    lead(newer);
+    run(2010, 2100);
+
+    assertThat(older.latest(10).contradicted()).isTrue();
+    assertThat(older.latest(10).events()).isNotEmpty();
+  }
+
+  @Test
+  void aCheckpointLetsThatEvidenceExpire() {
+    emit(11, 60);
+    run(10, 2000);
+    commit(draft.decide(draft.checkpoint()));
+    emit(2011, 60);
+    run(2010, 2040);
+
+    assertThat(newer.state.isAdopting()).isTrue();
+    assertThat(newer.state.decider().view().needs().fromMs()).isGreaterThan(at(1000));
   }
 
   @Test

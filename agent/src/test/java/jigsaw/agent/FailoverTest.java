@@ -9,6 +9,8 @@ import jigsaw.agent.FakeSquad.Arrival;
 import jigsaw.core.log.Event;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -58,6 +60,27 @@ class FailoverTest {
     rig.idle(100);
 
     assertThat(squad.arrivalsOf(waiting.seq())).extracting(Arrival::node).containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 600, 1100, 1600})
+  void whatAReplicaOwesThatWasFarBehindAndThenStoppedGoesElsewhereAtOnce(long laterMs) {
+    rig.work(6000);
+    for (var standbyFirst : squad.links.reversed()) {
+      standbyFirst.send(new ToAgent.Pace(2000, false).encode());
+      rig.idle(100);
+    }
+    rig.idle(2000 + laterMs);
+    squad.withholding.add(0);
+    Event waiting = rig.step();
+    rig.idle(2100);
+    long sentMs = squad.arrivalOf(waiting.seq()).atMs();
+    rig.idle(8000);
+
+    assertThat(squad.arrivalsOf(waiting.seq()))
+        .allMatch(arrival -> arrival.atMs() - sentMs < 4000)
+        .extracting(Arrival::node)
+        .containsExactly(0, 1);
   }
 
   @Test

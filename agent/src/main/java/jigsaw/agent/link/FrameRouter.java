@@ -38,6 +38,9 @@ final class FrameRouter {
 
   private EntryRanges olderLive = EntryRanges.none();
 
+  /** Those of the period before. A node's lag can hide its failure for that much longer. */
+  private EntryRanges oldestLive = EntryRanges.none();
+
   private long livePeriod;
 
   private long lastUrgentSeq;
@@ -194,6 +197,11 @@ final class FrameRouter {
     ageLive(nowMs);
     EntryRanges live = olderLive.sharedWith(unanswered);
     live.addAll(newerLive.sharedWith(unanswered));
+    for (ReplicaLink other : links.open()) {
+      if (other.detector.lagMs() > 0 && !other.health().answers()) {
+        live.addAll(oldestLive.sharedWith(other.outstanding).sharedWith(unanswered));
+      }
+    }
     live.removeAll(link.outstanding);
     transmit(link, live, Lane.LIVE, live.events().contains(lastUrgentSeq), nowMs);
   }
@@ -201,6 +209,10 @@ final class FrameRouter {
   private void ageLive(long nowMs) {
     long period = Math.floorDiv(nowMs, LIVE_FOR_MS);
     if (period != livePeriod) {
+      oldestLive =
+          period == livePeriod + 1
+              ? olderLive
+              : period == livePeriod + 2 ? newerLive : EntryRanges.none();
       olderLive = period == livePeriod + 1 ? newerLive : EntryRanges.none();
       newerLive = EntryRanges.none();
       livePeriod = period;

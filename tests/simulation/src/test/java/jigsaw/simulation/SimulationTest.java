@@ -2,14 +2,12 @@ package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.wire.Membership;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -259,16 +257,11 @@ class SimulationTest {
     assertThatCode(() -> Simulation.run(21_000_000_033L)).doesNotThrowAnyException();
   }
 
-  /** An open bug. A seed's schedule shifts with the system, so these may also pass. */
   @ParameterizedTest
   @ValueSource(longs = {21_000_001_044L, 21_000_001_101L})
   @Tag("slow")
   void oneFaultJustAfterAnOutageHoldsUpNoAcknowledgement(long seed) {
-    Throwable thrown = catchThrowable(() -> Simulation.run(seed));
-    if (thrown != null) {
-      assertThat(thrown).hasMessageStartingWith(Invariant.ACKNOWLEDGEMENT_IS_PROMPT.name());
-      Assumptions.abort("expected to fail: " + thrown.getMessage());
-    }
+    assertThatCode(() -> Simulation.run(seed)).doesNotThrowAnyException();
   }
 
   @Test

@@ -117,26 +117,39 @@ class TakeOverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any one node's word of a take-over is believed",
-      withExceptions = MultipleFailuresError.class)
   void oneNodeOfAnotherRegionCannotAnnounceIt() {
-    Atlas.Region west = regions.entryOf("west");
-    Atlas.Region taken =
-        new Atlas.Region(
-            "west", west.nodes(), west.placementVersion(), "far", world.wallMs(), "east");
-    byte[] word =
-        new ByteWriter().text("n7").raw(new Atlas(List.of(taken), Ground.NONE).encode()).toBytes();
+    byte[] word = new ByteWriter().text("n7").raw(falseTakeOver()).toBytes();
     Peers sender = regions.machine("n7").host().peers();
     for (String node : WEST) {
       assertThat(sender.send(SimProcess.machineOf(node), "former-answers>" + node, word)).isTrue();
     }
+    assertThat(westGoesOn()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a third region takes any one node's atlas, and its nodes then all tell of it",
+      withExceptions = MultipleFailuresError.class)
+  void oneNodeCannotAnnounceItThroughAThirdRegion() {
+    var _ = regions.node("n7").regionCalls().call("east", "atlas", falseTakeOver(), 5000);
+    world.runFor(20_000);
+    boolean goesOn = westGoesOn();
+    assertSoftly(bug -> bug.assertThat(goesOn).isTrue());
+  }
+
+  private byte[] falseTakeOver() {
+    Atlas.Region west = regions.entryOf("west");
+    Atlas.Region taken =
+        new Atlas.Region(
+            "west", west.nodes(), west.placementVersion(), "far", world.wallMs(), "east");
+    return new Atlas(List.of(taken), Ground.NONE).encode();
+  }
+
+  private boolean westGoesOn() {
     world.runFor(3000);
     long before = regions.robot("w-1").acknowledged.max();
     world.runFor(10_000);
-
-    assertSoftly(
-        bug -> bug.assertThat(regions.robot("w-1").acknowledged.max()).isGreaterThan(before));
+    return regions.robot("w-1").acknowledged.max() > before;
   }
 
   @Test

@@ -47,6 +47,9 @@ class SignedReportTest {
       assertThat(report("--place", "site-2", "--place", "site-3").status()).isZero();
       assertThat(page()).contains("<td>site-2<", "<td>site-3<").doesNotContain("site-1", "zone-");
       assertThat(verify(page(), key).out()).contains("nodes n2, n3");
+      Path copy = temp.resolve("copy.html");
+      Jigsaw.succeed("verify", copy, "--key", key, "--revoked", "n1");
+      assertThat(Jigsaw.run("verify", copy, "--key", key, "--revoked", "n1,n3").status()).isOne();
       cluster.kill("n2");
       assertThat(report().status()).isEqualTo(4);
     }

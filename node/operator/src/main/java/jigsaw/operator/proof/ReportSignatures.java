@@ -64,11 +64,11 @@ public final class ReportSignatures {
   }
 
   /**
-   * The nodes that have signed a report.
+   * The nodes that have signed a report, but for the revoked ones.
    *
    * @throws MalformedException unless they are a quorum of the cluster with that key
    */
-  public static Set<String> signersOf(Iterator<String> report, String key) {
+  public static Set<String> signersOf(Iterator<String> report, String key, List<String> revoked) {
     ReportSignatures page = new ReportSignatures();
     String last = report.hasNext() ? report.next() : "";
     for (; report.hasNext(); last = report.next()) {
@@ -80,13 +80,17 @@ public final class ReportSignatures {
     }
     try {
       return signersIn(
-          Json.MAPPER.readTree(Base64.getDecoder().decode(signed.group(1))), page.digest(), key);
+          Json.MAPPER.readTree(Base64.getDecoder().decode(signed.group(1))),
+          page.digest(),
+          key,
+          revoked);
     } catch (JacksonException | IllegalArgumentException e) {
       throw new MalformedException("its signatures cannot be read");
     }
   }
 
-  private static Set<String> signersIn(JsonNode all, String digest, String key) {
+  private static Set<String> signersIn(
+      JsonNode all, String digest, String key, List<String> revoked) {
     Witnesses cluster = Witnesses.decode(all.required("cluster").binaryValue());
     if (!keyOf(cluster.authority()).equalsIgnoreCase(key)) {
       throw new MalformedException("it is of a cluster with another key");
@@ -94,8 +98,9 @@ public final class ReportSignatures {
     Set<String> signers = new TreeSet<>();
     all.path("signatures")
         .forEach(one -> signers.add(cluster.requireSigned(one, statement(digest), "report")));
+    revoked.forEach(signers::remove);
     if (signers.size() < QUORUM) {
-      throw new MalformedException("fewer than " + QUORUM + " nodes have signed it");
+      throw new MalformedException("fewer than " + QUORUM + " trusted nodes have signed it");
     }
     return signers;
   }

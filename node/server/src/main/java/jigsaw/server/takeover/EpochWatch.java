@@ -1,6 +1,7 @@
 package jigsaw.server.takeover;
 
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,12 @@ final class EpochWatch {
   private final CompletableFuture<Void> superseded = new CompletableFuture<>();
   private volatile Atlas.@Nullable Region successor;
   private int turn;
+
+  /** The nodes of an epoch that only one machine has told of. The next tick asks them. */
+  private List<Placement.Node> rumoured = List.of();
+
+  /** By machine, the epoch that it has last told of. */
+  private final Map<String, Long> witnesses = new HashMap<>();
 
   /** By node that has been asked what it knows of its own region, its answer. */
   private final Map<String, CompletableFuture<Atlas>> probed = new HashMap<>();
@@ -142,12 +149,16 @@ final class EpochWatch {
     int round = turn++ / 4;
     Atlas.Region other = others.get(round % others.size());
     formerSelf().ifPresent(former -> ask(former, other));
+    rumoured.forEach(node -> ask(node, own));
+    rumoured = List.of();
     if (!isMirrored.getAsBoolean()) {
-      known
-          .atlas()
-          .region(own.partner())
-          .ifPresent(partner -> ask(nodeOf(partner, self + round), own));
-      ask(nodeOf(other, self + round / others.size()), own);
+      for (int first : List.of(self, self + 1)) {
+        known
+            .atlas()
+            .region(own.partner())
+            .ifPresent(partner -> ask(nodeOf(partner, first + round), own));
+        ask(nodeOf(other, first + round / others.size()), own);
+      }
     }
   }
 
@@ -199,20 +210,40 @@ final class EpochWatch {
                     new Atlas(List.of(region), Ground.NONE).encode()));
   }
 
-  /** The word of a revoked node must not stop a region. */
   private void hear(String name, byte[] atlas, Consumer<Atlas.Region> rejoin) {
-    if (current.get().atlas().regions().stream()
-        .flatMap(Partners::inService)
-        .noneMatch(node -> node.name().equals(name))) {
+    Atlas.Region told = laterEntryIn(atlas).orElse(null);
+    if (told == null || !isConfirmedBy(name, told)) {
       return;
     }
-    Atlas.Region told = laterEntryIn(atlas).orElse(null);
-    if (told != null && !servesIn(told)) {
+    if (!servesIn(told)) {
       SealedFile.write(disk, FILE, atlas);
       follow(told);
-    } else if (told != null && !told.nodes().get(self).isStandIn()) {
+    } else if (!told.nodes().get(self).isStandIn()) {
       rejoin.accept(told);
     }
+  }
+
+  /**
+   * One stolen key must not stop a region, so two machines must tell of an epoch. The first must be
+   * known here. The second may have joined since, and is sought among the epoch's own nodes too.
+   */
+  private boolean isConfirmedBy(String name, Atlas.Region told) {
+    String machine = Placement.Node.certifiedAs(name);
+    List<Placement.Node> known =
+        Partners.atlasOf(current.get()).regions().stream()
+            .flatMap(region -> region.nodes().stream())
+            .filter(node -> node.name().equals(name) || node.name().equals(machine))
+            .toList();
+    if (known.stream().anyMatch(Placement.Node::isRevoked)
+        || (known.isEmpty() && !witnesses.containsValue(told.epoch()))) {
+      return false;
+    }
+    witnesses.put(machine, told.epoch());
+    if (Collections.frequency(witnesses.values(), told.epoch()) > 1) {
+      return true;
+    }
+    rumoured = Partners.inService(told).toList();
+    return false;
   }
 
   private Optional<Atlas.Region> laterEntryIn(byte[] atlas) {

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -56,10 +57,21 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "For a signed report: the cluster's key, as 'report --signed' prints it.")
   private @Nullable String key;
 
+  @Option(
+      names = "--revoked",
+      paramLabel = "NODE",
+      split = ",",
+      description = "For a signed report: nodes whose signatures do not count.")
+  private List<String> revoked = new ArrayList<>();
+
   @Override
   public Integer call() {
     if (key != null) {
       return verifyReport(key);
+    }
+    if (!revoked.isEmpty()) {
+      throw new InputException(
+          "--revoked", 0, "it goes with --key. A proof's fingerprint has the revoked nodes");
     }
     if ((fingerprint != null) == anyMission) {
       throw new InputException(
@@ -98,7 +110,11 @@ public final class VerifyCommand implements Callable<Integer> {
             new BufferedReader(
                 new InputStreamReader(Files.newInputStream(bundle), StandardCharsets.UTF_8));
         Output out = new Output()) {
-      Set<String> signers = ReportSignatures.signersOf(in.lines().iterator(), clusterKey.strip());
+      Set<String> signers =
+          ReportSignatures.signersOf(
+              in.lines().iterator(),
+              clusterKey.strip(),
+              revoked.stream().map(String::strip).toList());
       out.text(
           "The page is as the nodes " + String.join(", ", signers) + " of that cluster signed it.");
       out.text("It rests on the cluster's word. Only a proof rests on the agents' own signatures.");

@@ -276,7 +276,7 @@ public final class Agent {
               try {
                 kept.requireWhole();
                 List<Event> missing = record.missingFrom(events, rows(), mission());
-                recorder.recover(missing, record.spans());
+                recorder.recover(missing, record.spans(), rows().latest().kinds());
                 syncedAnswers.add(Receipt.of(missing.size()), answer);
               } catch (IllegalArgumentException e) {
                 answer.accept(Receipt.refused(String.valueOf(e.getMessage())));

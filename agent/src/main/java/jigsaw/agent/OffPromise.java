@@ -1,10 +1,12 @@
 package jigsaw.agent;
 
 import jigsaw.agent.spool.LastOff;
+import jigsaw.agent.spool.SeenLine;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Height;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Tolerance;
@@ -17,6 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class OffPromise {
   /** A return that is moved to the end of its off is stamped at most this far ahead. */
   private static final long MOST_EARLY_MS = 1000;
+
+  /**
+   * An off that no longer ends the log is kept as a line of this source, under the time at which it
+   * began. The line has {@link #suspendedCoversMs}, both heights, and whether it is {@link
+   * #parked}.
+   */
+  private static final String KEPT = "\0parked";
 
   private final SpooledLog log;
 
@@ -44,6 +53,34 @@ final class OffPromise {
     boolean logged = log.last().type() == EventType.OFF;
     loggedUntilMs = logged ? log.last().value() : lasts() ? last().untilMs() : 0;
     parked = logged ? log.last() : null;
+    SeenLine kept = kept();
+    if (kept != null && lasts()) {
+      suspendedCoversMs = kept.number();
+      if (!logged && kept.ownTime()) {
+        Height height =
+            new Height(
+                Float.intBitsToFloat((int) (kept.saidMs() >> Integer.SIZE)),
+                Float.intBitsToFloat((int) kept.saidMs()));
+        parked =
+            Event.off(beganMs(), last().latE7(), last().lonE7(), last().untilMs())
+                .at(height.rounded());
+      }
+    }
+  }
+
+  private @Nullable SeenLine kept() {
+    return log.staging().seen(KEPT).get(beganMs());
+  }
+
+  private void keep() {
+    Height height = parked == null ? Height.UNKNOWN : parked.height();
+    long heights =
+        ((long) Float.floatToIntBits((float) height.aglM()) << Integer.SIZE)
+            | Integer.toUnsignedLong(Float.floatToIntBits((float) height.amslM()));
+    SeenLine line = new SeenLine(suspendedCoversMs, beganMs(), heights, parked != null);
+    if (!line.equals(kept())) {
+      log.staging().addSeen(KEPT, line);
+    }
   }
 
   void allowRepeats(boolean allowed) {
@@ -69,6 +106,7 @@ final class OffPromise {
     }
     suspendedCoversMs = Math.max(suspendedCoversMs, coversMs());
     set(last().covering(Math.min(coversMs(), timeMs), true));
+    keep();
     log.retract(Math.max(timeMs, log.floorMs()));
   }
 
@@ -90,6 +128,9 @@ final class OffPromise {
       loggedUntilMs = event.value();
     } else if (loggedUntilMs > 0 && breaks(event) && !isAboutThePast(event)) {
       loggedUntilMs = 0;
+    }
+    if (lasts() && event.type() != EventType.OFF) {
+      keep();
     }
   }
 
@@ -143,10 +184,13 @@ final class OffPromise {
     }
     if (log.staging().source(Line.UNNUMBERED) != null) {
       set(off.covering(0, true));
+      suspendedCoversMs = 0;
       log.retract(Math.max(off.atMs(), log.floorMs()));
     } else if (off.untilMs() <= startMs) {
       set(off.covering(Math.min(off.coversMs(), off.untilMs()), true));
+      suspendedCoversMs = Math.min(suspendedCoversMs, off.untilMs());
     }
+    keep();
   }
 
   /** Takes an event of the robot's own, which happened between that time and its own. */
@@ -161,6 +205,9 @@ final class OffPromise {
       set(LastOff.begun(goesOn ? off.atMs() : earliestMs, event));
       parked = null;
       suspendedCoversMs = 0;
+      if (kept() != null) {
+        keep();
+      }
       endIfOvertaken(earliestMs);
     } else {
       end(earliestMs);

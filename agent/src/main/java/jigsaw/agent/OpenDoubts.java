@@ -12,6 +12,7 @@ import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.log.RecoveredSpan;
 
 /**
  * Remembers who could end each doubt about an action. A {@code recovered} event lifts all earlier
@@ -207,9 +208,17 @@ final class OpenDoubts {
     return recovered;
   }
 
-  /** Whether an action of that time or later may still be missing. */
-  boolean isAnyOpenFrom(long timeMs) {
+  /** Whether an action of that time or later may still be missing, but for those of these spans. */
+  boolean isAnyOpenFrom(long timeMs, List<RecoveredSpan> whole) {
     return staging.doubts().stream()
+        .filter(
+            doubt ->
+                whole.stream()
+                    .noneMatch(
+                        span ->
+                            span.concerns().includes(doubt.concerns())
+                                && span.fromMs() <= Math.max(timeMs, doubt.fromMs())
+                                && doubt.untilMs() <= span.untilMs()))
         .anyMatch(doubt -> !doubt.isOfOtherClock() && doubt.untilMs() >= timeMs);
   }
 

@@ -190,7 +190,7 @@ final class Recorder {
       for (OpenDoubt span : doubts.takeRecovered(Math.min(throughMs, completeMs()))) {
         declare(new RecoveredSpan(span.fromMs(), span.untilMs(), span.concerns()));
       }
-      if (off.lasts() && !doubts.isAnyOpenFrom(off.beganMs())) {
+      if (off.lasts() && !doubts.isAnyOpenFrom(off.beganMs(), List.of())) {
         off.resume();
       }
     }
@@ -214,11 +214,22 @@ final class Recorder {
   }
 
   /** Logs actions of a span that the log has passed, and then that it holds them all. */
-  void recover(List<Event> missing, List<RecoveredSpan> spans) {
+  void recover(List<Event> missing, List<RecoveredSpan> spans, List<String> kinds) {
     // They are older than any fix of the log's end, and so deny none.
     fixedMs = Math.max(fixedMs, lastPlace().timeMs() + 1);
     missing.forEach(action -> imported.add(action, appendLate(action, log.floorMs()).seq()));
     spans.forEach(this::declare);
+    List<RecoveredSpan> whole =
+        spans.stream()
+            .map(
+                span ->
+                    kinds.stream().allMatch(span.concerns()::collectionOf)
+                        ? new RecoveredSpan(span.fromMs(), span.untilMs(), Concerns.COLLECT)
+                        : span)
+            .toList();
+    if (!doubts.isAnyOpenFrom(off.beganMs(), whole)) {
+      off.resume();
+    }
     repeatOff();
   }
 

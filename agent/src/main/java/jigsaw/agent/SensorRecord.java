@@ -119,13 +119,13 @@ public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans, bool
         .toList();
   }
 
-  /** Two receivers may differ, so places only choose the row, unless there need be none. */
-  private double misfit(Event row, Event logged, long slackMs, double fixesM) {
+  /** Two receivers may differ, so places only choose the row. */
+  private static double misfit(Event row, Event logged, long slackMs, double fixesM) {
     double apart = row.hasFix() && logged.hasFix() ? metres(row, logged) / fixesM : 0;
     double late = (double) (row.timeMs() - logged.timeMs()) / (double) slackMs;
-    boolean mayBeSame =
-        Unicode.same(row.label(), logged.label()) && (apart <= 1 || isSure(row, logged, slackMs));
-    return mayBeSame ? apart * apart + late * late : Double.POSITIVE_INFINITY;
+    return Unicode.same(row.label(), logged.label())
+        ? apart * apart + late * late
+        : Double.POSITIVE_INFINITY;
   }
 
   /** Whether the files reach so far on both sides that they would hold its row. */

@@ -13,6 +13,7 @@ import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
+import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.files.text.Json;
 import jigsaw.net.Authority;
@@ -94,6 +95,26 @@ class RecoveryTest {
 
     fly(15, true);
     assertRecovered(silentMs, silentMs + 34_900);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOffIsResumedByARecoveryAfterTheAgentsRestart(boolean byCard) {
+    long crashedMs = crashAndPark(3);
+    long backMs = robot.world.wallMs();
+    idle(15, true);
+    robot.restart(500, true);
+    idle(5, true);
+    if (byCard) {
+      SensorRecord card =
+          new SensorRecord(List.of(), List.of(new RecoveredSpan(crashedMs - 2000, backMs, CAMERA)));
+      robot.rig.onLoop(() -> robot.rig.agent().recover(card, _ -> {}));
+    } else {
+      robot.tell(camera(Line.recovered(crashedMs - 2000, backMs, CAMERA)));
+    }
+    idle(15, true);
+
+    robot.assertParked();
   }
 
   private long crashAndPark(int downSeconds) {

@@ -111,7 +111,8 @@ class SensorRecordTest {
         List.of(new RecoveredSpan(logged.timeMs(), logged.timeMs() + 9000, Concerns.COLLECT));
     List<Event> further = series(0).subList(1, 2);
 
-    assertThat(missing(new SensorRecord(further, since), List.of(logged))).isEqualTo(further);
+    assertThatThrownBy(() -> missing(new SensorRecord(further, since), List.of(logged)))
+        .hasMessageContaining("may or may not");
     assertThatThrownBy(() -> missing(new SensorRecord(series(600), since), List.of(logged)))
         .hasMessageContaining("may or may not");
   }

@@ -10,6 +10,9 @@ Three kinds of loss also went unnoticed unless they cost an order.
 A shard commits the time of a loss with the skip of its feed's positions. It now does so also after an override, when most of its members start empty, and when an agent shows it a *pulse* for a time in which it believes that it was away.
 A pulse is a shard's committed time, sealed like a stamp. One that comes after the shard has gone on raises a restore's doubt, which marks the Clears.
 
+**What a second tester found.** A restore of all regions still excused guests (`restore_excuses_neighbours_robot`), so a shard's own loss now counts for them too. A backup from before the finalizing noted no loss (`early_backup_excuses_stored_robot`); finalizing before `resume` now does.
+A backtest knew only of take-overs (`backtest_clears_lost_history`), and now takes the lost times from the cluster's records.
+
 **Test.** `ExcusedAgentsTest`. It also holds that a power cut, with or without one lost disk, costs no Clear.
 
 **Cost.** It waits for `cluster finalize`. A stored robot with no bound holds all of a lost time Unknown until it is switched on, and a parked one until its `off` ends. That goes for an override, or two lost disks, that in fact lost nothing.

@@ -271,6 +271,14 @@ final class Stripe implements PeerChannels.Listener {
     if (whole && !logs.store().isReadThrough()) {
       return CopyCheck.lacking("it is still checking its disk for damage");
     }
+    if (eraser.isReturning() && returns.areIgnored()) {
+      // Their upgrade needs a restart, which loses nothing.
+      return whole
+          ? CopyCheck.lacking(
+              Membership.STILL_RETURNING
+                  + ", and none of their members takes it. Upgrade or start those")
+          : CopyCheck.NOTHING_HELD;
+    }
     return eraser.isReturning()
         ? CopyCheck.lacking(Membership.STILL_RETURNING)
         : CopyCheck.NOTHING_HELD;

@@ -32,6 +32,14 @@ class ReturnedLogsTest {
     cluster.world.runFor(5000);
     assertThat(cluster.page(0, 0, 1)).isInstanceOf(EvidencePage.Unavailable.class);
 
+    // Members that do not answer may be of release 0.6.0, and must be free to restart.
+    cluster.world.runFor(10_000);
+    var restart = cluster.tier(2).checkOldEvidence(false);
+    var wipe = cluster.tier(2).checkOldEvidence(true);
+    cluster.world.runFor(100);
+    assertThat(restart.join().lacks()).isEmpty();
+    assertThat(wipe.join().lacks()).isNotEmpty();
+
     cluster.world.network().heal();
     cluster.world.runFor(10_000);
     assertThat(members).allSatisfy(member -> assertThat(cluster.evidence(member, 0)).hasSize(20));

@@ -11,6 +11,7 @@ import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.World;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.MissionChanges;
@@ -81,6 +82,41 @@ class ExcusedAgentsTest {
   }
 
   @Test
+  void afterItsRegionAndThePlacesAreRestored() {
+    regions = ThreeRegions.withBorder();
+    culprit = "e-2";
+    zone = "border";
+    reader = "n5";
+    excuse(false);
+    reader = "n2";
+    regions.robot(culprit).jumpTo(Borderland.BORDER_M);
+
+    breakZoneAndRestore("west", "east");
+    List.of("west", "east").forEach(region -> regions.order(region, Restores.resume()));
+    regions.world.runFor(20_000);
+    // It keeps nothing that was mirrored, so it would block the place for good.
+    regions.order("west", MissionChanges.end("w-2", World.START_MS + 10_000, true));
+    regions.world.runFor(30_000);
+
+    assertThat(verdictAt(brokenMs).missing())
+        .extracting(Missing::cause)
+        .containsExactly(Missing.Cause.HISTORY_LOST);
+  }
+
+  @Test
+  void afterARestoreFromBeforeTheFinalizing() {
+    regions.world.runFor(5000);
+    regions.robot(culprit).park();
+    regions.world.runFor(30_000);
+
+    breakZoneAndRestore("west");
+    finalizeFormat();
+    settle();
+
+    assertThat(verdictAt(brokenMs).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
   void afterAnOverride() {
     excuse(false);
     regions.machine("e-1").radio().jam();
@@ -145,10 +181,14 @@ class ExcusedAgentsTest {
     assertThat(verdictAt(darkMs).isAllClear()).isTrue();
   }
 
-  private void excuse(boolean parks) {
+  private void finalizeFormat() {
     regions.order(
         regions.node(reader),
         (current, _) -> new Outcome(FormatSetting.forNewCluster(current), List.of()));
+  }
+
+  private void excuse(boolean parks) {
+    finalizeFormat();
     regions.world.runFor(5000);
     if (parks) {
       regions.robot(culprit).park();
@@ -165,6 +205,22 @@ class ExcusedAgentsTest {
                   .applyTo(current, nowMs));
     }
     regions.world.runFor(30_000);
+  }
+
+  private void breakZoneAndRestore(String... restored) {
+    List<Machine> all =
+        Stream.of(restored)
+            .flatMap(region -> ThreeRegions.machinesOf(region).stream())
+            .map(regions.world::machine)
+            .toList();
+    List<Drive.Image> backups = all.stream().map(machine -> machine.disk().image()).toList();
+    breakZone();
+    for (Machine machine : all) {
+      machine.crash();
+      machine.disk().restore(backups.get(all.indexOf(machine)));
+    }
+    Stream.of(restored).forEach(regions::restartAsRestored);
+    regions.world.runFor(15_000);
   }
 
   /** The window before is lost too, and has no breach. */

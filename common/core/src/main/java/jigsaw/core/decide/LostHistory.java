@@ -17,12 +17,17 @@ import jigsaw.core.verdict.Missing;
 public record LostHistory(RangeSet ownTimes, Map<String, Long> othersUntilMs) {
   public static final LostHistory NONE = new LostHistory(new RangeSet(), Map.of());
 
-  /** The end of the last window of which the agent's home may have lost evidence, or 0. */
+  /**
+   * The end of the last window of which the agent's home may have lost evidence, or 0. Regions are
+   * often restored together, so a loss here counts for guests too.
+   */
   long untilMs(Mission mission, int agent) {
     long untilMs =
-        mission.isGuest(agent)
-            ? othersUntilMs.getOrDefault(mission.homeOfAgent(agent), 0L)
-            : ownTimes.isEmpty() ? 0 : ownTimes.max() + 1;
+        Math.max(
+            ownTimes.isEmpty() ? 0 : ownTimes.max() + 1,
+            mission.isGuest(agent)
+                ? othersUntilMs.getOrDefault(mission.homeOfAgent(agent), 0L)
+                : 0);
     return Math.min(untilMs, mission.endOf(mission.lastWindow()));
   }
 

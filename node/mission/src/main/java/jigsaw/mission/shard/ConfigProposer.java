@@ -61,7 +61,16 @@ final class ConfigProposer {
   }
 
   private boolean knowsOfLoss() {
-    return lost.lieAhead() || (!renumbered && known.get().inDoubt() && !state.config().inDoubt());
+    return lost.lieAhead()
+        || (!renumbered && known.get().inDoubt() && !state.config().inDoubt())
+        || hasUnnotedLoss();
+  }
+
+  /** As when the backup is from before the finalizing. */
+  private boolean hasUnnotedLoss() {
+    return state.doubtFromMs() < Math.min(state.timeMs(), group.loop().wallMs())
+        && !state.knowsOfLossFrom(state.doubtFromMs())
+        && FormatChange.LOST_HISTORY.isInUse();
   }
 
   /** Brings the shard to the configuration that this node knows, if that is later. */

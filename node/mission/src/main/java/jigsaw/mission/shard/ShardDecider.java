@@ -181,7 +181,9 @@ final class ShardDecider {
     Mission mission = config.rules().mission();
     if (untilMs > 0) {
       lostTimes = lostTimes.copy();
-      lostTimes.add(mission.startOf(mission.windowOf(timeMs)), mission.edgeFrom(untilMs) - 1);
+      lostTimes.add(
+          Math.min(fenceMs, mission.startOf(mission.windowOf(timeMs))),
+          mission.edgeFrom(untilMs) - 1);
       tellOfLostHistory();
     }
   }

@@ -341,6 +341,10 @@ final class ShardState implements ShardView {
     return own.lostTimes().contains(timeMs);
   }
 
+  boolean knowsOfLossFrom(long timeMs) {
+    return own.lostTimes().intersects(timeMs, Mission.NO_END);
+  }
+
   ShardAbsences absences() {
     return absences;
   }

@@ -43,6 +43,7 @@ import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.Awaited;
 import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
@@ -111,6 +112,20 @@ public final class Backtest {
     limits.stream()
         .filter(Verdict::isUnavailable)
         .forEach(lost -> noteLost(lost.fromMs(), lost.toMs()));
+    // After any other loss than a take-over, only the places' records tell.
+    VerdictJson json = new VerdictJson(terms.mission());
+    boolean _ =
+        cluster.verdicts(
+            new VerdictQuery("", "", Times.format(fromMs), Times.format(toMs), ""),
+            line -> {
+              JsonNode record = Json.MAPPER.readTree(line);
+              if (record
+                  .findValuesAsString("cause")
+                  .contains(Json.word(Missing.Cause.HISTORY_LOST))) {
+                Verdict lost = json.read(record).verdict();
+                noteLost(lost.fromMs(), lost.toMs());
+              }
+            });
     return run(
         agent -> cluster.wholeLog(mission, agent),
         limits.stream()

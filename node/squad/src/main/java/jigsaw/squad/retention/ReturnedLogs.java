@@ -35,6 +35,7 @@ public final class ReturnedLogs {
   private static final int LOGS_AT_ONCE = 16;
   private static final int MARKERS_PER_PARCEL = 64;
   private static final long RETRY_MS = 300;
+  private static final long PATIENCE_MS = 5000;
 
   /** A notice holds this long, so a sender that dies holds up no query for good. */
   private static final long NOTICE_HOLDS_MS = 10_000;
@@ -70,6 +71,7 @@ public final class ReturnedLogs {
   private final Map<Integer, Notice> noticesByNode = new TreeMap<>();
   private List<Integer> announced = List.of();
   private long noticeSentAtMs;
+  private long unansweredSinceMs = Long.MAX_VALUE;
   private long noticesDueUntilMs = Long.MIN_VALUE;
   private final Map<Integer, Pass> passes = new TreeMap<>();
 
@@ -125,6 +127,11 @@ public final class ReturnedLogs {
     }
   }
 
+  /** Whether no member takes its parcels. */
+  public boolean areIgnored() {
+    return unansweredSinceMs < stripe.nowMs() - PATIENCE_MS;
+  }
+
   /** Whether the members are known to have all that this node holds of those squads. */
   boolean haveAll(Set<Integer> squads) {
     return owed(squads).findAny().isEmpty();
@@ -168,6 +175,7 @@ public final class ReturnedLogs {
 
   private void send(int agent, Pass pass, List<LogBase> bases, List<EncodedBatch> batches) {
     pass.sentAtMs = stripe.nowMs();
+    unansweredSinceMs = Math.min(unansweredSinceMs, pass.sentAtMs);
     ByteWriter out =
         new ByteWriter()
             .varint(agent)
@@ -201,6 +209,7 @@ public final class ReturnedLogs {
 
   private void onReceipt(int node, ByteReader in) {
     int agent = in.index();
+    unansweredSinceMs = Long.MAX_VALUE;
     EntryRanges lacked = logs.held(agent).minus(EntryRanges.read(in));
     Pass pass = passes.get(agent);
     if (pass == null) {

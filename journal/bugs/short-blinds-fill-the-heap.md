@@ -9,6 +9,10 @@ so a place needs one spell for them: from the first instant in doubt there to th
 `at_risk` is no longer searched window by window where the blockers could break the rule with no known piece.
 
 **Tests.** `BlindBundlesTest` gives the same random logs to a shard with bundles and one without, and compares every window. `LongHistoryTest` bounds the state.
+The simulation's fleets are too small to make bundles. With `MOST_DOUBTS_APART` set to 0, 143 of 144 seeds of five scenarios passed; the other failed in a call between regions.
+
+**Measured** once each, with three nodes on four shared cores. The script's worst wait was 1.1 s, and its sites were decided after a minute. With a `recovered` for each blind it was 4.7 s, and all were Clear after 80 s.
+After a restart of all nodes, on busier cores, the first Violation took 21 s.
 
 **Cost.** An Unknown may name an agent's blinds from one that has already lapsed. A shard remembers 65,536 bundled blinds; for older ones a recovery must span the bundle.
 Bundles are stored only after `cluster finalize`. Before that only a backlog's blinds are bundled, and they lose their lifts.

@@ -43,6 +43,7 @@ final class SimProcess implements StandInHost {
     Host around(Host host, String name, String region, Placement placement);
   }
 
+  private final Map<String, Integer> runs = new HashMap<>();
   private final SimHost host;
   private final Taps taps;
   private final ControlSettings settings;
@@ -138,7 +139,7 @@ final class SimProcess implements StandInHost {
                 .map(node -> node.control().current().placement())
                 .filter(now -> now.version() > known.version())
                 .orElse(known);
-    Ports ports = new Ports(host.peers(), name);
+    Ports ports = new Ports(host.peers(), name, runs.merge(first.region(), 1, Integer::sum) - 1);
     Node node =
         new Node(
             taps.around(
@@ -271,14 +272,22 @@ final class SimProcess implements StandInHost {
     }
   }
 
-  /** One node's messages, among those of its machine. */
-  private record Ports(Peers machine, String name) implements FarPeers {
+  /**
+   * One node's messages, among those of its machine. Each run of a region's node in one process has
+   * its own incarnation, as on real sockets, since that seeds the numbers of its calls.
+   */
+  private record Ports(Peers machine, String name, int earlierRuns) implements FarPeers {
+    private static final String RUN_MARK = "'";
+
     @Override
     public boolean send(Address node, String topic, byte[] message) {
       return machine.send(
           machineOf(node.name()),
           topic + ">" + node.name(),
-          new ByteWriter(message.length + 16).text(name).raw(message).toBytes());
+          new ByteWriter(message.length + 16)
+              .text(name + RUN_MARK.repeat(earlierRuns))
+              .raw(message)
+              .toBytes());
     }
 
     @Override
@@ -288,7 +297,10 @@ final class SimProcess implements StandInHost {
           loop,
           (_, incarnation, message) -> {
             ByteReader in = new ByteReader(message);
-            receiver.receive(in.text(), incarnation, in.raw(in.remaining()));
+            String run = in.text();
+            String sender = run.replace(RUN_MARK, "");
+            receiver.receive(
+                sender, incarnation + run.length() - sender.length(), in.raw(in.remaining()));
           });
     }
 
@@ -309,7 +321,7 @@ final class SimProcess implements StandInHost {
 
         @Override
         public long incarnation() {
-          return machine.incarnation();
+          return machine.incarnation() + earlierRuns;
         }
 
         @Override

@@ -58,6 +58,8 @@ public enum FormatChange {
   CONFINED_ROUTES(3),
   /** The audit log has the account of one who signed on. */
   AUDITED_ACCOUNTS(3),
+  /** A sign-out names its browser too, whatever token each tab has. */
+  BROWSER_SIGN_OUTS(3),
   ;
 
   private final int format;

@@ -14,6 +14,14 @@ final class KeepAlive {
   /** A member that is busy for longer is taken for hung. */
   private static final long MOST_BUSY_NANOS = 2_000_000_000L;
 
+  /**
+   * A new leader is sent all that its predecessor left undone, so where one was too busy, so is the
+   * next. Each change of leader therefore doubles a loop's time, until one has led for a while.
+   */
+  private static final int MOST_DOUBLINGS = 3;
+
+  private static final long SETTLED_NANOS = 30_000_000_000L;
+
   private final Peers peers;
   private final String topic;
   private final Loop thread;
@@ -22,6 +30,10 @@ final class KeepAlive {
   private volatile long idleNanos;
   private volatile boolean stopped;
   private long syncedWrites;
+  private volatile int doublings;
+  private volatile long tickedNanos;
+  private int leader = Group.NO_LEADER;
+  private long ledSinceNanos;
 
   KeepAlive(Peers peers, String topic, Loop thread, int heartbeatMs) {
     this.peers = peers;
@@ -46,11 +58,19 @@ final class KeepAlive {
    * The member's loop calls this at each heartbeat. Its acknowledgements wait while it syncs, and
    * each sync counts by itself: a disk that ends one and begins the next is not hung.
    */
-  void ticked(List<Integer> nowOthers, boolean syncing, long nowSyncedWrites) {
+  void ticked(List<Integer> nowOthers, int nowLeader, boolean syncing, long nowSyncedWrites) {
     others = nowOthers;
+    tickedNanos = thread.monotonicNanos();
+    if (nowLeader != leader && nowLeader != Group.NO_LEADER) {
+      doublings = leader == Group.NO_LEADER ? 0 : Math.min(doublings + 1, MOST_DOUBLINGS);
+      leader = nowLeader;
+      ledSinceNanos = tickedNanos;
+    } else if (tickedNanos - ledSinceNanos > SETTLED_NANOS) {
+      doublings = 0;
+    }
     if (!syncing || nowSyncedWrites != syncedWrites) {
       syncedWrites = nowSyncedWrites;
-      idleNanos = thread.monotonicNanos();
+      idleNanos = tickedNanos;
     }
   }
 
@@ -63,8 +83,10 @@ final class KeepAlive {
       return;
     }
     long busyNanos = thread.monotonicNanos() - idleNanos;
+    boolean syncHangs = tickedNanos - idleNanos >= MOST_BUSY_NANOS;
     if (busyNanos > beatNanos * 3 / 2
-        && busyNanos < MOST_BUSY_NANOS
+        && busyNanos < (MOST_BUSY_NANOS << doublings)
+        && !syncHangs
         && !heldByDisk.getAsBoolean()) {
       others.forEach(node -> peers.send(node, topic, new byte[1]));
     }

@@ -213,6 +213,7 @@ final class RaftMember {
     clock.advance();
     parts.keepAlive.ticked(
         Endpoint.nodesOf(node.state().remoteMembers()),
+        leader(),
         parts.store.isSyncing(),
         parts.store.syncedWrites());
     reads.tick();

@@ -1,7 +1,9 @@
 package jigsaw.mission.shard;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -31,7 +33,7 @@ final class Lookahead {
   /** One place's facts that the leader has taken, and whose reports are not yet committed. */
   private static final class Pending {
     final long key;
-    final List<Fact> facts = new ArrayList<>(2);
+    final Deque<Fact> facts = new ArrayDeque<>(2);
     boolean unweighed;
 
     /** From when its facts are picked for an urgent entry until that is committed. */
@@ -83,7 +85,7 @@ final class Lookahead {
       if (place.facts.isEmpty() || place.facts.size() > MOST_WEIGHED) {
         continue;
       }
-      Forecast forecast = hints.forecast(place.facts, nowMs);
+      Forecast forecast = hints.forecast(List.copyOf(place.facts), nowMs);
       if (forecast.hot()) {
         hot.accept(place.key);
       }

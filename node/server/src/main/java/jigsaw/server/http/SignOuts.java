@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.OperatorTokens;
 import jigsaw.client.RefusedException;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.files.text.Json;
 import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.wire.Placement;
@@ -181,16 +182,18 @@ final class SignOuts {
   }
 
   /**
-   * All that two nodes can know to be the same of one person's tabs: the browser, and then any
-   * account. People may share a token, an address and a make of browser.
+   * All that two nodes can know to be the same of one person's tabs: the browser, and then the
+   * account or that browser's token. People may share a token, an address and a make of browser.
    */
   private static String userOf(Context request, UUID session) {
-    String browser =
-        OperatorTokens.sha256(
-            Objects.requireNonNullElse(request.cookie(BROWSER), session.toString()));
-    return Tokens.isSignedOn(request)
-        ? browser + "." + signedOnUser(Tokens.callerOf(request).name(), request)
-        : browser;
+    String browser = Objects.requireNonNullElse(request.cookie(BROWSER), session.toString());
+    String holder =
+        Tokens.isSignedOn(request)
+            ? signedOnUser(Tokens.callerOf(request).name(), request)
+            : OperatorTokens.sha256(request.header("Authorization") + browser);
+    return FormatChange.BROWSER_SIGN_OUTS.isInUse()
+        ? OperatorTokens.sha256(browser) + "." + holder
+        : holder;
   }
 
   private static List<String> marksOf(String user) {

@@ -1,6 +1,7 @@
 package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.stream.LongStream;
@@ -9,6 +10,7 @@ import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
+import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
@@ -16,6 +18,8 @@ import jigsaw.core.spec.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * The agent keeps what it has learnt, and its silence about a rule that it lacked is no evidence.
@@ -101,6 +105,58 @@ class ChangedMissionTest {
     work(30, ALL_BUT_SPRAY.and(SPRAY));
 
     assertThat(blinds()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the jam's markers arrive before the doubt",
+      withExceptions = MultipleFailuresError.class)
+  void noWindowOfAJamIsSealedBeforeTheDoubtOfItsNewRuleIsStored() {
+    work(10, ALL_BUT_SPRAY);
+    robot.rig.robot.radio().jam();
+    long jammedMs = apply(withSprayRule(List.of())) + 15_000;
+    work(60, ALL_BUT_SPRAY);
+    robot.rig.robot.radio().up();
+    long window = mission.windowOf(jammedMs);
+    for (int ms = 0; ms < 30_000 && !robot.squad.markers.containsKey(window); ms++) {
+      robot.world.runFor(1);
+    }
+    assertThat(robot.squad.markers).containsKey(window);
+    boolean doubtCameFirst = doubtsSprayAt(jammedMs);
+    work(30, ALL_BUT_SPRAY);
+    assertThat(doubtsSprayAt(jammedMs)).isTrue();
+
+    assertSoftly(bug -> bug.assertThat(doubtCameFirst).isTrue());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the agent seals nothing after the mission's end",
+      withExceptions = MultipleFailuresError.class)
+  void aRecoveryIsSealedAlsoAfterTheMissionsEnd() {
+    work(5, ALL_BUT_SPRAY);
+    long endMs = mission.endOf(mission.windowOf(robot.world.wallMs()) + 6);
+    apply(mission.endingAt(endMs));
+    assertThat(sealsARecoveryThatComesAfter(5)).isTrue();
+    assertThat(robot.world.wallMs()).isLessThan(endMs - 10_000);
+
+    boolean sealed = sealsARecoveryThatComesAfter((endMs - robot.world.wallMs()) / 1000 + 5);
+    assertSoftly(bug -> bug.assertThat(sealed).isTrue());
+  }
+
+  private boolean sealsARecoveryThatComesAfter(long seconds) {
+    long fromMs = robot.rig.systemMs();
+    Event blind = Event.blind(fromMs, LineRig.LAT, LineRig.LON, fromMs + 2000, Concerns.COLLECT);
+    robot.tell(robot.numbered(Line.of(blind)));
+    robot.work(seconds, robot::numbered);
+    assertThat(robot.doubtsPictureAt(fromMs + 1000)).isTrue();
+    long beforeSeq = robot.squad.events.lastKey();
+    robot.number++;
+    robot.tell(robot.numbered(Line.recovered(fromMs, fromMs + 2000, Concerns.COLLECT)));
+    robot.work(20, robot::numbered);
+    long sealedSeq = robot.squad.markers.lastEntry().getValue().lastSeq();
+    return robot.squad.events.tailMap(beforeSeq, false).values().stream()
+        .anyMatch(event -> event.seq() <= sealedSeq && RecoveredSpan.of(event) != null);
   }
 
   private Mission withSprayRule(List<String> tags) {

@@ -3,6 +3,7 @@ package jigsaw.agent;
 import static jigsaw.agent.LineRig.LAT;
 import static jigsaw.agent.LineRig.LON;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.assertj.core.data.Offset.offset;
 
 import jigsaw.core.log.Concerns;
@@ -11,6 +12,8 @@ import jigsaw.core.log.EventType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A time is an interval. A wide one is doubt, and proves nothing. */
 class DatingTest {
@@ -289,5 +292,30 @@ class DatingTest {
     assertThat(robot.stored(EventType.POSITION))
         .filteredOn(fix -> fix.timeMs() >= toldMs)
         .hasSizeGreaterThan(8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the pause is taken for a clock that was slow all along",
+      withExceptions = MultipleFailuresError.class)
+  void aPauseThatNoClockShowsLeavesThePictureAtItsTimeOrInDoubt() {
+    robot.rig.virtual = true;
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 0);
+    robot.work(60, robot::numbered);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.rig.unseenMs = 20_000;
+    robot.sleep(20_000);
+    robot.rig.robot.stepClock(-20_000);
+    robot.rig.robot.radio().up();
+    robot.work(20, robot::numbered);
+    robot.squad.assertSealed();
+
+    boolean counted =
+        robot.stored(EventType.COLLECT).stream()
+            .anyMatch(picture -> Math.abs(picture.timeMs() - actedMs) <= 250);
+    boolean doubted = robot.doubtsPictureAt(actedMs);
+    assertSoftly(bug -> bug.assertThat(counted || doubted).isTrue());
   }
 }

@@ -1,6 +1,7 @@
 package jigsaw.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,6 +22,8 @@ import jigsaw.wire.Cursor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** East proves Violations at the border, which west owns. */
 class ShownProofsTest {
@@ -126,6 +129,29 @@ class ShownProofsTest {
     assertThat(reader.pass(EAST, late)).isEmpty();
     assertThat(reader.pass(WEST, record(WEST, 1, Answer.CLEAR))).hasSize(1);
     assertThat(reader.pass(EAST, late)).singleElement().matches(Verdict::contradicted);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the cursor keeps only one span for all of an owner's proofs",
+      withExceptions = MultipleFailuresError.class)
+  void aReaderThatResumesWithManyProofsGetsTheUnknownBetweenThem() {
+    assertThat(unknownAfterResumingWith(ShownProofs.MOST_LISTED)).hasSize(1);
+
+    List<Verdict> shown = unknownAfterResumingWith(ShownProofs.MOST_LISTED + 1);
+    assertSoftly(bug -> bug.assertThat(shown).hasSize(1));
+  }
+
+  private static List<Verdict> unknownAfterResumingWith(int proofs) {
+    ShownProofs reader = new ShownProofs(START);
+    for (int proof = 0; proof < proofs; proof++) {
+      assertThat(reader.pass(EAST, record(EAST, 2 * proof, Answer.VIOLATION))).hasSize(1);
+    }
+    Verdict open =
+        Verdict.unknown(
+            record(WEST, 1, Answer.UNKNOWN).subject(), Evidence.INCOMPLETE, List.of(), false);
+    return new ShownProofs(Cursor.parse(START.withProofs(reader.forCursor()).text()))
+        .pass(WEST, open);
   }
 
   private static Verdict record(VerdictJson region, int window, Answer answer) {

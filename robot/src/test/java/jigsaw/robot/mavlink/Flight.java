@@ -34,7 +34,7 @@ final class Flight {
   static final int AUTOPILOT = 1;
   static final int CAMERA = 100;
   static final int LON_E7 = 80_000_000;
-  private static final Object FIX =
+  static final Object FIX =
       GpsRawInt.builder().timeUsec(BigInteger.ONE).fixType(GpsFixType.GPS_FIX_TYPE_3D_FIX).build();
 
   @SuppressWarnings("ArrayRecordComponent")

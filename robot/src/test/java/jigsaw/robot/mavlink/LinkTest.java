@@ -4,6 +4,7 @@ import static jigsaw.robot.mavlink.Flight.AUTOPILOT;
 import static jigsaw.robot.mavlink.Flight.BOOT_MS;
 import static jigsaw.robot.mavlink.Flight.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.dronefleet.mavlink.MavlinkConnection;
 import io.dronefleet.mavlink.common.Timesync;
@@ -11,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What the agent must know of a link before it believes what comes over it. */
 class LinkTest {
@@ -77,6 +81,38 @@ class LinkTest {
           .containsExactly(run);
       agent.stamps().store(new FileDisk(folder));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "with a stated delay, nothing shows that a packet is old",
+      withExceptions = MultipleFailuresError.class)
+  void signedPacketsThatWereNeverHeardGiveNoFixAnHourLater() throws IOException {
+    assertThat(signedFlightHeardAfter(0)).anyMatch(Event::hasFix);
+
+    List<Event> replayed = signedFlightHeardAfter(3_600_000);
+    assertSoftly(bug -> bug.assertThat(replayed).noneMatch(Event::hasFix));
+  }
+
+  /** The link's stated delay is nothing, and the signatures tell the true time. */
+  private static List<Event> signedFlightHeardAfter(long lateMs) throws IOException {
+    long epochMs = Instant.parse("2015-01-01T00:00:00Z").toEpochMilli();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    MavlinkConnection link = MavlinkConnection.create(InputStream.nullInputStream(), out);
+    PacketStream stream = new PacketStream(new Signing(key(1), _ -> {}));
+    LiveVehicle.Cameras none = new LiveVehicle.Cameras("imagery", Set.of(), Set.of());
+    LiveVehicle vehicle = new LiveVehicle(none, OptionalLong.of(0), START_MS + lateMs);
+    List<Event> events = new ArrayList<>();
+    for (long ms = 0; ms < 20_000; ms += 100) {
+      long stamp = (START_MS + ms - epochMs) * 100;
+      long nowMs = START_MS + lateMs + ms;
+      out.reset();
+      link.send2(1, AUTOPILOT, Flight.FIX, 0, stamp, key(1));
+      link.send2(1, AUTOPILOT, Flight.position(BOOT_MS + ms, ms), 0, stamp + 1, key(1));
+      stream.take(out.toByteArray(), out.size()).forEach(frame -> vehicle.hear(frame, nowMs));
+      events.addAll(vehicle.release(nowMs));
+    }
+    return events;
   }
 
   private List<Event> hear(long delayMs) throws IOException {

@@ -1,6 +1,7 @@
 package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,6 +20,8 @@ import jigsaw.server.Node;
 import jigsaw.server.takeover.LostWithdrawals;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** West ends some trust behind a cut, and is taken over without those orders. */
 class EndedTrustTest {
@@ -82,6 +85,27 @@ class EndedTrustTest {
     Configuration west = regions.configuration("west");
     assertThat(new People(west.settings()).withToken("ada")).isEmpty();
     assertThat(west.audit()).flatMap(AuditEntry::changes).contains(NOTHING_LEFT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the burnt nodes knew of the order",
+      withExceptions = MultipleFailuresError.class)
+  void accessStaysEndedIfTheOldNodesBurn() {
+    ThreeRegions regions = new ThreeRegions(1);
+    regions.order("west", adding("ada", "ada"));
+    regions.awaitMirrored("west");
+    regions.cutOff("west");
+    Node old = regions.node("n1");
+    regions.order(old, People.removing("ada", _ -> {}));
+    assertThat(new People(old.control().current().settings()).withToken("ada")).isEmpty();
+    List.of("n1", "n2", "n3").forEach(name -> regions.machine(name).crash());
+    regions.takeOver("west", regions.node("n4"));
+    regions.order("west", Restores.resume());
+    regions.world.runFor(15_000);
+
+    People people = new People(regions.configuration("west").settings());
+    assertSoftly(bug -> bug.assertThat(people.withToken("ada")).isEmpty());
   }
 
   private static Administration.Change adding(String name, String token) {

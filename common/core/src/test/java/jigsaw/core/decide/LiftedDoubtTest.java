@@ -8,6 +8,7 @@ import static jigsaw.core.sample.Field.agent;
 import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a sealed {@code recovered} does to the blind of the agent "a", from 11 s to 14 s. */
 class LiftedDoubtTest {
@@ -194,6 +197,19 @@ class LiftedDoubtTest {
   @ParameterizedTest
   @CsvSource({"16, CLEAR", "17, UNKNOWN"})
   void ofACrowdThatIsBlindNearManySitesOnlyTheFirstCanRecover(int count, Answer answer) {
+    assertThat(afterRecoveryOfACrowd(count)).isEqualTo(answer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "those beyond the bound share a span that nothing lifts",
+      withExceptions = MultipleFailuresError.class)
+  void aCrowdThatHasHandedInAllGetsClear() {
+    Answer answer = afterRecoveryOfACrowd(17);
+    assertSoftly(bug -> bug.assertThat(answer).isEqualTo(Answer.CLEAR));
+  }
+
+  private static Answer afterRecoveryOfACrowd(int count) {
     int[] all = IntStream.range(0, count).toArray();
     Mission few =
         Field.mission(IntStream.of(all).mapToObj(i -> agent("a" + i, 0)).toArray(AgentSpec[]::new));
@@ -221,7 +237,7 @@ class LiftedDoubtTest {
 
     crowd.run(20, 30, all);
 
-    assertThat(crowd.verdict(SITES, 10).answer()).isEqualTo(answer);
+    return crowd.verdict(SITES, 10).answer();
   }
 
   private void goBlind(long runsToSeconds) {

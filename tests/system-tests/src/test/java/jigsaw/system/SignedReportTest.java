@@ -49,7 +49,8 @@ class SignedReportTest {
       assertThat(verify(page(), key).out()).contains("nodes n2, n3");
       Path copy = temp.resolve("copy.html");
       Jigsaw.succeed("verify", copy, "--key", key, "--revoked", "n1");
-      assertThat(Jigsaw.run("verify", copy, "--key", key, "--revoked", "n1,n3").status()).isOne();
+      assertThat(Jigsaw.run("verify", copy, "--key", key, "--revoked", "n1,n4 n9@N3").status())
+          .isOne();
       cluster.kill("n2");
       assertThat(report().status()).isEqualTo(4);
     }

@@ -152,7 +152,7 @@ public record AlertRoute(
         url,
         options,
         Successors.ofRules(rules, mission, sinceMs),
-        Successors.ofRegions(regions, mission, sinceMs),
+        sight.regions().isEmpty() ? Successors.ofRegions(regions, mission, sinceMs) : regions,
         sight.in(mission),
         unknownAfterMs,
         heartbeatMs,

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import jigsaw.files.text.Times;
 import jigsaw.files.verdict.VerdictText;
 import jigsaw.operator.proof.ReportSignatures;
 import jigsaw.operator.proof.Verifier;
+import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -60,7 +62,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--revoked",
       paramLabel = "NODE",
-      split = ",",
+      split = "[,\\s]+",
       description = "For a signed report: nodes whose signatures do not count.")
   private List<String> revoked = new ArrayList<>();
 
@@ -114,7 +116,9 @@ public final class VerifyCommand implements Callable<Integer> {
           ReportSignatures.signersOf(
               in.lines().iterator(),
               clusterKey.strip(),
-              revoked.stream().map(String::strip).toList());
+              revoked.stream()
+                  .map(name -> Placement.Node.certifiedAs(name.toLowerCase(Locale.ROOT)))
+                  .toList());
       out.text(
           "The page is as the nodes " + String.join(", ", signers) + " of that cluster signed it.");
       out.text("It rests on the cluster's word. Only a proof rests on the agents' own signatures.");

@@ -50,14 +50,19 @@ static void frame_state(jr_text *out, const jr_outbox *box) {
 static void frame_recovery(jr_text *out, const jr_recovery *recovery) {
   jr_text body = {0};
   jr_text_format(&body, "R %" PRId64, recovery->after_ms);
-  for (int i = 0; i < recovery->count; i++) jr_text_format(&body, " %" PRId64, recovery->keys[i]);
+  for (int i = 0; i < recovery->count; i++) {
+    jr_text_format(&body, " %" PRId64 " %" PRIu64, recovery->keys[i].sort,
+                   recovery->keys[i].digest);
+  }
   frame(out, &body);
 }
 
 static void load_recovery(jr_recovery *recovery, const char *numbers) {
   char *rest;
   *recovery = (jr_recovery){.after_ms = strtoll(numbers, &rest, 10)};
-  for (int64_t key; (key = strtoll(rest, &rest, 10)) > 0;) jr_recovery_remember(recovery, key);
+  for (int64_t sort; (sort = strtoll(rest, &rest, 10)) > 0;) {
+    jr_recovery_remember(recovery, (jr_key){sort, strtoull(rest, &rest, 10)});
+  }
 }
 
 static int write_at(int file, const jr_text *content, size_t offset) {

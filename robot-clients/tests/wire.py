@@ -294,6 +294,58 @@ class Cases(unittest.TestCase):
         lines = self.drain(program, len(own_log))[1:-1]
         self.assertEqual([(line["note"], line["t"]) for line in lines], own_log)
 
+    def recover(self, kept: list[str], given: list[str]) -> tuple[list[str], bool]:
+        """The notes that are sent, and whether doubt stays. All but `early` share a millisecond."""
+        program = self.start()
+        time.sleep(0.05)
+        t_ms = now_ms() - 10
+
+        def record(notes: list[str]) -> None:
+            for note in notes:
+                self.assertTrue(program.report("record", "emit", note, t=t_ms - (note == "early")))
+
+        record(kept)
+        program.kill()
+        time.sleep(0.05)
+        for language in DRIVERS:
+            self.start(language).kill()
+        program = self.start()
+        after_ms = int(program.ask("crashed"))
+        record(given)
+        self.assertEqual(program.ask("recovered", after_ms, now_ms()), "ok")
+        self.listen()
+        flushed = self.pool.submit(program.flush)
+        agent = self.accept()
+        lines = [agent.take()]
+        while lines[-1]["type"] != "recovered":
+            lines.append(agent.take())
+        flushed.result()
+        blind = any(one["type"] == "blind" and one["t"] <= t_ms < one["until"] for one in lines)
+        doubt = blind and lines[-1]["from"] > t_ms
+        self.assertEqual(lines[-1]["from"], t_ms + 2 if doubt else after_ms)
+        return [line["note"] for line in lines if line["type"] == "emit"], doubt
+
+    def test_a_recovered_action_that_may_be_a_twin_or_a_repeat_is_doubt(self) -> None:
+        self.assertEqual(self.recover(["a"], ["b"]), (["a"], True))
+
+    def test_a_twin_that_is_recovered_first_is_stored(self) -> None:
+        self.assertEqual(self.recover(["a"], ["b", "c", "a"]), (["a", "b", "c"], False))
+
+    def test_an_equal_twin_is_doubt_if_the_recovery_leaves_kept_actions_out(self) -> None:
+        self.assertEqual(self.recover(["early", "a"], ["a"]), (["early", "a"], True))
+
+    def test_a_whole_recovery_stores_twins_and_leaves_no_doubt(self) -> None:
+        own_log = ["early", "a", "a", "b"]
+        self.assertEqual(self.recover(["early", "a"], own_log), (own_log, False))
+
+    def test_a_recovery_of_just_a_missing_action_leaves_no_doubt(self) -> None:
+        self.assertEqual(self.recover(["early"], ["a"]), (["early", "a"], False))
+
+    @unittest.expectedFailure
+    def test_an_equal_twin_of_every_kept_action_is_not_lost(self) -> None:
+        """These are also the calls of a whole recovery, by a program that has acted once."""
+        self.assertNotEqual(self.recover(["a"], ["a"]), (["a"], False))
+
     def test_a_forks_refused_record_is_doubt_from_its_own_time(self) -> None:
         program = self.start()
         lost_ms = now_ms() - 5000

@@ -78,7 +78,7 @@ JIGSAW_API JIGSAW_CHECK int jigsaw_act(jigsaw_source *source, const jigsaw_event
 JIGSAW_API int jigsaw_record(jigsaw_source *source, const jigsaw_event *event);
 
 /* 0 unless the last run crashed and did not record first. Then a recovery gives each action after
- * this time. Those that were kept with the same t_ms are not recorded again. */
+ * this time. Those that were kept with the same t_ms and fields are not recorded again. */
 JIGSAW_API int64_t jigsaw_crashed_after_ms(const jigsaw_source *source);
 
 /* Says that each of its actions in that span has now been recorded, which ends doubt. */

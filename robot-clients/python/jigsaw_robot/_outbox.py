@@ -165,7 +165,7 @@ class Outbox:
 
     def rewrite(self) -> None:
         content = b"".join(line.encode() for line in self.lines)
-        content += _frame("R", self.recovery.after_ms, *self.recovery.keys) + self._state()
+        content += _frame("R", *self.recovery.numbers()) + self._state()
         draft = self._path.with_suffix(".draft")
         file = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
         try:

@@ -3,31 +3,52 @@
 from __future__ import annotations
 
 import re
+from typing import NamedTuple
 
 _MOST_KEYS = 256
 _SORT_BITS = 16
 
 
-def key_of(t_ms: int, text: str) -> int:
-    """An action's time, type and kind. A program's own log may lack its other fields."""
+class Key(NamedTuple):
+    sort: int  # An action's time, type and kind.
+    digest: int  # Of all its fields, in any order.
+
+    @property
+    def t_ms(self) -> int:
+        return self.sort >> _SORT_BITS
+
+
+def key_of(t_ms: int, text: str) -> Key:
     kind = re.search(',"kind":"[^"]*', text)
-    sort = 0
+    sort = digest = 0
     for byte in (text[: text.index(",")] + (kind[0] if kind else "")).encode():
         sort = (sort * 31 + byte) % (1 << _SORT_BITS)
-    return t_ms << _SORT_BITS | sort
+    for field in text[:-1].encode().split(b","):
+        if not field.startswith(b'"source_seq":'):
+            fnv = 2166136261
+            for byte in field:
+                fnv = (fnv ^ byte) * 16777619 % (1 << 32)
+            digest += fnv * fnv  # In a plain sum, changes to two fields could cancel.
+    return Key(t_ms << _SORT_BITS | sort, digest % (1 << 64))
 
 
 class Recovery:
-    def __init__(self, after_ms: int, *keys: int) -> None:
+    def __init__(self, after_ms: int, *numbers: int) -> None:
         self.after_ms = after_ms
-        self.keys = list(keys)
+        self.keys = list(map(Key, numbers[::2], numbers[1::2]))
+
+    def numbers(self) -> list[int]:
+        return [self.after_ms, *(number for key in self.keys for number in key)]
+
+    def has_sort(self, key: Key) -> bool:
+        return any(kept.sort == key.sort for kept in self.keys)
 
     def begin_after(self, t_ms: int) -> None:
         self.after_ms = max(self.after_ms, t_ms)
-        self.keys = [key for key in self.keys if key >> _SORT_BITS > self.after_ms]
+        self.keys = [key for key in self.keys if key.t_ms > self.after_ms]
 
-    def remember(self, key: int) -> None:
-        if key >> _SORT_BITS > self.after_ms:
+    def remember(self, key: Key) -> None:
+        if key.t_ms > self.after_ms:
             self.keys.append(key)
         if len(self.keys) > _MOST_KEYS:
-            self.begin_after(min(self.keys) >> _SORT_BITS)
+            self.begin_after(min(self.keys).t_ms)

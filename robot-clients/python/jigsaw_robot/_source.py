@@ -18,7 +18,7 @@ from ._clock import now_and_lead_ms, uptime_ms
 from ._forks import LOSS, map_loss_flag
 from ._link import JITTER_MS, Link, encode
 from ._outbox import Line, Outbox
-from ._recovery import Recovery, key_of
+from ._recovery import Key, Recovery, key_of
 
 _T = TypeVar("_T")
 _ALIVE_MS = 250
@@ -45,7 +45,7 @@ class Source:
     """
 
     #: None unless the last run crashed and did not record first. Then a recovery gives each
-    #: action after this time. One that was kept with its `t`, type and kind counts once.
+    #: action after this time. One that was kept with the same `t` and fields counts once.
     crashed_after_ms: int | None
 
     def __init__(
@@ -96,7 +96,11 @@ class Source:
                 outbox.latest_ms = max(outbox.latest_ms, now_and_lead_ms()[0])
                 outbox.recovery.begin_after(outbox.latest_ms)
             self.crashed_after_ms = outbox.recovery.after_ms if outbox.exposed else None
-            self._repeats = Recovery(0, *outbox.recovery.keys)
+            self._repeats = Recovery(*outbox.recovery.numbers())
+            self._repeated_ms: list[int] = []
+            # Each is a twin of a kept action, or a copy with other fields. Its time is in doubt.
+            self._unsure: list[tuple[Key, str, dict[str, object]]] = []
+            self._doubted_ms = 0  # No recovery lifts this time, or any before it.
             if outbox.exposed:
                 outbox.last = outbox.lost = outbox.last + 1
             outbox.exposed = not records_first
@@ -201,9 +205,18 @@ class Source:
 
         def keep() -> None:
             self._require_open()
-            span = {"from": from_ms, "until": until_ms, "concerns": self._concerns}
+            left_out = any(from_ms < key.t_ms <= until_ms for key in self._repeats.keys)
+            if left_out and self._repeated_ms:
+                # The program has not given everything again, so what seemed a repeat may be new.
+                self._doubt(min(self._repeated_ms), max(self._repeated_ms))
+                self._doubted_ms = max(self._doubted_ms, max(self._repeated_ms) + 1)
+                self._repeated_ms.clear()
+            doubted_ms = max([self._doubted_ms, *(key.t_ms + 1 for key, _, _ in self._unsure)])
+            sure_ms = max(from_ms, doubted_ms + 1)
+            span = {"from": sure_ms, "until": until_ms, "concerns": self._concerns}
             # The agent knows this line by `from`, so a greeting that borrows its time needs that.
-            self._keep("recovered", from_ms, span, now_and_lead_ms())
+            if sure_ms <= until_ms:
+                self._keep("recovered", sure_ms, span, now_and_lead_ms())
             self._repeats.begin_after(until_ms)
             self._link.exchange()
 
@@ -350,14 +363,35 @@ class Source:
         number = self._outbox.last + 1
         text = self._text(type, number, t_ms, fields)
         of_this_run = t_ms - lead_ms >= self._opened_at_ms - JITTER_MS
-        if not of_this_run and key_of(t_ms, text) in self._repeats.keys:
-            self._repeats.keys.remove(key_of(t_ms, text))
+        acts = type not in _NOT_ACTIONS + _OWN_TYPES
+        if acts and not of_this_run and self._settle_repeat(key_of(t_ms, text), type, fields):
             return
         unchanged = t_ms >= _LOADED_MS and abs(lead_ms - _LOADED_LEAD_MS) <= JITTER_MS
         # How the clock stood at any other time is not known, as if on another boot.
         boot = self._link.boot if of_this_run or unchanged else "-"
         self._outbox.keep(Line(number, t_ms, lead_ms, boot, text), dated)
         self._link.has_fix |= of_this_run and _is_fix(type, fields)
+
+    def _settle_repeat(self, key: Key, type: str, fields: dict[str, object]) -> bool:
+        """False if it is new. An unsure one is a twin once each kept one has been given again."""
+        if key in self._repeats.keys:
+            self._repeats.keys.remove(key)
+            self._repeated_ms.append(key.t_ms)
+            if not self._repeats.has_sort(key):
+                with contextlib.suppress(OSError):  # It then stays in doubt.
+                    for twin in [one for one in self._unsure if one[0].sort == key.sort]:
+                        self._keep(twin[1], key.t_ms, twin[2], now_and_lead_ms())
+                        self._unsure.remove(twin)
+        elif self._repeats.has_sort(key):
+            self._doubt(key.t_ms, key.t_ms)
+            self._unsure.append((key, type, fields))
+        else:
+            return False
+        return True
+
+    def _doubt(self, first_ms: int, last_ms: int) -> None:
+        span = {"until": last_ms + 1, "concerns": self._concerns}
+        self._keep("blind", first_ms, span, now_and_lead_ms())
 
     def _record_first(self, type: str, fields: dict[str, object]) -> tuple[int, int]:
         """Returns the recorded line's time, by the system clock and as an uptime."""

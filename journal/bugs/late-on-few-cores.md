@@ -6,6 +6,7 @@
 |---|---|---|
 | All nodes restart | `bench --seed 4625 --agents 800 --fault kill:all@20s+5s`, on three cores | The shard led 2.5 s after the nodes served, and showed the first Violations 0.6 s later. The others came up to 23 s late, but so did the generator |
 | A take-over | `load/take_over_makes_violations_late`, 1,200 agents | 36 of 81 were late, by up to 22 s. The stand-ins' shard first led 22 s after they served, and then changed its leader twice. Agents' handshakes timed out, and the hosts lost their links to each other twice |
+| A rolling restart; a cut in a drain | `load/upgrade_makes_violations_late` on one release, and `load/cut_in_drain_makes_violations_late`, with 600 agents and both fixes below | None of 99 and of 46 was late. The worst took 0.3 s |
 | A hand-back | `takeover/hand_back_pages_that_shard_is_away`, three times | It paged once, beside a build, and that run's logs were not kept. In one that did not, the shard was without a leader for under a second |
 
 The take-over ran before [links](slow-peers-were-dialled-to-a-halt.md) and [leaders](each-new-leader-was-too-busy.md) were made to outlast a shortage of CPU.

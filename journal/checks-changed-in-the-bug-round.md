@@ -34,3 +34,20 @@ A model that had written none of them read these changes, and found each as stri
 | `SettlingWatch` | A longer wait after overload, and only while open time shrinks |
 | `OracleTerms`, `Leeways` | Doubt at a layer after a breach of `max_height`. They allow that doubt and do not demand it, so only `DisprovedExcuseTest` would catch its loss |
 | `AddedRegionTest`, the neighbour's cut | The mirror's messages pass, as a split now waits for them. It asserts that the neighbour has still not heard |
+
+## A third reading
+
+A model that had written none of them read these changes against `6d77e31b`. It ran none of them, and put no faults in.
+
+| check | as strict? | why |
+|---|---|---|
+| the judge's `Limits` | Yes, for the rule as the manual now states it | It passes over only an `off` that is marked as repeated, with the standing `until`, at the last fix. The monitor also demands that its time does not go back. The judge does not, but has then already found the breach of `clock` |
+| `SimProcess` | Yes | It asserts nothing. Each run of a stand-in gets its own incarnation, so seeds with a second run may take another course |
+| `ConsoleTruthTest` | Yes, but for one input | All nine must now pass. The playback is judged by its shown time and not its slider. Its two breaches moved into separate windows, so **nothing tests two in one window**, whose verdict names only one proof |
+| `ConsoleAttentionTest` | Yes | A viewer has no form to send, so an admin writes the draft that must not outlive signing out |
+| `SingleSignOnTest` | Stricter | It still offers a false name, now through the browser's storage. It also demands the account in the audit log, and a namesake's own |
+| `HandoverTest` | Stricter | For a lost place it demanded only that the old nodes admit what is left. It now demands the same verdicts as before. The old assertion stays, for an agent that only the old epoch knows |
+| `PlanAndOrderTest` | Stricter | It has three more edits and two more tests, and lost no assertion. The added place moved, from 4,000 to -4,000 |
+| `MixedReleasesTest` | Yes | It only gained two tests. They accept that an adopting member holds evidence until the next checkpoint, which had been listed as a bug |
+| `kept_line_counts_at_wrong_time.py` | Yes | Only the emission may be refused, and not in the control. A Clear in its window still fails |
+| `one_name_on_both_sides_of_cut.py` | For `explain`, yes. For the export, **weaker** | The export may now be refused until one side's places are renamed. In return the refusal must name the region, the renaming must work, and each place must then be there once |

@@ -1,6 +1,7 @@
 package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An agent for which no verdict waits breaks a zone, and the history that shows it is lost. */
 class ExcusedAgentsTest {
@@ -179,6 +182,30 @@ class ExcusedAgentsTest {
 
     assertThat(isInDoubt()).isFalse();
     assertThat(verdictAt(darkMs).isAllClear()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the place's owner lost no history, and so does not await the robot",
+      withExceptions = MultipleFailuresError.class)
+  void afterItsCutOffRegionAloneIsRestored() {
+    regions = ThreeRegions.withBorder();
+    culprit = "e-2";
+    zone = "border";
+    reader = "n5";
+    excuse(false);
+    regions.robot(culprit).jumpTo(Borderland.BORDER_M);
+    regions.cutOff("east");
+
+    breakZoneAndRestore("east");
+    regions.world.network().heal();
+    regions.world.runFor(15_000);
+    regions.order("east", Restores.resume());
+    regions.world.runFor(50_000);
+    reader = "n2";
+
+    Verdict shown = verdictAt(brokenMs);
+    assertSoftly(bug -> bug.assertThat(shown.isAllClear()).isFalse());
   }
 
   private void finalizeFormat() {

@@ -152,7 +152,9 @@ public record AlertRoute(
         url,
         options,
         Successors.ofRules(rules, mission, sinceMs),
-        sight.regions().isEmpty() ? Successors.ofRegions(regions, mission, sinceMs) : regions,
+        sight.regions().isEmpty()
+            ? Successors.ofRegions(regions, mission, sinceMs)
+            : Successors.withNewNames(regions, mission),
         sight.in(mission),
         unknownAfterMs,
         heartbeatMs,

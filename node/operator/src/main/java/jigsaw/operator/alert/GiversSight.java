@@ -24,9 +24,10 @@ public record GiversSight(List<String> regions, Set<List<String>> places) {
     if (regions.isEmpty()) {
       return this;
     }
+    List<String> names = Successors.withNewNames(regions, mission);
     Owners owners = new Owners(mission);
     Set<List<String>> open = new HashSet<>();
-    for (RosterRegion region : RosterRegion.named(regions)) {
+    for (RosterRegion region : RosterRegion.named(names)) {
       for (int rule = 0; rule < mission.rules().size(); rule++) {
         RuleSpec spec = mission.rules().get(rule);
         for (int place = 0; place < spec.places().size(); place++) {
@@ -36,7 +37,7 @@ public record GiversSight(List<String> regions, Set<List<String>> places) {
         }
       }
     }
-    return new GiversSight(regions, open);
+    return new GiversSight(names, open);
   }
 
   boolean holds(Incident incident) {

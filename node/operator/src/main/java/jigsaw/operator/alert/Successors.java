@@ -2,10 +2,12 @@ package jigsaw.operator.alert;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
@@ -62,6 +64,37 @@ final class Successors {
           all.add(career.get(row));
         }
       }
+    }
+    return List.copyOf(all);
+  }
+
+  /**
+   * The regions, and each that is one of them under a new name: it began with their agents alone.
+   */
+  static List<String> withNewNames(List<String> regions, Mission mission) {
+    Map<Long, Map<String, Set<String>>> arrivals = new TreeMap<>();
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      long fromMs = mission.service(agent).joinsMs();
+      String left = "";
+      for (ServicePeriod.Row row : mission.rosterHistory(agent).rows()) {
+        arrivals
+            .computeIfAbsent(fromMs, _ -> new TreeMap<>())
+            .computeIfAbsent(row.spec().region(), _ -> new HashSet<>())
+            .add(left);
+        left = row.spec().region();
+        fromMs = row.untilMs();
+      }
+    }
+    List<String> followed = ofRegions(regions, mission, Mission.NO_END);
+    Set<String> all = new LinkedHashSet<>(regions);
+    Set<String> begun = new HashSet<>();
+    for (Map<String, Set<String>> atOneTime : arrivals.values()) {
+      atOneTime.forEach(
+          (region, origins) -> {
+            if (begun.add(region) && followed.contains(region) && all.containsAll(origins)) {
+              all.add(region);
+            }
+          });
     }
     return List.copyOf(all);
   }

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import jigsaw.core.bytes.Release;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -312,6 +313,28 @@ class RegionalPagingTest {
                 }));
     hear(south, crowded(0, 1));
     assertThat(south.pages()).isEqualTo(pages);
+  }
+
+  @Test
+  void aConfinedAdminsRouteFollowsItsRegionToANewName() {
+    Release release = new Release("test", 3);
+    release.use(3);
+    release.run(
+        () ->
+            north.add(
+                route -> {
+                  route.putArray("regions").add("north");
+                  route.putArray("confined_to").add("north");
+                }));
+    Mission before = ScriptedShift.MISSION;
+    Mission renamed =
+        before.withAgents(
+            before.agents().stream()
+                .map(row -> row.withGroups(row.squad(), row.region().replace("north", "nord")))
+                .toList());
+    north.change(Amendment.apply(before, renamed, before.startOf(1)).mission());
+    hear(north, lacking(2, SILENT));
+    assertThat(field(north, "kind")).containsExactly("blocked");
   }
 
   private static List<JsonNode> ofKind(ScriptedPager pager, String kind) {

@@ -6,6 +6,7 @@ import static jigsaw.core.sample.Borderland.FAR_M;
 import static jigsaw.simulation.TwinClusters.WINDOW_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * Once its links work, a regional cluster has the verdicts of a plain one, whatever the orders
@@ -220,6 +223,26 @@ class RegionsAsOneTest {
     assertThat(twins.regional.slice("east").latestOrderedFromMs())
         .isBetween(givenMs, givenMs + 2 * WINDOW_MS);
     twins.assertAlike(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cut-off region still credits the collect to the site that is gone",
+      withExceptions = AssertionFailedError.class)
+  void aCollectForASiteThatAPlanRemovesInACutCountsForTheSiteBesideIt() {
+    TwinClusters twins = twins(1, sites("jigsaw", 3 * WINDOW_MS, MILL, QUAY));
+    twins.apply(List.of(sites("jigsaw", 3 * WINDOW_MS, QUAY)), twins.nowMs() + 3 * WINDOW_MS);
+    twins.regional.cutOff("east");
+    twins.runFor(5 * WINDOW_MS);
+    collectBoth(twins, "e-2", "mill");
+    twins.runFor(6 * WINDOW_MS);
+
+    Throwable difference = catchThrowable(() -> twins.assertAlike(true));
+
+    if (difference != null) {
+      assertThat(difference).hasMessageContaining("is CLEAR, and with no regions VIOLATION");
+    }
+    assertThat(difference == null).as("the two clusters agree").isTrue();
   }
 
   static LongStream seeds() {

@@ -9,6 +9,8 @@ A reviewer (a model) that wrote none of these changes read them against `2f77595
 | `PeopleTest` | A confined admin now gets `/v1/node`, and only other regions' names were forbidden in it | It may have only the five fields that commands need |
 | `AgedStoreTest` | A scrub that never reaches an old segment, and a start that reads one before it serves | Each has its test again. The damage comes after the reading at the start, which would else find it first |
 | `SimulatedOperations` | Any fault of a restore, a replacement or a key's change in a cluster that is not finalized | The eleven classes of 0.6.0 run in both formats. All passed in both |
+| `AddedRegionTest`, the neighbour's cut | An order or a split that needs a neighbour. The cut began 2 s after the order and let the mirror's messages pass, as that neighbour is the partner. A second reading wrongly let it stand | The whole cut, from before the order, is back with a neighbour that is not the partner. It passed at once. The partner's case stays beside it |
+| `tests/known/run.py` | A script that took up to 900 s, or that showed a fixed bug because it shared its cores. It was wrongly listed as no weaker | 600 s, and at least three cores of its own on every try |
 
 ## As strict
 
@@ -19,7 +21,6 @@ A reviewer (a model) that wrote none of these changes read them against `2f77595
 | `NamedTokenTest` | It is new. One commit dropped a confined admin's own route, and a later one demands both its refusal on shared nodes and its success on her own |
 | the tests of zones' times | Two missions start in 2019 and 2024, and no longer in 1970. No assertion about times changed, and `TimeZonesTest` is new. A refusal's example changed from `radius_ft` to `radius_yd` |
 | the script for status 414 | It names 4,000 places in place of 400, which asks more |
-| `tests/known/run.py` | It accepts the same exits in as many tries, and also compares the list with the files. Its limit grew from 600 to 900 s. A first try shares cores, so a script that times something may go on showing a bug that is fixed |
 | `ThreeRegions`, `ScriptedPager` | They gained inputs, with the old values as defaults |
 | `Story` | It lost its excuse for a line that was kept while the clock was set, and its software now loses power with the agent |
 
@@ -33,7 +34,6 @@ A model that had written none of them read these changes, and found each as stri
 | `Stopwatch.lastCaughtReturnsMs` | A Clear is timed from the return of an agent that both the oracle and the monitor awaited |
 | `SettlingWatch` | A longer wait after overload, and only while open time shrinks |
 | `OracleTerms`, `Leeways` | Doubt at a layer after a breach of `max_height`. They allow that doubt and do not demand it, so only `DisprovedExcuseTest` would catch its loss |
-| `AddedRegionTest`, the neighbour's cut | The mirror's messages pass, as a split now waits for them. It asserts that the neighbour has still not heard |
 
 ## A third reading
 

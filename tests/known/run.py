@@ -16,13 +16,11 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 LOGS = Path(tempfile.gettempdir()) / f"jigsaw-known-{os.getpid()}"
-# A script is written for this many cores, but mostly waits. So it shares them on its first try.
-FULL_CORES = 3
 # Each has up to nine nodes, so this bounds the memory.
 MOST_AT_ONCE = 12
 PORTS_EACH = 500
 TRIES = 3
-LIMIT_S = 900
+LIMIT_S = 600
 SHOWS, RIGHT, FAILED_IN_SET_UP = 1, 0, 2
 
 
@@ -39,22 +37,19 @@ class Case:
 
 
 class Play:
-    """One run of a script."""
+    """One run of a script, on cores of its own: starved, it could show a bug that is fixed."""
 
     def __init__(self, case: Case, cores: set[int], first_port: int) -> None:
         self.case, self.first_port, self.began = case, first_port, time.monotonic()
+        self.cores = cores
         self.log = LOGS / f"{case.name.replace('/', '-')}-{case.attempt}.log"
-        java = f"-XX:ActiveProcessorCount={FULL_CORES}"
-        if case.cores < FULL_CORES:
-            # Compiling is most of a small cluster's cost.
-            java += " -XX:TieredStopAtLevel=1"
         ports = f"{first_port}-{first_port + PORTS_EACH - 1}"
         limit = ["timeout", "-k", "30", str(LIMIT_S), "taskset", "-c", ",".join(map(str, cores))]
         with self.log.open("w") as out:
             self.process = subprocess.Popen(
                 [*limit, sys.executable, "-B", str(HERE / f"{case.name}.py")],
                 cwd=ROOT,
-                env=os.environ | {"PORTS": ports, "JIGSAW_JAVA_OPTIONS": java},
+                env=os.environ | {"PORTS": ports},
                 stdin=subprocess.DEVNULL,
                 stdout=out,
                 stderr=out,
@@ -109,10 +104,10 @@ def play_all(cases: list[Case], first_port: int, more_cores: Path | None) -> int
         if more_cores:
             cores |= set(map(int, more_cores.read_text().split()))
         for case in list(waiting):
-            busy = sum(play.case.cores for play in playing)
-            if not playing or (free_ports and busy + case.cores <= len(cores)):
+            free = sorted(cores.difference(*(play.cores for play in playing)))
+            if not playing or (free_ports and case.cores <= len(free)):
                 waiting.remove(case)
-                playing.append(Play(case, cores, free_ports.pop()))
+                playing.append(Play(case, set(free[: case.cores]), free_ports.pop()))
         time.sleep(0.5)
         for play in [play for play in playing if play.process.poll() is not None]:
             playing.remove(play)
@@ -122,7 +117,7 @@ def play_all(cases: list[Case], first_port: int, more_cores: Path | None) -> int
                 print(said, flush=True)
             elif case.attempt < TRIES:
                 print(f"to be played again, as it {said}", flush=True)
-                waiting.insert(0, replace(case, cores=FULL_CORES, attempt=case.attempt + 1))
+                waiting.insert(0, replace(case, attempt=case.attempt + 1))
             else:
                 print(f"FAILED: {said}", flush=True)
                 failed += 1

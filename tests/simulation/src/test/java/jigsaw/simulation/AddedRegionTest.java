@@ -16,7 +16,6 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.host.sim.World;
 import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Growth;
@@ -39,34 +38,49 @@ class AddedRegionTest {
   private static final List<Placement.Node> NEW =
       List.of(ThreeRegions.at(10), ThreeRegions.at(11), ThreeRegions.at(12));
 
-  private final ThreeRegions regions =
-      new ThreeRegions(
-          Long.getLong("seed", 1),
-          Borderland.agent("m-1", "mid", Borderland.BORDER_M, 300),
-          Borderland.agent("w-2", "west", Borderland.BORDER_M - 30, 300),
-          Borderland.agent("e-2", "east", Borderland.BORDER_M + 40, 300));
-  private final World world = regions.world;
+  private ThreeRegions regions = withNeighbour("e-2", "east");
+
+  private static ThreeRegions withNeighbour(String agent, String region) {
+    return new ThreeRegions(
+        Long.getLong("seed", 1),
+        Borderland.agent("m-1", "mid", Borderland.BORDER_M, 300),
+        Borderland.agent("w-2", "west", Borderland.BORDER_M - 30, 300),
+        Borderland.agent(agent, region, Borderland.BORDER_M + 40, 300));
+  }
 
   @Test
   void piecesFromBeforeAndAfterMakeOneViolationAlsoForANeighbourThatWasCutOff() {
+    regions = withNeighbour("f-2", "far");
+    regions.cutOff("far");
     order();
-    world.runFor(2000);
+    assertOneViolationAfterASplitUnheardBy("far", "f-2");
+  }
+
+  @Test
+  void andForThePartnerIfOnlyItsMirrorHeardOfTheSplit() {
+    order();
+    regions.world.runFor(2000);
     List<Integer> east = ThreeRegions.machinesOf("east");
-    // East is west's partner too, and no split goes ahead of the mirror.
-    world
+    regions
+        .world
         .network()
         .dropIf(
             (from, to, topic, _) ->
                 east.contains(from) != east.contains(to) && !topic.startsWith("mirror"));
+    assertOneViolationAfterASplitUnheardBy("east", "e-2");
+  }
+
+  private void assertOneViolationAfterASplitUnheardBy(String neighbour, String itsAgent) {
     long windowMs = regions.intoNextWindow(500);
-    regions.robot("e-2").collect("a", "border");
+    regions.robot(itsAgent).collect("a", "border");
     finish();
     regions.robot("w-2").collect("b", "border");
     regions.intoNextWindow(3000);
     assertThat(borderAt(windowMs).answer()).isEqualTo(Answer.UNKNOWN);
 
-    assertThat(regions.configuration("east").atlas().names()).doesNotContain("mid");
-    world.network().dropIf((_, _, _, _) -> false);
+    assertThat(regions.configuration(neighbour).atlas().names()).doesNotContain("mid");
+    regions.world.network().heal();
+    regions.world.network().dropIf((_, _, _, _) -> false);
     long laterMs = regions.intoNextWindow(23_000) + 10_000;
 
     assertThat(borderAt(windowMs))
@@ -103,7 +117,7 @@ class AddedRegionTest {
     finish();
     regions.order(regions.node("n10"), MissionChanges.retire("m-1", MissionChanges.SOON));
     regions.awaitMirrored("mid");
-    world.runFor(2000);
+    regions.world.runFor(2000);
     for (String region : List.of("west", "east")) {
       Mission slice = regions.any(region).control().current().mission();
       assertThat(slice.service(new Roster(slice).agentNamed("m-1")).leaves()).isTrue();
@@ -122,7 +136,7 @@ class AddedRegionTest {
   void aPlaceThatOnlyOneSideReachesCanBeChangedDuringACut() {
     order();
     finish();
-    world.runFor(5000);
+    regions.world.runFor(5000);
     regions.cutOff("n10", "n11", "n12");
 
     AuditEntry entry =
@@ -143,7 +157,7 @@ class AddedRegionTest {
     assertThat(entry.changes()).anyMatch(change -> change.startsWith("- place west"));
     regions.intoNextWindow(31_000);
     List.of("a", "b").forEach(kind -> regions.robot("m-1").collect(kind, "west"));
-    world.runFor(3000);
+    regions.world.runFor(3000);
 
     assertThat(regions.site(regions.any("mid"), "west")).isEmpty();
   }
@@ -165,10 +179,10 @@ class AddedRegionTest {
 
   @Test
   void drainingANewNodeCallsItOffAndBringsTheSquadBack() {
-    world.network().dropIf((_, _, topic, _) -> topic.startsWith("image-progress"));
+    regions.world.network().dropIf((_, _, topic, _) -> topic.startsWith("image-progress"));
     order();
     boot();
-    world.runFor(10_000);
+    regions.world.runFor(10_000);
     assertThat(west().placement().holdsAnything(3)).isTrue();
     assertThatThrownBy(this::order).hasMessageContaining("is still being added");
 
@@ -195,10 +209,10 @@ class AddedRegionTest {
     regions.cutOff("n4", "n5", "n6");
     order();
     boot();
-    world.runFor(20_000);
+    regions.world.runFor(20_000);
     assertThat(west().atlas().names()).doesNotContain("mid");
 
-    world.network().heal();
+    regions.world.network().heal();
     regions.await("the new region", 20_000, () -> Growth.in(west()).isEmpty());
     regions.burn("n1", "n2", "n3");
     regions.takeOver("west", regions.node("n4"));
@@ -213,15 +227,15 @@ class AddedRegionTest {
     boot();
     regions.await(() -> Growth.isHalted(west()));
     if (partnerHears) {
-      world.network().dropIf((_, _, topic, _) -> topic.startsWith("mirror@"));
+      regions.world.network().dropIf((_, _, topic, _) -> topic.startsWith("mirror@"));
     } else {
       regions.cutOff("east", "far");
     }
-    world.runFor(5000);
+    regions.world.runFor(5000);
     assertThat(regions.node("n10").control().current().region()).isEqualTo("mid");
     regions.burn("n1", "n2", "n3");
-    world.network().heal();
-    world.runFor(5000);
+    regions.world.network().heal();
+    regions.world.runFor(5000);
 
     assertThatThrownBy(() -> regions.takeOver("west", regions.node("n4")))
         .hasMessageContaining("two owners");

@@ -51,7 +51,7 @@ static void frame_recovery(jr_text *out, const jr_recovery *recovery) {
   jr_text body = {0};
   jr_text_format(&body, "R %" PRId64, recovery->after_ms);
   for (int i = 0; i < recovery->count; i++) {
-    jr_text_format(&body, " %" PRId64 " %" PRIu64, recovery->keys[i].sort,
+    jr_text_format(&body, " %" PRId64 " %" PRIu64, recovery->keys[i].t_ms,
                    recovery->keys[i].digest);
   }
   frame(out, &body);
@@ -60,8 +60,8 @@ static void frame_recovery(jr_text *out, const jr_recovery *recovery) {
 static void load_recovery(jr_recovery *recovery, const char *numbers) {
   char *rest;
   *recovery = (jr_recovery){.after_ms = strtoll(numbers, &rest, 10)};
-  for (int64_t sort; (sort = strtoll(rest, &rest, 10)) > 0;) {
-    jr_recovery_remember(recovery, (jr_key){sort, strtoull(rest, &rest, 10)});
+  for (int64_t t_ms; (t_ms = strtoll(rest, &rest, 10)) > 0;) {
+    jr_recovery_remember(recovery, (jr_key){t_ms, strtoull(rest, &rest, 10)});
   }
 }
 

@@ -14,24 +14,12 @@
 /* The agent takes lines of 64 KiB. The client's own fields need the rest. */
 enum { MAX_FIELD_BYTES = 64800, MAX_TYPE_BYTES = 64, ALIVE_MS = 250, MOST_AHEAD_MS = 100 };
 
-/* A twin of a kept action, or a copy with other fields. Its time is in doubt. */
-typedef struct unsure {
-  struct unsure *next;
-  jr_key key;
-  char type[MAX_TYPE_BYTES + 1];
-  jr_text fields;
-} unsure;
-
 struct jigsaw_source {
   jr_outbox outbox;
   jr_link link;
   int tolerance_ms;
   int64_t crashed_after_ms;
   int64_t opened_at_ms; /* As an uptime. */
-  jr_recovery repeats;
-  unsure *unsure;
-  int64_t first_repeated_ms, last_repeated_ms;
-  int64_t doubted_ms; /* No recovery lifts this time, or any before it. */
   jr_forks forks;
 };
 
@@ -71,15 +59,7 @@ static int describe(jr_link *link, const jigsaw_options *options) {
   return link->source.failed || link->concerns.failed ? -ENOMEM : 0;
 }
 
-static void drop_unsure(unsure **place) {
-  unsure *one = *place;
-  *place = one->next;
-  jr_text_free(&one->fields);
-  free(one);
-}
-
 static void release(jigsaw_source *source) {
-  while (source->unsure) drop_unsure(&source->unsure);
   jr_forks_unwatch(&source->forks);
   jr_link_hang_up(&source->link);
   jr_text_free(&source->link.source);
@@ -126,8 +106,7 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
     jr_recovery_begin_after(&box->recovery, box->latest_ms);
   }
   if (box->exposed) {
-    source->crashed_after_ms = box->recovery.after_ms;
-    source->repeats = box->recovery;
+    source->crashed_after_ms = box->latest_ms;
     box->lost = ++box->last;
   }
   box->exposed = !options->records_first;
@@ -198,36 +177,6 @@ static bool is_action(const char *type) {
          strcmp(type, "recovered") != 0;
 }
 
-static int hold_unsure(jigsaw_source *source, jr_key key, const char *type, const jr_text *fields) {
-  int result = keep_blind(source, jr_key_ms(key), jr_key_ms(key) + 1);
-  if (result) return result;
-  unsure *one = calloc(1, sizeof *one), **place = &source->unsure;
-  if (!one) return -ENOMEM;
-  one->key = key;
-  snprintf(one->type, sizeof one->type, "%s", type);
-  if (fields->size) jr_text_add(&one->fields, fields->bytes, fields->size);
-  while (*place) place = &(*place)->next;
-  *place = one;
-  return 0;
-}
-
-/* An unsure action is a twin once each kept one has been given again. */
-static void count_repeat(jigsaw_source *source, jr_key key) {
-  int64_t t_ms = jr_key_ms(key);
-  if (!source->last_repeated_ms || t_ms < source->first_repeated_ms) {
-    source->first_repeated_ms = t_ms;
-  }
-  if (t_ms > source->last_repeated_ms) source->last_repeated_ms = t_ms;
-  if (jr_recovery_has_sort(&source->repeats, key)) return;
-  for (unsure **place = &source->unsure; *place;) {
-    if ((*place)->key.sort == key.sort && !keep(source, (*place)->type, t_ms, &(*place)->fields)) {
-      drop_unsure(place);
-    } else {
-      place = &(*place)->next;
-    }
-  }
-}
-
 static int keep(jigsaw_source *source, const char *type, int64_t t_ms, const jr_text *fields) {
   jr_time time = jr_now();
   if (t_ms < 0 || t_ms > time.ms + MOST_AHEAD_MS) return -EINVAL;
@@ -237,17 +186,7 @@ static int keep(jigsaw_source *source, const char *type, int64_t t_ms, const jr_
   bool unchanged = time.ms >= loaded.ms && llabs(time.lead_ms - loaded.lead_ms) <= JR_JITTER_MS;
   /* How the clock stood at any other time is not known, as if on another boot. */
   bool known = is_of_this_run(source, time) || unchanged;
-  bool is_new = !result;
-  if (is_new && is_action(type) && !is_of_this_run(source, time)) {
-    jr_key key = jr_recovery_key(time.ms, line.bytes);
-    is_new = !jr_recovery_has_sort(&source->repeats, key);
-    if (jr_recovery_take(&source->repeats, key)) {
-      count_repeat(source, key);
-    } else if (!is_new) {
-      result = hold_unsure(source, key, type, fields);
-    }
-  }
-  if (is_new) result = jr_outbox_keep(&source->outbox, time, known, t_ms != 0, &line);
+  if (!result) result = jr_outbox_keep(&source->outbox, time, known, t_ms != 0, &line);
   jr_text_free(&line);
   return result;
 }
@@ -278,28 +217,64 @@ int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms) {
   /* The crash came within a blind of the program's own, which still lasts. */
   if (from_ms > until_ms && from_ms == source->crashed_after_ms) return 0;
   if (from_ms <= 0 || from_ms > until_ms) return -EINVAL;
-  int result = 0;
-  if (source->last_repeated_ms && jr_recovery_has_any(&source->repeats, from_ms, until_ms)) {
-    /* The program has not given everything again, so what seemed a repeat may be new. */
-    int64_t end_ms = source->last_repeated_ms + 1;
-    if (end_ms > source->doubted_ms) source->doubted_ms = end_ms;
-    result = keep_blind(source, source->first_repeated_ms, end_ms);
-    if (!result) source->last_repeated_ms = 0;
-  }
-  if (from_ms <= source->doubted_ms) from_ms = source->doubted_ms + 1;
-  for (const unsure *one = source->unsure; one; one = one->next) {
-    int64_t end_ms = jr_key_ms(one->key) + 1;
-    if (from_ms <= end_ms) from_ms = end_ms + 1;
-  }
   jr_text fields = {0};
   jr_text_format(&fields, ",\"from\":%" PRId64 ",\"until\":%" PRId64, from_ms, until_ms);
   jr_text_add(&fields, source->link.concerns.bytes, source->link.concerns.size);
   /* The agent knows this line by `from`, so a greeting that borrows its time needs that. */
-  if (!result && from_ms <= until_ms) result = keep(source, "recovered", from_ms, &fields);
-  if (!result) jr_recovery_begin_after(&source->repeats, until_ms);
+  int result = keep(source, "recovered", from_ms, &fields);
   jr_text_free(&fields);
   jr_link_exchange(&source->link, 0);
   return result;
+}
+
+/* Takes the action out of `kept`. Returns 1 if that lacks it, 0, or a negated errno. */
+static int is_missing(const jigsaw_source *source, jr_recovery *kept, const jigsaw_event *action) {
+  jr_text fields = {0}, line = {0};
+  int result = action->t_ms > 0 ? write_fields(&fields, action) : -EINVAL;
+  if (!result && action->t_ms > kept->after_ms && is_action(action->type)) {
+    result = write_line(&line, source, action->type, 0, action->t_ms, &fields);
+    if (!result) result = !jr_recovery_take(kept, jr_recovery_key(action->t_ms, line.bytes));
+  }
+  jr_text_free(&fields);
+  jr_text_free(&line);
+  return result;
+}
+
+/* Those of one time keep their order in the log. */
+static int by_time(const void *left, const void *right) {
+  const jigsaw_event *one = *(const jigsaw_event *const *)left;
+  const jigsaw_event *other = *(const jigsaw_event *const *)right;
+  if (one->t_ms != other->t_ms) return one->t_ms < other->t_ms ? -1 : 1;
+  return (one > other) - (one < other);
+}
+
+int jigsaw_recover(jigsaw_source *source, const jigsaw_event *own_log, size_t count) {
+  if (!is_own(source)) return -ECHILD;
+  if (!source->crashed_after_ms) return 0;
+  const jigsaw_event **missing = (const jigsaw_event **)calloc(count + 1, sizeof(jigsaw_event *));
+  if (!missing) return -ENOMEM;
+  jr_recovery kept = source->outbox.recovery;
+  int64_t now_ms = jr_now().ms;
+  size_t found = 0;
+  int result = 0;
+  for (size_t i = 0; i < count && !result; i++) {
+    int lacks = is_missing(source, &kept, &own_log[i]);
+    if (lacks > 0) missing[found++] = &own_log[i];
+    if (lacks < 0) result = lacks;
+  }
+  qsort((void *)missing, found, sizeof(jigsaw_event *), by_time);
+  bool ahead = found && missing[found - 1]->t_ms > now_ms + MOST_AHEAD_MS;
+  if (!result && (kept.count || ahead || kept.after_ms > source->crashed_after_ms)) {
+    source->link.on_trouble(source->link.context,
+                            "the log cannot be matched with what was kept, so the doubt stays:"
+                            " record each missing action, and then call recovered");
+    result = -ENOENT;
+  }
+  for (size_t i = 0; i < found && !result; i++) result = jigsaw_record(source, missing[i]);
+  free((void *)missing);
+  /* Its own blind may still last. */
+  return result || kept.after_ms > now_ms ? result
+                                          : jigsaw_recovered(source, kept.after_ms, now_ms);
 }
 
 void jigsaw_alive(jigsaw_source *source) {

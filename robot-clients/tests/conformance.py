@@ -128,6 +128,27 @@ def a_crash_is_doubt_until_recovered(robot: Robot) -> None:
     assert covers([event for event in log if event["type"] == "recovered"], "from", missed_ms)
 
 
+def a_whole_log_is_stored_once_and_lifts_the_doubt(robot: Robot) -> None:
+    robot.start()
+    robot.program.do("idle", 300)
+    kept_ms = now_ms()
+    robot.record("collect", "twin", t=kept_ms)
+    robot.program.kill()
+    own_log = [("overtaken", kept_ms - 5), ("twin", kept_ms), ("twin", kept_ms), ("dead", now_ms())]
+    robot.start()
+    robot.program.flush()
+    for note, t_ms in own_log:
+        robot.program.report("note", "collect", note, robot.home, t_ms)
+    robot.program.do("recover")
+    log = robot.log()
+    notes = [event["note"] for event in log if event["type"] == "collect"]
+    assert sorted(notes) == sorted(note for note, _ in own_log)
+    lifts = [event for event in log if event["type"] == "recovered"]
+    doubts = doubts_since(log, kept_ms - 100)
+    assert doubts
+    assert all(covers(lifts, "from", doubt[end]) for doubt in doubts for end in ("t", "until"))
+
+
 def a_crash_raises_no_doubt_if_it_records_first(robot: Robot) -> None:
     done: dict[str, int] = {}
     for run in "first", "second":
@@ -179,7 +200,10 @@ SHARED: list[Callable[[Robot], None]] = [
     an_event_that_is_refused_is_doubt,
 ]
 # The library's agent cannot crash without its program.
-ON_A_SOCKET: list[Callable[[Robot], None]] = [a_crash_of_the_agent_loses_nothing]
+ON_A_SOCKET: list[Callable[[Robot], None]] = [
+    a_crash_of_the_agent_loses_nothing,
+    a_whole_log_is_stored_once_and_lifts_the_doubt,
+]
 
 
 def java_driver(folder: Path) -> list[str]:

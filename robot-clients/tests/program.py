@@ -3,7 +3,8 @@
 A driver takes one command a line, with tabs between its words, and answers `ok` or `error`:
 
     record|act TYPE LAT LON KIND AMOUNT T UNTIL NOTE_IN_HEX DELAY_MS     0 leaves a field out
-    alive, idle MS, flush MS, end MS, recovered FROM UNTIL
+    note ...                                                 adds to the log that `recover` gives
+    alive, idle MS, flush MS, end MS, recover, recovered FROM UNTIL
     fork record ...                                          in a child, which lives on for 10 s
     orphan record ...                                        the same, once its parent has closed
     reopen                                                   closes the source and opens it again

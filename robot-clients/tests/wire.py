@@ -284,67 +284,74 @@ class Cases(unittest.TestCase):
         for language in DRIVERS:
             self.start(language).kill()
         program = self.start()
-        after_ms = int(program.ask("crashed"))
-        own_log = [*kept, ("overtaken", last_ms - 200), ("twin", last_ms)]
-        program.report("record", "collect", "other", t=last_ms - 1)
-        for note, t_ms in own_log:
-            if t_ms > after_ms:
-                program.report("record", "emit", note, t=t_ms)
-        own_log.insert(len(kept), ("other", last_ms - 1))
-        lines = self.drain(program, len(own_log))[1:-1]
-        self.assertEqual([(line["note"], line["t"]) for line in lines], own_log)
+        missing = [("overtaken", last_ms - 200), ("other", last_ms - 1), ("twin", last_ms)]
+        for note, t_ms in [*reversed(missing), *kept]:
+            program.report("note", "collect" if note == "other" else "emit", note, t=t_ms)
+        program.do("recover")
+        *lines, span = self.drain(program, len(kept + missing) + 1)[1:-1]
+        self.assertEqual([(line["note"], line["t"]) for line in lines], kept + missing)
+        self.assertEqual(span["from"], last_ms - 256)
 
-    def recover(self, kept: list[str], given: list[str]) -> tuple[list[str], bool]:
+    def recover(self, kept: list[str], given: list[str], whole: bool) -> tuple[list[str], bool]:
         """The notes that are sent, and whether doubt stays. All but `early` share a millisecond."""
         program = self.start()
         time.sleep(0.05)
         t_ms = now_ms() - 10
 
-        def record(notes: list[str]) -> None:
+        def give(call: str, notes: list[str]) -> None:
             for note in notes:
-                self.assertTrue(program.report("record", "emit", note, t=t_ms - (note == "early")))
+                self.assertTrue(program.report(call, "emit", note, t=t_ms - (note == "early")))
 
-        record(kept)
+        give("record", kept)
         program.kill()
         time.sleep(0.05)
         for language in DRIVERS:
             self.start(language).kill()
         program = self.start()
-        after_ms = int(program.ask("crashed"))
-        record(given)
-        self.assertEqual(program.ask("recovered", after_ms, now_ms()), "ok")
+        began_ms = now_ms()
+        give("note" if whole else "record", given)
+        call = ("recover",) if whole else ("recovered", program.ask("crashed"), now_ms())
+        lifts = [program.ask(*call) for _ in range(2)].count("ok")
+        self.assertEqual(len(program.troubles), 2 - lifts)
+        program.record("position", "last")
         self.listen()
         flushed = self.pool.submit(program.flush)
         agent = self.accept()
         lines = [agent.take()]
-        while lines[-1]["type"] != "recovered":
+        while lines[-1]["type"] != "position":
             lines.append(agent.take())
         flushed.result()
-        blind = any(one["type"] == "blind" and one["t"] <= t_ms < one["until"] for one in lines)
-        doubt = blind and lines[-1]["from"] > t_ms
-        self.assertEqual(lines[-1]["from"], t_ms + 2 if doubt else after_ms)
-        return [line["note"] for line in lines if line["type"] == "emit"], doubt
+        spans = [line for line in lines if line["type"] in ("recovered", "blind")]
+        self.assertEqual([span["type"] for span in spans], ["recovered"] * lifts)
+        self.assertTrue(all(span["from"] <= t_ms < began_ms <= span["until"] for span in spans))
+        return [line["note"] for line in lines if line["type"] == "emit"], not lifts
 
-    def test_a_recovered_action_that_may_be_a_twin_or_a_repeat_is_doubt(self) -> None:
-        self.assertEqual(self.recover(["a"], ["b"]), (["a"], True))
+    def test_record_keeps_an_equal_twin_of_every_kept_action(self) -> None:
+        self.assertEqual(self.recover(["a"], ["a"], whole=False), (["a", "a"], False))
+
+    def test_record_keeps_a_twin_with_other_fields(self) -> None:
+        self.assertEqual(self.recover(["a"], ["b"], whole=False), (["a", "b"], False))
+
+    def test_a_log_with_other_fields_than_were_kept_lifts_nothing(self) -> None:
+        self.assertEqual(self.recover(["a"], ["b"], whole=True), (["a"], True))
+
+    def test_a_log_that_leaves_kept_actions_out_lifts_nothing(self) -> None:
+        self.assertEqual(self.recover(["early", "a"], ["a"], whole=True), (["early", "a"], True))
 
     def test_a_twin_that_is_recovered_first_is_stored(self) -> None:
-        self.assertEqual(self.recover(["a"], ["b", "c", "a"]), (["a", "b", "c"], False))
-
-    def test_an_equal_twin_is_doubt_if_the_recovery_leaves_kept_actions_out(self) -> None:
-        self.assertEqual(self.recover(["early", "a"], ["a"]), (["early", "a"], True))
+        self.assertEqual(self.recover(["a"], ["b", "c", "a"], whole=True), (["a", "b", "c"], False))
 
     def test_a_whole_recovery_stores_twins_and_leaves_no_doubt(self) -> None:
         own_log = ["early", "a", "a", "b"]
-        self.assertEqual(self.recover(["early", "a"], own_log), (own_log, False))
+        self.assertEqual(self.recover(["early", "a"], own_log, whole=True), (own_log, False))
 
-    def test_a_recovery_of_just_a_missing_action_leaves_no_doubt(self) -> None:
-        self.assertEqual(self.recover(["early"], ["a"]), (["early", "a"], False))
-
-    @unittest.expectedFailure
-    def test_an_equal_twin_of_every_kept_action_is_not_lost(self) -> None:
-        """These are also the calls of a whole recovery, by a program that has acted once."""
-        self.assertNotEqual(self.recover(["a"], ["a"]), (["a"], False))
+    def test_a_recovery_that_a_later_blind_has_overtaken_is_refused(self) -> None:
+        self.start().kill()
+        time.sleep(0.02)
+        program = self.start()
+        program.report("note", "emit", "missed", t=now_ms() - 10)
+        program.report("record", "blind", "own", until=now_ms() + 50)
+        self.assertEqual(program.ask("recover"), "error")
 
     def test_a_forks_refused_record_is_doubt_from_its_own_time(self) -> None:
         program = self.start()

@@ -77,9 +77,14 @@ JIGSAW_API JIGSAW_CHECK int jigsaw_act(jigsaw_source *source, const jigsaw_event
  * gives its actions to jigsaw_act. */
 JIGSAW_API int jigsaw_record(jigsaw_source *source, const jigsaw_event *event);
 
-/* 0 unless the last run crashed and did not record first. Then a recovery gives each action after
- * this time. Those that were kept with the same t_ms and fields are not recorded again. */
+/* 0 unless the last run crashed and did not record first. Then no action after this time was kept,
+ * and doubt lasts until jigsaw_recover or jigsaw_recovered. */
 JIGSAW_API int64_t jigsaw_crashed_after_ms(const jigsaw_source *source);
+
+/* After a crash, records what was not kept of the program's whole log, and ends the doubt. Each
+ * action has the t_ms and fields that jigsaw_record got or would have got. The log must have the
+ * kept ones too: if it lacks any of the last 256, this does nothing and returns -ENOENT. */
+JIGSAW_API int jigsaw_recover(jigsaw_source *source, const jigsaw_event *own_log, size_t count);
 
 /* Says that each of its actions in that span has now been recorded, which ends doubt. */
 JIGSAW_API int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms);

@@ -1,35 +1,26 @@
-"""Where a recovery would begin, and which actions after that it must not record again."""
+"""The time since which every kept action is known, and those actions."""
 
 from __future__ import annotations
 
-import re
 from typing import NamedTuple
 
 _MOST_KEYS = 256
-_SORT_BITS = 16
 
 
 class Key(NamedTuple):
-    sort: int  # An action's time, type and kind.
+    t_ms: int
     digest: int  # Of all its fields, in any order.
-
-    @property
-    def t_ms(self) -> int:
-        return self.sort >> _SORT_BITS
 
 
 def key_of(t_ms: int, text: str) -> Key:
-    kind = re.search(',"kind":"[^"]*', text)
-    sort = digest = 0
-    for byte in (text[: text.index(",")] + (kind[0] if kind else "")).encode():
-        sort = (sort * 31 + byte) % (1 << _SORT_BITS)
+    digest = 0
     for field in text[:-1].encode().split(b","):
         if not field.startswith(b'"source_seq":'):
             fnv = 2166136261
             for byte in field:
                 fnv = (fnv ^ byte) * 16777619 % (1 << 32)
             digest += fnv * fnv  # In a plain sum, changes to two fields could cancel.
-    return Key(t_ms << _SORT_BITS | sort, digest % (1 << 64))
+    return Key(t_ms, digest % (1 << 64))
 
 
 class Recovery:
@@ -39,9 +30,6 @@ class Recovery:
 
     def numbers(self) -> list[int]:
         return [self.after_ms, *(number for key in self.keys for number in key)]
-
-    def has_sort(self, key: Key) -> bool:
-        return any(kept.sort == key.sort for kept in self.keys)
 
     def begin_after(self, t_ms: int) -> None:
         self.after_ms = max(self.after_ms, t_ms)

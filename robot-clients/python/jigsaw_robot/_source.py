@@ -12,21 +12,26 @@ import time
 import weakref
 from collections import deque
 from pathlib import Path
-from typing import Any, Awaitable, Callable, Iterator, Sequence, TypeVar, cast
+from typing import Any, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence, TypeVar, cast
 
 from ._clock import now_and_lead_ms, uptime_ms
 from ._forks import LOSS, map_loss_flag
 from ._link import JITTER_MS, Link, encode
 from ._outbox import Line, Outbox
-from ._recovery import Key, Recovery, key_of
+from ._recovery import key_of
 
 _T = TypeVar("_T")
 _ALIVE_MS = 250
 _MAX_LINE_BYTES = 65_000  # The agent takes 64 KiB, and `clock_set` may be added.
 _MAX_PATH_BYTES = 107
+_MOST_AHEAD_MS = 100
 _NOT_ACTIONS = ("position", "off", "blind")
 _OWN_TYPES = ("alive", "end", "recovered")
 _OWN_FIELDS = {"type", "t", "source", "source_seq", "clock_set"}
+_UNMATCHED = (
+    "the log cannot be matched with what was kept, so the doubt stays:"
+    " record each missing action, and then call recovered"
+)
 _LOADED_MS, _LOADED_LEAD_MS = now_and_lead_ms()
 
 
@@ -44,8 +49,8 @@ class Source:
     `recovered` and `close` then take effect as that call ends, and it cannot wait for the agent.
     """
 
-    #: None unless the last run crashed and did not record first. Then a recovery gives each
-    #: action after this time. One that was kept with the same `t` and fields counts once.
+    #: None unless the last run crashed and did not record first. Then no action after this time
+    #: was kept, and doubt lasts until `recover` or `recovered`.
     crashed_after_ms: int | None
 
     def __init__(
@@ -95,12 +100,7 @@ class Source:
             if not outbox.exposed or not outbox.latest_ms:
                 outbox.latest_ms = max(outbox.latest_ms, now_and_lead_ms()[0])
                 outbox.recovery.begin_after(outbox.latest_ms)
-            self.crashed_after_ms = outbox.recovery.after_ms if outbox.exposed else None
-            self._repeats = Recovery(*outbox.recovery.numbers())
-            self._repeated_ms: list[int] = []
-            # Each is a twin of a kept action, or a copy with other fields. Its time is in doubt.
-            self._unsure: list[tuple[Key, str, dict[str, object]]] = []
-            self._doubted_ms = 0  # No recovery lifts this time, or any before it.
+            self.crashed_after_ms = outbox.latest_ms if outbox.exposed else None
             if outbox.exposed:
                 outbox.last = outbox.lost = outbox.last + 1
             outbox.exposed = not records_first
@@ -196,6 +196,39 @@ class Source:
 
         self._in_turn(keep)
 
+    def recover(self, own_log: Iterable[Mapping[str, Any]]) -> bool:
+        """After a crash, records what was not kept of the program's whole log, and ends the doubt.
+
+        Each action has its `type`, and the `t` and fields that `record` got or would have got.
+        The log must have the kept ones too: if it lacks any of the last 256, this does nothing,
+        tells `on_trouble` and returns False.
+        """
+        with self._turn() as free:
+            self._require_open()
+            if self.crashed_after_ms is None or not free:
+                return free
+            now = now_and_lead_ms()
+            after_ms, kept = self._outbox.recovery.after_ms, list(self._outbox.recovery.keys)
+            missing = []
+            for fields in sorted(map(dict, own_log), key=lambda action: action["t"]):
+                type, t_ms = fields.pop("type"), fields.pop("t")
+                self._check(type, fields)
+                if t_ms > after_ms and type not in _NOT_ACTIONS:
+                    key = key_of(t_ms, self._text(type, 0, t_ms, fields))
+                    if key in kept:
+                        kept.remove(key)
+                    else:
+                        missing.append((type, t_ms, fields))
+            ahead = any(t_ms > now[0] + _MOST_AHEAD_MS for _, t_ms, _ in missing)
+            if kept or ahead or after_ms > self.crashed_after_ms:
+                self._on_trouble(_UNMATCHED)
+                return False
+            for action in missing:
+                self._keep(*action, now)
+            if after_ms <= now[0]:  # Or its own `blind` still lasts.
+                self.recovered(after_ms, now[0])
+        return True
+
     def recovered(self, from_ms: int, until_ms: int) -> None:
         """Says that each of its actions in that span has now been recorded, which ends doubt."""
         if until_ms < from_ms == self.crashed_after_ms:
@@ -205,19 +238,9 @@ class Source:
 
         def keep() -> None:
             self._require_open()
-            left_out = any(from_ms < key.t_ms <= until_ms for key in self._repeats.keys)
-            if left_out and self._repeated_ms:
-                # The program has not given everything again, so what seemed a repeat may be new.
-                self._doubt(min(self._repeated_ms), max(self._repeated_ms))
-                self._doubted_ms = max(self._doubted_ms, max(self._repeated_ms) + 1)
-                self._repeated_ms.clear()
-            doubted_ms = max([self._doubted_ms, *(key.t_ms + 1 for key, _, _ in self._unsure)])
-            sure_ms = max(from_ms, doubted_ms + 1)
-            span = {"from": sure_ms, "until": until_ms, "concerns": self._concerns}
+            span = {"from": from_ms, "until": until_ms, "concerns": self._concerns}
             # The agent knows this line by `from`, so a greeting that borrows its time needs that.
-            if sure_ms <= until_ms:
-                self._keep("recovered", sure_ms, span, now_and_lead_ms())
-            self._repeats.begin_after(until_ms)
+            self._keep("recovered", from_ms, span, now_and_lead_ms())
             self._link.exchange()
 
         self._in_turn(keep)
@@ -358,40 +381,16 @@ class Source:
         now_ms, lead_ms = called
         dated = t_ms is not None
         t_ms = now_ms if t_ms is None else t_ms
-        if not isinstance(t_ms, int) or not 0 < t_ms <= now_ms + 100:
+        if not isinstance(t_ms, int) or not 0 < t_ms <= now_ms + _MOST_AHEAD_MS:
             raise ValueError("t is whole epoch milliseconds, and not in the future")
         number = self._outbox.last + 1
         text = self._text(type, number, t_ms, fields)
         of_this_run = t_ms - lead_ms >= self._opened_at_ms - JITTER_MS
-        acts = type not in _NOT_ACTIONS + _OWN_TYPES
-        if acts and not of_this_run and self._settle_repeat(key_of(t_ms, text), type, fields):
-            return
         unchanged = t_ms >= _LOADED_MS and abs(lead_ms - _LOADED_LEAD_MS) <= JITTER_MS
         # How the clock stood at any other time is not known, as if on another boot.
         boot = self._link.boot if of_this_run or unchanged else "-"
         self._outbox.keep(Line(number, t_ms, lead_ms, boot, text), dated)
         self._link.has_fix |= of_this_run and _is_fix(type, fields)
-
-    def _settle_repeat(self, key: Key, type: str, fields: dict[str, object]) -> bool:
-        """False if it is new. An unsure one is a twin once each kept one has been given again."""
-        if key in self._repeats.keys:
-            self._repeats.keys.remove(key)
-            self._repeated_ms.append(key.t_ms)
-            if not self._repeats.has_sort(key):
-                with contextlib.suppress(OSError):  # It then stays in doubt.
-                    for twin in [one for one in self._unsure if one[0].sort == key.sort]:
-                        self._keep(twin[1], key.t_ms, twin[2], now_and_lead_ms())
-                        self._unsure.remove(twin)
-        elif self._repeats.has_sort(key):
-            self._doubt(key.t_ms, key.t_ms)
-            self._unsure.append((key, type, fields))
-        else:
-            return False
-        return True
-
-    def _doubt(self, first_ms: int, last_ms: int) -> None:
-        span = {"until": last_ms + 1, "concerns": self._concerns}
-        self._keep("blind", first_ms, span, now_and_lead_ms())
 
     def _record_first(self, type: str, fields: dict[str, object]) -> tuple[int, int]:
         """Returns the recorded line's time, by the system clock and as an uptime."""

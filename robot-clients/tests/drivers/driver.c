@@ -10,6 +10,11 @@
 #include <unistd.h>
 
 enum { COMMAND, TYPE, LAT, LON, KIND, AMOUNT, T, UNTIL, NOTE, DELAY_MS, WORDS };
+enum { MOST_NOTED = 1024 };
+
+static jigsaw_event own_log[MOST_NOTED];
+static jigsaw_field notes[MOST_NOTED];
+static size_t noted;
 
 static void on_trouble(void *context, const char *message) {
   (void)context;
@@ -41,6 +46,14 @@ static int report(jigsaw_source *source, char **words) {
                         .until_ms = atoll(words[UNTIL]),
                         .fields = &(jigsaw_field){.name = "note", .text = note},
                         .field_count = 1};
+  if (strcmp(words[COMMAND], "note") == 0) {
+    notes[noted] = *event.fields;
+    event.fields = &notes[noted];
+    event.type = strdup(event.type);
+    event.kind = event.kind ? strdup(event.kind) : NULL;
+    own_log[noted++] = event;
+    return 0;
+  }
   int result = strcmp(words[COMMAND], "act") == 0 ? jigsaw_act(source, &event, action, words)
                                                   : jigsaw_record(source, &event);
   free(note);
@@ -55,6 +68,8 @@ static int run(jigsaw_source *source, char **words) {
     jigsaw_idle(source, atoi(words[1]));
   } else if (strcmp(command, "recovered") == 0) {
     return jigsaw_recovered(source, atoll(words[1]), atoll(words[2]));
+  } else if (strcmp(command, "recover") == 0) {
+    return jigsaw_recover(source, own_log, noted);
   } else if (strcmp(command, "flush") == 0) {
     return jigsaw_flush(source, atoi(words[1]));
   } else if (strcmp(command, "end") == 0) {

@@ -10,13 +10,15 @@ from typing import Any
 
 from jigsaw_robot import NotRecordedError, Source
 
+OWN_LOG: list[dict[str, Any]] = []
+
 
 def say(text: str) -> None:
     print(text, flush=True)
 
 
 def run(source: Source, command: str, words: list[str]) -> object:
-    if command in ("record", "act"):
+    if command in ("record", "act", "note"):
         type, lat, lon, kind, amount, t, until, note, delay_ms = words
         event: dict[str, Any] = {"kind": kind, "amount": int(amount), "t": int(t)}
         event.update(lat=float(lat), lon=float(lon), until=int(until))
@@ -29,8 +31,12 @@ def run(source: Source, command: str, words: list[str]) -> object:
 
         if command == "act":
             source.act(action, type, **event)
+        elif command == "note":
+            OWN_LOG.append({"type": type, **event})
         else:
             source.record(type, **event)
+    elif command == "recover":
+        return "ok" if source.recover(OWN_LOG) else "error"
     elif command == "alive":
         source.alive()
     elif command == "idle":

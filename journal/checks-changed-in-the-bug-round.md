@@ -43,7 +43,7 @@ A model that had written none of them read these changes against `6d77e31b`. It 
 |---|---|---|
 | the judge's `Limits` | Yes, for the rule as the manual now states it | It passes over only an `off` that is marked as repeated, with the standing `until`, at the last fix. The monitor also demands that its time does not go back. The judge does not, but has then already found the breach of `clock` |
 | `SimProcess` | Yes | It asserts nothing. Each run of a stand-in gets its own incarnation, so seeds with a second run may take another course |
-| `ConsoleTruthTest` | Yes, but for one input | All nine must now pass. The playback is judged by its shown time and not its slider. Its two breaches moved into separate windows, so **nothing tests two in one window**, whose verdict names only one proof |
+| `ConsoleTruthTest` | **Weaker**, and mended | All nine must now pass. The playback is judged by its shown time and not its slider. Its two breaches moved into separate windows, which hid a bug. The first input is back beside the new one |
 | `ConsoleAttentionTest` | Yes | A viewer has no form to send, so an admin writes the draft that must not outlive signing out |
 | `SingleSignOnTest` | Stricter | It still offers a false name, now through the browser's storage. It also demands the account in the audit log, and a namesake's own |
 | `HandoverTest` | Stricter | For a lost place it demanded only that the old nodes admit what is left. It now demands the same verdicts as before. The old assertion stays, for an agent that only the old epoch knows |

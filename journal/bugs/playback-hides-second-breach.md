@@ -6,4 +6,4 @@
 
 **Fix.** A new row begins after a Violation has ended, or after a minute's pause. The first alone misses two breaches in neighbouring long windows.
 
-**Test.** `ConsoleTruthTest`. Its first form had both breaches in one window, whose verdict names only one proof, so no console could pass it. With a window for each it failed before the fix.
+**Test.** `ConsoleTruthTest`. It failed before the fix. [Two breaches in one window](playback-shows-one-breach-of-a-window.md) needed another.

@@ -81,7 +81,7 @@ export class Scene {
     const broken = this.verdicts.filter(({ answer }) => answer === "violation");
     const ends = broken.map(({ toMs }) => toMs).filter((ms, i) => ms !== broken[i + 1]?.fromMs);
     const alike = Map.groupBy(this.pieces, (one) =>
-      JSON.stringify([one.agent, one.type, one.kind]),
+      JSON.stringify([one.agent, one.type, one.kind, one.further]),
     );
     /** @type {Part[][]} */
     const bouts = [];
@@ -119,7 +119,7 @@ export class Scene {
       ...this.bouts().map((share) => ({
         ms: share[0].fromMs,
         state: "piece",
-        word: "Piece",
+        word: share[0].further ? "Further piece" : "Piece",
         text:
           pieceWords(share[0]) + (share.length > 1 ? `, the first of ${figure(share.length)}` : ""),
       })),

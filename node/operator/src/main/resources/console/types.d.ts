@@ -289,6 +289,7 @@ export interface Told extends Verdict {
   feature: string;
   agent: string;
   named?: boolean;
+  further?: boolean;
   times?: number[];
   type?: string;
   kind?: string;

@@ -43,7 +43,11 @@ class ConsoleTruthTest {
     chromium = new Chromium();
     shift.start();
     long firstMs = shift.mission.startsMs() + 5000;
-    // A window's verdict names only one proof, so each breach has a window of its own.
+    for (long timeMs : List.of(firstMs, firstMs + 200_000)) {
+      for (String name : List.of("a3", "b3")) {
+        shift.store(shift.agent(name), shift.agent(name).emitAt(3, timeMs, 60));
+      }
+    }
     long edgeMs = shift.mission.startsMs() + shift.mission.windowMs();
     for (long timeMs : List.of(edgeMs - 100_000, edgeMs + 100_000)) {
       for (String name : List.of("a4", "b4")) {
@@ -93,6 +97,16 @@ class ConsoleTruthTest {
     assertThat(page.locator("#moments")).containsText("a4 emitted");
 
     List<String> rows = page.locator("#moments .row:has-text('a4 emitted')").allInnerTexts();
+    Assertions.assertThat(rows).hasSize(2);
+  }
+
+  @Test
+  void andBothOfOneWindowThoughItsVerdictNamesOneProof() {
+    String startMs = Long.toString(shift.mission.startsMs() + 30_000);
+    Page page = open("play=" + startMs + "&incident=" + incident("breach", "post-3"));
+    assertThat(page.locator("#moments")).containsText("a3 emitted");
+
+    List<String> rows = page.locator("#moments .row:has-text('a3 emitted')").allInnerTexts();
     Assertions.assertThat(rows).hasSize(2);
   }
 

@@ -17,6 +17,7 @@ import jigsaw.client.UnreachableException;
 import jigsaw.core.geo.Box;
 import jigsaw.core.geo.Shape;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.rule.RuleType;
 import jigsaw.core.rule.RuleTypes;
@@ -26,6 +27,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Span;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
@@ -49,6 +51,9 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class IncidentScene {
   public static final String SURROUNDINGS = "surroundings";
+
+  /** The request for {@link FurtherPieces}. */
+  public static final String FURTHER = "further";
 
   /** The regions whose agents can have been near. */
   public static final String HOMES = "homes";
@@ -215,6 +220,7 @@ public final class IncidentScene {
       addPieces(verdict);
     }
     addDoubts(verdicts);
+    requestFurtherPieces(at, verdicts);
     if (lacksVerdicts) {
       part.omit(
           TimedFeatures.Why.UNAVAILABLE,
@@ -222,6 +228,22 @@ public final class IncidentScene {
     } else {
       addJams(at, period, verdicts);
     }
+  }
+
+  private void requestFurtherPieces(Verdict.Subject at, List<Verdict> verdicts) {
+    RangeSet times = new RangeSet();
+    for (Verdict verdict : verdicts) {
+      if (verdict.rule() != Verdict.LIMITS
+          && (verdict.answer() == Answer.VIOLATION || verdict.contradicted())) {
+        long withinMs = sources.rulebook.rules().get(verdict.rule()).withinMs();
+        times.add(Math.max(0, verdict.fromMs() - withinMs), verdict.toMs() - 1);
+      }
+    }
+    String rule = sources.names.rule(at.rule());
+    part.json()
+        .set(
+            FURTHER,
+            FurtherPieces.request(rule, sources.names.place(at.rule(), at.place()), times));
   }
 
   private void addPieces(Verdict verdict) {

@@ -27,9 +27,11 @@ public final class NearbyTracks {
 
   private final Mission mission;
   private final Surroundings around;
+  private final FurtherPieces pieces;
   private final Map<Integer, Fix> lastFixes = new HashMap<>();
 
-  public NearbyTracks(Mission mission, Surroundings around, Situation now) {
+  public NearbyTracks(Mission mission, Surroundings around, Situation now, FurtherPieces pieces) {
+    this.pieces = pieces;
     this.mission = mission;
     this.around = around;
     for (Coverage agent : now.agents()) {
@@ -61,7 +63,7 @@ public final class NearbyTracks {
         unread.add(tracer.name());
         continue;
       }
-      if (!logs.read(agent, around.fromMs(), around.toMs(), tracer)) {
+      if (!logs.read(agent, around.fromMs(), around.toMs(), pieces.before(tracer, agent))) {
         unavailable.add(tracer.name());
       }
       tracer.finish();
@@ -78,6 +80,7 @@ public final class NearbyTracks {
     }
     TimedFeatures part = new TimedFeatures();
     found.forEach(tracer -> tracer.addTo(part));
+    pieces.addTo(part);
     part.omit(TimedFeatures.Why.CUT, Reconstruction.NO_ROOM, further);
     part.omit(
         TimedFeatures.Why.CUT, "Time ran out before these agents' logs were searched", unread);

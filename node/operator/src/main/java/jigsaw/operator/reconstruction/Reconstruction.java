@@ -2,11 +2,13 @@ package jigsaw.operator.reconstruction;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import jigsaw.core.log.RangeSet;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import tools.jackson.databind.JsonNode;
@@ -15,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Joins an incident's scene and the regions' tracks into one FeatureCollection of bounded size. */
 public final class Reconstruction {
   static final String NO_ROOM = "There is no room for the tracks of these agents";
+  static final String NO_ROOM_FOR_PIECES = "There is no room for further pieces of these agents";
 
   /** Of verdicts, of jams and of doubts. */
   private static final int MOST_OF_A_KIND = 1000;
@@ -47,6 +50,8 @@ public final class Reconstruction {
   /** By agent, its stretches in order of time, and the doubts that its log shows. */
   private final Map<String, List<Entry>> logged = new LinkedHashMap<>();
 
+  private final List<Entry> furtherPieces = new ArrayList<>();
+
   /** The scene is what {@link IncidentScene} gave for that incident. */
   public Reconstruction(JsonNode incident, JsonNode scene) {
     this.incident = incident;
@@ -57,9 +62,13 @@ public final class Reconstruction {
   /** Takes what {@link NearbyTracks} gave, of the agents that the reader may see. */
   public void addTracks(JsonNode part, Predicate<String> maySee) {
     addOmissionsOf(part);
-    entriesOf(part)
-        .filter(entry -> maySee.test(entry.agent()))
-        .forEach(entry -> logged.computeIfAbsent(entry.agent(), _ -> new ArrayList<>()).add(entry));
+    for (Entry entry : entriesOf(part).filter(one -> maySee.test(one.agent())).toList()) {
+      if (entry.kind == TimedFeatures.Kind.PIECE) {
+        furtherPieces.add(entry);
+      } else {
+        logged.computeIfAbsent(entry.agent(), _ -> new ArrayList<>()).add(entry);
+      }
+    }
   }
 
   public void lackRegion(String region) {
@@ -79,6 +88,7 @@ public final class Reconstruction {
     List<Entry> all = new ArrayList<>(entriesOf(scene).filter(this::addsSomething).toList());
     all.stream().filter(entry -> entry.get("cause").isString()).forEach(this::locate);
     logged.values().forEach(all::addAll);
+    addFurtherPiecesTo(all);
     all.sort(Comparator.comparingLong(Entry::fromMs));
     for (TimedFeatures.Kind kind : TimedFeatures.Kind.values()) {
       List<Entry> some = all.stream().filter(entry -> entry.kind == kind).toList();
@@ -105,6 +115,26 @@ public final class Reconstruction {
         .put("near_m", Surroundings.NEAR_M)
         .put("step_ms", around.stepMs())
         .setAll(whole.json());
+  }
+
+  /** Those that no verdict names get the room that is left, earliest first. */
+  private void addFurtherPiecesTo(List<Entry> all) {
+    Map<String, RangeSet> named = new HashMap<>();
+    scene
+        .path(ScenePieces.NAMED)
+        .forEachEntry((agent, seqs) -> named.put(agent, FurtherPieces.rangesIn(seqs)));
+    furtherPieces.removeIf(
+        piece ->
+            named.getOrDefault(piece.agent(), new RangeSet()).contains(piece.get("seq").asLong()));
+    furtherPieces.sort(Comparator.comparingLong(Entry::fromMs));
+    long room =
+        ScenePieces.MOST_PIECES
+            - all.stream().filter(entry -> entry.kind == TimedFeatures.Kind.PIECE).count();
+    furtherPieces.stream().limit(room).forEach(all::add);
+    whole.omit(
+        TimedFeatures.Why.CUT,
+        NO_ROOM_FOR_PIECES,
+        furtherPieces.stream().skip(room).map(Entry::agent).distinct().toList());
   }
 
   private void dropFurthestTracks() {

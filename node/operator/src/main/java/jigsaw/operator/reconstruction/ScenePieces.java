@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Explanation;
 import jigsaw.core.rule.Rulebook;
@@ -28,12 +27,15 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The events that an incident's verdicts rest on, as far as there is room. */
 final class ScenePieces {
-  private static final int MOST_PIECES = 5000;
+  /** By agent, the numbers that the verdicts name. */
+  static final String NAMED = "named";
+
+  static final int MOST_PIECES = 5000;
 
   /** A budget's ranges span all that its agents logged between their emissions. */
   private static final int MOST_READ = 200_000;
 
-  private record Piece(int agent, Event event, ObjectNode line) {}
+  private record Piece(int agent, Event event, String type) {}
 
   private final Rulebook rulebook;
   private final ClusterClient cluster;
@@ -41,6 +43,7 @@ final class ScenePieces {
   private final BooleanSupplier hasTime;
   private final List<Piece> pieces = new ArrayList<>();
   private final Map<Integer, RangeSet> asked = new HashMap<>();
+  private final Map<Integer, RangeSet> named = new HashMap<>();
   private final Set<String> cut = new LinkedHashSet<>();
   private final Set<String> expired = new LinkedHashSet<>();
   private final Set<String> unavailable = new LinkedHashSet<>();
@@ -61,6 +64,9 @@ final class ScenePieces {
         verdict.rule() == Verdict.LIMITS
             ? null
             : rulebook.rules().get(verdict.rule()).explanation();
+    for (EventRange range : events) {
+      named.computeIfAbsent(range.agent(), _ -> new RangeSet()).add(range.first(), range.last());
+    }
     Map<Integer, RangeSet> byAgent = new TreeMap<>();
     for (EventRange range : rule == null ? events : rule.telling(events)) {
       byAgent.computeIfAbsent(range.agent(), _ -> new RangeSet()).add(range.first(), range.last());
@@ -94,7 +100,7 @@ final class ScenePieces {
           if (event == null) {
             expired.add(nameOf(agent));
           } else if (tells.test(event) && pieces.size() < full) {
-            pieces.add(new Piece(agent, event, line));
+            pieces.add(new Piece(agent, event, line.path("type").asString("")));
           } else if (tells.test(event)) {
             cut.add(nameOf(agent));
           }
@@ -131,23 +137,9 @@ final class ScenePieces {
   }
 
   void addTo(TimedFeatures part) {
-    for (Piece piece : pieces) {
-      Event event = piece.event;
-      ObjectNode properties =
-          part.add(
-                  TimedFeatures.Kind.PIECE,
-                  TimedFeatures.pointOf(event),
-                  event.timeMs(),
-                  event.timeMs())
-              .put("agent", nameOf(piece.agent))
-              .put("seq", event.seq())
-              .set("type", piece.line.path("type"));
-      if (event.type() == EventType.COLLECT) {
-        properties.put("kind", event.label());
-      } else if (event.type() == EventType.EMIT) {
-        properties.put("amount", event.value());
-      }
-    }
+    pieces.forEach(piece -> part.addPiece(nameOf(piece.agent), piece.event, piece.type));
+    ObjectNode ranges = part.json().putObject(NAMED);
+    named.forEach((agent, seqs) -> ranges.set(nameOf(agent), FurtherPieces.toJson(seqs)));
     part.omit(TimedFeatures.Why.CUT, "These agents have more pieces, which explain lists", cut);
     part.omit(
         TimedFeatures.Why.CUT,

@@ -63,6 +63,19 @@ final class TimedFeatures {
         .put("to", Times.format(toMs));
   }
 
+  ObjectNode addPiece(String agent, Event event, String type) {
+    ObjectNode properties =
+        add(Kind.PIECE, pointOf(event), event.timeMs(), event.timeMs())
+            .put("agent", agent)
+            .put("seq", event.seq())
+            .put("type", type);
+    return switch (event.type()) {
+      case COLLECT -> properties.put("kind", event.label());
+      case EMIT -> properties.put("amount", event.value());
+      default -> properties;
+    };
+  }
+
   void omit(Why why, String text) {
     omitted.addObject().put("why", Json.word(why)).put("text", text);
   }

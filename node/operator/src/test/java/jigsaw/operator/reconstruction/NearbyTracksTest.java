@@ -11,10 +11,13 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import jigsaw.core.geo.Box;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
+import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.mission.query.Focus;
 import jigsaw.mission.query.Situation;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Logs around the origin, in the period from second 100 to second 160. */
@@ -32,6 +36,7 @@ class NearbyTracksTest {
   private final Map<String, List<Event>> logs = new LinkedHashMap<>();
   private final Map<String, Integer> eventsRead = new HashMap<>();
   private Focus focus = Focus.ALL;
+  private JsonNode further = Json.MAPPER.readTree("");
   private int logsInTime = Integer.MAX_VALUE;
 
   @Test
@@ -76,6 +81,28 @@ class NearbyTracksTest {
 
     assertThat(told(read())).containsExactly("track parked 100-160", "track returns 100-160");
     assertThat(read().at("/features/0/geometry/type").asString()).isEqualTo("Point");
+  }
+
+  @Test
+  void findsEachActionAndEachStayThatCountedInTheBrokenTime() {
+    for (int second = 100; second < 160; second++) {
+      int eastM = second % 20 < 10 ? 0 : 300;
+      fly("bystander", second, second, _ -> eastM);
+      if (second % 5 == 0) {
+        log("bystander", Event.emit(START_MS + 1000L * second, Field.lat(0), Field.lon(eastM), 1));
+      }
+    }
+
+    assertThat(secondsOfPieces("radio")).containsExactly("105", "120", "125");
+    assertThat(secondsOfPieces("crowding")).containsExactly("102", "120");
+  }
+
+  private List<String> secondsOfPieces(String rule) {
+    further = FurtherPieces.request(rule, "near", RangeSet.of(FROM_MS + 2000, FROM_MS + 39_000));
+    return told(read()).stream()
+        .filter(line -> line.startsWith("piece"))
+        .map(line -> line.replaceAll(".*-", ""))
+        .toList();
   }
 
   @Test
@@ -183,7 +210,11 @@ class NearbyTracksTest {
     Surroundings around =
         new Surroundings(
             FROM_MS, TO_MS, Box.around(Field.lat(0), Field.lon(0), 0), List.of("named"));
-    return new NearbyTracks(mission, around, new Situation(List.of(), List.of()))
+    return new NearbyTracks(
+            mission,
+            around,
+            new Situation(List.of(), List.of()),
+            new FurtherPieces(new Rulebook(mission), further))
         .read(focus, reader, () -> logsInTime-- > 0);
   }
 

@@ -10,6 +10,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.files.text.Json;
 import jigsaw.operator.merge.RegionPart;
+import jigsaw.operator.reconstruction.FurtherPieces;
 import jigsaw.operator.reconstruction.IncidentScene;
 import jigsaw.operator.reconstruction.NearbyTracks;
 import jigsaw.operator.reconstruction.Reconstruction;
@@ -69,7 +70,8 @@ final class ReconstructionEndpoint {
     List<String> homes =
         scene.path(IncidentScene.HOMES).valueStream().map(JsonNode::asString).toList();
     Parameters around =
-        new Parameters(Map.of("of", scene.path(IncidentScene.SURROUNDINGS).toString()));
+        new Parameters(Map.of("of", scene.path(IncidentScene.SURROUNDINGS).toString()))
+            .with(IncidentScene.FURTHER, scene.path(IncidentScene.FURTHER));
     Reconstruction whole = new Reconstruction(incident, scene);
     whole.narrowTo(scope.named());
     for (RegionPart part :
@@ -107,9 +109,13 @@ final class ReconstructionEndpoint {
       return Json.MAPPER.createObjectNode();
     }
     Surroundings around = Json.MAPPER.readValue(parameters.text("of"), Surroundings.class);
+    FurtherPieces pieces =
+        new FurtherPieces(
+            view.slice().get(Rulebook.class, Rulebook::new),
+            Json.MAPPER.readTree(parameters.text(IncidentScene.FURTHER)));
     return spareTime.run(
         hasTime ->
-            new NearbyTracks(view.mission(), around, view.queries().situation().join())
+            new NearbyTracks(view.mission(), around, view.queries().situation().join(), pieces)
                 .read(view, new LogPeriods(services, cluster.get(), self), hasTime));
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.operator.proof;
 
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
@@ -56,7 +57,18 @@ public record ProofTerms(Mission mission, KeyRing ring, @Nullable Witnesses witn
     return new Rulebook(mission.withHomes(Homes.NONE));
   }
 
+  /** It pins these terms, and that two nodes have signed any Clear. */
   public String fingerprint() {
+    byte[] demand = ("two nodes sign " + digest()).getBytes(StandardCharsets.UTF_8);
+    return witnesses == null
+        ? digest()
+        : HexFormat.of().formatHex(Sha256.newDigest().digest(demand));
+  }
+
+  /**
+   * What nodes' statements name. Up to release 0.6.0 it was the fingerprint, and one node signed.
+   */
+  String digest() {
     MessageDigest digest = Sha256.newDigest();
     digest.update(MissionCodec.encode(mission));
     if (!ring.changed().isEmpty()) {

@@ -50,7 +50,7 @@ public final class Prover {
     List<String> signedLog(int agent, long window);
   }
 
-  /** Gives a node's signed {@link StandingClears} for a place and a period. */
+  /** Gives the signed {@link ClearStatements} for a place and a period. */
   interface Witness {
     JsonNode clears(String fingerprint, String rule, String place, long fromMs, long toMs);
   }
@@ -76,8 +76,8 @@ public final class Prover {
   public static Prover of(ProofTerms terms, ClusterClient cluster) {
     Witness witness =
         (fingerprint, rule, place, fromMs, toMs) ->
-            cluster.document(
-                "clears",
+            ClearStatements.gather(
+                cluster,
                 "fingerprint",
                 fingerprint,
                 "rule",
@@ -128,7 +128,7 @@ public final class Prover {
       header.set(
           "clears",
           witness.clears(
-              terms.fingerprint(),
+              terms.digest(),
               names.rule(first.rule()),
               names.place(first.rule(), first.place()),
               first.fromMs(),

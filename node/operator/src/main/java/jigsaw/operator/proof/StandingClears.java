@@ -14,7 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
  * A node's word that some windows of a place were Clear, and not marked. Anybody can cut a log at a
  * marker, so no agent's signature shows that a return or a late record did not follow.
  *
- * @param fingerprint of the proof that it may stand in
+ * @param fingerprint the {@link ProofTerms#digest} of the proof that it may stand in
  * @param clear the milliseconds of those windows
  * @param atMs when the node looked
  */
@@ -26,7 +26,15 @@ public record StandingClears(
   public ObjectNode signedBy(X509Certificate node, PrivateKey key) {
     ByteWriter out = new ByteWriter().text(PURPOSE).text(fingerprint).text(rule).text(place);
     clear.write(out);
-    byte[] statement = out.varint(atMs).toBytes();
+    return sign(out.varint(atMs).toBytes(), node, key);
+  }
+
+  /** Gives as this node's word what the place's home has just answered it. */
+  public static ObjectNode signedAnew(JsonNode signed, X509Certificate node, PrivateKey key) {
+    return sign(signed.required("statement").binaryValue(), node, key);
+  }
+
+  private static ObjectNode sign(byte[] statement, X509Certificate node, PrivateKey key) {
     return Witnesses.sign(
         Json.MAPPER.createObjectNode().put("statement", statement), statement, node, key);
   }

@@ -24,12 +24,9 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
-import jigsaw.files.text.Times;
 import jigsaw.files.trace.LogLines;
 import jigsaw.files.verdict.VerdictJson;
-import jigsaw.mission.query.Selector;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -48,7 +45,7 @@ public final class Verifier {
   private final Predicate<Marker> signed;
   private final @Nullable Retrial violations;
   private final @Nullable Retrial clears;
-  private final @Nullable StandingClears standing;
+  private final @Nullable ClearStatements standing;
 
   /** By agent, the marker of the signed base from which its log counts for the Clears. */
   private final Map<Integer, Marker> starts = new HashMap<>();
@@ -95,10 +92,12 @@ public final class Verifier {
    * @param unjudged the milliseconds after any of them in which the place was not in force
    * @param orders the operators' orders that it rests on
    * @param fingerprint of the mission that it rests on, with the keys and limits
+   * @param earlierFingerprint as release 0.6.0 gave it. A Clear that one node has signed has no
+   *     other
    * @param statedStarts how many logs begin from a position, and a freedom from blindness, that the
    *     cluster has signed and the agent has not
    * @param abridged how many logs have parts left out
-   * @param clearAtMs when a node saw that its Clears stood, or 0 if it has none
+   * @param clearAtMs when nodes saw that its Clears stood, or 0 if it has none
    * @param tooClose whether its logs, though they break no rule there, leave a Clear too close to
    *     call for this release
    */
@@ -108,12 +107,17 @@ public final class Verifier {
       RangeSet unjudged,
       List<String> orders,
       String fingerprint,
+      String earlierFingerprint,
       int agents,
       long events,
       int statedStarts,
       int abridged,
       long clearAtMs,
-      boolean tooClose) {}
+      boolean tooClose) {
+    public boolean restsOnOneNode() {
+      return clearAtMs > 0 && fingerprint.equals(earlierFingerprint);
+    }
+  }
 
   private Verifier(JsonNode header, boolean checksSignatures) {
     int version = header.path("jigsaw_proof").asInt(0);
@@ -132,36 +136,7 @@ public final class Verifier {
     omissions = new Omissions(rulebook, claims.runs());
     violations = retrialOf(Answer.VIOLATION);
     clears = retrialOf(Answer.CLEAR);
-    standing = clears == null ? null : standingClears(header);
-  }
-
-  private StandingClears standingClears(JsonNode header) {
-    Witnesses witnesses = terms.witnesses();
-    if (witnesses == null || !header.has("clears")) {
-      throw new MalformedException(
-          "no node has signed that its Clears stand, so its logs may be cut short; make the proof again");
-    }
-    return StandingClears.read(header.get("clears"), witnesses);
-  }
-
-  private void requireClearsIn(StandingClears stated) {
-    Names names = new Names(terms.mission());
-    Verdict first = claims.runs().getFirst();
-    if (Selector.isForeign(terms.mission(), first.rule(), first.place())) {
-      throw new RejectedException("only the mission of a place's owner has all who could reach it");
-    }
-    if (!stated.fingerprint().equals(terms.fingerprint())
-        || !stated.rule().equals(names.rule(first.rule()))
-        || !stated.place().equals(names.place(first.rule(), first.place()))) {
-      throw new RejectedException("its node signed the Clears of another mission or place");
-    }
-    for (Verdict run : claims.runs()) {
-      long otherMs = stated.clear().nextAbsent(run.fromMs());
-      if (run.answer() == Answer.CLEAR && otherMs < run.toMs()) {
-        throw new RejectedException(
-            "no node has signed a Clear for the window from " + Times.format(otherMs));
-      }
-    }
+    standing = clears == null ? null : ClearStatements.read(header, terms);
   }
 
   private @Nullable Retrial retrialOf(Answer answer) {
@@ -208,7 +183,7 @@ public final class Verifier {
             .sorted(Comparator.comparingLong(Verdict::fromMs))
             .toList();
     if (standing != null) {
-      requireClearsIn(standing);
+      standing.requireFor(claims, terms);
     }
     return new Proved(
         terms.mission(),
@@ -216,7 +191,8 @@ public final class Verifier {
         claims.unjudged(terms.mission()),
         ProofOrders.behind(
             rulebook, claims, abridged, agent -> Objects.requireNonNull(clears).coverageOf(agent)),
-        terms.fingerprint(),
+        standing == null || standing.areAQuorum() ? terms.fingerprint() : terms.digest(),
+        terms.digest(),
         agents.size(),
         events,
         starts.size(),

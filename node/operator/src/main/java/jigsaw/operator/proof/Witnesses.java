@@ -72,11 +72,7 @@ public record Witnesses(PublicKey authority, List<String> revoked) {
   /** Returns the node's name. A proof outlives certificates, so their dates are not checked. */
   String requireSigned(JsonNode line, byte[] statement, String what) {
     try {
-      X509Certificate node =
-          (X509Certificate)
-              CertificateFactory.getInstance("X.509")
-                  .generateCertificate(
-                      new ByteArrayInputStream(line.required("node").binaryValue()));
+      X509Certificate node = certificateIn(line);
       node.verify(authority);
       X500Principal signer = node.getSubjectX500Principal();
       if (revoked.stream().anyMatch(name -> signer.equals(new X500Principal("CN=" + name)))) {
@@ -88,10 +84,25 @@ public record Witnesses(PublicKey authority, List<String> revoked) {
       if (!signature.verify(line.required("signature").binaryValue())) {
         throw new MalformedException("this " + what + " is not as the cluster signed it");
       }
-      return signer.getName().substring("CN=".length());
+      return signerOf(line);
     } catch (GeneralSecurityException e) {
       throw new MalformedException("no node of the cluster signed this " + what);
     }
+  }
+
+  /** The machine that the line names, unchecked. */
+  static String signerOf(JsonNode line) {
+    try {
+      return certificateIn(line).getSubjectX500Principal().getName().substring("CN=".length());
+    } catch (GeneralSecurityException e) {
+      throw new MalformedException("a node's certificate cannot be read");
+    }
+  }
+
+  private static X509Certificate certificateIn(JsonNode line) throws GeneralSecurityException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(line.required("node").binaryValue()));
   }
 
   private static byte[] statement(LogBase base) {

@@ -5,11 +5,11 @@ import static jigsaw.operator.proof.SignedFlight.END;
 import static jigsaw.operator.proof.SignedFlight.FIRST;
 import static jigsaw.operator.proof.SignedFlight.MISSION;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import jigsaw.core.log.DigestChain;
@@ -23,10 +23,9 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
 import jigsaw.files.trace.LogLines;
 import jigsaw.files.verdict.VerdictJson;
+import jigsaw.net.NodeIdentity;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -104,21 +103,39 @@ class ProofForgeryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one node's word that a Clear stands is enough",
-      withExceptions = MultipleFailuresError.class)
   void oneNodesKeyProvesNoClearThatALateRecordHasBroken() {
-    List<Verdict> proved = new ArrayList<>();
+    NodeIdentity renewed = TestWitness.AUTHORITY.issue("n1", "localhost");
+    int passOnOneWord = 0;
     for (int seed = 0; seed < 10; seed++) {
       RestlessFlight flight = new RestlessFlight(new Random(seed));
+      JsonNode honest = seconded(TestWitness.clears(flight::truth, TestWitness.SECOND_NODE));
+      JsonNode twice =
+          seconded(StandingClears.signedAnew(ALL_CLEAR, renewed.certificate(), renewed.key()));
       for (int window = FIRST; window < END; window++) {
         Verdict truth = flight.truth(window);
-        if (truth.answer() == Answer.VIOLATION) {
-          proved.addAll(verify(List.of(opposite(truth)), logsThrough(window + 1, flight)));
+        List<List<String>> cut = logsThrough(window + 1, flight);
+        if (truth.answer() == Answer.CLEAR) {
+          assertThat(passesTheFingerprint(truth, honest, logsThrough(Integer.MAX_VALUE, flight)))
+              .isTrue();
+        } else if (!verify(List.of(opposite(truth)), cut).isEmpty()) {
+          passOnOneWord++;
+          assertThat(List.of(ALL_CLEAR, twice, honest))
+              .noneMatch(clears -> passesTheFingerprint(opposite(truth), clears, cut));
         }
       }
     }
-    assertSoftly(bug -> bug.assertThat(proved).isEmpty());
+    assertThat(passOnOneWord).isPositive();
+  }
+
+  private static JsonNode seconded(JsonNode second) {
+    return ((ObjectNode) ALL_CLEAR.deepCopy()).set("second", second);
+  }
+
+  private static boolean passesTheFingerprint(
+      Verdict claim, JsonNode clears, List<List<String>> logs) {
+    return proved(List.of(claim), clears, logs)
+        .filter(proved -> proved.fingerprint().equals(TestWitness.terms(MISSION).fingerprint()))
+        .isPresent();
   }
 
   private static List<List<String>> logsThrough(int window, RestlessFlight flight) {
@@ -227,6 +244,11 @@ class ProofForgeryTest {
   /** Nothing if it is rejected. */
   private static List<Verdict> verify(
       List<Verdict> claims, JsonNode clears, List<List<String>> logs) {
+    return proved(claims, clears, logs).map(Verifier.Proved::verdicts).orElse(List.of());
+  }
+
+  private static Optional<Verifier.Proved> proved(
+      List<Verdict> claims, JsonNode clears, List<List<String>> logs) {
     ObjectNode header = Json.MAPPER.createObjectNode().put("jigsaw_proof", 3).set("clears", clears);
     ArrayNode listed = header.putArray("verdicts");
     claims.forEach(claim -> listed.add(new VerdictJson(MISSION).toJson(claim, null)));
@@ -234,9 +256,9 @@ class ProofForgeryTest {
     List<String> lines = new ArrayList<>(List.of(header.toString()));
     logs.forEach(lines::addAll);
     try {
-      return Verifier.verify(lines.iterator()).verdicts();
+      return Optional.of(Verifier.verify(lines.iterator()));
     } catch (Verifier.RejectedException e) {
-      return List.of();
+      return Optional.empty();
     }
   }
 }

@@ -16,6 +16,7 @@ import tools.jackson.databind.JsonNode;
 final class TestWitness {
   static final Authority AUTHORITY = Authority.create();
   static final NodeIdentity NODE = AUTHORITY.issue("n1", "localhost");
+  static final NodeIdentity SECOND_NODE = AUTHORITY.issue("n2", "localhost");
 
   private TestWitness() {}
 
@@ -47,6 +48,10 @@ final class TestWitness {
 
   /** What an honest node says of a whole flight. */
   static JsonNode clears(LongFunction<Verdict> truth) {
+    return clears(truth, NODE);
+  }
+
+  static JsonNode clears(LongFunction<Verdict> truth, NodeIdentity node) {
     RangeSet clear = new RangeSet();
     for (int window = SignedFlight.FIRST; window < SignedFlight.END; window++) {
       Verdict verdict = truth.apply(window);
@@ -54,8 +59,7 @@ final class TestWitness {
         clear.add(verdict.fromMs(), verdict.toMs() - 1);
       }
     }
-    return new StandingClears(
-            terms(SignedFlight.MISSION).fingerprint(), "crowding", "cell", clear, 1)
-        .signedBy(NODE.certificate(), NODE.key());
+    return new StandingClears(terms(SignedFlight.MISSION).digest(), "crowding", "cell", clear, 1)
+        .signedBy(node.certificate(), node.key());
   }
 }

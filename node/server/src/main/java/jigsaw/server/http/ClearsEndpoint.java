@@ -33,7 +33,9 @@ record ClearsEndpoint(Gateway gateway, LongSupplier clockMs, Supplier<NodeIdenti
       throw ApiException.badRequest(
           "several regions have had a place of that name in that time, so name one, or ask about a shorter time");
     }
-    reply.document(parts.getFirst().document());
+    NodeIdentity own = identity.get();
+    reply.document(
+        StandingClears.signedAnew(parts.getFirst().document(), own.certificate(), own.key()));
   }
 
   /** Only the place's home has a part. */

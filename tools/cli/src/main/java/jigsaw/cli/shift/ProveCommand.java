@@ -36,6 +36,9 @@ import tools.jackson.databind.JsonNode;
     name = "prove",
     description = "Writes a proof from which anyone can check a place's Clears and Violations.")
 public final class ProveCommand implements Callable<Integer> {
+  private static final String OR_REPORT =
+      ". 'jigsaw report --signed' gives two nodes' word for any verdict";
+
   @Mixin private VerdictAddress address = new VerdictAddress();
   @Mixin private ReadOptions cluster = new ReadOptions();
 
@@ -63,12 +66,13 @@ public final class ProveCommand implements Callable<Integer> {
       Verifier.Proved proved = write(Prover.of(terms, client), verdicts, draft);
       Files.move(draft, bundle, StandardCopyOption.REPLACE_EXISTING);
       System.err.println("Wrote " + bundle + ".");
-      VerifyCommand.print(proved);
+      VerifyCommand.print(proved, proved.fingerprint());
     } catch (Verifier.ExpiredException e) {
       throw new RefusedException(
-          "the verdict stands, but can no longer be proved: " + e.getMessage());
+          "the verdict stands, but can no longer be proved: " + e.getMessage() + OR_REPORT);
     } catch (Verifier.RejectedException e) {
-      throw new RefusedException("the sealed evidence does not prove it yet: " + e.getMessage());
+      throw new RefusedException(
+          "the sealed evidence does not prove it yet: " + e.getMessage() + OR_REPORT);
     } catch (IOException e) {
       throw InputException.of(bundle.toString(), e);
     }
@@ -120,7 +124,8 @@ public final class ProveCommand implements Callable<Integer> {
             "1");
     if (shown.has("summed_in")) {
       throw new RefusedException(
-          "regions sum this zone up, so no one proof holds its agents; explain --share lists their pieces");
+          "regions sum this zone up, so no one proof holds its agents; explain --share lists their pieces"
+              + OR_REPORT);
     }
     return new RegionTerms(client, authority).of(shown.path("explained_by").asString());
   }

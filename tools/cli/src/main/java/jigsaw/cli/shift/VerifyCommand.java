@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import jigsaw.cli.io.Output;
 import jigsaw.core.bytes.MalformedException;
@@ -88,13 +87,21 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     try {
       Verifier.Proved proved = verify(bundle);
-      if (fingerprint == null
-          || Stream.of(fingerprint.split(",", -1))
-              .anyMatch(proved.fingerprint()::equalsIgnoreCase)) {
-        print(proved);
-        return 0;
+      List<String> given =
+          fingerprint == null
+              ? List.of(proved.fingerprint())
+              : List.of(fingerprint.toLowerCase(Locale.ROOT).split(",", -1));
+      for (String own : List.of(proved.fingerprint(), proved.earlierFingerprint())) {
+        if (given.contains(own)) {
+          print(proved, own);
+          return 0;
+        }
       }
       System.err.println("Not proved: it rests on the mission " + proved.fingerprint());
+      if (proved.restsOnOneNode()) {
+        System.err.println(
+            "Only one node has signed its Clears. Make the proof again, or give the fingerprint that was taken when it was made.");
+      }
     } catch (Verifier.RejectedException e) {
       System.err.println("Not proved: " + Output.printable(String.valueOf(e.getMessage())));
     } catch (IOException e) {
@@ -151,7 +158,7 @@ public final class VerifyCommand implements Callable<Integer> {
             Times.format(fromMs), toMs == Mission.NO_END ? "on" : "to " + Times.format(toMs));
   }
 
-  static void print(Verifier.Proved proved) {
+  static void print(Verifier.Proved proved, String fingerprint) {
     try (Output out = new Output()) {
       VerdictText text = new VerdictText(proved.mission());
       for (Verdict verdict : proved.verdicts()) {
@@ -175,13 +182,14 @@ public final class VerifyCommand implements Callable<Integer> {
       proved.orders().forEach(order -> out.text("It rests on an operator's order: " + order + "."));
       if (proved.clearAtMs() > 0) {
         out.text(
-            "A node has signed that no later evidence had overturned a Clear by "
+            (proved.restsOnOneNode() ? "A node has" : "Two nodes have")
+                + " signed that no later evidence had overturned a Clear by "
                 + Times.format(proved.clearAtMs())
                 + ".");
       }
       if (proved.clearAtMs() > 0 && proved.abridged() > 0) {
         out.text(
-            "%,d logs leave out times that are too early, or when the agent was out of reach. That those hold no late record, breach of limits or lasting blind against a Clear is that node's word."
+            "%,d logs leave out times that are too early, or when the agent was out of reach. That those hold no late record, breach of limits or lasting blind against a Clear is the cluster's word."
                 .formatted(proved.abridged()));
       }
       if (proved.tooClose()) {
@@ -193,7 +201,7 @@ public final class VerifyCommand implements Callable<Integer> {
             "%,d logs begin after expired evidence. Where those agents then were, and that they were not blind, is signed by the cluster, and not by them."
                 .formatted(proved.statedStarts()));
       }
-      out.text("That mission's fingerprint is " + proved.fingerprint());
+      out.text("That mission's fingerprint is " + fingerprint);
     }
   }
 }

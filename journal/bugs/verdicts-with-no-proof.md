@@ -1,0 +1,14 @@
+# Some verdicts have no proof (K121)
+
+**Found by** a reading of the code.
+
+| verdict | why agents' signatures cannot prove it |
+|---|---|
+| A Violation that counts a parked agent | [Two histories look alike](../signed-clears.md#a-parked-agent-that-never-returns) until it signs again |
+| One whose events have expired | They are gone |
+| A summed zone's | No region's mission holds all its agents. A proof over all regions' missions and logs would be a new kind of file |
+
+**Fix.** None to the proof. The fix that was proposed, that two nodes sign the claim, is what `report --signed` does. `prove` now names it in each of these refusals.
+Calling such a file a proof would let two nodes convict a fleet under the word that auditors take for agents' signatures.
+
+**Test.** `SummedZoneTest`.

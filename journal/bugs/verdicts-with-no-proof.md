@@ -11,4 +11,4 @@
 **Fix.** None to the proof. The fix that was proposed, that two nodes sign the claim, is what `report --signed` does. `prove` now names it in each of these refusals.
 Calling such a file a proof would let two nodes convict a fleet under the word that auditors take for agents' signatures.
 
-**Test.** `SummedZoneTest`.
+**Test.** `BackDatedWeekTest` has the refusal for expired evidence.

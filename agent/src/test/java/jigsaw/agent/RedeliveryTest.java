@@ -64,6 +64,24 @@ class RedeliveryTest {
     robot.squad.assertSealed();
   }
 
+  /** A revoked node does this, to an agent that reaches no other. */
+  @Test
+  void soItDoesOnceItReachesMoreThanANodeThatAcknowledgedAndKeptNothing() {
+    robot.squad.hanging.addAll(List.of(1, 2));
+    work(60);
+    Map<Long, Event> before = Map.copyOf(robot.squad.events);
+    assertThat(robot.squad.arrivals).allMatch(arrival -> arrival.node() == 0);
+    assertThat(robot.rig.acknowledged.contains(1)).isTrue();
+    robot.squad.events.clear();
+    robot.squad.markers.clear();
+
+    robot.squad.hanging.clear();
+    work(30);
+
+    assertThat(robot.squad.events).containsAllEntriesOf(before);
+    robot.squad.assertSealed();
+  }
+
   /** The stop's snapshot has the open window's acknowledged events, and the next log its marker. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

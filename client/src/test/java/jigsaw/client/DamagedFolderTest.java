@@ -87,7 +87,8 @@ class DamagedFolderTest {
     }
     west.node(0).remember(new OperatorTokens(1_800_000_000_000L, "digest", "token"));
     west.remember(new HistoryStamp(0, 7, 1, 2));
-    west.withdraw(_ -> new Withdrawals(Set.of("west3"), Map.of("ada", 1L), 2, 3, "digest"));
+    west.withdraw(
+        _ -> new Withdrawals(Set.of("west3"), Map.of("ada", 1L), 2, 3, "digest", List.of()));
     west.keep(new GivenRevocation("w-1", 1, "new", 2));
     west.write(
         "key-ring.bin", new KeyRing(Map.of(0, List.of(KeyRing.Key.unlimited("new")))).encode());

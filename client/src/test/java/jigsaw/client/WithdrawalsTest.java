@@ -22,6 +22,9 @@ class WithdrawalsTest {
             "access-remove {'name':'ada'}",
             "tokens-renew {'admin_sha256':'second'}",
             "access-oidc {}",
+            "join-token {'agents':['a'],'sha256':'one'}",
+            "join-token {'agents':['a','b'],'sha256':'both'}",
+            "join-token {'agents':['b'],'sha256':'other'}",
             "node-revoke {'name':'drained'}",
             "access-oidc {'issuer':'another'}",
             "access-add {'name':'bo','sha256':'hers'}",
@@ -38,7 +41,10 @@ class WithdrawalsTest {
                 Map.of("ada", 3L, Withdrawals.PROVIDER, 5L),
                 2,
                 4,
-                "second"));
+                "second",
+                List.of(
+                    new Withdrawals.JoinToken("both", 7, List.of("a")),
+                    new Withdrawals.JoinToken("other", 8, List.of("b")))));
   }
 
   @Test

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Changes one key, column, unit or row of a mission's files at a time. What could change a verdict
@@ -151,10 +150,10 @@ class OneChangeOfMissionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the fort is taken for feet", withExceptions = AssertionError.class)
-  void aTitleMayNameAFort() {
+  void aTitleThatMayMeanAFortOrFeetIsRefusedWithTheWayForEach() {
     splice("roster.csv", 0, 0, "Fleet of Ft. Worth\n");
-    assertThatCode(this::read).doesNotThrowAnyException();
+    assertThatThrownBy(this::read)
+        .hasMessageContainingAll("convert its numbers", "only remove the line");
   }
 
   @ParameterizedTest

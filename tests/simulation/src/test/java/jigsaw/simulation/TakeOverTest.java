@@ -31,6 +31,7 @@ import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Order;
+import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.Succession;
@@ -137,11 +138,25 @@ class TakeOverTest {
     assertSoftly(bug -> bug.assertThat(goesOn).isTrue());
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a node that is not revoked can write its own region's atlas",
+      withExceptions = MultipleFailuresError.class)
+  void norThroughItsOwn() {
+    Atlas told = Atlas.decode(falseTakeOver());
+    regions.order(
+        regions.node("n7"),
+        (now, _) -> new Outcome(now.withAtlas(now.atlas().knowing(told)), List.of("news")));
+    world.runFor(20_000);
+    boolean goesOn = westGoesOn();
+    assertSoftly(bug -> bug.assertThat(goesOn).isTrue());
+  }
+
   private byte[] falseTakeOver() {
     Atlas.Region west = regions.entryOf("west");
     Atlas.Region taken =
         new Atlas.Region(
-            "west", west.nodes(), west.placementVersion(), "far", world.wallMs(), "east");
+            "west", west.nodes(), west.placementVersion() + 1, "far", world.wallMs(), "east");
     return new Atlas(List.of(taken), Ground.NONE).encode();
   }
 

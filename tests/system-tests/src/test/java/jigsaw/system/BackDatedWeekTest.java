@@ -261,7 +261,8 @@ class BackDatedWeekTest {
     assertThat(prove("crowding", "quay", nightMs + 3 * Week.HOUR_MS + 600_000).status()).isZero();
     assertThat(prove("radio", "field", week.dayMs(Week.DAYS) - Week.HOUR_MS).out())
         .contains("Proved by", "is signed by the cluster");
-    assertThat(prove("radio", "field", nightMs + 12 * Week.HOUR_MS).err()).contains("has expired");
+    assertThat(prove("radio", "field", nightMs + 12 * Week.HOUR_MS).err())
+        .contains("has expired", "report --signed");
     assertThat(
             Jigsaw.succeed(
                 "explain",

@@ -101,7 +101,14 @@ final class RosterReader {
     }
     for (int i = 0; i < table.above().size(); i++) {
       if (Leftovers.namesOtherUnit(table.above().get(i))) {
-        findings.error(file, i + 1, "'" + table.above().get(i) + "'" + OTHER_UNIT);
+        findings.error(
+            file,
+            i + 1,
+            "'"
+                + table.above().get(i)
+                + "'"
+                + OTHER_UNIT
+                + ". If it means no unit, only remove the line");
       }
     }
     if (table.hasTitle()) {

@@ -3,6 +3,7 @@ package jigsaw.mission.control;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,7 @@ public final class Invitations {
    * @param key the agent's key when it was made or, once it is used, the one that has joined
    * @param history that of the configuration in which it was made
    * @param warrant what gave its maker the right; empty for the folder's token
+   * @param madeMs 0 if release 0.6.0 wrote it
    */
   private record Invitation(
       String digest,
@@ -27,7 +29,8 @@ public final class Invitations {
       String key,
       boolean used,
       long history,
-      String warrant) {
+      String warrant,
+      long madeMs) {
     /** Release 0.6.0 writes only the first five fields, and passes over any more. */
     static Invitation parse(String text) {
       String[] fields = text.split(" ", -1);
@@ -38,20 +41,21 @@ public final class Invitations {
           fields[3],
           Boolean.parseBoolean(fields[4]),
           fields.length > 5 ? Long.parseLong(fields[5]) : 0,
-          fields.length > 6 ? fields[6] : "");
+          fields.length > 6 ? fields[6] : "",
+          fields.length > 7 ? Long.parseLong(fields[7]) : 0);
     }
 
     String text() {
       return digest + " " + untilMs + " " + log + " " + key + " " + used + " " + history + " "
-          + warrant;
+          + warrant + " " + madeMs;
     }
 
     Invitation endingAt(long timeMs) {
-      return new Invitation(digest, timeMs, log, key, used, history, warrant);
+      return new Invitation(digest, timeMs, log, key, used, history, warrant, madeMs);
     }
 
     Invitation usedBy(String newKey) {
-      return new Invitation(digest, untilMs, log, newKey, true, history, warrant);
+      return new Invitation(digest, untilMs, log, newKey, true, history, warrant, madeMs);
     }
   }
 
@@ -73,7 +77,8 @@ public final class Invitations {
                 newestKey(current, log),
                 false,
                 Restores.history(current),
-                warrant);
+                warrant,
+                nowMs);
         next = next.withSetting(settingOf(name), invitation.text());
       }
       String until = " may join until " + Instant.ofEpochMilli(nowMs + validMs);
@@ -92,6 +97,43 @@ public final class Invitations {
       }
     }
     return next;
+  }
+
+  /** One agent's latest join token. */
+  public record Made(String agent, String digest, long atMs) {}
+
+  /** Those whose time is known. */
+  public static List<Made> madeIn(Configuration current) {
+    List<Made> made = new ArrayList<>();
+    current
+        .settings()
+        .forEach(
+            (setting, text) -> {
+              Invitation one = setting.startsWith(SETTING) ? Invitation.parse(text) : null;
+              if (one != null && one.madeMs > 0) {
+                made.add(new Made(setting.substring(SETTING.length()), one.digest, one.madeMs));
+              }
+            });
+    return made;
+  }
+
+  /** Ends each unused join token that one of these replaced, in a history that was lost. */
+  public static Outcome endReplacedBy(List<Made> lost, Configuration current, long nowMs) {
+    Configuration next = current;
+    List<String> changes = new ArrayList<>();
+    for (Made later : lost) {
+      String text = current.settings().get(settingOf(later.agent));
+      Invitation was = text == null ? null : Invitation.parse(text);
+      if (was != null
+          && !was.used
+          && was.untilMs > nowMs
+          && was.madeMs <= later.atMs
+          && !was.digest.equals(later.digest)) {
+        next = next.withSetting(settingOf(later.agent), was.endingAt(nowMs).text());
+        changes.add("- the join token of " + later.agent);
+      }
+    }
+    return new Outcome(next, changes);
   }
 
   /** What {@link #invite} was given for that join token, or empty. */

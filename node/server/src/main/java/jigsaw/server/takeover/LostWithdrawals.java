@@ -29,18 +29,29 @@ public final class LostWithdrawals {
             .map(Placement.Node::name)
             .filter(name -> Succession.distrust(configuration, name).isEmpty())
             .collect(Collectors.toSet());
-    return new Withdrawals(nodes, people.removedMs(), people.tokensEndedMs(), 0, "");
+    List<Withdrawals.JoinToken> joinTokens =
+        Invitations.madeIn(configuration).stream()
+            .map(
+                made ->
+                    new Withdrawals.JoinToken(made.digest(), made.atMs(), List.of(made.agent())))
+            .toList();
+    return new Withdrawals(nodes, people.removedMs(), people.tokensEndedMs(), 0, "", joinTokens);
   }
 
-  /** The order that ends that trust in former nodes and in people again. It may change nothing. */
+  /**
+   * The order that ends that trust in former nodes, people and join tokens again. It may change
+   * nothing.
+   */
   public static Administration.Change recall(Withdrawals lost) {
     return (current, nowMs) -> {
       Map<String, Long> removedMs = new TreeMap<>(lost.removedMs());
       removedMs.replaceAll((_, atMs) -> Math.min(atMs, nowMs));
       Outcome people =
           People.withdrawing(current, removedMs, Math.min(lost.namedTokensEndedMs(), nowMs));
-      Configuration next = people.next();
+      Outcome joins = Invitations.endReplacedBy(joinTokensOf(lost), people.next(), nowMs);
+      Configuration next = joins.next();
       List<String> changes = new ArrayList<>(people.changes());
+      changes.addAll(joins.changes());
       for (String node : lost.nodes()) {
         Outcome distrusted = Succession.distrust(next, node).orElse(new Outcome(next, List.of()));
         next = distrusted.next();
@@ -48,6 +59,15 @@ public final class LostWithdrawals {
       }
       return new Outcome(next, Outcome.abridged(changes));
     };
+  }
+
+  private static List<Invitations.Made> joinTokensOf(Withdrawals lost) {
+    return lost.joinTokens().stream()
+        .flatMap(
+            token ->
+                token.agents().stream()
+                    .map(agent -> new Invitations.Made(agent, token.sha256(), token.madeMs())))
+        .toList();
   }
 
   /** It is refused unless they are later than those in force. */

@@ -8,10 +8,11 @@
 **Cause.** An invitation knew neither its maker nor its history.
 
 **Fix.** It keeps its maker's `Warrant`, and ends with any part of it. Orders carry the same to the region that commits them. While a restore is in doubt, only tokens
-made since work.
+made since work. That left a withdrawn token working after `resume`, as a second tester found. So the folder keeps each agent's latest token among its
+[withdrawals](trust-ended-in-a-cut.md), and `resume`, `take-over` and a hand-over end any older one.
 
 **Options.** Ending all join tokens at each removal would strand other people's robots.
 
-**Test.** `SignOnApiTest`.
+**Test.** `SignOnApiTest`, `InvitationsTest`, `WithdrawalsTest`.
 
-**Cost.** A token that 0.6.0 made or rewrote has no maker. That release passes over the two new fields, so nothing waits for `finalize`.
+**Cost.** A token that 0.6.0 made or rewrote has no maker. That release passes over the new fields, so nothing waits for `finalize`.

@@ -51,3 +51,11 @@ A model that had written none of them read these changes against `6d77e31b`. It 
 | `MixedReleasesTest` | Yes | It only gained two tests. They accept that an adopting member holds evidence until the next checkpoint, which had been listed as a bug |
 | `kept_line_counts_at_wrong_time.py` | Yes | Only the emission may be refused, and not in the control. A Clear in its window still fails |
 | `one_name_on_both_sides_of_cut.py` | For `explain`, yes. For the export, **weaker** | The export may now be refused until one side's places are renamed. In return the refusal must name the region, the renaming must work, and each place must then be there once |
+
+## Changed with the robots' last fixes
+
+| check | change | why |
+|---|---|---|
+| the tests of twins and overtaken actions in `wire.py` | A whole log goes to `recover`, twice, and must be stored once. A log that does not match is refused, where it left a `blind`. `record` must now store a twin | [`record` no longer guesses](bugs/recovery-dropped-twin.md) |
+| the expected failure in `CrashedSourceTest` | It moved to `SocketLinesTest`, and also demands that the doubt lasts and can be lifted | It had no connection to hang up |
+| `DatingTest.aVirtualMachineThatWasNotPausedGetsClear` | **Weaker.** The machine with no hardware clock is 30 s fast, where it was 30 s slow. Two new tests bound the slow one's doubt | The slow one reads just as [a paused one](bugs/paused-virtual-machine.md), so this and the expected failure could not both pass |

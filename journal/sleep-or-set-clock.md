@@ -15,7 +15,7 @@ the cluster's time shows how much was slept.
 ## A virtual machine
 
 Its kernel does not count a pause, so there any leap forward may be one. If nothing sets the system clock afterwards, the hardware clock still shows the pause, since most hypervisors run it by the host's.
-With neither, each clock reads just as on a machine whose clock was slow all along. The agent takes it for that, since doubt would cost every such start its first lines.
+With neither, each clock reads just as on a machine whose clock was slow all along. The agent cannot tell, so [its first lines are doubt](bugs/paused-virtual-machine.md).
 
 ## Lines that 0.4.0 left waiting
 

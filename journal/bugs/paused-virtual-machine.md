@@ -11,3 +11,7 @@
 **Test.** `DatingTest.beforeTheFirstPongAPauseThatTheKernelMissesMovesNothing`, seen to fail. The hardware clock was only simulated.
 
 **Cost.** On a virtual machine, a clock that is set forward before the first pong makes the earlier lines doubt.
+
+**A pause that no clock shows** leaves only a slow clock. So if the first pong finds a virtual machine slow, and its hardware clock is missing or too coarse to deny a pause, each earlier line gets all that span.
+That is not so if an earlier run found it as slow, and it never reaches before the log's end. The test is `aPauseThatNoClockShowsLeavesThePictureAtItsTimeOrInDoubt`, which was an expected failure.
+It costs such a machine, when its clock is truly slow, the actions before that one pong: they are doubt, and prove no Violation.

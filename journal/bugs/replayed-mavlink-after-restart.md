@@ -7,3 +7,11 @@
 - **Test.** `LinkTest`.
 - **Cost.** One small synced write a second. A vehicle whose timestamps begin anew is shut out until the file is deleted, as the agent then says.
 - **Options.** Comparing stamps with the clock would also refuse packets that the agent never heard, but PX4's are no time.
+
+## Packets that no run has heard
+
+Those still passed. With a key and a stated delay, `Freshness` now wants the time of day from the sender of positions, within 2 s and at least every 5 s.
+By their sources, ArduPilot sets its signatures from GPS, and PX4 puts its receiver's time in `GPS_RAW_INT`. `SYSTEM_TIME` serves too.
+
+- **Test.** `LinkTest.signedPacketsThatWereNeverHeardGiveNoFixLater`, which was an expected failure.
+- **Cost.** Such a link is blind while the vehicle gives none of the three, or while the agent has a wrong clock and has not yet reached the cluster. The agent says so.

@@ -123,6 +123,7 @@ class Cases(unittest.TestCase):
         flushed = self.pool.submit(program.flush)
         again = self.accept()
         greeting, _, _ = again.take(), again.take(), again.take()
+        self.assertTrue(greeting["shows_crashes"])
         flushed.result()
         self.assert_numbers([*sent, greeting], 1, 2, 3, 1)
         self.assertEqual((greeting["type"], greeting["t"]), ("alive", sent[1]["t"]))

@@ -127,6 +127,8 @@ class Link:
             fields["records_first"] = True
         if type == "alive" and not self.has_fix:
             fields["still"] = False
+        if not self._greeted:
+            fields["shows_crashes"] = True
         if not dated_by and not self._greeted:
             fields["clock_set"] = 0  # Or the agent may take this time for a kept line's.
         self._greeted = True

@@ -46,6 +46,10 @@ record Boot(
     return shows ? secondMs - firstMs + HOST_ERROR_MS : 0;
   }
 
+  boolean couldHidePause(long pauseMs) {
+    return virtual && (pauseMs <= HOST_ERROR_MS + 1000 || hostLeadMs.getAsLong() == UNTOLD);
+  }
+
   /** Names the system clock as it is now set, among those of all boots. */
   long setting() {
     return id + settingMicros.getAsLong();

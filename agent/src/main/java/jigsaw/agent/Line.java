@@ -43,7 +43,7 @@ public record Line(
     VOUCH,
     /** The source reports nothing from now on, and markers need not wait for it. */
     END,
-    /** Anything may have gone unrecorded up to this time. */
+    /** Anything may have gone unrecorded up to this time. With a source, anything of that one. */
     LOST,
     /** An {@link #ALIVE} that says where the robot is. It takes no number of its source. */
     FIX,
@@ -116,6 +116,11 @@ public record Line(
     return new Line(kind, event, timing, name, newNumber, concerns, recordsFirst);
   }
 
+  /** Says that its source may have been dead between its last word and this line. */
+  public Line absenceBefore() {
+    return of(Kind.LOST, timeMs()).numbered(source, number - (takesOwnNumber() ? 1 : 0));
+  }
+
   public Line concerning(Concerns reported) {
     return new Line(kind, event, timing, source, number, reported, recordsFirst);
   }
@@ -142,6 +147,10 @@ public record Line(
 
   boolean isNumbered() {
     return !source.isEmpty();
+  }
+
+  boolean isAbsence() {
+    return kind == Kind.LOST && isNumbered();
   }
 
   boolean hasEvent() {

@@ -96,7 +96,7 @@ final class Merge {
   /** Takes a line that has just come. */
   Receipt take(Line said) {
     Line line = plain(said);
-    if (recorder.hasRoom() || line.kind() == Line.Kind.FINAL) {
+    if (recorder.hasRoom() || line.kind() == Line.Kind.FINAL || line.isAbsence()) {
       return admit(line);
     }
     // A numbered source may send the line again, and its next number shows if it has not, but only
@@ -251,6 +251,10 @@ final class Merge {
   }
 
   private Receipt lose(Line line) {
+    if (line.isAbsence()) {
+      sources.doubtAbsence(line);
+      return Receipt.NOTED;
+    }
     if (line.kind() == Line.Kind.FINAL) {
       // No other source will come, and those that came have vouched for their part.
       gathersUntilMs = 0;

@@ -275,6 +275,13 @@ public final class RobotClock {
     return boot.virtual() ? Math.max(byLeapMs, countedMs) : countedMs;
   }
 
+  /** After the first pong: how much of its slowness may be a pause that none of its clocks saw. */
+  long hiddenPauseMs() {
+    long slowMs = offsetMs + steady.leadMs();
+    boolean fits = slowMs > datedWithinMs() && slowMs < LONGEST_SLEEP_MS;
+    return fits && boot.couldHidePause(slowMs) ? slowMs : 0;
+  }
+
   boolean wasEverSure() {
     return everSure;
   }

@@ -147,6 +147,25 @@ final class Sources {
     return line;
   }
 
+  /** A source that records first does nothing while it is dead, and a skip has doubt of its own. */
+  void doubtAbsence(Line absence) {
+    SourceState was = staging.source(absence.source());
+    if (was == null || was.ended() || was.recordsFirst() || absence.number() > was.number()) {
+      return;
+    }
+    long untilMs = Math.min(absence.timeMs(), clockMs.getAsLong());
+    Event blind = owed(was.throughMs(), untilMs, 0, reportedBy(was));
+    if (blind != null || was.wordMs() < was.throughMs()) {
+      // Its next word would otherwise end the doubt about its silence.
+      Event whole =
+          Event.blind(was.wordMs(), 0, 0, Math.max(untilMs, was.wordMs()), reportedBy(was));
+      doubts.note(Cause.MISSED, was.name(), whole, 0, 0);
+    }
+    if (blind != null) {
+      blinds.accept(blind);
+    }
+  }
+
   /** Whether the line's source can say that the robot has not moved. */
   boolean locates(Line line) {
     SourceState source = staging.source(line.source());

@@ -146,7 +146,7 @@ final class Timekeeper {
     } else if (!line.isNumbered() && line.kind() == Line.Kind.ALIVE && !line.ownTime()) {
       timed = timed.at(Math.max(0, timed.timeMs() - lagMs));
     }
-    boolean losesTime = !isSure() && firstLines.losesTime(timed);
+    boolean losesTime = !isSure() && !line.isAbsence() && firstLines.losesTime(timed);
     Receipt receipt = pass(timed);
     if (receipt.refusal() == null) {
       if ((losesTime || receipt.undated()) && line.hasEvent() && StandIns.isAction(line.event())) {
@@ -185,10 +185,23 @@ final class Timekeeper {
       merge.admit(Line.of(Line.Kind.LOST, clock.nowMs()));
     }
     noteStart();
+    if (!everSure) {
+      leaptMs += hiddenPauseMs();
+    }
     long driftFromMs = reading == RobotClock.Reading.DRIFTED ? staleFromMs : Long.MAX_VALUE;
     Dating.Before before = new Dating.Before(everSure, offsetMs, leaptMs, driftFromMs);
     room.date(Dating.Terms.of(clock, before, log.floorMs(), startSteadyMs, merge.countsFromMs()));
     return true;
+  }
+
+  /** There was none if an earlier run found the clock as slow, and none before the log's end. */
+  private long hiddenPauseMs() {
+    long pauseMs = clock.hiddenPauseMs();
+    boolean wasAsSlow =
+        staging.sources().stream()
+            .filter(source -> source.shiftMs() != SourceState.NO_SHIFT)
+            .anyMatch(source -> Math.abs(source.shiftMs() - pauseMs) <= clock.datedWithinMs());
+    return wasAsSlow ? 0 : Math.clamp(startSteadyMs + clock.offsetMs() - log.floorMs(), 0, pauseMs);
   }
 
   /** A blind takes the line's place and its number, so that its source shows no gap. */

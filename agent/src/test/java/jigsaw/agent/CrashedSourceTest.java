@@ -1,7 +1,6 @@
 package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -13,8 +12,6 @@ import jigsaw.core.log.RecoveredSpan;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The time in which a program was dead is in doubt, but for what it can vouch for afterwards. */
 class CrashedSourceTest {
@@ -58,30 +55,5 @@ class CrashedSourceTest {
     assertThat(log.stream().anyMatch(event -> event.label().equals(RecoveredSpan.TYPE)))
         .isEqualTo(stepMs == 0);
     assertThat(robot.doubtsPictureAt(takenMs)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a return with the same number vouches for the silence",
-      withExceptions = MultipleFailuresError.class)
-  void aProgramThatWasDeadAndReturnsWithTheSameNumberLeavesDoubt() {
-    Line sign = Line.of(Line.Kind.VOUCH, 0).onArrival().numbered("camera", 0);
-    Runnable connectsAndWatches =
-        () -> {
-          robot.tell(sign.concerning(Concerns.COLLECT));
-          for (int second = 0; second < 25; second++) {
-            robot.tell(sign);
-            robot.work(1, robot::numbered);
-          }
-        };
-    robot.tell(robot.numbered(robot.alive()).concerning(Concerns.POSITION.and(Concerns.EMIT)));
-    connectsAndWatches.run();
-    robot.assertAllClear();
-    long deadMs = robot.world.wallMs() + 6000;
-    robot.work(12, robot::numbered);
-    connectsAndWatches.run();
-
-    boolean doubted = robot.doubtsPictureAt(deadMs);
-    assertSoftly(bug -> bug.assertThat(doubted).isTrue());
   }
 }

@@ -3,7 +3,6 @@ package jigsaw.agent;
 import static jigsaw.agent.LineRig.LAT;
 import static jigsaw.agent.LineRig.LON;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.assertj.core.data.Offset.offset;
 
 import jigsaw.core.log.Concerns;
@@ -12,8 +11,7 @@ import jigsaw.core.log.EventType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A time is an interval. A wide one is doubt, and proves nothing. */
 class DatingTest {
@@ -113,7 +111,7 @@ class DatingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "0, true", "-30000, false", "-30000, true"})
+  @CsvSource({"0, false", "0, true", "30000, false", "-30000, true"})
   void aVirtualMachineThatWasNotPausedGetsClear(long errorMs, boolean showsHostsClock) {
     robot.rig.virtual = true;
     robot.rig.showsHostsClock = showsHostsClock;
@@ -128,6 +126,45 @@ class DatingTest {
 
     assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
     robot.assertAllClear();
+  }
+
+  @Test
+  void aSlowVirtualMachineIsInDoubtOnlyBetweenItsLogAndItsFirstPong() {
+    robot.rig.virtual = true;
+    robot.work(25, robot::numbered);
+    long sealedMs = robot.world.wallMs() - 5000;
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, -3_600_000);
+    robot.work(5, robot::numbered);
+    robot.rig.robot.radio().up();
+    robot.work(20, robot::numbered);
+    long linkedMs = robot.world.wallMs();
+    robot.rig.robot.radio().jam();
+    robot.restart(500, true);
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.rig.robot.radio().up();
+    robot.work(20, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    assertThat(robot.squad.blinds())
+        .allMatch(blind -> blind.timeMs() > sealedMs && blind.value() < linkedMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowVirtualMachineDoesNotBreakItsOff(boolean hasUntil) {
+    robot.rig.virtual = true;
+    robot.work(5, robot::numbered);
+    robot.tell(
+        robot.numbered(robot.off(hasUntil ? robot.rig.systemMs() + 60_000 : Event.NO_UNTIL)));
+    robot.world.runFor(15_000);
+    robot.rig.robot.radio().jam();
+    robot.reboot(50_000, -30_000);
+    robot.work(5, robot::numbered);
+    robot.rig.robot.radio().up();
+    robot.work(20, robot::numbered);
+
+    robot.assertNoViolation();
   }
 
   @Test
@@ -294,20 +331,20 @@ class DatingTest {
         .hasSizeGreaterThan(8);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the pause is taken for a clock that was slow all along",
-      withExceptions = MultipleFailuresError.class)
-  void aPauseThatNoClockShowsLeavesThePictureAtItsTimeOrInDoubt() {
+  @ParameterizedTest
+  @CsvSource({"20000, false", "900, true"})
+  void aPauseThatNoClockShowsLeavesThePictureAtItsTimeOrInDoubt(
+      long pauseMs, boolean showsHostsClock) {
+    robot.rig.showsHostsClock = showsHostsClock;
     robot.rig.virtual = true;
     robot.rig.robot.radio().jam();
     robot.reboot(0, 0);
     robot.work(60, robot::numbered);
     long actedMs = robot.world.wallMs();
     robot.tell(robot.numbered(robot.picture(0)));
-    robot.rig.unseenMs = 20_000;
-    robot.sleep(20_000);
-    robot.rig.robot.stepClock(-20_000);
+    robot.rig.unseenMs = pauseMs;
+    robot.sleep(pauseMs);
+    robot.rig.robot.stepClock(-pauseMs);
     robot.rig.robot.radio().up();
     robot.work(20, robot::numbered);
     robot.squad.assertSealed();
@@ -316,6 +353,6 @@ class DatingTest {
         robot.stored(EventType.COLLECT).stream()
             .anyMatch(picture -> Math.abs(picture.timeMs() - actedMs) <= 250);
     boolean doubted = robot.doubtsPictureAt(actedMs);
-    assertSoftly(bug -> bug.assertThat(counted || doubted).isTrue());
+    assertThat(counted || doubted).isTrue();
   }
 }

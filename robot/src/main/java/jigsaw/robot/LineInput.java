@@ -66,6 +66,7 @@ public final class LineInput {
   private final Supplier<Mission> latest;
   private final LongSupplier steadyMs;
   private final Function<Line, CompletableFuture<Receipt>> agent;
+  private final Returns returns;
   private volatile Known known;
 
   /** The last three are a {@link jigsaw.agent.RobotAgent}'s mission, steady clock and submit. */
@@ -78,7 +79,18 @@ public final class LineInput {
     this.latest = latest;
     this.steadyMs = steadyMs;
     this.agent = agent;
+    returns = new Returns();
     known = know(latest.get(), name);
+  }
+
+  /** For another connection to the same run of the agent. */
+  LineInput(LineInput other) {
+    name = other.name;
+    latest = other.latest;
+    steadyMs = other.steadyMs;
+    agent = other.agent;
+    returns = other.returns;
+    known = other.known;
   }
 
   /** Serves the only stream to its end. Its first lines may have waited for so long. */
@@ -90,7 +102,7 @@ public final class LineInput {
   /** Serves one of a socket's connections to its end. */
   void serveClient(InputStream requests, OutputStream replies)
       throws IOException, InterruptedException {
-    serve(requests, replies, Place.GREETING, steadyMs.getAsLong());
+    new LineInput(this).serve(requests, replies, Place.GREETING, steadyMs.getAsLong());
   }
 
   /** Nothing in the stream was written before that time. */
@@ -154,12 +166,16 @@ public final class LineInput {
       if (!lacking.isEmpty()) {
         throw new IllegalArgumentException("on a socket, add " + String.join("; ", lacking));
       }
+      boolean showsCrashes = takeFlag(fields, "shows_crashes", false);
       Line line = line(fields, timed, reply);
+      if (onSocket && returns.isReturn(line, this) && !showsCrashes) {
+        var _ = agent.apply(line.absenceBefore().writtenBetween(timed.untilMs(), timed.untilMs()));
+      }
       line =
           place == Place.GREETING && line.kind() == Line.Kind.ALIVE
               ? line.as(Line.Kind.VOUCH)
               : line;
-      return agent.apply(line).handle((receipt, stop) -> tell(reply, receipt, stop).toString());
+      return submit(line).handle((receipt, stop) -> tell(reply, receipt, stop).toString());
     } catch (InputException e) {
       cause = e.problems().getFirst().cause();
     } catch (JacksonException e) {
@@ -187,6 +203,16 @@ public final class LineInput {
             (receipt, stop) ->
                 (stop != null || receipt.seq() == 0 ? reply : reply.put("blind", receipt.seq()))
                     .toString());
+  }
+
+  private CompletableFuture<Receipt> submit(Line line) {
+    return agent
+        .apply(line)
+        .thenApply(
+            receipt -> {
+              returns.answered(line, receipt, this);
+              return receipt;
+            });
   }
 
   /**

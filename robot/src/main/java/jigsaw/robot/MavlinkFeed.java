@@ -80,6 +80,7 @@ public final class MavlinkFeed {
   private long askedMs = Long.MIN_VALUE;
   private Concerns reported = Concerns.ALL;
   private Supplier<OptionalLong> clockErrorMs = () -> OptionalLong.of(0);
+  private boolean mayBeReplayed;
   private boolean begun;
   private boolean ended;
   private long latestMs;
@@ -116,6 +117,8 @@ public final class MavlinkFeed {
 
   /** Listens until the thread is interrupted. It sends only {@link StatusRequests}. */
   public void listen(InetSocketAddress address) throws IOException {
+    // A recording cannot answer the questions that measure a delay.
+    mayBeReplayed = link.signing().hasKey() && link.delayMs().isPresent();
     try (DatagramChannel channel = DatagramChannel.open().bind(address)) {
       notes.accept("Listening for MAVLink on UDP " + channel.getLocalAddress());
       channel.socket().setSoTimeout(TICK_MS);
@@ -227,6 +230,9 @@ public final class MavlinkFeed {
       if (followed == null) {
         followed = new LiveVehicle(cameras.get(), link.delayMs(), nowMs);
         firstHeardMs = nowMs;
+        if (mayBeReplayed) {
+          followed.requireFreshness();
+        }
       }
       followed.hear(frame, nowMs);
     } else if (frame.isOfVehicle() && ignored.add(frame.system())) {

@@ -179,7 +179,7 @@ final class SimVehicle {
     losses -= lost ? 1 : 0;
     int count = sent.merge(component, lost && renumbered ? 0 : 1, Integer::sum);
     if (!lost) {
-      link.accept(new Frame(1, component, count % 256, message, Objects.hash(count, bootedMs)));
+      link.accept(new Frame(1, component, count % 256, message, Objects.hash(count, bootedMs), 0));
     }
   }
 }

@@ -11,6 +11,7 @@ import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
+import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Mission;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ class SocketLinesTest {
   private final SimAgent agent = new SimAgent(1, AgentSettings.DEFAULT, mission);
   private LineInput input;
   private long number;
+  private long pictures;
 
   @BeforeEach
   void start() {
@@ -126,6 +128,76 @@ class SocketLinesTest {
     }
 
     assertThat(agent.log().stream().anyMatch(Event::isRepeatedFix)).isEqualTo(!own);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12,false", "45,false", "12,true"})
+  void aProgramThatReturnsWithTheSameNumberLeavesDoubtUntilItRecovers(int seconds, boolean waits) {
+    watch("");
+    long leftMs = agent.systemMs();
+    fly(seconds);
+    if (waits) {
+      agent.machine().radio().jam();
+      agent.machine().stepClock(200);
+    }
+    watch("");
+    agent.machine().radio().up();
+    watchOn("");
+
+    assertThat(doubtsPictureAt(leftMs - 3000)).isFalse();
+    for (long ms = leftMs; ms < leftMs + seconds * 1000L; ms += 1000) {
+      assertThat(doubtsPictureAt(ms)).isTrue();
+      assertThat(isRecovered(ms)).isFalse();
+    }
+    assertThat(doubtsPictureAt(agent.systemMs() - 10_000)).isFalse();
+
+    String span = "'type':'recovered','from':%d,'until':%d";
+    say("camera", ++pictures, leftMs - 2000, span.formatted(leftMs - 2000, agent.systemMs()));
+    watchOn("");
+    assertThat(isRecovered(leftMs + 6000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",'shows_crashes':true", ",'records_first':true"})
+  void oneWhoseCrashCanHideNothingReturnsWithNoDoubt(String promise) {
+    watch(promise);
+    fly(12);
+    watch(promise);
+
+    assertThat(agent.log()).isNotEmpty().noneMatch(event -> event.type() == EventType.BLIND);
+  }
+
+  @Test
+  void soDoesOneThatIsAwayDuringAnOff() {
+    watch("");
+    say("main", ++number, agent.systemMs(), "'type':'off','lat':50,'lon':10");
+    say("camera", 0, agent.systemMs(), "'type':'alive'");
+    agent.world().runFor(40_000);
+    watch("");
+
+    assertThat(agent.log()).isNotEmpty().noneMatch(event -> event.type() == EventType.BLIND);
+  }
+
+  /** Two sources speak on a new connection. Only the camera may have died since the last. */
+  private void watch(String promise) {
+    input = new LineInput(input);
+    String rest = "'type':'alive','concerns':['position','emit'],'shows_crashes':true";
+    say("main", number, agent.systemMs(), rest);
+    say("camera", pictures, agent.systemMs(), "'type':'alive','concerns':['collect']" + promise);
+    watchOn(promise);
+  }
+
+  private void watchOn(String promise) {
+    for (int second = 0; second < 15; second++) {
+      fly(1);
+      say("camera", pictures, agent.systemMs(), "'type':'alive'" + promise);
+    }
+  }
+
+  private boolean isRecovered(long timeMs) {
+    return agent.log().stream()
+        .map(RecoveredSpan::of)
+        .anyMatch(span -> span != null && span.fromMs() <= timeMs && timeMs <= span.untilMs());
   }
 
   private void fly(int seconds) {

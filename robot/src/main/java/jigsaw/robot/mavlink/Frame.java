@@ -41,12 +41,17 @@ import org.jspecify.annotations.Nullable;
  * @param sequence its sender's count of packets, modulo {@link #SEQUENCES}
  * @param message null unless its type bears on evidence
  * @param hash of all its bytes
+ * @param signedMs the Unix time in its signature, or 0
  */
-public record Frame(int system, int component, int sequence, @Nullable Object message, int hash) {
+public record Frame(
+    int system, int component, int sequence, @Nullable Object message, int hash, long signedMs) {
   /** The ids of systems and of components run from 1 to this. */
   public static final int LAST_ID = 255;
 
   static final int SEQUENCES = 256;
+
+  /** A signature counts hundredths of a millisecond from the start of 2015. */
+  static final long SIGNING_EPOCH_MS = 1_420_070_400_000L;
 
   /** How many of a packet's first bytes give its length. */
   static final int PREFIX_BYTES = 3;
@@ -164,7 +169,10 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
         type != null && TYPES.contains(type)
             ? PAYLOADS.deserialize(packet.getPayload(), type)
             : null,
-        Arrays.hashCode(packet.getRawBytes()));
+        Arrays.hashCode(packet.getRawBytes()),
+        packet.isMavlink2() && packet.isSigned()
+            ? SIGNING_EPOCH_MS + packet.getSignatureTimestamp() / 100
+            : 0);
   }
 
   private static MavlinkMessageInfo info(Class<?> type) {

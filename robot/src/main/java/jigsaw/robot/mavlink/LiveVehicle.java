@@ -88,6 +88,11 @@ public final class LiveVehicle {
     vehicle.setClockError(aheadMs);
   }
 
+  /** From now on, nothing has a time unless the vehicle shows that it sends it now. */
+  public void requireFreshness() {
+    vehicle.requireFreshness();
+  }
+
   public void hear(Frame frame, long nowMs) {
     timeline.hear(frame, nowMs);
   }

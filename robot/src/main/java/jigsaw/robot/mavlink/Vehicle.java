@@ -47,9 +47,12 @@ final class Vehicle {
   private boolean believesEstimates;
   private @Nullable Quality firstWord;
 
-  /** Whether the link's delay is known. Without that, nothing has a time. */
+  /**
+   * Whether the link's delay is known, and it is no recording. Without that, nothing has a time.
+   */
   private boolean timed = true;
 
+  private @Nullable Freshness freshness;
   private long positionMs;
   private long latestMs;
 
@@ -65,6 +68,10 @@ final class Vehicle {
     believesEstimates = true;
   }
 
+  void requireFreshness() {
+    freshness = new Freshness();
+  }
+
   /** Takes a log's frame as it arrives, before those that wait to be dated. */
   void foresee(Frame frame, long arrivalMs) {
     if (firstWord == null && frame.message() instanceof GpsRawInt gps) {
@@ -77,6 +84,9 @@ final class Vehicle {
     long timeMs = dated.timeMs();
     int component = dated.frame().component();
     latestMs = Math.max(latestMs, timeMs);
+    if (freshness != null) {
+      freshness.hear(dated);
+    }
     imagery.beforeFrame(dated);
     switch (dated.frame().message()) {
       case GlobalPositionInt at when dated.reading() != BootClock.Reading.OLD -> {
@@ -140,12 +150,16 @@ final class Vehicle {
 
   void setClockError(OptionalLong aheadMs) {
     imagery.setClockError(aheadMs);
+    if (freshness != null) {
+      aheadMs.ifPresent(freshness::setClockError);
+    }
   }
 
   private void doubtIfUntimed(DatedFrame position, List<Event> out) {
     boolean wasTimed = timed;
     long timeMs = position.timeMs();
     timed = position.epoch() == null || position.epoch().knowsDelay();
+    timed &= freshness == null || freshness.holdsFor(position);
     if (!wasTimed || !timed) {
       long fromMs = Math.clamp(positionMs, timeMs - RecentTrack.MAX_STEP_MS, timeMs);
       out.add(Event.blind(fromMs, 0, 0, timeMs + 1, Concerns.ALL));
@@ -179,7 +193,11 @@ final class Vehicle {
     } else if (receivers.isEmpty()) {
       advice.add("it sends no GPS_RAW_INT, so nothing vouches for its positions");
     }
-    if (!timed) {
+    if (!timed && freshness != null) {
+      advice.add(
+          "its packets do not show the present time, so they may be a recording. Stream SYSTEM_TIME"
+              + " each second and check --link-delay, or leave that out");
+    } else if (!timed) {
       advice.add(
           "it answers no TIMESYNC, so nothing that it sends can be dated. Let this agent's packets"
               + " reach it, or give --link-delay");

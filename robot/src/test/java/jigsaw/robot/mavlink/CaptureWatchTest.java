@@ -61,12 +61,12 @@ class CaptureWatchTest {
     CaptureWatch watch = new CaptureWatch(named, true, 0);
     for (long ms = 0; ms < 40_000; ms += 100) {
       if (!autopilotLost.test(ms)) {
-        Frame frame = new Frame(1, AUTOPILOT, (int) (ms / 100 % 256), POSITION, 0);
+        Frame frame = new Frame(1, AUTOPILOT, (int) (ms / 100 % 256), POSITION, 0, 0);
         watch.hear(frame, ms);
         watch.hold(Event.position(ms, 10, 20));
       }
       if (ms % 1000 == 500 && !cameraLost.test(ms)) {
-        watch.hear(new Frame(1, camera, (int) (ms / 1000), null, 0), ms);
+        watch.hear(new Frame(1, camera, (int) (ms / 1000), null, 0, 0), ms);
       }
       for (Event event : watch.release(ms, ms)) {
         recorded.add(event);

@@ -4,13 +4,16 @@ import static jigsaw.robot.mavlink.Flight.AUTOPILOT;
 import static jigsaw.robot.mavlink.Flight.BOOT_MS;
 import static jigsaw.robot.mavlink.Flight.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.dronefleet.mavlink.MavlinkConnection;
+import io.dronefleet.mavlink.common.GpsFixType;
+import io.dronefleet.mavlink.common.GpsRawInt;
+import io.dronefleet.mavlink.common.SystemTime;
 import io.dronefleet.mavlink.common.Timesync;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,8 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What the agent must know of a link before it believes what comes over it. */
 class LinkTest {
@@ -83,32 +84,49 @@ class LinkTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "with a stated delay, nothing shows that a packet is old",
-      withExceptions = MultipleFailuresError.class)
-  void signedPacketsThatWereNeverHeardGiveNoFixAnHourLater() throws IOException {
-    assertThat(signedFlightHeardAfter(0)).anyMatch(Event::hasFix);
+  @ParameterizedTest
+  @ValueSource(strings = {"signature", "receiver", "system"})
+  void signedPacketsThatWereNeverHeardGiveNoFixLater(String teller) throws IOException {
+    assertThat(signedFlight(teller, 0, 0)).hasSizeGreaterThan(150).allMatch(Event::hasFix);
+    assertThat(signedFlight(teller, 90_000, 90_000)).isNotEmpty().allMatch(Event::hasFix);
 
-    List<Event> replayed = signedFlightHeardAfter(3_600_000);
-    assertSoftly(bug -> bug.assertThat(replayed).noneMatch(Event::hasFix));
+    for (long lateMs : new long[] {5000, 3_600_000}) {
+      assertThat(signedFlight(teller, lateMs, 0))
+          .noneMatch(Event::hasFix)
+          .anyMatch(Event::hidesPosition);
+    }
   }
 
-  /** The link's stated delay is nothing, and the signatures tell the true time. */
-  private static List<Event> signedFlightHeardAfter(long lateMs) throws IOException {
+  /** The link's stated delay is nothing, and only the teller has the true time. */
+  private static List<Event> signedFlight(String teller, long lateMs, long clockErrorMs)
+      throws IOException {
     long epochMs = Instant.parse("2015-01-01T00:00:00Z").toEpochMilli();
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     MavlinkConnection link = MavlinkConnection.create(InputStream.nullInputStream(), out);
     PacketStream stream = new PacketStream(new Signing(key(1), _ -> {}));
     LiveVehicle.Cameras none = new LiveVehicle.Cameras("imagery", Set.of(), Set.of());
     LiveVehicle vehicle = new LiveVehicle(none, OptionalLong.of(0), START_MS + lateMs);
+    vehicle.requireFreshness();
+    vehicle.setClockError(OptionalLong.of(clockErrorMs));
     List<Event> events = new ArrayList<>();
     for (long ms = 0; ms < 20_000; ms += 100) {
-      long stamp = (START_MS + ms - epochMs) * 100;
+      long stamp = teller.equals("signature") ? (START_MS + ms - epochMs) * 100 : ms;
+      BigInteger micros = BigInteger.valueOf((START_MS + ms) * 1000);
       long nowMs = START_MS + lateMs + ms;
       out.reset();
-      link.send2(1, AUTOPILOT, Flight.FIX, 0, stamp, key(1));
-      link.send2(1, AUTOPILOT, Flight.position(BOOT_MS + ms, ms), 0, stamp + 1, key(1));
+      for (Object message :
+          List.of(
+              GpsRawInt.builder()
+                  .timeUsec(teller.equals("receiver") ? micros : BigInteger.ONE)
+                  .fixType(GpsFixType.GPS_FIX_TYPE_3D_FIX)
+                  .build(),
+              SystemTime.builder()
+                  .timeUnixUsec(teller.equals("system") ? micros : BigInteger.ZERO)
+                  .timeBootMs(BOOT_MS + ms)
+                  .build(),
+              Flight.position(BOOT_MS + ms, ms))) {
+        link.send2(1, AUTOPILOT, message, 0, stamp++, key(1));
+      }
       stream.take(out.toByteArray(), out.size()).forEach(frame -> vehicle.hear(frame, nowMs));
       events.addAll(vehicle.release(nowMs));
     }

@@ -126,7 +126,7 @@ class VehicleTest {
     for (int sequence = 0; sequence < 20; sequence++) {
       if (sequence != 3 && sequence != 15) {
         logged.hear(
-            new Frame(1, 1, sequence, sequence == 10 ? image(0, 1) : null, 0), sequence * 500L);
+            new Frame(1, 1, sequence, sequence == 10 ? image(0, 1) : null, 0, 0), sequence * 500L);
       }
     }
     Event unplacedThroughout = Event.blind(0, 0, 0, 9501);

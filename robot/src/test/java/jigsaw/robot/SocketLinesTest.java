@@ -151,8 +151,8 @@ class SocketLinesTest {
     }
     assertThat(doubtsPictureAt(agent.systemMs() - 10_000)).isFalse();
 
-    String span = "'type':'recovered','from':%d,'until':%d";
-    say("camera", ++pictures, leftMs - 2000, span.formatted(leftMs - 2000, agent.systemMs()));
+    String span = "'from':%d,'until':%d".formatted(leftMs - 2000, agent.systemMs());
+    say("camera", ++pictures, leftMs - 2000, "'type':'recovered'," + span);
     watchOn("");
     assertThat(isRecovered(leftMs + 6000)).isTrue();
   }

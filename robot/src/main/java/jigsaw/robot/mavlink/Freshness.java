@@ -1,0 +1,48 @@
+package jigsaw.robot.mavlink;
+
+import io.dronefleet.mavlink.common.GpsRawInt;
+import io.dronefleet.mavlink.common.SystemTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a signed one-way link from a recording of one, by the time of day that the vehicle gives.
+ * ArduPilot's signatures have it, and so does PX4's receiver.
+ */
+final class Freshness {
+  /** ArduPilot sets its stamps to whole seconds, and a receiver's report lags. */
+  private static final long AGREES_MS = 2000;
+
+  private static final long HOLDS_MS = 5000;
+
+  private long clockErrorMs;
+  private @Nullable DatedFrame shown;
+
+  /** How far the clock by which frames are dated is ahead of UTC. */
+  void setClockError(long aheadMs) {
+    clockErrorMs = aheadMs;
+  }
+
+  void hear(DatedFrame dated) {
+    long toldMs =
+        switch (dated.frame().message()) {
+          case SystemTime time -> time.timeUnixUsec().longValue() / 1000;
+          case GpsRawInt gps -> gps.timeUsec().longValue() / 1000;
+          case null, default -> 0;
+        };
+    if (dated.ownClock() && (agrees(toldMs, dated) || agrees(dated.frame().signedMs(), dated))) {
+      shown = dated;
+    }
+  }
+
+  boolean holdsFor(DatedFrame position) {
+    return shown != null
+        && shown.epoch() == position.epoch()
+        && position.timeMs() - shown.timeMs() <= HOLDS_MS;
+  }
+
+  /** A count from a boot could agree with a clock that nobody has set. */
+  private boolean agrees(long toldMs, DatedFrame dated) {
+    return toldMs > Frame.SIGNING_EPOCH_MS
+        && Math.abs(dated.timeMs() - clockErrorMs - toldMs) <= AGREES_MS;
+  }
+}

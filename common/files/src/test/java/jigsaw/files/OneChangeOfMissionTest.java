@@ -16,17 +16,21 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.HeightBand;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
 import jigsaw.files.mission.MissionBundle;
 import jigsaw.files.mission.MissionFiles;
 import jigsaw.files.mission.PermitsFile;
+import jigsaw.files.places.HeightsJson;
 import jigsaw.files.text.InputException;
+import jigsaw.files.text.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Changes one key, column, unit or row of a mission's files at a time. What could change a verdict
@@ -290,6 +294,38 @@ class OneChangeOfMissionTest {
             .mapToObj(i -> "job,ban,Substation North %d,d-1,0,1799452800000".formatted(i))
             .collect(Collectors.joining("\n")));
     assertThatThrownBy(this::read).hasMessageContainingAll("did you mean", "49950 more");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "permits.csv|job,|# job,|comment",
+        "permits.csv|2027-01-11T00:00:00Z|11012027120000|not a time",
+        "roster.csv|900,drone|900,drone/heavy|spaces",
+        "roster.csv|(?s)state(.*?)drone,120,|state,tag2$1heavy,120,,drone|tag2",
+        "mission.yaml|\\[drone]|[d-1]|takes tags",
+        "mission.yaml|\\[drone]|[north]|takes tags",
+        "mission.yaml|90m|1.500ft|two readings"
+      })
+  void whatWouldTakeAnAgentOutOfARuleIsRefused(
+      String file, String sound, String typed, String cause) {
+    change(file, sound, typed);
+    assertThatThrownBy(this::read).hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\u3000", "，", "、"})
+  void wideSpacesAndCommasPartTags(String mark) throws IOException {
+    change("roster.csv", "drone", "drone" + mark + "heavy");
+    assertThat(read().agents().getFirst().tags()).containsExactlyInAnyOrder("drone", "heavy");
+  }
+
+  @Test
+  void aHeightIsWrittenWithOneReading() {
+    HeightBand band =
+        HeightsJson.read(Json.MAPPER.createObjectNode().put("to", "15ft").put("above", "ground"));
+    assertThat(HeightsJson.read(HeightsJson.write(band))).isEqualTo(band);
   }
 
   /** The changed file, unless it is refused, or gives the same mission and a note of that name. */

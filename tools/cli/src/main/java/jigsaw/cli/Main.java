@@ -2,6 +2,8 @@ package jigsaw.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -135,6 +137,7 @@ public final class Main {
         .filter(Objects::nonNull)
         .forEach(timed -> timed.setUnmatchedOptionsArePositionalParams(true));
     return command
+        .registerConverter(ZoneId.class, Main::zone)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler((failure, failed, _) -> report(failure, failed));
@@ -163,5 +166,16 @@ public final class Main {
         yield INTERNAL_ERROR;
       }
     };
+  }
+
+  private static ZoneId zone(String name) {
+    try {
+      return ZoneId.of(name);
+    } catch (DateTimeException _) {
+      throw new CommandLine.TypeConversionException(
+          "'"
+              + name
+              + "' is no time zone; write UTC, a name such as Europe/London, or an offset such as +01:00");
+    }
   }
 }

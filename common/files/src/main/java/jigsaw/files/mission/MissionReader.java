@@ -127,6 +127,9 @@ final class MissionReader {
       stored = roster::isStored;
       match("kind", Settings.KINDS, ruleOfKind, roster.lineOfKind(), rosterFile);
       match("tag", Settings.AGENTS, ruleOfTag, roster.lineOfTag(), rosterFile);
+      roster.requireListed(ruleOfKind.keySet());
+      roster.requireListed(ruleOfTag.keySet());
+      refuseNamesForTags(agents, roster.lineOfTag().keySet());
       roster.requireRanges(ruleOfKind.keySet());
       places.refuseSwapped(agents);
     }
@@ -312,6 +315,24 @@ final class MissionReader {
                 roster,
                 line,
                 "no rule knows the %s '%s'; did you mean '%s'?".formatted(what, name, meant));
+          }
+        });
+  }
+
+  /** A permit's {@code agents} lists names, so a rule's is easily written alike. */
+  private void refuseNamesForTags(List<AgentSpec> agents, Set<String> carried) {
+    Set<String> names =
+        Unicode.composed(
+            agents.stream()
+                .flatMap(agent -> Stream.of(agent.name(), agent.squad(), agent.region()))
+                .toList());
+    ruleOfTag.forEach(
+        (tag, rule) -> {
+          if (names.contains(tag) && !carried.contains(tag)) {
+            rule.error(
+                Settings.AGENTS,
+                "'agents' takes tags, and '%s' is the name of an agent, squad or region; add it to those agents' 'tags'"
+                    .formatted(tag));
           }
         });
   }

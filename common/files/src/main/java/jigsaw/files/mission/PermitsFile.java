@@ -91,6 +91,10 @@ public final class PermitsFile {
       boolean hints = refused < InputException.MAX_SHOWN;
       try {
         table.requireWidth(row);
+        if (row.cell(0).matches("(#(?!\\d)|//).*")) {
+          throw new IllegalArgumentException(
+              "a table has no comments, so this would be a permit; remove the row, or the mark before it");
+        }
         String rule = inCell(cell.apply("rule"));
         String place = inCell(cell.apply("place"));
         List<Permit> permits = named("place", place, named("rule", rule, byRule, hints), hints);

@@ -52,7 +52,7 @@ final class RosterReader {
           "max_height",
           "key");
   static final String STORED = "stored";
-  static final String KIND_SEPARATORS = "[\\s,;|]+";
+  static final String KIND_SEPARATORS = "[\\s\\p{Z},;|，；、]+";
 
   /** Beyond what can be written: the range of a sensor for which the roster gives none. */
   static final double ANY_RANGE_M = 40_000_001;
@@ -68,6 +68,7 @@ final class RosterReader {
   private static final byte[] X509_PREFIX = HexFormat.of().parseHex("302a300506032b6570032100");
 
   private final Path file;
+  private final UnlistedWords unlisted = new UnlistedWords();
   private final FileProblems findings;
   private final long startsMs;
   private final @Nullable List<String> areaNames;
@@ -124,6 +125,11 @@ final class RosterReader {
         new TableNumbers(
             table.separator(),
             table.stream().flatMap(row -> Stream.of(cell(row, "lat"), cell(row, "lon"))).toList());
+    List<Integer> searched =
+        Stream.concat(
+                Stream.of("kinds", "tags").filter(columns::containsKey).map(columns::get),
+                table.leftOver(columns.values()).stream().filter(i -> !table.isRemark(i)))
+            .toList();
     List<AgentSpec> agents = new ArrayList<>();
     for (CsvTable.Row row : table.rows()) {
       try {
@@ -134,6 +140,7 @@ final class RosterReader {
       }
       stored.set(agents.size(), isStored(row));
       agents.add(agent(row));
+      unlisted.see(table, row, agents.getLast(), searched);
     }
     return List.copyOf(agents);
   }
@@ -166,6 +173,11 @@ final class RosterReader {
 
   Map<String, Long> lineOfTag() {
     return lineOfTag;
+  }
+
+  /** Refuses a row that has one of these kinds or tags where it would not count. */
+  void requireListed(Set<String> ruled) {
+    unlisted.refuse(ruled, file, findings);
   }
 
   /** A range may be left out only while no rule asks what the sensor can reach. */

@@ -42,12 +42,17 @@ public final class HeightsJson {
   public static ObjectNode write(HeightBand band) {
     ObjectNode json = Json.MAPPER.createObjectNode();
     if (band.floorM() != HeightBand.NO_FLOOR) {
-      json.put("from", Values.format(band.floorM()) + "m");
+      json.put("from", text(band.floorM()));
     }
     if (band.ceilingM() != HeightBand.NO_CEILING) {
-      json.put("to", Values.format(band.ceilingM()) + "m");
+      json.put("to", text(band.ceilingM()));
     }
     return json.put("above", Json.word(band.floorAbove()));
+  }
+
+  /** Three decimals could be read as thousands. */
+  private static String text(double metres) {
+    return Values.format(metres).replaceFirst("\\.\\d{3}$", "$0\\0") + "m";
   }
 
   /** Reads the {@code layer} of an ED-318 geometry. */
@@ -111,6 +116,8 @@ public final class HeightsJson {
   }
 
   private static double metres(JsonNode value, Unit ofBareNumber) {
-    return Lengths.metres(value.asString(""), ofBareNumber);
+    return Lengths.metres(
+        value.isString() ? Values.withOneReading(value.asString()) : value.asString(""),
+        ofBareNumber);
   }
 }

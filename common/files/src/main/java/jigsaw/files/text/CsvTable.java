@@ -32,6 +32,8 @@ public record CsvTable(
   private static final Pattern REMARK =
       Pattern.compile("(note|comment|remark|reason|description|purpose)s?\\b");
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+  private static final Pattern ANGLE =
+      Pattern.compile("(?i)[(\\[]?(°|deg(rees?)?|rad(ians?)?)[_ ]?(n|e|north|east)?[)\\]]?");
   private static final int MAX_TITLE_LINES = 50;
   private static final Pattern NUMBER = Pattern.compile("[^\\p{L}]*\\d[^\\p{L}]*[NSEW]?\\s*");
 
@@ -121,6 +123,20 @@ public record CsvTable(
         .filter(i -> cells.get(i).matches("\\s*[-+]?\\d.*"))
         .boxed()
         .toList();
+  }
+
+  /**
+   * The same table, with a first row that gives its coordinates' units as a line above the header.
+   */
+  public CsvTable withUnitsAbove() {
+    List<String> first = stream().limit(1).flatMap(row -> row.cells.stream()).toList();
+    if (!numericAmong(first).isEmpty()
+        || first.stream().filter(ANGLE.asMatchPredicate()).count() < 2) {
+      return this;
+    }
+    List<String> lines = new ArrayList<>(above);
+    lines.add(String.join(String.valueOf(separator), first));
+    return new CsvTable(separator, lines, header, () -> stream().skip(1).iterator(), ended);
   }
 
   /** What stands over a column in the lines above the header that are as wide, as its unit may. */

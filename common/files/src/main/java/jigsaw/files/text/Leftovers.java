@@ -16,7 +16,7 @@ public final class Leftovers {
   private static final Pattern UNIT_KEY = Pattern.compile("\\b(units?|uom)\\b");
   private static final Pattern OTHER_UNIT =
       Pattern.compile(
-          "\\b(kts?|knots|mph|kph|km ?h|(ft|cm) s|(ft|m) min|fpm|miles|nmi?|yards|yds?)\\b");
+          "\\b(kts?|knots|mph|kph|km ?h|(ft|cm) s|(ft|m) min|fpm|miles|nmi?|dm|yards|yds?)\\b");
 
   /** In capitals it is Michigan. */
   private static final Pattern MILES = Pattern.compile("\\bmi\\b");

@@ -20,7 +20,11 @@ public final class Times {
   /** Epoch seconds of 2017 to 2065. */
   private static final Pattern SECONDS = Pattern.compile("(1[5-9]|2\\d)\\d{8}");
 
-  private static final Pattern BEFORE_2001 = Pattern.compile("(?!0$)\\d{1,12}");
+  /** A count that ends before 2001, or a date and time with no marks whose year comes third. */
+  private static final Pattern NOT_RECENT = Pattern.compile("(?!0$)\\d{1,12}|\\d{4}20\\d{8}");
+
+  /** A zone as date(1) and people write it. */
+  private static final Pattern OFFSET = Pattern.compile("(:[\\d.]+) ?([-+]\\d\\d):?(\\d\\d)$");
 
   private Times() {}
 
@@ -40,7 +44,14 @@ public final class Times {
       return inRange(
           integer
               ? Long.parseLong(time)
-              : OffsetDateTime.parse(time.replace(' ', 'T')).toInstant().toEpochMilli());
+              : OffsetDateTime.parse(
+                      OFFSET
+                          .matcher(time)
+                          .replaceFirst("$1$2:$3")
+                          .replaceFirst("(?i) ?(UTC|GMT|Z)$", "Z")
+                          .replace(' ', 'T'))
+                  .toInstant()
+                  .toEpochMilli());
     } catch (DateTimeException | NumberFormatException | ArithmeticException e) {
       boolean noZone = time.matches("\\d{4}-\\d\\d-\\d\\d[T ][\\d:.]+");
       throw new IllegalArgumentException(
@@ -64,7 +75,7 @@ public final class Times {
   }
 
   private static String requireRecent(String text) {
-    if (BEFORE_2001.matcher(text.strip()).matches()) {
+    if (NOT_RECENT.matcher(text.strip()).matches()) {
       throw notACount(text.strip());
     }
     return text;

@@ -89,7 +89,7 @@ public final class CollectTable {
   private static void requireSeconds(Path file, CsvTable table, TrackColumns columns) {
     for (CsvTable.Row row : table.rows()) {
       if (NO_SECONDS.matcher(row.cell(columns.of("time"))).find()
-          && NO_SECONDS.matcher(columns.timeText(row)).find()) {
+          && NO_SECONDS.matcher(columns.when().text(row)).find()) {
         throw new InputException(
             file.toString(), row.line(), "its time has no seconds; save it again with them");
       }

@@ -28,6 +28,8 @@ record FixColumn(int index, String heading, Scale scale) {
         "(.*gps|gnss)?(n|num|numberof|noof)?(sat|sats|satellites|sv|svs)(count|used|visible|inuse)?|.*gpsnum"),
     /** Receivers write 99.99 or more while they have no fix. */
     DILUTION("(gps|gnss)?[hp]dop"),
+    /** As in ROS's NavSatStatus: -1 is none. */
+    ROS("(field)?statusstatus"),
     /** It may be about something else, so only plain words count. */
     UNSURE("status|state|mode|quality|gps|gnss|navstat|posmode");
 
@@ -125,6 +127,7 @@ record FixColumn(int index, String heading, Scale scale) {
       case QUALITY -> value <= 0 || (value >= 6 && value <= 8);
       case SATELLITES -> value < 3;
       case DILUTION -> value >= 99;
+      case ROS -> value < 0;
       case UNSURE -> false;
     };
   }

@@ -24,6 +24,9 @@ record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
   private static final Pattern SURELY_DECIMAL =
       Pattern.compile("[-+]?(?![1-9]\\d?[.,]\\d{3}$)\\d*[.,]\\d+");
 
+  /** Brackets hold a unit, unless they say from what the height is measured. */
+  private static final Pattern BRACKETS = Pattern.compile("(?i)[(\\[](?!(agl|a?msl)[)\\]])");
+
   private static final int SAMPLED_ROWS = 10_000;
 
   /**
@@ -73,7 +76,14 @@ record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
     if (stated.size() == 1) {
       return stated.getFirst();
     }
-    String sign = stated.isEmpty() ? signOfOtherUnit(table) : "the table gives it several";
+    String sign =
+        !stated.isEmpty()
+            ? "the table gives it several"
+            : Stream.concat(Stream.of(heading), table.cellsAbove(index).stream())
+                    .anyMatch(
+                        text -> BRACKETS.matcher(text).find() || Leftovers.namesOtherUnit(text))
+                ? "its own is not known"
+                : signOfOtherUnit(table);
     if (sign == null) {
       return Unit.M;
     }

@@ -49,6 +49,7 @@ final class RivalColumn {
   private final TrackTimes times;
   private final boolean namesTime;
   private final boolean correctsTime;
+  private final boolean holdsDates;
   private final List<String> coordinates;
   private final Map<String, Character> codeOfValue = new HashMap<>();
 
@@ -67,6 +68,7 @@ final class RivalColumn {
     this.times = times;
     namesTime = TIME_WORD.matcher(Spelling.plain(columns.heading(column))).matches();
     holdsTimes = !columns.isChosen("time");
+    holdsDates = !columns.isChosen("date") && columns.isUsualFor("date", column);
     correctsTime =
         holdsTimes && CORRECTS_TIME.matcher(Spelling.words(columns.heading(column))).find();
     coordinates =
@@ -87,7 +89,17 @@ final class RivalColumn {
         throw ask(role, "gives the " + role);
       }
     }
-    if (correctsTime && !cell.matches("[-+0:.,]*|UTC|GMT|Z")) {
+    if (holdsDates
+        && row.cells().size() > columns.lastOfWhoAndWhen()
+        && !codeOfValue.containsKey(cell)
+        && times.isOnAnotherDay(columns.when().text(row), cell)) {
+      throw columns.question(
+          "which column has the day, '%1$s' or '%2$s'? Add --column date=%1$s or --column date=none"
+              .formatted(columns.heading(column), columns.heading(columns.of("time"))));
+    }
+    if ((correctsTime && !cell.matches("[-+0:.,]*|UTC|GMT|Z"))
+        || (!columns.isChosen("time")
+            && TrackTimes.isChangedBy(row.cell(columns.of("time")), cell))) {
       throw columns.question(
           "does '%1$s' correct '%2$s'? If so, put the corrected times in a column; if not, add --column time=%2$s"
               .formatted(columns.heading(column), columns.heading(columns.of("time"))));

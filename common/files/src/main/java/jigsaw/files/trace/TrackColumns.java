@@ -53,6 +53,13 @@ final class TrackColumns {
 
   private static final Pattern DEGREES = Pattern.compile("[-+]?\\d*[.,]?\\d+([eE][-+]?\\d+)?");
 
+  private static final Pattern BRACKETS =
+      Pattern.compile("(?i)[(\\[](°|deg(rees)?|rad(ians)?|(UTC|GMT)([-+][\\d:]+)?)[)\\]]\\s*$");
+
+  /** What loggers write for no position. The numbers are those of AIS. */
+  private static final Pattern NO_POSITION =
+      Pattern.compile("(?i)(|nan|na|n/a|null) \\1|91([.,]0*)? 181([.,]0*)?");
+
   /** A chosen heading may end with its column's unit, as in altitude:ft. */
   private static final Pattern WITH_UNIT = Pattern.compile("(.+):(ft|[kcm]?m|[mun]?s)");
 
@@ -62,7 +69,7 @@ final class TrackColumns {
   private final Map<String, String> chosenUnits = new HashMap<>();
   private final int agent;
   private final int time;
-  private final int date;
+  private final TimeColumns when;
   private final @Nullable HeightColumn agl;
   private final @Nullable HeightColumn amsl;
   private final Coordinate north;
@@ -88,10 +95,13 @@ final class TrackColumns {
     int day = column("date", false);
     boolean timeHasDate =
         table.stream().limit(1).allMatch(row -> TrackTimes.looksDated(row.cell(time)));
-    date =
-        day == time || timeHasDate
-            ? ABSENT
-            : day != ABSENT || !isChosen("time") ? day : datedColumn();
+    when =
+        new TimeColumns(
+            table,
+            time,
+            day == time || (timeHasDate && !isChosen("date"))
+                ? ABSENT
+                : day != ABSENT || timeHasDate || !isChosen("time") ? day : datedColumn());
     north = coordinate(column("lat", true), HemisphereColumn.Axis.NS);
     east = coordinate(column("lon", true), HemisphereColumn.Axis.EW);
     fixes = optional("fix", heading -> FixColumn.allIn(table, heading));
@@ -116,9 +126,10 @@ final class TrackColumns {
                     .map(Spelling::plain))
             .toList();
     return CsvTable.readLog(
-        file,
-        cell -> known.contains(Spelling.plain(cell)),
-        "columns such as agent, time, lat and lon; name others with --column");
+            file,
+            cell -> known.contains(Spelling.plain(cell)) || known.contains(withoutBrackets(cell)),
+            "columns such as agent, time, lat and lon; name others with --column")
+        .withUnitsAbove();
   }
 
   /** The column of the agent, time, lat or lon, or {@link #ABSENT}. */
@@ -150,7 +161,7 @@ final class TrackColumns {
 
   /** The last column that says whose row it is, and of when. */
   int lastOfWhoAndWhen() {
-    return Math.max(agent, Math.max(time, date));
+    return Math.max(agent, when.columns().max().orElseThrow());
   }
 
   int lastUsed() {
@@ -188,7 +199,8 @@ final class TrackColumns {
 
   private IntStream used() {
     return Stream.of(
-            IntStream.of(agent, time, date),
+            IntStream.of(agent),
+            when.columns(),
             heights().mapToInt(HeightColumn::index),
             north.columns(),
             east.columns(),
@@ -196,19 +208,8 @@ final class TrackColumns {
         .flatMapToInt(columns -> columns);
   }
 
-  String timeText(CsvTable.Row row) {
-    if (date == ABSENT) {
-      return row.cell(time);
-    }
-    return TrackTimes.looksDated(row.cell(date))
-        ? row.cell(date)
-        : row.cell(date) + " " + row.cell(time);
-  }
-
-  long timeMs(CsvTable.Row row, TrackTimes times) {
-    return date != ABSENT && TrackTimes.looksDated(row.cell(date))
-        ? times.nearest(row.cell(time), row.cell(date))
-        : times.parse(timeText(row));
+  TimeColumns when() {
+    return when;
   }
 
   /** A usual column of dates and times, from which a time of day can take its day. */
@@ -230,7 +231,7 @@ final class TrackColumns {
   }
 
   Event position(long timeMs, CsvTable.Row row) {
-    if (row.cell(north.column).isEmpty() && row.cell(east.column).isEmpty()) {
+    if (NO_POSITION.matcher(row.cell(north.column) + " " + row.cell(east.column)).matches()) {
       return Event.position(timeMs, 0, 0);
     }
     double lat = north.degrees(row);
@@ -260,13 +261,12 @@ final class TrackColumns {
         leftOut().stream()
             .map(column -> heading(column).isEmpty() ? table.nameOf(column) : heading(column))
             .collect(Collectors.joining(", "));
-    return "%s; times from %s'%s'; positions from %s and %s%s%s%s"
+    return "%s; times from %s; positions from %s and %s%s%s%s"
         .formatted(
             agent == ABSENT
                 ? "one agent, as no column names any (see --column)"
                 : "agents from '" + heading(agent) + "'",
-            date == ABSENT ? "" : "'" + heading(date) + "' and ",
-            heading(time),
+            when.source(),
             north.source(table.header()),
             east.source(table.header()),
             fixes.stream()
@@ -307,6 +307,9 @@ final class TrackColumns {
     }
     List<String> candidates =
         heading != null ? List.of(Spelling.plain(heading)) : USUAL.getOrDefault(role, List.of());
+    if (heading == null && candidates.stream().noneMatch(plain::contains)) {
+      plain = cells.stream().map(TrackColumns::withoutBrackets).toList();
+    }
     int found =
         candidates.stream()
             .filter(plain::contains)
@@ -340,21 +343,31 @@ final class TrackColumns {
   }
 
   private Coordinate coordinate(int column, HemisphereColumn.Axis axis) {
+    boolean inRadians =
+        Stream.concat(Stream.of(heading(column)), table.cellsAbove(column).stream())
+            .anyMatch(text -> Spelling.words(text).matches("(.* )?rad(ians?)?"));
     return optional(
-        axis.role(), heading -> new Coordinate(column, HemisphereColumn.in(table, axis, heading)));
+        axis.role(),
+        heading -> new Coordinate(column, inRadians, HemisphereColumn.in(table, axis, heading)));
+  }
+
+  /** As {@link Spelling#plain} gives it, without a zone or a unit of angle in brackets. */
+  private static String withoutBrackets(String heading) {
+    return Spelling.plain(BRACKETS.matcher(heading).replaceFirst(""));
   }
 
   private static List<String> words(String text) {
     return List.of(text.split(" ", -1));
   }
 
-  private record Coordinate(int column, @Nullable HemisphereColumn hemisphere) {
+  private record Coordinate(int column, boolean inRadians, @Nullable HemisphereColumn hemisphere) {
     double degrees(CsvTable.Row row) {
-      String text = row.cell(column);
+      String text = row.cell(column).replace('\u2212', '-');
       if (!DEGREES.matcher(text).matches()) {
         throw new IllegalArgumentException("'" + text + "' is not a number of degrees");
       }
-      double degrees = Double.parseDouble(text.replace(',', '.'));
+      double angle = Double.parseDouble(text.replace(',', '.'));
+      double degrees = inRadians ? Math.toDegrees(angle) : angle;
       return hemisphere == null ? degrees : hemisphere.signed(degrees, row);
     }
 

@@ -16,6 +16,7 @@ import jigsaw.files.text.Compression;
 import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.FileProblem;
 import jigsaw.files.text.InputException;
+import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -52,18 +53,18 @@ public record TrackCsv(
     if (table.hasTitle()) {
       notes.accept(
           new FileProblem(
-              file.toString(),
-              table.header().line(),
-              CsvTable.TITLE_NOTE + ", but for a unit of height"));
+              file.toString(), table.header().line(), CsvTable.TITLE_NOTE + ", but for units"));
     }
     try {
-      TrackTimes.requireUnixTimes(columns.wordsOnTime(), table.stream().map(columns::timeText));
+      TrackTimes.requireUnixTimes(columns.wordsOnTime(), table.stream().map(columns.when()::text));
     } catch (IllegalArgumentException e) {
       throw columns.question(
           "%s. If that is right, add --column time=%s:UNIT with s, ms, us or ns; if not, give the table a column of dates and times"
               .formatted(e.getMessage(), columns.heading(columns.of("time"))));
     }
-    TrackTimes times = new TrackTimes(zone, dateOrder, table.stream().map(columns::timeText));
+    TrackTimes times =
+        new TrackTimes(
+            columns.when().zoneOr(zone), dateOrder, table.stream().map(columns.when()::text));
     return new Reading(file, table, columns, times, notes);
   }
 
@@ -130,6 +131,13 @@ public record TrackCsv(
       denials.forEach(
           (heading, count) ->
               note(table.header(), "rows with no fix, by the column '" + heading + "': " + count));
+      Map<String, String> spellings = new TreeMap<>();
+      for (String name : tracks.keySet()) {
+        String first = spellings.putIfAbsent(Spelling.bare(name), name);
+        if (first != null) {
+          note(table.header(), "'%s' is another agent than '%s'".formatted(name, first));
+        }
+      }
       if (flatRows > 0) {
         note(
             table.header(),
@@ -157,7 +165,10 @@ public record TrackCsv(
         return;
       }
       Values.name(name);
-      long timeMs = columns.timeMs(row, times);
+      long timeMs = columns.when().timeMs(row, times);
+      if (rows == 0) {
+        columns.when().requireZoneOfTitle(row, times);
+      }
       boolean mayBeCut =
           shorter && last <= lastUsed && (last > columns.lastOfWhoAndWhen() || last < lastUsed);
       boolean cut =
@@ -214,7 +225,7 @@ public record TrackCsv(
 
     private boolean isDated(CsvTable.Row row) {
       try {
-        columns.timeMs(row, times);
+        columns.when().timeMs(row, times);
         return true;
       } catch (IllegalArgumentException _) {
         return false;

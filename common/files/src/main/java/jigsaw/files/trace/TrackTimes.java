@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class TrackTimes {
   private static final Pattern WRITTEN =
       Pattern.compile(
-          "(\\d{1,4})[-/.](\\d{1,2})[-/.](\\d{1,4})[T ]+(\\d{1,2})(:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?)"
+          "(\\d{1,4})[-/.](\\d{1,2})[-/.](\\d{1,4})[T, ]+(\\d{1,2})(:\\d\\d(?::\\d\\d(?:[.,]\\d+)?)?)"
               + " ?([AP]M)? ?(Z|UTC|GMT|[-+]\\d\\d(?::?\\d\\d)?)?");
 
   private static final Pattern NUMBER = Pattern.compile("\\d{1,20}([.,]\\d+)?");
@@ -51,6 +51,8 @@ public final class TrackTimes {
    */
   private static final long LONG_STEP_MS = 3_900_000;
 
+  private static final Pattern HALF = Pattern.compile("(?i)[ap]\\.?m\\.?");
+  private static final long DAY_MS = 86_400_000;
   private static final int SAMPLED_ROWS = 1000;
 
   /** How to read a date that ends with its year. */
@@ -66,6 +68,72 @@ public final class TrackTimes {
   public TrackTimes(@Nullable ZoneId zone, @Nullable DateOrder order, Stream<String> samples) {
     this.zone = zone;
     this.order = order != null ? order : evidentOrder(samples);
+  }
+
+  /** The same reading in another zone. */
+  TrackTimes in(ZoneId other) {
+    return new TrackTimes(other, order, Stream.empty());
+  }
+
+  /** The date alone, if it is a date's midnight as written, or UTC's as a Unix time. */
+  static String withoutMidnight(String text) {
+    Matcher parts = match(text);
+    if (parts.matches()) {
+      return hourOf(parts) == 0 && parts.group(5).matches("[:.,0]+")
+          ? parts.group().substring(0, parts.end(3))
+          : text;
+    }
+    return NUMBER.matcher(text).matches()
+            && shiftOf(text).isPresent()
+            && sinceEpoch(text) % DAY_MS == 0
+        ? LocalDate.ofEpochDay(sinceEpoch(text) / DAY_MS).toString()
+        : text;
+  }
+
+  /** The time of day alone, if a date is written before it. */
+  static String withoutDate(String text) {
+    Matcher parts = match(text);
+    return parts.matches() ? parts.group().substring(parts.start(4)) : text;
+  }
+
+  /** Whether that cell is an AM or a PM which would change the time that is written. */
+  static boolean isChangedBy(String text, String cell) {
+    if (!HALF.matcher(cell).matches()) {
+      return false;
+    }
+    Matcher halved = match(text + " " + cell.replace(".", ""));
+    return halved.matches()
+        && hourOf(halved) != Integer.parseInt(halved.group(4))
+        && Integer.parseInt(halved.group(4)) <= 12;
+  }
+
+  /**
+   * Whether that cell is a date on which the time cannot lie. Only a time that states its zone may
+   * be on the day before or after.
+   */
+  boolean isOnAnotherDay(String text, String cell) {
+    String noon = withoutMidnight(cell) + " 12:00";
+    Matcher parts = match(text);
+    long slackMs = parts.matches() && parts.group(7) == null ? 0 : 14 * 3_600_000L;
+    long timeMs = in(ZoneOffset.UTC).parse(text);
+    boolean isDate = false;
+    for (DateOrder either : DateOrder.values()) {
+      try {
+        long aheadMs = timeMs - new TrackTimes(ZoneOffset.UTC, either, Stream.empty()).parse(noon);
+        if (Math.abs(aheadMs) <= DAY_MS / 2 + slackMs) {
+          return false;
+        }
+        isDate = true;
+      } catch (IllegalArgumentException _) {
+        // It is no date in that order.
+      }
+    }
+    return isDate;
+  }
+
+  private static int hourOf(Matcher written) {
+    int hour = Integer.parseInt(written.group(4));
+    return written.group(6) == null ? hour : hour % 12 + (written.group(6).equals("PM") ? 12 : 0);
   }
 
   /** Whether it has the form of a date with a time of day. */
@@ -124,12 +192,12 @@ public final class TrackTimes {
           "'" + text + "' is not a date and time; write 2027-01-05 06:00:00 or a Unix time");
     }
     try {
-      int hour = Integer.parseInt(parts.group(4));
-      if (parts.group(6) != null) {
-        hour = hour % 12 + (parts.group(6).equals("PM") ? 12 : 0);
-      }
+      int hour = hourOf(parts);
       LocalDateTime local =
-          date(parts).atTime(LocalTime.parse((hour < 10 ? "0" : "") + hour + parts.group(5)));
+          date(parts)
+              .atTime(
+                  LocalTime.parse(
+                      (hour < 10 ? "0" : "") + hour + parts.group(5).replace(',', '.')));
       ZoneId stated = parts.group(7) == null ? zone : ZoneId.of(parts.group(7));
       return Times.inRange(momentMs(text, local, stated));
     } catch (DateTimeException e) {
@@ -259,6 +327,6 @@ public final class TrackTimes {
   }
 
   private static Matcher match(String text) {
-    return WRITTEN.matcher(text.toUpperCase(Locale.ROOT));
+    return WRITTEN.matcher(text.toUpperCase(Locale.ROOT).replace('\u202F', ' '));
   }
 }

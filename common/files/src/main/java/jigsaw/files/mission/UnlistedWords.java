@@ -1,0 +1,55 @@
+package jigsaw.files.mission;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Unicode;
+import jigsaw.files.text.CsvTable;
+import jigsaw.files.text.FileProblems;
+
+/**
+ * The words in a roster's rows that their writer may have meant as kinds or tags, and that are
+ * none.
+ */
+final class UnlistedWords {
+  private static final Pattern BREAK = Pattern.compile(RosterReader.KIND_SEPARATORS + "|[/+&\\\\]");
+
+  private record Place(long line, String column) {}
+
+  private final Map<String, Place> firstOfWord = new HashMap<>();
+
+  void see(CsvTable table, CsvTable.Row row, AgentSpec agent, List<Integer> columns) {
+    Set<String> listed =
+        Unicode.composed(Stream.concat(agent.kinds().stream(), agent.tags().stream()).toList());
+    for (int column : columns) {
+      BREAK
+          .splitAsStream(Unicode.composed(row.cell(column)))
+          .filter(word -> !listed.contains(word))
+          .forEach(
+              word ->
+                  firstOfWord.computeIfAbsent(
+                      word, _ -> new Place(row.line(), table.nameOf(column))));
+    }
+  }
+
+  /** A rule that has the whole of eo/ir for one name shows that its parts are none. */
+  void refuse(Set<String> ruled, Path roster, FileProblems findings) {
+    List<String> parts =
+        ruled.stream().filter(BREAK.asPredicate()).flatMap(BREAK::splitAsStream).toList();
+    for (String name : ruled) {
+      Place place = firstOfWord.get(name);
+      if (place != null && !parts.contains(name)) {
+        findings.error(
+            roster,
+            place.line,
+            "a rule asks for '%s', which does not count as it stands in the %s. List it under 'kinds' or 'tags', between spaces; or remove it, or begin that heading with 'note:'"
+                .formatted(name, place.column));
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package jigsaw.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.log.Event;
+import jigsaw.files.trace.TrackCsv;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One fix, at 54 N 1.5 W and 14:30 UTC, as many programs save it. A tilde ends a line. */
+class SavedTracksTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "UTC|''|Date,Time,Lat,Lon~2026-07-25 00:00:00,14:30:00,54,-1.5",
+        "UTC|''|Date,Time,Lat,Lon~7/25/2026 12:00:00 AM,14:30,54,-1.5",
+        "-07:00|''|Date,Time,Lat,Lon~1784937600000,07:30:00,54,-1.5",
+        "UTC|date=Date|Date,Time,Lat,Lon~2026-07-25,1899-12-30 14:30:00,54,-1.5",
+        "UTC|''|Date,Time,Lat,Lon~2026-07-25,2026-07-25 14:30:00,54,-1.5",
+        "+12:00|''|Date,Time,Lat,Lon~2026-07-26,2026-07-25T14:30:00Z,54,-1.5",
+        "UTC|''|time,AM/PM,lat,lon~2026-07-25 02:30:00,PM,54,-1.5",
+        "UTC|''|time,shift,lat,lon~2026-07-25 14:30:00,PM,54,-1.5",
+        "Europe/London|time=datetime(utc)|datetime(utc),lat,lon~2026-07-25 14:30:00,54,-1.5",
+        "UTC|''|Time (UTC+2),lat,lon~2026-07-25 16:30:00,54,-1.5",
+        "Europe/Berlin|''|Time zone: UTC+02:00~time,lat,lon~2026-07-25 16:30:00,54,-1.5",
+        "Asia/Tokyo|''|Time (UTC),Latitude (deg),Longitude [°]~2026-07-25 14:30:00,54,-1.5",
+        "UTC|''|time;lat;lon~2026-07-25 14:30:00,000;54;\u22121,5",
+        "UTC|''|time;lat;lon~7/25/2026, 2:30:00\u202fPM;54;-1,5",
+        "UTC|''|time,lat,lon,velN~,(deg),(deg),(m/s)~2026-07-25T14:30:00Z,54,-1.5,3",
+        "UTC|''|,rad,rad~time,lat,lon~2026-07-25T14:30:00Z,0.942477796,-0.026179939"
+      })
+  void itIsReadRightly(String zone, String chosen, String table) throws IOException {
+    Event fix = read(zone, chosen, table).getFirst();
+
+    assertThat(Instant.ofEpochMilli(fix.timeMs())).isEqualTo("2026-07-25T14:30:00Z");
+    assertThat(fix.latE7()).isCloseTo(540_000_000, within(1));
+    assertThat(fix.lonE7()).isCloseTo(-15_000_000, within(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "--column date=Date|''|Date,Time,Lat,Lon~2026-07-25,2026-07-26 14:30:00,54,-1.5",
+        "dates alone|''|Date,Time,Lat,Lon~2026-07-24T23:00:00Z,14:30:00,54,-1.5~2026-07-24T23:00:00Z,14:30:01,54,-1.5",
+        "correct 'time'|''|time,half,lat,lon~2026-07-25 02:30:00,p.m.,54,-1.5",
+        "--time-zone +02:00|''|Time zone: UTC+02:00~time,lat,lon~2026-07-25 16:30:00,54,-1.5",
+        "which unit|agl=Höhe (Fuß)|time,lat,lon,Höhe (Fuß)~2026-07-25T14:30:00Z,54,-1.5,300",
+        "which unit|agl=agl_dm|time,lat,lon,agl_dm~2026-07-25T14:30:00Z,54,-1.5,900"
+      })
+  void orItIsAQuestion(String question, String chosen, String table) {
+    assertThatThrownBy(() -> read("UTC", chosen, table)).hasMessageContaining(question);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nan,nan,0", "NA,NA,0", "91,181,0", "54,-1.5,-1"})
+  void aMarkForNoPositionCostsOnlyItsFix(String cells) throws IOException {
+    assertThat(
+            read(
+                "UTC",
+                "",
+                "time,lat,lon,field.status.status~2026-07-25 14:30:00,54,-1.5,0~2026-07-25 14:30:01,"
+                    + cells))
+        .extracting(Event::hasFix)
+        .containsExactly(true, false);
+  }
+
+  private List<Event> read(String zone, String chosen, String table) throws IOException {
+    String[] choice = chosen.split("=", 2);
+    Path file = Files.writeString(folder.resolve("one.csv"), table.replace('~', '\n') + "\n");
+    return new TrackCsv(
+            chosen.isEmpty() ? Map.of() : Map.of(choice[0], choice[1]), ZoneId.of(zone), null)
+        .read(file, _ -> {}, _ -> {})
+        .getOrDefault("one", List.of());
+  }
+}

@@ -201,7 +201,8 @@ public final class NodeProcess {
         node.squads()::accept);
     try (HttpApi api = openHttpApi();
         StandInThreads standIns =
-            new StandInThreads(folder, node.control(), host.clock()::machineMs)) {
+            new StandInThreads(
+                folder, node.control(), host.clock()::machineMs, host.newWorker("stand-ins"))) {
       node.runStandInsOn(standIns);
       node.inherited().holdSplitUnless(api::couldPage);
       node.onceRegional(guard -> closeWhenSuperseded(guard, watcher, api));

@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -38,9 +40,15 @@ final class StandInThreads implements StandInHost, AutoCloseable {
   private final NodeFolder own;
   private final Control control;
   private final LongSupplier machineMs;
+  private final Executor starter;
   private final Map<String, Thread> running = new ConcurrentHashMap<>();
 
-  StandInThreads(NodeFolder own, Control control, LongSupplier machineMs) {
+  /**
+   * {@code starter} must be no background worker. A thread has the priority of the one that made
+   * it, and only root may raise that.
+   */
+  StandInThreads(NodeFolder own, Control control, LongSupplier machineMs, Executor starter) {
+    this.starter = starter;
     this.control = control;
     this.own = own;
     this.machineMs = machineMs;
@@ -54,6 +62,10 @@ final class StandInThreads implements StandInHost, AutoCloseable {
   @Override
   public void run(String name, String folder, Lineage lineage) {
     NodeFolder standIn = own.standIn(own.data().resolve(folder), name, lineage);
+    CompletableFuture.runAsync(() -> start(name, standIn, folder), starter).join();
+  }
+
+  private void start(String name, NodeFolder standIn, String folder) {
     Thread thread =
         Thread.ofPlatform().daemon().name(name).unstarted(() -> keepRunning(standIn, folder));
     running.put(folder, thread);

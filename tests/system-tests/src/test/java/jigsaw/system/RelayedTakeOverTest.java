@@ -74,9 +74,14 @@ class RelayedTakeOverTest {
       Object[] evidence = {"evidence", "--agent", "w-1", "--json", "--cluster", regions.dir()};
       assertThat(Jigsaw.run(evidence).err()).contains("UNAVAILABLE: w-1");
 
-      assertThat(flagsOfHost(regions))
+      assertThat(askHost(regions, "VM.flags"))
           .as("a host has the heap of two nodes, and uses it")
           .contains("-XX:MaxHeapSize=" + (2560L << 20), "-XX:SoftMaxHeapSize=" + (1920L << 20));
+      assertThat(askHost(regions, "Thread.print").lines())
+          .filteredOn(line -> line.startsWith("\"raft-shard-0\""))
+          .as("a stand-in does not give way to its host")
+          .hasSize(2)
+          .allMatch(line -> line.contains(" prio=" + Thread.NORM_PRIORITY));
 
       Process relay = start("relay", "--cluster", robot, "--listen", "127.0.0.1:0");
       String port =
@@ -104,10 +109,10 @@ class RelayedTakeOverTest {
     }
   }
 
-  private static String flagsOfHost(RunningRegions regions) throws IOException {
+  private static String askHost(RunningRegions regions, String command) throws IOException {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     String pid = Long.toString(regions.processes("east").pid(0).orElseThrow());
-    return new ProcessBuilder(jcmd, pid, "VM.flags").start().inputReader().readAllAsString();
+    return new ProcessBuilder(jcmd, pid, command).start().inputReader().readAllAsString();
   }
 
   private Process start(Object... words) throws IOException {

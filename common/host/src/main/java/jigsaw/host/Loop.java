@@ -28,6 +28,14 @@ public interface Loop extends Executor {
   /** Never decreases; only differences mean anything. */
   long monotonicNanos();
 
+  /**
+   * How long this loop has been in calls to a disk, with one that has not returned. Any thread may
+   * call this.
+   */
+  default long diskNanos() {
+    return 0;
+  }
+
   /** A scheduled task. */
   interface Timer {
     void cancel();

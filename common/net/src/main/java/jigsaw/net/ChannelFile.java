@@ -67,7 +67,8 @@ final class ChannelFile implements DiskFile {
         syncPieceAndRest();
         pieceStart = offset;
       }
-      int count = result(channel.write(nextPart(bytes), offset), "write");
+      long at = offset;
+      int count = transfer("write", () -> channel.write(nextPart(bytes), at));
       bytes.position(bytes.position() + count);
       offset += count;
     }
@@ -88,7 +89,8 @@ final class ChannelFile implements DiskFile {
   public int read(long offset, ByteBuffer into) {
     int total = 0;
     while (into.hasRemaining()) {
-      int count = result(channel.read(nextPart(into), offset + total), "read");
+      long at = offset + total;
+      int count = transfer("read", () -> channel.read(nextPart(into), at));
       if (count < 0) {
         break;
       }
@@ -101,7 +103,7 @@ final class ChannelFile implements DiskFile {
   @Override
   public long size() {
     try {
-      return channel.size();
+      return DiskTime.count(channel::size);
     } catch (IOException e) {
       throw failure("measure", e);
     }
@@ -110,7 +112,7 @@ final class ChannelFile implements DiskFile {
   @Override
   public void truncate(long size) {
     try {
-      channel.truncate(size);
+      DiskTime.count(() -> channel.truncate(size));
     } catch (IOException e) {
       throw failure("truncate", e);
     }
@@ -119,7 +121,11 @@ final class ChannelFile implements DiskFile {
   @Override
   public void sync() {
     try {
-      channel.force(false);
+      DiskTime.count(
+          () -> {
+            channel.force(false);
+            return channel;
+          });
     } catch (IOException e) {
       UncheckedIOException failure = failure("sync", e);
       onFailedSync.accept(failure);
@@ -140,9 +146,11 @@ final class ChannelFile implements DiskFile {
     return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
   }
 
-  private int result(Future<Integer> finished, String verb) {
+  private int transfer(String verb, DiskTime.Call<Future<Integer>> inPlace) {
     try {
-      return finished.get();
+      return DiskTime.count(inPlace).get();
+    } catch (IOException e) {
+      throw failure(verb, e);
     } catch (ExecutionException e) {
       throw failure(verb, e.getCause() instanceof IOException cause ? cause : new IOException(e));
     } catch (InterruptedException e) {

@@ -113,15 +113,11 @@ public final class FileDisk implements Disk {
     return folder.toFile().getUsableSpace();
   }
 
-  private <T> T attempt(String verb, Action<T> action) {
+  private <T> T attempt(String verb, DiskTime.Call<T> call) {
     try {
-      return action.run();
+      return DiskTime.count(call);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot " + verb + " " + folder + ": " + e, e);
     }
-  }
-
-  private interface Action<T> {
-    T run() throws IOException;
   }
 }

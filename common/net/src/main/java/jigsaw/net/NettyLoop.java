@@ -29,6 +29,7 @@ final class NettyLoop implements Loop {
   private final WallClock clock;
   private final NameLookups names;
   private final Consumer<Throwable> onFailure;
+  private final DiskTime diskTime = new DiskTime();
   private @Nullable ManualIoEventLoop polledEvents;
   private volatile boolean stopped;
 
@@ -134,6 +135,15 @@ final class NettyLoop implements Loop {
   @Override
   public long monotonicNanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long diskNanos() {
+    return diskTime.nanos();
+  }
+
+  DiskTime diskTime() {
+    return diskTime;
   }
 
   /** Runs the task now, on this loop's thread, under the rule that it must not throw. */

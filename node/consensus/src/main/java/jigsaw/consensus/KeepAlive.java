@@ -3,6 +3,7 @@ package jigsaw.consensus;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 
@@ -16,7 +17,8 @@ final class KeepAlive {
 
   /**
    * A new leader is sent all that its predecessor left undone, so where one was too busy, so is the
-   * next. Each change of leader therefore doubles a loop's time, until one has led for a while.
+   * next. Each change of leader therefore doubles a loop's time, until one has led for a while. Its
+   * disk gets no more time.
    */
   private static final int MOST_DOUBLINGS = 3;
 
@@ -32,6 +34,8 @@ final class KeepAlive {
   private long syncedWrites;
   private volatile int doublings;
   private volatile long tickedNanos;
+  private volatile LongSupplier diskNanos = () -> 0;
+  private volatile long tickedDiskNanos;
   private int leader = Group.NO_LEADER;
   private long ledSinceNanos;
 
@@ -48,8 +52,10 @@ final class KeepAlive {
    * @param alive gets each node that says it is busy
    * @param heldByDisk a loop that its own disk holds is not spoken for: another member would do
    *     better
+   * @param loopsDiskNanos see {@link Loop#diskNanos}
    */
-  void start(IntConsumer alive, BooleanSupplier heldByDisk) {
+  void start(IntConsumer alive, BooleanSupplier heldByDisk, LongSupplier loopsDiskNanos) {
+    diskNanos = loopsDiskNanos;
     peers.listen(topic, thread, (node, _, _) -> alive.accept(node));
     thread.execute(() -> check(heldByDisk));
   }
@@ -61,6 +67,7 @@ final class KeepAlive {
   void ticked(List<Integer> nowOthers, int nowLeader, boolean syncing, long nowSyncedWrites) {
     others = nowOthers;
     tickedNanos = thread.monotonicNanos();
+    tickedDiskNanos = diskNanos.getAsLong();
     if (nowLeader != leader && nowLeader != Group.NO_LEADER) {
       doublings = leader == Group.NO_LEADER ? 0 : Math.min(doublings + 1, MOST_DOUBLINGS);
       leader = nowLeader;
@@ -83,10 +90,11 @@ final class KeepAlive {
       return;
     }
     long busyNanos = thread.monotonicNanos() - idleNanos;
-    boolean syncHangs = tickedNanos - idleNanos >= MOST_BUSY_NANOS;
+    long syncingNanos = tickedNanos - idleNanos;
+    boolean diskHangs = syncingNanos + diskNanos.getAsLong() - tickedDiskNanos >= MOST_BUSY_NANOS;
     if (busyNanos > beatNanos * 3 / 2
         && busyNanos < (MOST_BUSY_NANOS << doublings)
-        && !syncHangs
+        && !diskHangs
         && !heldByDisk.getAsBoolean()) {
       others.forEach(node -> peers.send(node, topic, new byte[1]));
     }

@@ -123,7 +123,9 @@ final class RaftMember {
   void start() {
     transport.connect(node, syncs);
     parts.keepAlive.start(
-        busy -> parts.loop.execute(() -> onAlive(new Endpoint(busy))), parts.store::isRewriting);
+        busy -> parts.loop.execute(() -> onAlive(new Endpoint(busy))),
+        parts.store::isRewriting,
+        parts.loop::diskNanos);
     parts.echoes.start();
     reads.start();
     readiness.start();

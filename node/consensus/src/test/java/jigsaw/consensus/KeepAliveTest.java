@@ -19,11 +19,12 @@ class KeepAliveTest {
   private final KeepAlive busy = open();
   private final KeepAlive other = open();
   private long heardMs;
+  private long blockedFromMs = Long.MAX_VALUE;
 
   @BeforeEach
   void start() {
-    busy.start(_ -> {}, () -> false);
-    other.start(_ -> heardMs = world.wallMs(), () -> false);
+    busy.start(_ -> {}, () -> false, this::diskNanos);
+    other.start(_ -> heardMs = world.wallMs(), () -> false, () -> 0);
   }
 
   @ParameterizedTest
@@ -44,6 +45,23 @@ class KeepAliveTest {
   void aSyncThatHangsGetsNoMoreTime() {
     changeLeader(3);
     assertSpokenFor(2000, () -> tick(0, true, 20_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1500"})
+  void norDoesALoopThatAWriteBlocks(long afterSyncingMs) {
+    changeLeader(3);
+    blockedFromMs = world.wallMs() + afterSyncingMs;
+    assertSpokenFor(
+        2000,
+        () -> {
+          tick(0, true, afterSyncingMs);
+          world.runFor(20_000);
+        });
+  }
+
+  private long diskNanos() {
+    return Math.max(0, world.wallMs() - blockedFromMs) * 1_000_000;
   }
 
   private void changeLeader(int times) {

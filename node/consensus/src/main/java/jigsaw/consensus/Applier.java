@@ -1,5 +1,6 @@
 package jigsaw.consensus;
 
+import io.microraft.impl.log.RaftLog;
 import io.microraft.model.log.LogEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,10 +32,15 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   private static final long MIN_BYTES_BETWEEN_CAPTURES = 1 << 20;
   private static final long MAX_BYTES_BETWEEN_CAPTURES = 8 << 20;
 
+  // Few bytes can be much work, so the time that they took to apply counts too, once it is several
+  // times what a capture of that state takes.
+  private static final long MIN_NANOS_BETWEEN_CAPTURES = 200_000_000;
+  private static final long NANOS_PER_CAPTURED_BYTE = 200;
+
   private record Proposal(long index, byte[] data) {}
 
-  /** The state after the first so many entries and bytes since the capture that is in use. */
-  private record Capture(Chunks state, int entries, long bytes) {}
+  /** The state after the first so many entries since the capture that is in use. */
+  private record Capture(Chunks state, int entries, long bytes, long nanos) {}
 
   /** A snapshot's content. */
   private record Image(TargetMembers goal, byte[] joined, List<Proposal> since, byte[] state) {
@@ -61,10 +67,15 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   private Chunks captured;
   private @Nullable Capture unused;
   private long bytesSinceCapture;
+  private long nanosSinceCapture;
   private long bytesSinceSnapshot;
 
-  /** Of the entries that the next snapshot will spare a restart. */
+  // Of the entries that the next snapshot will spare a restart.
   private long sparedBytes;
+  private long sparedNanos;
+
+  /** The replay at the start is not timed, or a capture would delay the first leader. */
+  private final long replayedThroughIndex;
 
   private long waitingBytes;
   private boolean sliceScheduled;
@@ -80,7 +91,13 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   private long restoresBegun;
 
   /** The machine must be empty. */
-  Applier(StateMachine machine, RaftMember.Parts parts, RaftTasks tasks, Runnable onInstall) {
+  Applier(
+      StateMachine machine,
+      RaftMember.Parts parts,
+      RaftTasks tasks,
+      long replayedThroughIndex,
+      Runnable onInstall) {
+    this.replayedThroughIndex = replayedThroughIndex;
     this.machine = machine;
     this.parts = parts;
     this.tasks = tasks;
@@ -140,7 +157,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   }
 
   boolean wouldShortenReplay() {
-    return sparedBytes > MIN_BYTES_BETWEEN_CAPTURES;
+    return sparedBytes > MIN_BYTES_BETWEEN_CAPTURES || sparedNanos > MIN_NANOS_BETWEEN_CAPTURES;
   }
 
   /** Passes on what has been committed or installed: all of it, or a slice and the rest later. */
@@ -171,10 +188,15 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   void captureIfDue(long entriesUntilSnapshot) {
     int entries = appliedSinceCapture.size();
     long bytes = bytesSinceCapture;
+    long nanos = nanosSinceCapture;
     int period = parts.settings().entriesPerSnapshot();
     boolean due =
         (entriesUntilSnapshot <= period / 4 && entries > period / 2)
             || entries >= period
+            || (entries >= RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(period)
+                && nanos
+                    > Math.max(
+                        MIN_NANOS_BETWEEN_CAPTURES, NANOS_PER_CAPTURED_BYTE * captured.sizeBytes()))
             || bytes
                 > Math.clamp(
                     2L * captured.sizeBytes(),
@@ -183,7 +205,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     if (!due || !ready() || captures.isBusy() || unused != null) {
       return;
     }
-    captures.take(machine.snapshot(), state -> unused = new Capture(state, entries, bytes));
+    captures.take(machine.snapshot(), state -> unused = new Capture(state, entries, bytes, nanos));
   }
 
   /** The last index in the capture that snapshots do not hold yet, or 0. */
@@ -203,7 +225,9 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     captured = unused.state;
     appliedSinceCapture.subList(0, unused.entries).clear();
     bytesSinceCapture -= unused.bytes;
+    nanosSinceCapture -= unused.nanos;
     sparedBytes += unused.bytes;
+    sparedNanos += unused.nanos;
     unused = null;
   }
 
@@ -242,6 +266,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   public void takeSnapshot(long index, Consumer<Object> chunks) {
     bytesSinceSnapshot = 0;
     sparedBytes = 0;
+    sparedNanos = 0;
     tasks.vital(
         () -> {
           ByteWriter head = new ByteWriter().u8(FORMAT);
@@ -268,7 +293,9 @@ final class Applier implements io.microraft.statemachine.StateMachine {
           appliedSinceCapture.clear();
           bytesSinceCapture = 0;
           bytesSinceSnapshot = 0;
+          nanosSinceCapture = 0;
           sparedBytes = 0;
+          sparedNanos = 0;
           waiting.clear();
           waitingBytes = 0;
           image.since.forEach(this::enqueue);
@@ -304,7 +331,11 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     waitingBytes -= next.data.length;
     appliedSinceCapture.add(next);
     bytesSinceCapture += next.data.length;
+    long startNanos = parts.loop().monotonicNanos();
     machine.apply(next.index, next.data);
+    if (next.index > replayedThroughIndex) {
+      nanosSinceCapture += parts.loop().monotonicNanos() - startNanos;
+    }
   }
 
   private void complete(long restore) {

@@ -97,7 +97,8 @@ final class RaftMember {
     int heartbeatMs = parts.settings.heartbeatMs();
     tasks = new RaftTasks(parts.loop, heartbeatMs, parts.random);
     snapshots = new RaftSnapshots(parts.store, parts.loop, parts.worker, parts.channel.self());
-    applier = new Applier(machine, parts, tasks, this::storeInstalledSnapshot);
+    applier =
+        new Applier(machine, parts, tasks, history.end().index(), this::storeInstalledSnapshot);
     transport = new RaftTransport(parts, tasks, applier);
     clock = new ScaledClock(parts.loop, heartbeatMs);
     node =

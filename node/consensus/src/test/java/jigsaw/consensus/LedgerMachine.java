@@ -24,6 +24,7 @@ final class LedgerMachine implements StateMachine {
   int stepsLeft;
 
   private final SimCluster cluster;
+  private final SimHost host;
   private final Peers peers;
   private final Loop worker;
   private final DiskFile ledger;
@@ -34,6 +35,7 @@ final class LedgerMachine implements StateMachine {
   LedgerMachine(SimCluster cluster, SimHost host, Group group) {
     this.cluster = cluster;
     this.group = group;
+    this.host = host;
     peers = host.peers();
     worker = host.newWorker("ledger");
     Disk disk = host.disk("ledger");
@@ -56,6 +58,7 @@ final class LedgerMachine implements StateMachine {
     cluster.check(
         wholeBytes <= Group.MAX_ENTRY_BYTES || entry.length == wholeBytes, "an entry lost bytes");
     appliedSinceStart++;
+    host.spend(cluster.nanosPerEntry);
     cluster.applied(count, new ByteReader(entry).int64());
     ledger.write(8L * count++, ByteBuffer.wrap(entry, 0, 8));
     validCount = Math.max(validCount, count);

@@ -6,10 +6,21 @@ import org.junit.jupiter.api.Test;
 
 /** After all members restart, nothing is decided until one has replayed its log. */
 class ReplayTest {
+  private final SimCluster cluster = new SimCluster(1, GroupSettings.DEFAULT);
+
   @Test
   void aBusyGroupReplaysAboutAMebibyte() {
-    SimCluster cluster = new SimCluster(1, GroupSettings.DEFAULT);
     cluster.entryPaddingBytes = 3000;
+    assertShortReplay();
+  }
+
+  @Test
+  void smallEntriesThatTakeLongAreNotReplayedForLong() {
+    cluster.nanosPerEntry = 1_000_000;
+    assertShortReplay();
+  }
+
+  private void assertShortReplay() {
     for (int entry = 0; entry < 1700; entry++) {
       assertThat(cluster.commit(1)).isTrue();
       cluster.world.runFor(10);

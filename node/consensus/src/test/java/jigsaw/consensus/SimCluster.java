@@ -22,6 +22,7 @@ final class SimCluster {
   final Set<Integer> revoked = new HashSet<>();
   int snapshotPaddingBytes;
   int entryPaddingBytes;
+  long nanosPerEntry;
   int stepsPerImage = 300;
   int acknowledged;
   int readsServed;

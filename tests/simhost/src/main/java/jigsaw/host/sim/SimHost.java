@@ -29,7 +29,7 @@ public final class SimHost implements Host {
   private final SimPeers peers;
   private final WallClock clock;
   private final List<SimLoop> loops = new ArrayList<>();
-  private final long monotonicOriginNanos;
+  private long monotonicOriginNanos;
   private long stoppedAtMicros = Long.MAX_VALUE;
   private @Nullable Acceptor acceptor;
 
@@ -114,6 +114,11 @@ public final class SimHost implements Host {
 
   void wakeLoops() {
     loops.forEach(SimLoop::wake);
+  }
+
+  /** Has the present task take that long by this host's monotonic clock. Nothing else waits. */
+  public void spend(long nanos) {
+    monotonicOriginNanos += nanos;
   }
 
   long monotonicNanos() {

@@ -35,8 +35,11 @@ final class ClusterClock {
   /** Two clocks this close need no third to say which is right. */
   private static final long AGREEMENT_MS = 250;
 
-  /** A node takes another's time for its own only if it has read it this closely. */
+  /** A node takes another's time for its own as soon as it has read it this closely. */
   private static final long SHARP_MS = 100;
+
+  /** If no answer is that quick for this long, the link is slow, and the best reading must do. */
+  private static final long SHARPENING_MS = 3000;
 
   /** A node that has not answered for this long may be dead, and its clock with it. */
   private static final long STALE_MS = 3000;
@@ -58,8 +61,8 @@ final class ClusterClock {
       return ahead >= most - AGREEMENT_MS && ahead <= least + AGREEMENT_MS;
     }
 
-    boolean isSharp() {
-      return most - least <= SHARP_MS;
+    long widthMs() {
+      return most - least;
     }
 
     Reading plus(long ms) {
@@ -77,6 +80,9 @@ final class ClusterClock {
   private final Map<Integer, Reading> readings = new HashMap<>();
 
   private long ticks;
+
+  /** When another's agreed time first differed from this node's clock. */
+  private long outvotedSinceMs = Long.MAX_VALUE;
 
   /** The time as it was last agreed. It says which of two clocks has stepped since. */
   private @Nullable Reading lastAgreed;
@@ -141,7 +147,7 @@ final class ClusterClock {
         lastAgreed = new Reading(Math.min(own, other.least), Math.min(own, other.most), other.atMs);
       } else if (agreedThere != null && agreedThere.confirms(own)) {
         lastAgreed = new Reading(own, own + SLACK_MS, other.atMs);
-      } else if (agreedThere != null && agreedThere.isSharp() && lastAgreed == null) {
+      } else if (agreedThere != null && isWorthTaking(agreedThere)) {
         lastAgreed = agreedThere;
       }
       if (lastAgreed != null) {
@@ -153,6 +159,18 @@ final class ClusterClock {
       long ahead = clock.nowMs() - clock.monotonicMs();
       lastAgreed = new Reading(ahead, ahead + SLACK_MS, clock.monotonicMs());
     }
+  }
+
+  /**
+   * A rough reading gives way only to a much closer one. Otherwise two nodes could follow each
+   * other, each a little earlier in every round.
+   */
+  private boolean isWorthTaking(Reading agreedThere) {
+    if (lastAgreed != null) {
+      return lastAgreed.widthMs() > Math.max(SHARP_MS, 2 * agreedThere.widthMs());
+    }
+    outvotedSinceMs = Math.min(outvotedSinceMs, agreedThere.atMs);
+    return agreedThere.widthMs() <= SHARP_MS || agreedThere.atMs - outvotedSinceMs >= SHARPENING_MS;
   }
 
   /** The lower median of these and our own is our own, kept between two neighbours of these. */

@@ -100,6 +100,40 @@ class ClockVotesTest {
     assertRightOn(0, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"60", "90"})
+  void itTakesThatTimeOverASlowLinkToo(long oneWayMs) {
+    restartWithAWrongClockBehindALinkOf(oneWayMs);
+
+    assertRightOn(0, 1);
+  }
+
+  @Test
+  void aTimeThatWasTakenFromSlowAnswersIsPutRightByQuickOnes() {
+    restartWithAWrongClockBehindALinkOf(300);
+    assertThat(cluster.world.machine(1).host().clock().nowMs() - cluster.world.wallMs())
+        .isBetween(-310L, 0L);
+
+    delayLink(0);
+    assertRightOn(0, 1);
+  }
+
+  private void restartWithAWrongClockBehindALinkOf(long oneWayMs) {
+    cluster.world.runFor(1000);
+    cluster.world.machine(2).crash();
+    cluster.world.runFor(15_000);
+    delayLink(oneWayMs);
+    cluster.world.machine(1).stepClock(5000);
+    cluster.world.machine(1).restart();
+    cluster.world.runFor(5000);
+    assertThat(cluster.world.machine(1).host().clock().isAgreed()).isTrue();
+  }
+
+  private void delayLink(long oneWayMs) {
+    cluster.world.network().delay(0, 1, oneWayMs);
+    cluster.world.network().delay(1, 0, oneWayMs);
+  }
+
   private void restartBesideADeadNode() {
     cluster.world.runFor(1000);
     cluster.world.machine(2).crash();

@@ -5,7 +5,9 @@ A busy cluster gives one region of the roster its own nodes. Each Violation must
 within 5 s. The control adds none.
 """
 
-from rig import Run, SetUpFailed, conclude
+import subprocess
+
+from rig import JIGSAW, Run, SetUpFailed, conclude
 from waits import AGENTS, late_since
 
 
@@ -23,7 +25,7 @@ def play(is_control):
                 raise SetUpFailed("the region was not added")
             return late_since(run, 20, run.live + 20_000)
         finally:
-            run.command("cluster", "down")
+            subprocess.run([JIGSAW, "cluster", "down", run.cluster], capture_output=True)
 
 
 conclude(play)

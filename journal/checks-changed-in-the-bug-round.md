@@ -35,6 +35,13 @@ A model that had written none of them read these changes, and found each as stri
 | `SettlingWatch` | A longer wait after overload, and only while open time shrinks |
 | `OracleTerms`, `Leeways` | Doubt at a layer after a breach of `max_height`. They allow that doubt and do not demand it, so only `DisprovedExcuseTest` would catch its loss |
 
+## Twin clusters
+
+| check | change | why |
+|---|---|---|
+| `RegionsAsOneTest.anyOrders...` | It also draws permits, roster columns, stand-downs, resumes, enrolments, retirements, losses, cancelled plans, retention, blinds and the default tolerance. So each seed is another run | It drew only changes of rules and places. The old seeds that failed were run again on the old draw |
+| `TwinClusters.assertAlike` | Where a marked Clear may stand for the plain cluster's Violation, the offender's region may show that Violation | It forbade what promise 4 demands. A cut-off region must show its stood-down robot's breach, and the owner cannot tell that history from one in which the robot did nothing. Any other proof that its owner lacks still fails |
+
 ## A third reading
 
 A model that had written none of them read these changes against `6d77e31b`. It ran none of them, and put no faults in.

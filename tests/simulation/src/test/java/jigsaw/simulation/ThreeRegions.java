@@ -209,10 +209,12 @@ final class ThreeRegions {
 
   /** For an agent that an order has added. */
   void startRobot(String region, String name) {
-    Mission slice = slice(region);
-    robots.put(
-        name,
-        new Robot(slice.agents().get(new Roster(slice).agentNamed(name)), configuration(region)));
+    startRobot(configuration(region), name);
+  }
+
+  void startRobot(Configuration home, String name) {
+    Mission mission = home.mission();
+    robots.put(name, new Robot(mission.agents().get(new Roster(mission).agentNamed(name)), home));
   }
 
   /** Those of its first nodes. */

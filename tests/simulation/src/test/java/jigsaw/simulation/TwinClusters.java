@@ -15,6 +15,7 @@ import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
 import jigsaw.core.sample.Borderland;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SummedZone;
@@ -22,12 +23,14 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
 import jigsaw.host.sim.World;
+import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.MissionApplication;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.NothingToChangeException;
 import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.Plans;
 import jigsaw.mission.neighbour.MissionDivision;
 import jigsaw.mission.neighbour.MissionSurvey;
 import jigsaw.mission.neighbour.ShareRehearsals;
@@ -37,6 +40,7 @@ import jigsaw.schema.orders.ShareRehearsal;
 import jigsaw.schema.orders.StoredShare;
 import jigsaw.schema.orders.SurveyAnswer;
 import jigsaw.server.Node;
+import org.jspecify.annotations.Nullable;
 
 /** A regional cluster and a plain one, which are given the same logs and the same orders. */
 final class TwinClusters {
@@ -46,9 +50,13 @@ final class TwinClusters {
     CLEAR,
     MARKED,
     VIOLATION,
-    UNKNOWN;
+    UNKNOWN,
+    NOTHING;
 
-    static Shown of(Verdict verdict) {
+    static Shown of(@Nullable Verdict verdict) {
+      if (verdict == null) {
+        return NOTHING;
+      }
       return switch (verdict.answer()) {
         case CLEAR -> verdict.isAllClear() ? CLEAR : MARKED;
         case VIOLATION -> VIOLATION;
@@ -93,9 +101,61 @@ final class TwinClusters {
     apply(rules, MissionChanges.SOON);
   }
 
-  /** Gives each region its share of whole files, by the steps of the node that takes the order. */
   void apply(List<RuleSpec> rules, long fromMs) {
-    files = files.withRules(rules);
+    apply(files.withRules(rules), fromMs);
+  }
+
+  /** Gives an order that says its own time, and returns what it changed. */
+  String order(String home, Administration.Change change) {
+    AuditEntry entry = plain.order(plain.node("n1"), change);
+    regional.order(home, change);
+    runFor(0);
+    return entry.changes().toString();
+  }
+
+  void orderAll(Administration.Change change) {
+    plain.order(plain.node("n1"), change);
+    Borderland.REGIONS.forEach(region -> regional.order(region, change));
+    runFor(0);
+  }
+
+  /** Cancels all that is planned, which leaves those files. */
+  void cancelPlans(Mission left) {
+    files = left;
+    Node node = plain.node("n1");
+    node.control().current().plans().forEach(plan -> plain.order(node, Plans.cancel(plan.id())));
+    for (String region : Borderland.REGIONS) {
+      regional
+          .configuration(region)
+          .plans()
+          .forEach(plan -> regional.await(regional.give(region, Plans.cancel(plan.id()))));
+    }
+    runFor(0);
+  }
+
+  /** Adds it to the roster, and starts it as it begins to serve. */
+  void enrol(AgentSpec row) {
+    apply(
+        files.withAgents(Stream.concat(files.agents().stream(), Stream.of(row)).toList()),
+        MissionChanges.SOON);
+    runFor(regional.slice(row.region()).latestOrderedFromMs() - nowMs() - 1000);
+    regional.startRobot(row.region(), row.name());
+    plain.startRobot(plain.node("n1").control().current(), row.name());
+    runFor(2000);
+  }
+
+  void leaveOutOfFiles(String agent) {
+    files =
+        files.withAgents(files.agents().stream().filter(row -> !row.name().equals(agent)).toList());
+  }
+
+  /**
+   * Gives each region its share of whole files, by the steps of the node that takes the order.
+   *
+   * @return what that changed
+   */
+  String apply(Mission stated, long fromMs) {
+    files = stated;
     FilesBasis basis = new FilesBasis.Overwrite();
     MissionPatch patch = new MissionPatch(List.copyOf(MissionItems.of(files).items()), files);
     SequencedMap<String, SurveyAnswer> answers = new LinkedHashMap<>();
@@ -138,19 +198,30 @@ final class TwinClusters {
                         basis,
                         false,
                         fromMs))));
-    given.forEach(regional::await);
+    List<String> changes =
+        given.stream().flatMap(one -> regional.await(one).changes().stream()).toList();
     for (String region : shares.keySet().stream().limit(1).toList()) {
       long edgeMs =
           fromMs == MissionChanges.SOON ? regional.slice(region).latestOrderedFromMs() : fromMs;
       plain.order(plain.node("n1"), new MissionApplication(_ -> files, basis, false, edgeMs));
     }
     runFor(0);
+    return changes.toString();
+  }
+
+  /** By the plain cluster, once it has had the time to show it. */
+  boolean hasAnyBrokenItsLimits() {
+    runFor(1000);
+    return plain
+        .scan(plain.node("n1"), new Selection(Selection.EVERY_RULE, "", 0, nowMs()))
+        .stream()
+        .anyMatch(run -> run.rule() == Verdict.LIMITS && run.answer() == Answer.VIOLATION);
   }
 
   /** Whether the plain cluster calls the place broken in its last window but one. */
   boolean isBroken(String rule, String place) {
     long second = (nowMs() / WINDOW_MS * WINDOW_MS - 2 * WINDOW_MS - World.START_MS) / 1000;
-    return shownBy(plain, plain.node("n1"), false).get(new Window(rule, place, second))
+    return Shown.of(shownBy(plain, plain.node("n1"), false).get(new Window(rule, place, second)))
         == Shown.VIOLATION;
   }
 
@@ -159,14 +230,14 @@ final class TwinClusters {
    * Violation at a foreign place that its owner does not.
    *
    * @param marksMayStand whether an agent has broken its limits where a place's home could not hear
-   *     of it, so that a marked Clear may stand for a Violation
+   *     of it, so that a marked Clear may stand for a Violation, which the agent's region has shown
    */
   void assertAlike(boolean marksMayStand) {
     regional.world.network().heal();
     runFor(4 * WINDOW_MS - nowMs() % WINDOW_MS + WINDOW_MS / 2);
-    Map<Window, Shown> expected = shownBy(plain, plain.node("n1"), false);
-    Map<Window, Shown> owners = new LinkedHashMap<>();
-    Map<Window, Shown> proofs = new LinkedHashMap<>();
+    Map<Window, Verdict> expected = shownBy(plain, plain.node("n1"), false);
+    Map<Window, Verdict> owners = new LinkedHashMap<>();
+    Map<Window, Verdict> proofs = new LinkedHashMap<>();
     for (String region : Borderland.REGIONS) {
       owners.putAll(shownBy(regional, regional.any(region), false));
       proofs.putAll(shownBy(regional, regional.any(region), true));
@@ -177,12 +248,20 @@ final class TwinClusters {
         .distinct()
         .forEach(
             window -> {
-              Shown owner = owners.get(window);
-              Shown right = expected.get(window);
-              if (owner != right
-                  && !(marksMayStand && owner == Shown.MARKED && right == Shown.VIOLATION)) {
-                differences.add(window + " is " + owner + ", and with no regions " + right);
-              } else if (proofs.get(window) == Shown.VIOLATION && owner != Shown.VIOLATION) {
+              Shown owner = Shown.of(owners.get(window));
+              Shown right = Shown.of(expected.get(window));
+              if (marksMayStand && owner == Shown.MARKED && right == Shown.VIOLATION) {
+                return;
+              }
+              if (owner != right) {
+                differences.add(
+                    window
+                        + " is "
+                        + describe(owners.get(window))
+                        + ", and with no regions "
+                        + describe(expected.get(window)));
+              } else if (Shown.of(proofs.get(window)) == Shown.VIOLATION
+                  && owner != Shown.VIOLATION) {
                 differences.add(window + " is " + owner + ", and in another region a VIOLATION");
               }
             });
@@ -190,10 +269,14 @@ final class TwinClusters {
     assertThat(differences).isEmpty();
   }
 
+  private static String describe(@Nullable Verdict verdict) {
+    return Shown.of(verdict) + (verdict == null ? "" : " " + verdict.missing());
+  }
+
   /** Of limits it gives only the Violations. */
-  private Map<Window, Shown> shownBy(ThreeRegions cluster, Node node, boolean foreign) {
+  private Map<Window, Verdict> shownBy(ThreeRegions cluster, Node node, boolean foreign) {
     long toMs = nowMs() / WINDOW_MS * WINDOW_MS - WINDOW_MS;
-    Map<Window, Shown> shown = new LinkedHashMap<>();
+    Map<Window, Verdict> shown = new LinkedHashMap<>();
     List<Verdict> runs = cluster.scan(node, new Selection(Selection.EVERY_RULE, "", 0, toMs));
     Mission mission = node.control().current().mission();
     Names names = new Names(mission);
@@ -210,7 +293,7 @@ final class TwinClusters {
                   names.rule(run.rule()),
                   names.place(run.rule(), run.place()),
                   (atMs - World.START_MS) / 1000),
-              Shown.of(run));
+              run);
         }
       }
     }

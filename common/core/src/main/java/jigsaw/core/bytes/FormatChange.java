@@ -29,6 +29,8 @@ public enum FormatChange {
 
   /** Other regions copy planned places, so a plan is cancelled only once they have heard. */
   PLANNED_COPIES(3),
+  /** A slice says which sites an unheard order may have changed, and collects wait for that. */
+  AWAITED_SITES(3),
   /** A permit's name may have spaces, or say whether it is an agent's or a squad's. */
   PERMIT_NAMES(3),
 

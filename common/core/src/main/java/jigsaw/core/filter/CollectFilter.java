@@ -114,6 +114,11 @@ public final class CollectFilter extends Filter {
   }
 
   @Override
+  public boolean namesAwaitedPlace(EventView event) {
+    return names.isAwaited(event.site(), event.timeMs());
+  }
+
+  @Override
   public boolean needsFix(EventView event) {
     return takes(event) && !names.isKnown(event.site(), event.timeMs());
   }
@@ -165,6 +170,9 @@ public final class CollectFilter extends Filter {
 
   /** It does unless it names another site, which the rule knew when it first also knew this one. */
   private boolean countsIfNear(EventView event, int site) {
+    if (namesAwaitedPlace(event)) {
+      return false;
+    }
     return Unicode.same(sites.get(site).name(), event.site())
         || !(event.timeMs() < namedFromMs[site]
             ? names.isKnownAfterOrder(event.site(), namedFromMs[site])

@@ -37,6 +37,15 @@ public final class FarSiteNames {
     return !sites.isEmpty() && sites.has(turn.hashOf(FarSite.hashOf(rule, name)), timeMs);
   }
 
+  /** Whether an order whose outcome is unheard may have changed that site by that time. */
+  public boolean isAwaited(String rule, String name, long timeMs) {
+    return !sites.isEmpty()
+        && !name.isEmpty()
+        && sites
+            .entriesOf(FarSite.hashOfAwaited(FarSite.hashOf(rule, name)))
+            .anyMatch(site -> site.fromMs() <= timeMs);
+  }
+
   /** When another region began a rule of that name between regions, or {@link Mission#NO_END}. */
   public long ruleFromMs(long borderName) {
     RangeSet times = timesOf(FarSite.Turn.BEGINS.hashOf(borderName));

@@ -87,6 +87,14 @@ public abstract class Filter {
     return false;
   }
 
+  /**
+   * Whether the event names a place that another region's order may have changed. It counts nowhere
+   * until a later version of the mission has the outcome.
+   */
+  public boolean namesAwaitedPlace(EventView event) {
+    return false;
+  }
+
   /** Whether this event, which has no fix, is a piece for a place that nobody knows. */
   public boolean needsFix(EventView event) {
     return takes(event);

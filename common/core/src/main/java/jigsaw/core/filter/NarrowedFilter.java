@@ -113,6 +113,11 @@ final class NarrowedFilter extends Filter {
   }
 
   @Override
+  public boolean namesAwaitedPlace(EventView event) {
+    return whole.namesAwaitedPlace(event);
+  }
+
+  @Override
   public boolean needsFix(EventView event) {
     return whole.needsFix(event);
   }

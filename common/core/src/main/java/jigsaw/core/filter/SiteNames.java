@@ -34,8 +34,16 @@ final class SiteNames {
 
   /** Whether a site bore the name at that time. */
   boolean isKnown(String name, long timeMs) {
-    return namesakes(name).stream().anyMatch(site -> site.span().holds(timeMs))
-        || far.has(ruleName, name, timeMs);
+    return isHeld(name, timeMs) || far.has(ruleName, name, timeMs);
+  }
+
+  /** Whether only another region knows yet what the name meant at that time. */
+  boolean isAwaited(String name, long timeMs) {
+    return far.isAwaited(ruleName, name, timeMs) && !isHeld(name, timeMs);
+  }
+
+  private boolean isHeld(String name, long timeMs) {
+    return namesakes(name).stream().anyMatch(site -> site.span().holds(timeMs));
   }
 
   /**

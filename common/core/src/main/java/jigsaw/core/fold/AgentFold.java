@@ -49,8 +49,12 @@ final class AgentFold {
   private final Sealer sealer;
   private final StrayCheck strayCheck;
   private final LatePieces late;
+  private final NamingCollects naming;
   private final List<Lookback> lookbacks = new ArrayList<>(0);
   private boolean unreported;
+
+  /** Whether the next events in order must wait for a later version of the mission. */
+  private boolean awaitsSite;
 
   /** The end of its service by the version of the mission that it was restored from. */
   private long savedLeavesMs = Mission.NO_END;
@@ -75,6 +79,7 @@ final class AgentFold {
     Track[] byRule = reducers.stream().map(rule -> rule.newTrack(agent)).toArray(Track[]::new);
     this.tracks = new AgentTracks(rulebook, agent, byRule);
     this.late = new LatePieces(rulebook, agent, byRule, stored, sink);
+    this.naming = new NamingCollects(rulebook, agent, reducers, late);
     this.checks = new OrderedChecks(rulebook, agent, late, source, sink);
     this.sealer = checks.sealer;
     this.strayCheck = checks.strayCheck;
@@ -187,7 +192,7 @@ final class AgentFold {
 
   /** Whether {@link #catchUp} or {@link #foldPast} has anything to do, or to try again. */
   boolean isBehind() {
-    return log.numbers().contains(sealer.nextSeq())
+    return (log.numbers().contains(sealer.nextSeq()) && !awaitsSite)
         || sealer.unhashed() > 0
         || hasMarkerToSeal()
         || owesThePast()
@@ -198,16 +203,20 @@ final class AgentFold {
   int catchUp(int maxEvents) {
     long strayedBefore = strayCheck.lastSeq();
     long from = sealer.nextSeq();
-    long whole = log.numbers().nextAbsent(from) - 1;
+    long whole = awaitsSite ? 0 : log.numbers().nextAbsent(from) - 1;
     long through = Math.min(whole, from + Math.min(maxEvents, MOST_EVENTS_PER_READ) - 1);
     int unhashed = sealer.unhashed();
     boolean hashed = sealer.rehash(source);
     EventBatch batch = through >= from && hashed ? source.readAtHand(agent, from, through) : null;
     if (batch != null) {
       DecodedRun run = RUNS.get();
-      for (run.open(batch); run.hasMore(); ) {
+      for (run.open(batch); run.hasMore() && !awaitsSite; ) {
         checks.read(run, Long.MAX_VALUE);
-        acceptInOrder(run);
+        naming.foldAgain(run);
+        awaitsSite = naming.isAnyAwaitedIn(run);
+        if (!awaitsSite) {
+          acceptInOrder(run);
+        }
       }
     }
     int recounted = owesTotals() ? late.recount() : 0;
@@ -373,7 +382,9 @@ final class AgentFold {
     late.noteFolded(run);
     checks.times.folded(run);
     unreported = true;
-    if (run.first().seq() == sealer.nextSeq() && sealer.isReadyFor(run, source)) {
+    if (run.first().seq() == sealer.nextSeq()
+        && !naming.isAnyAwaitedIn(run)
+        && sealer.isReadyFor(run, source)) {
       acceptInOrder(run);
     } else {
       checks.inspect(run);

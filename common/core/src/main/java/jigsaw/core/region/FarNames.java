@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.filter.FarSiteNames;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.BorderNames;
@@ -92,6 +93,9 @@ public final class FarNames {
         entries.add(told);
       }
     }
+    if (FormatChange.AWAITED_SITES.isInUse()) {
+      await(AwaitedSites.of(statement), whole && !statement.inDoubt());
+    }
     if (statement.inDoubt()) {
       return entries;
     }
@@ -114,6 +118,15 @@ public final class FarNames {
     }
     redate(dated);
     return entries;
+  }
+
+  private void await(Set<FarSite> awaited, boolean areAll) {
+    if (areAll) {
+      entries.removeIf(
+          one -> one.isAwaited() && one.home().equals(statement.home()) && !awaited.contains(one));
+    }
+    entries.forEach(awaited::remove);
+    entries.addAll(awaited);
   }
 
   private void restate(Set<Long> dated, long fromMs) {

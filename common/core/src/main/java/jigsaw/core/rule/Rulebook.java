@@ -130,6 +130,7 @@ public final class Rulebook implements Fact.Reader {
       if (!rule.spec().kinds().isEmpty()
           && rule.places().named(collect.site()).length == 0
           && farSites.has(name, collect.site(), collect.timeMs())
+          && !rule.filter().namesAwaitedPlace(collect)
           && rules.stream()
               .noneMatch(
                   version ->

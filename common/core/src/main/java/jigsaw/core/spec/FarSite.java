@@ -10,7 +10,7 @@ import jigsaw.core.bytes.Sha256;
  * That another region has a site of some name. A collect which names a site counts only there, so
  * every region must know every name, though not where the site is. Any other place has an entry if
  * its copy here ends before it does, so that this is not taken for its removal. An entry may also
- * be a {@link Turn}.
+ * be a {@link Turn}, or say that a site is {@link #awaited}.
  *
  * @param hash of the rule's name and the site's
  * @param toMs the window from which it is gone, or {@link Mission#NO_END}
@@ -35,7 +35,23 @@ public record FarSite(String home, long hash, long fromMs, long toMs) {
     }
   }
 
-  /** Any other entry lasts for whole windows. */
+  /**
+   * That an order of {@code home} may change the site from that window on, and its outcome is yet
+   * to be heard.
+   */
+  public static FarSite awaited(String home, long name, long edgeMs) {
+    return new FarSite(home, hashOfAwaited(name), edgeMs, edgeMs + 2);
+  }
+
+  public static long hashOfAwaited(long name) {
+    return name + 2;
+  }
+
+  public boolean isAwaited() {
+    return toMs - fromMs == 2;
+  }
+
+  /** An entry of a name's own lasts for whole windows. */
   public boolean isTurn() {
     return toMs - fromMs == 1;
   }

@@ -153,7 +153,7 @@ public final class ScriptedShift {
     return Verdict.violation(window(SITES, 0, window), Evidence.COMPLETE, events, List.of());
   }
 
-  private static AgentSpec agent(int i) {
+  public static AgentSpec agent(int i) {
     return new AgentSpec(
         "a" + i, "squad-" + i / 2, i < 3 ? "north" : "south", null, 1, List.of(), 0, 1, -1, "");
   }

@@ -251,6 +251,9 @@ public final class MissionDivision {
     }
     Set<MissionItem> items = Set.copyOf(request.patch.items());
     for (AgentSpec row : values.agents()) {
+      ofRegion.computeIfAbsent(row.region(), _ -> homes.get(MissionItem.ofAgent(row.name())));
+    }
+    for (AgentSpec row : values.agents()) {
       MissionItem item = MissionItem.ofAgent(row.name());
       if (items.contains(item) && !homes.containsKey(item)) {
         Fix at = row.start();

@@ -69,7 +69,8 @@ final class Successors {
   }
 
   /**
-   * The regions, and each that is one of them under a new name: it began with their agents alone.
+   * The regions, and each that is one of them under a new name: it began with their agents, and no
+   * other region's.
    */
   static List<String> withNewNames(List<String> regions, Mission mission) {
     Map<Long, Map<String, Set<String>>> arrivals = new TreeMap<>();
@@ -91,7 +92,11 @@ final class Successors {
     for (Map<String, Set<String>> atOneTime : arrivals.values()) {
       atOneTime.forEach(
           (region, origins) -> {
-            if (begun.add(region) && followed.contains(region) && all.containsAll(origins)) {
+            origins.remove("");
+            if (begun.add(region)
+                && followed.contains(region)
+                && !origins.isEmpty()
+                && all.containsAll(origins)) {
               all.add(region);
             }
           });

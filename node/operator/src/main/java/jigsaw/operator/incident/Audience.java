@@ -8,7 +8,9 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.operator.region.Heirs;
 import jigsaw.operator.region.Owners;
+import jigsaw.operator.region.RosterRegion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +21,14 @@ final class Audience {
   private final EmitterRegions emitters = new EmitterRegions();
   private @Nullable Mission known;
   private @Nullable Owners owners;
+  private @Nullable Heirs heirs;
 
   /** The place's own. For a Violation also its home, and all that may have had an unnamed part. */
   @SuppressWarnings("ReferenceEquality") // Comparing two missions costs more than it saves.
   List<String> of(Mission mission, Verdict record) {
-    if (owners == null || mission != known) {
+    if (owners == null || heirs == null || mission != known) {
       known = mission;
+      heirs = new Heirs(mission);
       // By the first rows, so that it makes no difference when a node reads the record.
       List<AgentSpec> first =
           IntStream.range(0, mission.agents().size())
@@ -35,7 +39,10 @@ final class Audience {
               mission.withContent(first, mission.areas(), mission.rules(), mission.history()));
     }
     Set<String> all = new TreeSet<>();
-    owners.of(record.rule(), record.place()).forEach(region -> all.add(region.name()));
+    for (RosterRegion owner : owners.of(record.rule(), record.place())) {
+      all.add(owner.name());
+      heirs.of(owner).forEach(heir -> all.add(heir.name()));
+    }
     if (record.answer() == Answer.VIOLATION) {
       all.addAll(emitters.of(mission, record));
       if (mission.homes().isSlice()) {

@@ -2,6 +2,7 @@ package jigsaw.operator.region;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,7 @@ public final class Owners {
   private final Map<RosterRegion, STRtree> starts = new HashMap<>();
   private final Map<Long, Set<RosterRegion>> byPlace = new ConcurrentHashMap<>();
   private final Map<RosterRegion, List<BitSet>> shared = new ConcurrentHashMap<>();
+  private final Heirs heirs;
   private final double slackE7;
   private final double eastScale;
 
@@ -47,6 +49,7 @@ public final class Owners {
     this.mission = mission;
     ofAgents = mission.agents().stream().map(row -> new RosterRegion(row.region())).toList();
     ofRoster = Set.copyOf(ofAgents);
+    heirs = new Heirs(mission);
     double latE7 =
         mission.agents().stream()
             .map(AgentSpec::start)
@@ -71,18 +74,29 @@ public final class Owners {
     return ofAgents.get(agent);
   }
 
-  /** For limits, the place is an agent. */
+  /**
+   * For limits, the place is an agent. A region that has ended keeps its places beside its heirs.
+   */
   public Set<RosterRegion> of(int rule, int place) {
     return rule == Verdict.LIMITS
         ? Set.of(ofAgent(place))
         : byPlace.computeIfAbsent(
-            HotPlaces.key(rule, place), _ -> of(mission.rules().get(rule).places().get(place)));
+            HotPlaces.key(rule, place),
+            _ -> withStated(mission.rules().get(rule).places().get(place)));
+  }
+
+  private Set<RosterRegion> withStated(PlaceSpec place) {
+    Set<RosterRegion> all = new HashSet<>(of(place));
+    if (!place.region().isEmpty()) {
+      all.add(new RosterRegion(place.region()));
+    }
+    return Set.copyOf(all);
   }
 
   /** It is nobody's if it names no region, and the roster has several and no position. */
   public Set<RosterRegion> of(PlaceSpec place) {
     if (!place.region().isEmpty()) {
-      return Set.of(new RosterRegion(place.region()));
+      return heirs.of(new RosterRegion(place.region()));
     }
     return ofRoster.size() == 1 ? ofRoster : nearest(place.shape());
   }
@@ -99,7 +113,9 @@ public final class Owners {
 
   private List<BitSet> sharedWith(RosterRegion region) {
     Predicate<AgentSpec> isIts = row -> new RosterRegion(row.region()).equals(region);
-    List<BitSet> first = PlacesInBounds.byFirstRoster(mission, isIts);
+    List<BitSet> first =
+        PlacesInBounds.byFirstRoster(
+            mission, row -> heirs.of(new RosterRegion(row.region())).contains(region));
     List<BitSet> still = PlacesInBounds.of(mission, isIts);
     IntStream.range(0, still.size()).forEach(rule -> still.get(rule).and(first.get(rule)));
     return still;

@@ -4,10 +4,12 @@ import static jigsaw.operator.ScriptedShift.clear;
 import static jigsaw.operator.ScriptedShift.crowded;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.spec.Homes;
@@ -22,9 +24,11 @@ import jigsaw.mission.control.Order;
 import jigsaw.operator.ScriptedShift;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.NewsId;
+import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Who hears of an incident, and who may end its alert, where several regions or nodes send. */
@@ -315,8 +319,9 @@ class RegionalPagingTest {
     assertThat(south.pages()).isEqualTo(pages);
   }
 
-  @Test
-  void aConfinedAdminsRouteFollowsItsRegionToANewName() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aConfinedAdminsRouteFollowsItsRegionToANewName(int newAgents) {
     Release release = new Release("test", 3);
     release.use(3);
     release.run(
@@ -329,7 +334,13 @@ class RegionalPagingTest {
     Mission before = ScriptedShift.MISSION;
     Mission renamed =
         before.withAgents(
-            before.agents().stream()
+            Stream.concat(
+                    before.agents().stream(),
+                    Stream.of(
+                            ScriptedShift.agent(4)
+                                .withGroups("squad-0", "north")
+                                .withKey(SigningKey.generate(new SecureRandom()).publicBase64()))
+                        .limit(newAgents))
                 .map(row -> row.withGroups(row.squad(), row.region().replace("north", "nord")))
                 .toList());
     north.change(Amendment.apply(before, renamed, before.startOf(1)).mission());

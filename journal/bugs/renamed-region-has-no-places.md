@@ -1,0 +1,13 @@
+# A renamed region had none of its places
+
+**Found by** an independent tester (a model).
+
+**How it showed.** North became upland in the roster. For an admin of upland, `status` read CLEAR over a breach at north's zone, and her route got no page.
+Changing the place's `region` was refused in the same order, and passed over in a later one. A confined route did not follow a renaming that also added a robot.
+
+**Cause.** A place keeps the name of its first region. A change of the mission compared only what is judged, and only new agents gave a new region a home.
+
+**Fix.** `Heirs`: a region that no row names lives on in those to which its last agents went. Owners and pages go by that. A stated `region` now counts as a change of the place.
+Rewriting the places at the renaming would have had each read its lookback again, and would not mend a cluster that was renamed before.
+
+**Test.** `RenamedRegionTest`, `RegionalPagingTest.aConfinedAdminsRouteFollowsItsRegionToANewName`.

@@ -1,0 +1,51 @@
+package jigsaw.operator.region;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
+
+/** A region that no row names any more lives on in those to which its last agents went. */
+public final class Heirs {
+  private final Set<RosterRegion> named = new HashSet<>();
+  private final Map<RosterRegion, NavigableMap<Long, Set<RosterRegion>>> moves = new HashMap<>();
+
+  public Heirs(Mission mission) {
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      if (!mission.service(agent).leaves()) {
+        named.add(new RosterRegion(mission.agents().get(agent).region()));
+      }
+      List<ServicePeriod.Row> rows = mission.rosterHistory(agent).rows();
+      for (int row = 1; row < rows.size(); row++) {
+        RosterRegion left = new RosterRegion(rows.get(row - 1).spec().region());
+        RosterRegion entered = new RosterRegion(rows.get(row).spec().region());
+        if (!left.equals(entered)) {
+          moves
+              .computeIfAbsent(left, _ -> new TreeMap<>())
+              .computeIfAbsent(rows.get(row - 1).untilMs(), _ -> new HashSet<>())
+              .add(entered);
+        }
+      }
+    }
+  }
+
+  /** The region itself, while it has an agent or none has ever left it for another. */
+  public Set<RosterRegion> of(RosterRegion region) {
+    return after(Long.MIN_VALUE, region);
+  }
+
+  private Set<RosterRegion> after(long sinceMs, RosterRegion region) {
+    NavigableMap<Long, Set<RosterRegion>> away = moves.get(region);
+    return named.contains(region) || away == null || away.lastKey() <= sinceMs
+        ? Set.of(region)
+        : away.lastEntry().getValue().stream()
+            .flatMap(heir -> after(away.lastKey(), heir).stream())
+            .collect(Collectors.toUnmodifiableSet());
+  }
+}

@@ -109,6 +109,17 @@ public record Frame(
     return component >= FIRST_CAMERA && component <= LAST_CAMERA;
   }
 
+  /** The camera that sends it, or to which it gives an order; otherwise 0. */
+  int camera() {
+    int named =
+        switch (message) {
+          case CommandLong order -> order.targetComponent();
+          case CommandInt order -> order.targetComponent();
+          case null, default -> component;
+        };
+    return named >= FIRST_CAMERA && named <= LAST_CAMERA ? named : 0;
+  }
+
   boolean follows(int lastSequence) {
     return sequence == (lastSequence + 1) % SEQUENCES;
   }

@@ -9,6 +9,7 @@ import java.util.PriorityQueue;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.Height;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.robot.mavlink.CameraReport.Abilities;
 import jigsaw.robot.mavlink.CameraReport.Card;
 import jigsaw.robot.mavlink.CameraReport.Fault;
@@ -112,8 +113,8 @@ final class Imagery {
         case Picture picture -> picture(picture, dated, fixed, out);
         case Shutter _, CameraReport.Accepted _ when waited ->
             out.add(doubt(dated.earliestMs(), nowMs));
-        case Shutter shutter -> shutters.sign(nowMs, shutter.again());
-        case CameraReport.Accepted _ -> shutters.answer(nowMs);
+        case Shutter shutter -> shutters.sign(nowMs, dated.frame().camera(), shutter.again());
+        case CameraReport.Accepted _ -> shutters.answer(nowMs, dated.frame().camera());
         case Word word when waited -> {
           out.add(doubt(dated.earliestMs(), nowMs));
           boolean ends = word.state() == State.IDLE || word.state() == State.STOPPED;
@@ -164,7 +165,13 @@ final class Imagery {
 
   /** Places the pictures that the track has reached. Others up to that time get no fix. */
   void place(long throughMs, List<Event> out) {
-    unplacedMs.addAll(shutters.takeUnreported(Math.max(latestMs, throughMs)));
+    for (Shutters.Unreported sign : shutters.takeUnreported(Math.max(latestMs, throughMs))) {
+      if (sign.mayHaveFailed()) {
+        out.add(doubt(sign.timeMs(), sign.timeMs() + Shutters.LAG_MS));
+      } else {
+        unplacedMs.add(sign.timeMs());
+      }
+    }
     while (!unplacedMs.isEmpty()
         && (unplacedMs.element() <= throughMs || track.reaches(unplacedMs.element()))) {
       out.add(collectAt(track.at(unplacedMs.remove())));
@@ -191,9 +198,10 @@ final class Imagery {
         .count(picture, boots, takenMs, dated.timeMs())
         .ifPresent(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
     if (!picture.taken()) {
-      // A sign does not say which camera it is of.
       if (cameras.components().size() == 1) {
         shutters.report(takenMs);
+      } else {
+        shutters.fail(takenMs, dated.frame().component());
       }
       return;
     }
@@ -206,9 +214,13 @@ final class Imagery {
       shutters.echo(takenMs);
       return;
     }
-    if (!shutters.report(takenMs)) {
+    Long countedMs = shutters.report(takenMs);
+    if (countedMs != null) {
       // It has been counted at its order's place, from which a site may have been out of range.
-      out.add(doubt(takenMs, takenMs + 1));
+      if (Math.abs(countedMs - takenMs) > Tolerance.DEFAULT.clockMs()
+          || !track.wasAt(place.hasFix() ? place : track.at(takenMs), countedMs)) {
+        out.add(doubt(takenMs, takenMs + 1));
+      }
       return;
     }
     if (place.hasFix()) {

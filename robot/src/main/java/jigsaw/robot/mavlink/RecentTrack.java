@@ -20,6 +20,8 @@ final class RecentTrack {
   /** How far a capture's place may lie from the track at its time. */
   private static final double AGREEMENT_M = 15;
 
+  private static final double SAME_PLACE_M = 1;
+
   /** Further back, a survey may have passed the same place before. */
   private static final long SEARCHED_MS = 15_000;
 
@@ -38,6 +40,10 @@ final class RecentTrack {
   boolean wasLostAt(long timeMs) {
     return Stream.of(positions.floorEntry(timeMs), positions.ceilingEntry(timeMs))
         .anyMatch(near -> near != null && !near.getValue().hasFix());
+  }
+
+  boolean wasAt(Event place, long timeMs) {
+    return place.hasFix() && at(timeMs).hasFix() && distanceM(at(timeMs), place) <= SAME_PLACE_M;
   }
 
   /** The position between the fixes on either side. It has no fix if they are lacking. */

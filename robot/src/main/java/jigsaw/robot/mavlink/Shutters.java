@@ -2,8 +2,11 @@ package jigsaw.robot.mavlink;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One picture may show as an order, its answer, a trigger and a report. The best of those stands
@@ -14,14 +17,22 @@ final class Shutters {
   static final long SAME_MS = 100;
 
   /** How far apart a picture and a sign of it may be. */
-  private static final long LAG_MS = 500;
+  static final long LAG_MS = 500;
 
   /** How long a sign waits for its report. Events are held a little longer anyway. */
   private static final long WAIT_MS = 3000;
 
   private static final long REPEAT_MS = 2000;
 
-  private final NavigableSet<Long> signsMs = new TreeSet<>();
+  /** In place of a sign's camera: it may be that of a picture that has failed. */
+  private static final int MAY_HAVE_FAILED = -1;
+
+  record Unreported(long timeMs, boolean mayHaveFailed) {}
+
+  /** The camera of each sign, or 0 if it names none. */
+  private final NavigableMap<Long, Integer> signs = new TreeMap<>();
+
+  private final NavigableSet<Long> signsMs = signs.navigableKeySet();
   private final NavigableSet<Long> triggersMs = new TreeSet<>();
   private final NavigableSet<Long> untriggeredMs = new TreeSet<>();
   private final NavigableSet<Long> picturesMs = new TreeSet<>();
@@ -33,20 +44,25 @@ final class Shutters {
   private long lastSignMs = Long.MIN_VALUE;
 
   /** Takes a sign with no number. An order that is sent again counts if the first went unheard. */
-  void sign(long timeMs, boolean again) {
+  void sign(long timeMs, int camera, boolean again) {
     boolean repeats = again && lastSignMs >= timeMs - REPEAT_MS;
     lastSignMs = timeMs;
     unansweredMs = timeMs;
     if (!repeats && lastKeptMs < timeMs - SAME_MS && around(picturesMs, timeMs).isEmpty()) {
       lastKeptMs = timeMs;
-      signsMs.add(timeMs);
+      signs.put(timeMs, camera);
+    } else if (!repeats) {
+      signs.computeIfPresent(
+          lastKeptMs,
+          (keptMs, first) ->
+              first == camera || first == MAY_HAVE_FAILED || keptMs < timeMs - SAME_MS ? first : 0);
     }
   }
 
   /** A camera's answer is a sign only if its order went unheard. */
-  void answer(long timeMs) {
+  void answer(long timeMs, int camera) {
     if (unansweredMs < timeMs - LAG_MS) {
-      sign(timeMs, false);
+      sign(timeMs, camera, false);
     }
     unansweredMs = Long.MIN_VALUE;
   }
@@ -78,15 +94,22 @@ final class Shutters {
     picture(timeMs);
   }
 
-  /** Takes a report. The caller records it, unless a lesser sign has been given up for it. */
-  boolean report(long takenMs) {
-    boolean isNew = true;
+  /** Takes a report. Returns the time of a lesser sign that has been given up for it, if any. */
+  @Nullable Long report(long takenMs) {
+    Long countedMs = null;
     if (triggersMs.subSet(takenMs - LAG_MS, true, takenMs + SAME_MS, true).pollLast() == null) {
       untriggeredMs.add(takenMs);
-      isNew = around(givenUpMs, takenMs).pollFirst() == null;
+      countedMs = around(givenUpMs, takenMs).pollFirst();
     }
     picture(takenMs);
-    return isNew;
+    return countedMs;
+  }
+
+  /** Takes the failure of one of several cameras. */
+  void fail(long takenMs, int camera) {
+    NavigableMap<Long, Integer> near = signs.subMap(takenMs - LAG_MS, true, takenMs + LAG_MS, true);
+    near.values().removeIf(named -> named == camera);
+    near.replaceAll((_, named) -> named == 0 ? MAY_HAVE_FAILED : named);
   }
 
   /** The earliest that waits, or Long.MAX_VALUE. */
@@ -97,18 +120,20 @@ final class Shutters {
   }
 
   /** Gives up the times of the pictures of which nothing better has told by now. */
-  List<Long> takeUnreported(long nowMs) {
-    List<Long> timesMs = new ArrayList<>();
+  List<Unreported> takeUnreported(long nowMs) {
+    List<Unreported> pictures = new ArrayList<>();
     for (NavigableSet<Long> waiting : List.of(signsMs, triggersMs)) {
       NavigableSet<Long> due = waiting.headSet(nowMs - WAIT_MS, true);
-      timesMs.addAll(due);
+      for (long timeMs : due) {
+        pictures.add(new Unreported(timeMs, signs.getOrDefault(timeMs, 0) == MAY_HAVE_FAILED));
+      }
       due.clear();
     }
-    givenUpMs.addAll(timesMs);
+    pictures.stream().filter(one -> !one.mayHaveFailed).forEach(one -> givenUpMs.add(one.timeMs));
     if (!givenUpMs.isEmpty()) {
       givenUpMs.headSet(givenUpMs.last() - RecentTrack.LENGTH_MS).clear();
     }
-    return timesMs;
+    return pictures;
   }
 
   private void picture(long timeMs) {

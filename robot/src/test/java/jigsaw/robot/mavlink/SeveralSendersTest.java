@@ -113,6 +113,38 @@ class SeveralSendersTest {
   }
 
   @Test
+  void aLateReportFromWhereThePictureWasCountedLeavesNoDoubt() throws IOException {
+    flight.heartbeats(CAMERA, 20_000);
+    flight.send(5040, AUTOPILOT, DigicamControl.builder().shot(1).build());
+    flight.send(9050, CAMERA, pictureOf(5050).build());
+    List<Event> events = Flight.logged(flight.over(List::of), Flight.named("100:stills"));
+
+    assertThat(events).filteredOn(event -> event.type() == EventType.COLLECT).hasSize(1);
+    assertThat(doubts(events, 5050)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100,0,false", "101,1,false", "0,0,true"})
+  void aFailureBesideAnotherCameraUndoesOnlyItsOwnOrder(int target, int pictures, boolean doubted)
+      throws IOException {
+    flight.heartbeats(CAMERA, 20_000).heartbeats(CAMERA + 1, 20_000);
+    flight.send(
+        4950,
+        AUTOPILOT,
+        CommandLong.builder()
+            .command(MavCmd.MAV_CMD_IMAGE_START_CAPTURE)
+            .targetComponent(target)
+            .param3(1)
+            .build());
+    flight.send(5060, CAMERA, pictureOf(5050).captureResult(0).build());
+    List<Event> events =
+        Flight.logged(flight.over(List::of), Flight.named("100:stills", "101:stills"));
+
+    assertThat(events).filteredOn(event -> event.type() == EventType.COLLECT).hasSize(pictures);
+    assertThat(doubts(events, 5050)).isEqualTo(doubted);
+  }
+
+  @Test
   void oneCamerasFailureLeavesAnothersPicture() throws IOException {
     flight.send(5000, AUTOPILOT, CameraTrigger.builder().timeUsec(usec(5000)).build());
     flight.send(5060, CAMERA, pictureOf(5050).captureResult(0).build());

@@ -123,6 +123,7 @@ public final class RobotAgent implements AutoCloseable {
   private final Loop loop;
   private final AgentGroup group;
   private final Agent agent;
+  private final TimedActions actions;
   private volatile Kinds kinds;
   private volatile boolean recordsFirst;
 
@@ -209,6 +210,7 @@ public final class RobotAgent implements AutoCloseable {
       throw e;
     }
     agent = group.agents().getFirst();
+    actions = new TimedActions(clock, line -> join(take(() -> checked(line), true)));
     var _ = stopped.whenComplete((_, _) -> unanswered.values().forEach(this::abandon));
     loop.execute(() -> group.start(0));
   }
@@ -269,7 +271,7 @@ public final class RobotAgent implements AutoCloseable {
   /** Says that the robot has not moved and had nothing to record. Call it every idle second. */
   public void alive() {
     Line alive = Line.of(Line.Kind.ALIVE, 0).onArrival();
-    tell(recordsFirst ? alive.recordingFirst() : alive);
+    tell(recordsFirst && !actions.areCutShort() ? alive.recordingFirst() : alive);
   }
 
   /**
@@ -289,20 +291,9 @@ public final class RobotAgent implements AutoCloseable {
    * @return whether it has run
    */
   public boolean act(Event event, Runnable action) {
-    long beganMs = steadyMs() + sleptMs();
-    long dueMs = beganMs + Math.max(RobotClock.SLACK_MS, mission().tolerance().clockMs());
-    seqOf(join(submit(Line.of(event).onArrival())));
-    if (steadyMs() + sleptMs() > dueMs) {
-      return false;
-    }
-    try {
-      action.run();
-    } finally {
-      if (steadyMs() + sleptMs() > dueMs) {
-        tellSteady(Line.of(StandIns.of(event, Math.max(0, beganMs - sleptMs()), steadyMs() + 1)));
-      }
-    }
-    return true;
+    long withinMs = Math.max(RobotClock.SLACK_MS, mission().tolerance().clockMs());
+    return actions.run(
+        event, withinMs, () -> seqOf(join(submit(Line.of(event).onArrival()))), action);
   }
 
   /** Any line of any source, with times by the system clock. A refusal is in the receipt. */
@@ -430,6 +421,7 @@ public final class RobotAgent implements AutoCloseable {
     if (closed.compareAndSet(false, true)) {
       try (lock;
           host) {
+        actions.close();
         loop.execute(() -> group.close(this::finish));
         stopped.orTimeout(CLOSE_SECONDS, TimeUnit.SECONDS).join();
       } catch (CompletionException e) {

@@ -11,3 +11,6 @@
 **Test.** `wire.py`, `test_a_recovery_leaves_a_blind_that_was_declared_ahead`, for Python and C. It was written with the fix.
 
 **Cost.** A crash within the program's own `blind` keeps its doubt.
+
+**A `blind` of under 100 ms** was lifted all the same, as another tester showed. The recovery began at its end, and the agent widens a span by 100 ms for the error of converting it.
+The agent no longer widens one that only meets a doubt's end (`RecoveryTest`). A conversion can still move it, so the clients also begin their span 300 ms after their last `blind`.

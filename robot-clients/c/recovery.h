@@ -15,6 +15,7 @@ typedef struct {
 
 typedef struct {
   int64_t after_ms;
+  int64_t blind_ms; /* The end of the program's own latest blind. */
   int count;
   jr_key keys[JR_MOST_KEYS + 1];
 } jr_recovery;

@@ -14,6 +14,9 @@
 /* The agent takes lines of 64 KiB. The client's own fields need the rest. */
 enum { MAX_FIELD_BYTES = 64800, MAX_TYPE_BYTES = 64, ALIVE_MS = 250, MOST_AHEAD_MS = 100 };
 
+/* The agent widens a span a little, which must not reach a blind before it. */
+enum { CLEARANCE_MS = 300 };
+
 struct jigsaw_source {
   jr_outbox outbox;
   jr_link link;
@@ -217,6 +220,11 @@ int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms) {
   /* The crash came within a blind of the program's own, which still lasts. */
   if (from_ms > until_ms && from_ms == source->crashed_after_ms) return 0;
   if (from_ms <= 0 || from_ms > until_ms) return -EINVAL;
+  int64_t blind_ms = source->outbox.recovery.blind_ms;
+  if (blind_ms && from_ms >= blind_ms && from_ms < blind_ms + CLEARANCE_MS) {
+    from_ms = blind_ms + CLEARANCE_MS;
+  }
+  if (from_ms > until_ms) return 0;
   jr_text fields = {0};
   jr_text_format(&fields, ",\"from\":%" PRId64 ",\"until\":%" PRId64, from_ms, until_ms);
   jr_text_add(&fields, source->link.concerns.bytes, source->link.concerns.size);

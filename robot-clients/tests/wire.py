@@ -368,7 +368,16 @@ class Cases(unittest.TestCase):
         until_ms = now_ms()
         program.report("record", "blind", "a", t=until_ms - 20, until=until_ms)
         program.kill()
-        self.assertEqual(int(self.start().ask("crashed")), until_ms)
+        time.sleep(0.35)
+        for language in DRIVERS:
+            self.start(language).kill()
+        program = self.start()
+        self.assertEqual(int(program.ask("crashed")), until_ms)
+        program.do("recovered", until_ms, now_ms())
+        program.do("recover")
+        program.do("recovered", until_ms - 20, until_ms)
+        starts = [line["from"] - until_ms for line in self.drain(program, 4)[2:-1]]
+        self.assertEqual(starts, [300, 300, -20])
 
     def test_it_vouches_for_no_clock_and_no_fix_from_before_its_run(self) -> None:
         before_ms = now_ms() - 100

@@ -31,6 +31,9 @@ class Line(NamedTuple):
     def encode(self) -> bytes:
         return _frame("L", *self)
 
+    def is_blind(self) -> bool:
+        return self.text.startswith('{"type":"blind"')
+
     def bounds_recovery_ms(self) -> int:
         """A recovery must not give an action again, nor lift a `blind` of the program's own."""
         fields = json.loads(self.text)
@@ -62,7 +65,7 @@ class Outbox:
         self.lost = 0  # The last number that stands for something unrecorded.
         self.exposed = False  # Whether a crash now could hide an action.
         self.latest_ms = 0  # Of the latest action or `blind`.
-        self.recovery = Recovery(0)
+        self.recovery = Recovery()
         self._last_is_stored = True
         self._max_bytes = max_bytes
         self._kept_bytes = self._file_bytes = self._unsynced_answers = 0
@@ -118,8 +121,7 @@ class Outbox:
         """It has the next number, and is synced on return. `dated`: the program gave its `t`."""
         if self._kept_bytes + len(line.text) > self._max_bytes:
             raise OSError(errno.ENOBUFS, "too many lines are unanswered", str(self._path))
-        dated = dated and not line.text.startswith('{"type":"blind"')
-        dated = dated and line.bounds_recovery_ms() > 0
+        dated = dated and not line.is_blind() and line.bounds_recovery_ms() > 0
         self._append((_frame("T", line.number) if dated else b"") + line.encode(), sync=True)
         self.lines.append(line)
         self._kept_bytes += len(line.text)
@@ -129,6 +131,8 @@ class Outbox:
         self.last = max(self.last, line.number)
         bound_ms = line.bounds_recovery_ms()
         self.latest_ms = max(self.latest_ms, bound_ms)
+        if line.is_blind():
+            self.recovery.blind_ms = max(self.recovery.blind_ms, bound_ms)
         if dated:
             self.recovery.remember(key_of(line.t_ms, line.text))
         elif bound_ms:

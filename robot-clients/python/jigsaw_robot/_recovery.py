@@ -24,12 +24,13 @@ def key_of(t_ms: int, text: str) -> Key:
 
 
 class Recovery:
-    def __init__(self, after_ms: int, *numbers: int) -> None:
+    def __init__(self, after_ms: int = 0, blind_ms: int = 0, *numbers: int) -> None:
         self.after_ms = after_ms
+        self.blind_ms = blind_ms  # The end of the program's own latest `blind`.
         self.keys = list(map(Key, numbers[::2], numbers[1::2]))
 
     def numbers(self) -> list[int]:
-        return [self.after_ms, *(number for key in self.keys for number in key)]
+        return [self.after_ms, self.blind_ms, *(number for key in self.keys for number in key)]
 
     def begin_after(self, t_ms: int) -> None:
         self.after_ms = max(self.after_ms, t_ms)

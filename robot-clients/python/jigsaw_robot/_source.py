@@ -25,6 +25,7 @@ _ALIVE_MS = 250
 _MAX_LINE_BYTES = 65_000  # The agent takes 64 KiB, and `clock_set` may be added.
 _MAX_PATH_BYTES = 107
 _MOST_AHEAD_MS = 100
+_CLEARANCE_MS = 300  # The agent widens a span a little, which must not reach a `blind` before it.
 _NOT_ACTIONS = ("position", "off", "blind")
 _OWN_TYPES = ("alive", "end", "recovered")
 _OWN_FIELDS = {"type", "t", "source", "source_seq", "clock_set"}
@@ -235,6 +236,10 @@ class Source:
             return  # The crash came within a `blind` of the program's own, which still lasts.
         if not 0 < from_ms <= until_ms:
             raise ValueError("from_ms must be a time, and not after until_ms")
+        if from_ms >= self._outbox.recovery.blind_ms > 0:
+            from_ms = max(from_ms, self._outbox.recovery.blind_ms + _CLEARANCE_MS)
+        if from_ms > until_ms:
+            return
 
         def keep() -> None:
             self._require_open()

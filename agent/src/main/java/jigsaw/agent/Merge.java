@@ -140,7 +140,7 @@ final class Merge {
     } else if (line.kind() == Line.Kind.TRACKED && staging.first() == null) {
       recorder.stayedUntil(line.timeMs());
     } else if (line.kind() == Line.Kind.RECOVERED && line.isDated()) {
-      doubts.recover(line.source(), line.event());
+      recover(line);
     }
     return Receipt.NOTED;
   }
@@ -280,6 +280,24 @@ final class Merge {
     return Receipt.of(log.lastSeq() + staging.queuedEvents());
   }
 
+  private void recover(Line line) {
+    doubts.recover(line.source(), line.event());
+    long untilMs = Math.min(line.event().value(), clockMs.getAsLong()) + RobotClock.SLACK_MS;
+    if (off.lasts() && horizonMs() < untilMs && doubts.haveEndedFrom(off.beganMs())) {
+      off.resume();
+      if (off.beganMs() < untilMs && untilMs < off.coversMs()) {
+        // With nothing in the queue, a source that closed at the off would be awaited until its
+        // end.
+        store(still(untilMs));
+        heardMs = Math.max(heardMs, untilMs);
+      }
+    }
+  }
+
+  private static Event still(long timeMs) {
+    return new Event(0, timeMs, EventType.OTHER, 0, 0, 0, STILL, "", "");
+  }
+
   private void noteStill(Line line) {
     if (!line.isDated() || off.lasts()) {
       return;
@@ -294,7 +312,7 @@ final class Merge {
           Event.position(line.timeMs(), fix.event().latE7(), fix.event().lonE7())
               .at(fix.event().height()));
     } else if (sources.locates(line)) {
-      store(new Event(0, line.timeMs(), EventType.OTHER, 0, 0, 0, STILL, "", ""));
+      store(still(line.timeMs()));
     }
   }
 

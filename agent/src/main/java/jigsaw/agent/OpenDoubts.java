@@ -165,7 +165,9 @@ final class OpenDoubts {
           && Concerns.of(span).includes(doubt.concerns())) {
         staging.removeDoubt(doubt);
         // Converting a time moves it a little, and so does the recorder.
-        boolean begins = span.timeMs() - RobotClock.SLACK_MS <= doubt.fromMs();
+        boolean begins =
+            span.timeMs() - (span.timeMs() < doubt.untilMs() ? RobotClock.SLACK_MS : 0)
+                <= doubt.fromMs();
         boolean ends = span.value() + RobotClock.SLACK_MS >= doubt.untilMs();
         if (!begins) {
           add(doubt.during(doubt.fromMs(), span.timeMs() - 1));
@@ -220,6 +222,14 @@ final class OpenDoubts {
                                 && span.fromMs() <= Math.max(timeMs, doubt.fromMs())
                                 && doubt.untilMs() <= span.untilMs()))
         .anyMatch(doubt -> !doubt.isOfOtherClock() && doubt.untilMs() >= timeMs);
+  }
+
+  /** Whether all doubt from then on has ended, though the log may not say so yet. */
+  boolean haveEndedFrom(long timeMs) {
+    return staging.doubts().stream()
+        .allMatch(
+            doubt ->
+                doubt.cause() == Cause.ENDED || doubt.isOfOtherClock() || doubt.untilMs() < timeMs);
   }
 
   private void replace(OpenDoubt old, OpenDoubt next) {

@@ -229,6 +229,62 @@ class RecoveryTest {
   }
 
   @Test
+  void theLibraryDoubtsAnActionThatGoesOnAsItIsClosed() {
+    Rig rig = robot.rig;
+    SteadyClock clock = SteadyClock.following(rig::systemMs);
+    TimedActions actions = new TimedActions(clock, robot::tell);
+    robot.work(10, _ -> robot.alive().recordingFirst());
+    long beganMs = robot.world.wallMs();
+    Runnable slow =
+        () -> {
+          robot.work(3, _ -> robot.alive().recordingFirst());
+          actions.close();
+          robot.restart(10_000, true);
+        };
+    actions.run(robot.picture(0).event(), 250, () -> robot.tell(robot.picture(0)), slow);
+    robot.work(20, _ -> robot.alive().recordingFirst());
+
+    assertThat(blindsAt(beganMs + 1500)).isNotEmpty();
+    assertThat(blindsAt(beganMs + 9000)).isNotEmpty();
+    assertThat(blindsAt(beganMs + 20_000)).isEmpty();
+  }
+
+  @Test
+  void aRecoveryFromTheEndOfAShortBlindLeavesThat() {
+    fly(5, true);
+    long fromMs = robot.rig.systemMs();
+    robot.tell(robot.numbered(robot.position(0)));
+    robot.tell(camera(robot.alive()));
+    robot.tell(camera(Line.of(Event.blind(fromMs, 0, 0, fromMs + 50, CAMERA))));
+    fly(5, true);
+    robot.tell(camera(Line.recovered(fromMs + 50, robot.rig.systemMs(), CAMERA)));
+    fly(5, true);
+    assertThat(isRecovered(fromMs + 25)).isFalse();
+
+    robot.tell(camera(Line.recovered(fromMs, fromMs + 50, CAMERA)));
+    fly(5, true);
+    assertThat(isRecovered(fromMs + 25)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void aParkedRobotRecoversThoughItsOtherSourceHasClosed(int idleSeconds) {
+    fly(5, true);
+    long crashedMs = robot.rig.systemMs() - 1000;
+    robot.tell(robot.numbered(robot.off(robot.rig.systemMs() + 3_600_000)));
+    robot.world.runFor(3000);
+    pictures++;
+    robot.tell(camera(robot.alive()));
+    robot.tell(camera(Line.recovered(crashedMs - 1000, robot.rig.systemMs(), CAMERA)));
+    robot.work(idleSeconds, _ -> camera(robot.alive()));
+    robot.world.runFor(50_000);
+
+    assertRecovered(crashedMs, crashedMs + 4000);
+    assertThat(logged()).noneMatch(Event::hidesPosition);
+    robot.assertParked();
+  }
+
+  @Test
   void aProgramThatNoLongerRecordsFirstIsNotExcused() {
     recordsFirst = true;
     fly(5, true);

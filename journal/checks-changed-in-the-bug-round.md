@@ -59,6 +59,12 @@ A model that had written none of them read these changes against `6d77e31b`. It 
 | `kept_line_counts_at_wrong_time.py` | Yes | Only the emission may be refused, and not in the control. A Clear in its window still fails |
 | `one_name_on_both_sides_of_cut.py` | For `explain`, yes. For the export, **weaker** | The export may now be refused until one side's places are renamed. In return the refusal must name the region, the renaming must work, and each place must then be there once |
 
+## Changed with the fixes to halts
+
+| check | change | why |
+|---|---|---|
+| the two expected failures in `RevokedNodeTest` | The revocation goes through its guard, with and without `--accept-loss`. The cluster runs for 2 s before the third node dies. Both now pass | [Neither showed its bug](bugs/waits-of-a-pair.md) |
+
 ## Changed with the robots' last fixes
 
 | check | change | why |

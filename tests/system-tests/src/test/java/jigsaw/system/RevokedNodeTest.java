@@ -1,15 +1,14 @@
 package jigsaw.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Order;
+import jigsaw.server.RevocationGuard;
 import jigsaw.squad.query.EvidencePage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 @BeforeAndAfterFinalize
 class RevokedNodeTest {
@@ -26,30 +25,57 @@ class RevokedNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the other two wait for the revoked one of a pair",
-      withExceptions = MultipleFailuresError.class)
-  void revokingOneOfAPairIsRefusedOrLeavesTheOthersServing() {
+  void revokingOneOfAPairIsRefusedUntilTheThirdIsBack() {
     pairWithoutTheThird();
+    assertThat(revokeSecond(false).exceptionNow())
+        .hasMessageContainingAll("until n2 serves", "override-gate");
+
+    cluster.world.machine(2).restart();
+    cluster.world.runFor(5000);
+    assertThat(revokeSecond(false)).isCompleted();
+    cluster.world.machine(1).crash();
+    assertThatTheOthersServe();
+  }
+
+  @Test
+  void ifItsLossIsAcceptedTheOverrideKeepsTheRevocation() {
+    pairWithoutTheThird();
+    assertThat(revokeSecond(true)).isCompleted();
+    cluster.world.machine(1).crash();
+    cluster.world.machine(2).restart();
+    cluster.world.runFor(5000);
+
+    for (int node : List.of(0, 2)) {
+      cluster.node(node).groups().forEach(group -> group.overrideGate(_ -> {}));
+    }
+    assertThatTheOthersServe();
+  }
+
+  private CompletableFuture<?> revokeSecond(boolean acceptLoss) {
+    RevocationGuard guard = cluster.await(cluster.node(0).revocations().ask("n1"));
     CompletableFuture<?> order =
         cluster
             .node(0)
             .administration()
-            .commit(new Order("1", "a test", "revoke", "stolen"), NodeChanges.revoke("n1"));
+            .commit(
+                new Order("at " + cluster.world.wallMs(), "a test", "revoke", "stolen"),
+                guard.revocation(acceptLoss));
     cluster.await(order::isDone);
-    if (!order.isCompletedExceptionally()) {
-      cluster.world.machine(1).crash();
-    }
-    cluster.world.machine(2).restart();
-    cluster.world.runFor(30_000);
+    return order;
+  }
 
-    assertSoftly(bug -> bug.assertThat(cluster.node(0).awaited()).isEmpty());
+  private void assertThatTheOthersServe() {
+    cluster.world.runFor(30_000);
+    for (int node : List.of(0, 2)) {
+      assertThat(cluster.node(node).awaited()).isEmpty();
+      assertThat(cluster.node(node).control().current().placement().nodes().get(1).isRevoked())
+          .isTrue();
+      assertThat(cluster.await(cluster.node(node).squads().evidence(0, 1)))
+          .isInstanceOf(EvidencePage.Events.class);
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the third's return ends its absence, and is then awaited again",
-      withExceptions = MultipleFailuresError.class)
   void oneOfAPairAnswersForEvidenceThoughTheThirdWasBackForAMoment() {
     pairWithoutTheThird();
     cluster.world.machine(1).crash();
@@ -60,7 +86,7 @@ class RevokedNodeTest {
     cluster.world.runFor(30_000);
 
     EvidencePage page = cluster.await(cluster.node(1).squads().evidence(0, 1));
-    assertSoftly(bug -> bug.assertThat(page).isInstanceOf(EvidencePage.Events.class));
+    assertThat(page).isInstanceOf(EvidencePage.Events.class);
   }
 
   @Test
@@ -95,7 +121,9 @@ class RevokedNodeTest {
     assertThat(atRevoked).isCompletedExceptionally();
   }
 
+  /** Replicas that have not reconciled since their first start never become a pair. */
   private void pairWithoutTheThird() {
+    cluster.world.runFor(2000);
     cluster.world.machine(2).crash();
     cluster.world.runFor(20_000);
   }

@@ -117,7 +117,19 @@ public final class Narrowing {
 
   /** The milliseconds of a span at which what the agent does at the place counts. */
   public RangeSet countedTimes(int agent, int place, long fromMs, long throughMs) {
-    return times(agent, place, fromMs, throughMs, 0, Integer.MAX_VALUE);
+    return times(agent, places[place], fromMs, throughMs, 0, Integer.MAX_VALUE);
+  }
+
+  /** The same by tags and permits alone, whatever the hours. */
+  public RangeSet timesByRoster(int agent, int place, long fromMs, long throughMs) {
+    Terms terms = places[place];
+    return times(
+        agent,
+        terms == null ? null : new Terms(null, null, terms.permits),
+        fromMs,
+        throughMs,
+        0,
+        0);
   }
 
   /**
@@ -127,12 +139,16 @@ public final class Narrowing {
    *     widens only hours and the time outside permits
    */
   public RangeSet possibleTimes(int agent, int place, long fromMs, long throughMs, long errorMs) {
-    return times(agent, place, fromMs, throughMs, errorMs, MOST_DOUBTED_PERIODS);
+    return times(agent, places[place], fromMs, throughMs, errorMs, MOST_DOUBTED_PERIODS);
   }
 
   private RangeSet times(
-      int agent, int place, long fromMs, long throughMs, long errorMs, int mostPeriods) {
-    Terms terms = places[place];
+      int agent,
+      @Nullable Terms terms,
+      long fromMs,
+      long throughMs,
+      long errorMs,
+      int mostPeriods) {
     if (terms == null) {
       return RangeSet.of(fromMs, throughMs);
     }

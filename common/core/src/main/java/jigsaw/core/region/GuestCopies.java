@@ -26,6 +26,8 @@ import jigsaw.core.spec.StandDowns;
 
 /** A slice's roster, while its guests from one region are brought into line with a statement. */
 final class GuestCopies {
+  private static final String EITHER_SQUAD = "(changing squads)";
+
   /** What a log is called between regions. */
   private record Log(String agent, long joinsMs) {
     static Log of(Mission mission, int agent) {
@@ -247,8 +249,11 @@ final class GuestCopies {
 
   private AgentSpec wider(AgentSpec one, AgentSpec other) {
     if (!one.squad().equals(other.squad())) {
-      // A permit for a squad must follow the agent's move from the moment that it may be made.
-      return wider(one.withGroups(other.squad(), one.region()), other);
+      // Neither squad's permit may excuse it. Its home leaves out the stays that the right one
+      // covers.
+      return wider(
+          one.withGroups(EITHER_SQUAD, one.region()),
+          other.withGroups(EITHER_SQUAD, other.region()));
     }
     if (Excuse.allCover(one, other, areas)) {
       return one;

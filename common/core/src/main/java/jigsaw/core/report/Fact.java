@@ -2,6 +2,7 @@ package jigsaw.core.report;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.filter.Narrowing;
 import jigsaw.core.spec.Mission;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,14 @@ public interface Fact {
 
   /** Without what its agent had promised for a time that an order has put outside its service. */
   default Fact inService(Mission mission) {
+    return this;
+  }
+
+  /**
+   * What its agent's roster rows let count of it, or null. Another region's copy of a row may be
+   * that of an order which was then abandoned.
+   */
+  default @Nullable Fact countedByRoster(Narrowing narrowing) {
     return this;
   }
 

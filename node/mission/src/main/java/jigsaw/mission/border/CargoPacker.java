@@ -71,9 +71,7 @@ final class CargoPacker implements Renumbering {
         (rule, place) -> concerns.test(rule, place) ? parcelOf(rule, place) : new Parcel();
     switch (items.report()) {
       case Report(var facts, var doubts, var breaches, List<Coverage> _, List<Outline> _) -> {
-        facts.stream()
-            .filter(fact -> concerns.test(fact.rule(), fact.place()))
-            .forEach(fact -> parcelOf(fact.rule(), fact.place()).report.fact(fact));
+        facts.stream().filter(fact -> concerns.test(fact.rule(), fact.place())).forEach(this::add);
         doubts.forEach(doubt -> parcel.apply(doubt.rule(), doubt.place()).report.doubt(doubt));
 
         for (Breach breach : breaches) {
@@ -95,7 +93,10 @@ final class CargoPacker implements Renumbering {
   }
 
   void add(Fact fact) {
-    parcelOf(fact.rule(), fact.place()).report.fact(fact);
+    Fact counted = fact.countedByRoster(rules.rules().get(fact.rule()).narrowing());
+    if (counted != null) {
+      parcelOf(fact.rule(), fact.place()).report.fact(counted);
+    }
   }
 
   void add(EventRequest request) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.filter.Narrowing;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Hindsight;
@@ -116,6 +118,18 @@ record Presence(int rule, int place, int agent, List<Stay> stays, int changeNumb
   @Override
   public Fact inService(Mission mission) {
     return with(each(stay -> stay.inService(mission, agent)));
+  }
+
+  @Override
+  public @Nullable Fact countedByRoster(Narrowing narrowing) {
+    List<Stay> counted = new ArrayList<>();
+    for (Stay stay : stays) {
+      RangeSet times = narrowing.timesByRoster(agent, place, stay.fromMs(), stay.toMs() - 1);
+      for (int i = 0; i < times.rangeCount(); i++) {
+        Stay.addTo(counted, stay.cutTo(times.first(i), times.last(i) + 1));
+      }
+    }
+    return counted.isEmpty() ? null : with(counted);
   }
 
   /** With each stay that much longer at its end, or if it is negative at its start. */

@@ -1,0 +1,12 @@
+# A guest's stays were judged by a row that was never in force
+
+**Found by** the simulation: seed 21007060040 of `--region-losses`. Its take-over had no part in it. The false Clear was then found by reading.
+
+**Cause.** A neighbour that prepares for an order gives the guest its new tags and squad. If the home abandons the order in a cut, its facts can come before its word on that.
+Stays crossed whole, and the owner cut them by its own copy. A tag that was never given, or a move out of a squad with a permit, gave a false Violation. A move into one gave a false Clear.
+
+**Fix.** The home cuts stays by its own rows as it packs them (`Fact.countedByRoster`). While a move is pending, the copy is in neither squad.
+
+**Test.** `AbandonedOrderTest`, for both moves. The seed passed on its own commit with just this change, and is the only case for tags.
+
+**Cost.** A cut just after a move's order lets that guest block its new squad's permitted places until the link is back. A home on 0.6.0 still sends whole stays.

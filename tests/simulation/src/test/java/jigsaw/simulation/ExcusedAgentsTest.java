@@ -1,7 +1,6 @@
 package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,8 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** An agent for which no verdict waits breaks a zone, and the history that shows it is lost. */
 class ExcusedAgentsTest {
@@ -64,7 +61,9 @@ class ExcusedAgentsTest {
     assertThatItIsAwaited();
     // Only with a mirror do these robots keep what has been acknowledged.
     assertThat(verdictAt(brokenMs).answer()).isEqualTo(Answer.VIOLATION);
-    assertThat(verdictAt(brokenMs - 1).isAllClear()).isTrue();
+    assertThat(verdictAt(brokenMs - 1).answer()).isEqualTo(Answer.CLEAR);
+    // A neighbour gave that Clear in the cut, and could not wait for the robot to tell.
+    assertThat(verdictAt(brokenMs - 1).isAllClear()).isEqualTo(lost.equals("west"));
   }
 
   @ParameterizedTest
@@ -184,28 +183,77 @@ class ExcusedAgentsTest {
     assertThat(verdictAt(darkMs).isAllClear()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"restore,false", "restore,true", "take-over,false", "two disks,false"})
+  void aNeighbourMarksWhatItClearedInACutBeforeTheLoss(String loss, boolean parks) {
+    long linkedMs = excuseAtTheBorder(parks);
+    List<Drive.Image> backups = backUp("east");
+    regions.world.runFor(30_000);
+    regions.awaitMirrored("east");
+    regions.cutOff("east");
+    regions.machine("n6").crash();
+    breakZone();
+    regions.world.runFor(15_000);
+    reader = "n2";
+    assertThat(verdictAt(brokenMs).isAllClear()).isTrue();
+
+    switch (loss) {
+      case "restore" -> restore(backups, "east");
+      case "take-over" -> {
+        regions.burn("n4", "n5", "n6");
+        regions.takeOver("east", regions.node("n7"));
+      }
+      default -> {
+        for (Machine machine : machines("n4", "n5")) {
+          machine.crash();
+          machine.disk().wipeBeside(Control.WITNESS_FOLDER);
+        }
+        machines("n4", "n5", "n6").forEach(Machine::restart);
+      }
+    }
+    regions.world.network().heal();
+    regions.world.runFor(15_000);
+
+    assertThat(verdictAt(brokenMs).missing())
+        .extracting(Missing::cause)
+        .containsExactly(Missing.Cause.HISTORY_LOST);
+    assertThat(verdictAt(linkedMs).isAllClear()).isTrue();
+    regions.world.runFor(30_000);
+    assertThat(verdictAt(regions.world.wallMs() - 15_000).isAllClear()).isTrue();
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "the place's owner lost no history, and so does not await the robot",
-      withExceptions = MultipleFailuresError.class)
-  void afterItsCutOffRegionAloneIsRestored() {
-    regions = ThreeRegions.withBorder();
-    culprit = "e-2";
-    zone = "border";
-    reader = "n5";
-    excuse(false);
-    regions.robot(culprit).jumpTo(Borderland.BORDER_M);
+  void aNeighbourThatHadYetToDecideAwaitsIt() {
+    excuseAtTheBorder(false);
+    regions.machine("w-2").radio().jam();
+    regions.world.runFor(40_000);
     regions.cutOff("east");
 
     breakZoneAndRestore("east");
     regions.world.network().heal();
     regions.world.runFor(15_000);
+    machines("n1", "n2", "n3").forEach(Machine::crash);
+    machines("n1", "n2", "n3").forEach(Machine::restart);
+    regions.machine("w-2").radio().up();
     regions.order("east", Restores.resume());
-    regions.world.runFor(50_000);
-    reader = "n2";
+    regions.world.runFor(30_000);
 
-    Verdict shown = verdictAt(brokenMs);
-    assertSoftly(bug -> bug.assertThat(shown.isAllClear()).isFalse());
+    reader = "n2";
+    assertThat(verdictAt(brokenMs).answer()).isEqualTo(Answer.UNKNOWN);
+    regions.machine(culprit).radio().up();
+    regions.world.runFor(30_000);
+    assertThat(verdictAt(brokenMs).answer()).isEqualTo(Answer.VIOLATION);
+  }
+
+  /** Returns the time. */
+  private long excuseAtTheBorder(boolean parks) {
+    regions = ThreeRegions.withBorder();
+    culprit = "e-2";
+    zone = "border";
+    reader = "n5";
+    excuse(parks);
+    regions.robot(culprit).jumpTo(Borderland.BORDER_M);
+    return regions.world.wallMs();
   }
 
   private void finalizeFormat() {
@@ -235,13 +283,24 @@ class ExcusedAgentsTest {
   }
 
   private void breakZoneAndRestore(String... restored) {
-    List<Machine> all =
-        Stream.of(restored)
-            .flatMap(region -> ThreeRegions.machinesOf(region).stream())
-            .map(regions.world::machine)
-            .toList();
-    List<Drive.Image> backups = all.stream().map(machine -> machine.disk().image()).toList();
+    List<Drive.Image> backups = backUp(restored);
     breakZone();
+    restore(backups, restored);
+  }
+
+  private List<Machine> machinesOf(String... homes) {
+    return Stream.of(homes)
+        .flatMap(region -> ThreeRegions.machinesOf(region).stream())
+        .map(regions.world::machine)
+        .toList();
+  }
+
+  private List<Drive.Image> backUp(String... homes) {
+    return machinesOf(homes).stream().map(machine -> machine.disk().image()).toList();
+  }
+
+  private void restore(List<Drive.Image> backups, String... restored) {
+    List<Machine> all = machinesOf(restored);
     for (Machine machine : all) {
       machine.crash();
       machine.disk().restore(backups.get(all.indexOf(machine)));

@@ -12,6 +12,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
@@ -569,6 +570,13 @@ public final class Decider {
   public void questionClearsFrom(long fromMs) {
     for (int i = 0; i < placeDeciders.all().size(); i++) {
       placeDeciders.touch(i).questionClearsFrom(mission.windowOf(fromMs));
+    }
+  }
+
+  /** Marks those windows' Clears that rest on the excuse of an agent whose home has lost them. */
+  public void questionExcuses(String home, RangeSet windows) {
+    for (int i = 0; i < placeDeciders.all().size() && !windows.isEmpty(); i++) {
+      placeDeciders.touch(i).questionExcuses(home, windows);
     }
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * rest is taken only by a shard that has had all that came before.
  *
  * @param changeNumber the version of this region's mission by which it was translated
+ * @param history its {@code heardMs} holds for whoever has taken the step
  * @param step null if it goes ahead of its turn
  * @param report has no coverage
  * @param strangers the {@link BorderNames} that this region lacked, or knew otherwise than their
@@ -31,6 +32,7 @@ public record Import(
     String region,
     int changeNumber,
     ClockLag lag,
+    HomeHistory history,
     @Nullable Step step,
     Report report,
     List<ProvedViolation> proofs,
@@ -39,6 +41,9 @@ public record Import(
     List<Long> strangers,
     @Nullable Map<Long, RangeSet> folded,
     Map<Integer, List<List<Coverage>>> views) {
+  private static final int HAS_STEP = 1;
+  private static final int HAS_HISTORY = 2;
+
   /** Whoever has the export up to {@code after} has it, with this part, up to {@code through}. */
   public record Step(ExportPosition after, ExportPosition through) {}
 
@@ -57,7 +62,11 @@ public record Import(
 
   public void write(ByteWriter out) {
     lag.write(out.text(region).varint(changeNumber));
-    out.bool(step != null);
+    boolean hasHistory = !history.equals(HomeHistory.NONE);
+    out.u8((step != null ? HAS_STEP : 0) | (hasHistory ? HAS_HISTORY : 0));
+    if (hasHistory) {
+      history.write(out);
+    }
     if (step != null) {
       step.after.write(out);
       step.through.write(out);
@@ -81,11 +90,16 @@ public record Import(
   }
 
   public static Import read(Rulebook rules, ByteReader in) {
+    String region = in.text();
+    int changeNumber = in.index();
+    ClockLag lag = ClockLag.read(in);
+    int parts = in.u8();
     return new Import(
-        in.text(),
-        in.index(),
-        ClockLag.read(in),
-        in.bool() ? new Step(ExportPosition.read(in), ExportPosition.read(in)) : null,
+        region,
+        changeNumber,
+        lag,
+        (parts & HAS_HISTORY) != 0 ? HomeHistory.read(in) : HomeHistory.NONE,
+        (parts & HAS_STEP) != 0 ? new Step(ExportPosition.read(in), ExportPosition.read(in)) : null,
         Report.read(rules, in),
         in.list(ProvedViolation::read),
         in.list(Visit::read),

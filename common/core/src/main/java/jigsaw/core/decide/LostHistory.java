@@ -12,7 +12,7 @@ import jigsaw.core.verdict.Missing;
  * reach until it has sealed that time.
  *
  * @param ownTimes the whole windows, in milliseconds, of which this shard has lost its records
- * @param othersUntilMs by region that has been taken over, the end of the window in which that was
+ * @param othersUntilMs by other region that has lost history, the end of the last such window
  */
 public record LostHistory(RangeSet ownTimes, Map<String, Long> othersUntilMs) {
   public static final LostHistory NONE = new LostHistory(new RangeSet(), Map.of());

@@ -26,6 +26,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -253,6 +254,23 @@ final class PlaceDecider {
   /** No agent is to blame, so the marks name none. */
   void questionClearsFrom(long window) {
     questions.raise(doubts.closed().within(window, Long.MAX_VALUE), List.of());
+  }
+
+  void questionExcuses(String home, RangeSet windows) {
+    RangeSet closed = doubts.closed().sharedWith(windows);
+    for (long from = closed.nextPresent(0), to;
+        closed.contains(from);
+        from = closed.nextPresent(to)) {
+      Losses losses = coverage.losses(rule, place, from);
+      to = Math.min(losses.to(), closed.nextAbsent(from));
+      List<Missing> unheard =
+          losses.excused().stream()
+              .filter(gap -> mission.homeOfAgent(gap.agent()).equals(home))
+              .toList();
+      if (!unheard.isEmpty()) {
+        questions.raise(RangeSet.of(from, to - 1), unheard);
+      }
+    }
   }
 
   void accept(EventResponse eventResponse) {

@@ -18,6 +18,7 @@ import jigsaw.core.decide.ExportItems;
 import jigsaw.core.decide.ExportPosition;
 import jigsaw.core.decide.Import;
 import jigsaw.core.decide.Ownership;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.HotPlaces;
@@ -44,6 +45,9 @@ public final class Crossing {
 
     /** The decider with all commits and nothing more, or null while that is not at hand. */
     @Nullable Decider committed();
+
+    /** The committed {@link jigsaw.core.decide.LostHistory#ownTimes}. */
+    RangeSet lostTimes();
 
     /** Proposes it. Call {@link Crossing#committed} once that is done. */
     void take(Import part);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.ExportItems;
 import jigsaw.core.decide.ExportLog;
@@ -57,6 +58,9 @@ final class ExportLane {
 
   /** The log has nothing unsent for the owner up to this number. */
   private long scanned;
+
+  /** The owner hears in each window that nothing has happened, or a loss would cast doubt on it. */
+  private long toldWindow;
 
   private long lastEnd;
   private boolean mustGoBack = true;
@@ -157,12 +161,15 @@ final class ExportLane {
     scanned = end.number();
     BorderExport.Builder export = BorderExport.newBuilder();
     addCoverage(exports, cargo, export);
+    long window = shard.rules().mission().windowOf(self.timeMs());
     // With a position that is no longer in memory, the owner would seem to have a backlog.
     if (!cargo.isEmpty()
         || export.hasFolded()
         || export.getCoverageCount() > 0
+        || (window > toldWindow && hasGuests() && FormatChange.LOST_HISTORY.isInUse())
         || !exports.log().isInMemoryAfter(exports.log().sharedWith(sent))) {
-      sendStep(export.setCargo(cargo.finish()), end, false);
+      sendStep(export.setCargo(cargo.finish()).setLatest(true), end, false);
+      toldWindow = window;
       lastEnd = end.number();
     }
   }
@@ -282,6 +289,9 @@ final class ExportLane {
   }
 
   private void send(BorderExport.Builder export, boolean backlog) {
+    if (!shard.lostTimes().isEmpty()) {
+      export.setLostTimes(CargoPacker.bytesOf(shard.lostTimes()::write));
+    }
     owner.send(BorderLetter.newBuilder().setExport(export.setEdition(edition)), backlog);
   }
 }

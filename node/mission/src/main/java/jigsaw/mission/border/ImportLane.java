@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.decide.ClockLag;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.ExportPosition;
+import jigsaw.core.decide.HomeHistory;
 import jigsaw.core.decide.Import;
 import jigsaw.core.decide.Visit;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.EventRequest;
@@ -41,6 +44,7 @@ final class ImportLane {
   private final Crossing.Shard shard;
   private final BorderMail mail;
   private final List<EventRequest> questions = new ArrayList<>();
+  private final RangeSet knownLost = new RangeSet();
   private int waitingItems;
   private long homeHasEdition;
 
@@ -87,13 +91,19 @@ final class ImportLane {
         covers ? cargo.unpack(export.getCoverageList()) : Map.of();
     Report report =
         new Report(cargo.facts, step == null ? List.of() : cargo.doubts, cargo.breaches, List.of());
-    if ((step != null || !report.isEmpty() || !cargo.proofs.isEmpty() || !cargo.visits.isEmpty())
+    HomeHistory history = historyIn(letter);
+    if ((step != null
+            || !history.lostTimes().isEmpty()
+            || !report.isEmpty()
+            || !cargo.proofs.isEmpty()
+            || !cargo.visits.isEmpty())
         && waitingItems < MOST_WAITING_ITEMS) {
       Import part =
           new Import(
               home.region,
               rules.mission().changeNumber(),
               rules.mission().tolerance().isNone() ? ClockLag.NONE : home.lag.tell(),
+              history,
               step,
               report,
               cargo.proofs,
@@ -105,6 +115,19 @@ final class ImportLane {
       waitingItems += part.size();
       shard.take(part);
     }
+  }
+
+  /** Of the lost times, only those that this leader has yet to commit. */
+  private HomeHistory historyIn(BorderLetter letter) {
+    BorderExport export = letter.getExport();
+    if (!FormatChange.LOST_HISTORY.isInUse()) {
+      return HomeHistory.NONE;
+    }
+    return new HomeHistory(
+        export.getLatest() ? letter.getSentMs() : 0,
+        export.getLostTimes().isEmpty()
+            ? new RangeSet()
+            : RangeSet.read(CargoUnpacker.readerOf(export.getLostTimes())).minus(knownLost));
   }
 
   private void warnOfLag() {
@@ -130,6 +153,7 @@ final class ImportLane {
 
   void committed(Import part) {
     waitingItems -= part.size();
+    knownLost.addAll(part.history().lostTimes());
   }
 
   private boolean owns(int rule, int place) {

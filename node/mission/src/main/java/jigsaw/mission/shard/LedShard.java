@@ -6,6 +6,7 @@ import java.util.function.LongFunction;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.ExportItems;
 import jigsaw.core.decide.Import;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
@@ -49,6 +50,11 @@ record LedShard(
   @Override
   public @Nullable Decider committed() {
     return state.isDeciderAtHand() ? state.decider() : null;
+  }
+
+  @Override
+  public RangeSet lostTimes() {
+    return state.lostTimes();
   }
 
   @Override

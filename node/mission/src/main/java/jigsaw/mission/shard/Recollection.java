@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import jigsaw.core.decide.ClockLag;
 import jigsaw.core.decide.DeciderView;
+import jigsaw.core.decide.HomeHistory;
 import jigsaw.core.decide.Import;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.ProvedViolation;
@@ -68,6 +69,7 @@ public record Recollection(int changeNumber, List<Verdict> records) implements S
         mission.homes().own(),
         changeNumber,
         ClockLag.NONE,
+        HomeHistory.NONE,
         null,
         breaches,
         proofs,

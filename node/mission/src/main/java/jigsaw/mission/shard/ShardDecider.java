@@ -10,6 +10,8 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.decide.Archive;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.decide.HomeHistory;
+import jigsaw.core.decide.Import;
 import jigsaw.core.decide.LostHistory;
 import jigsaw.core.decide.Ownership;
 import jigsaw.core.log.RangeSet;
@@ -41,6 +43,7 @@ final class ShardDecider {
   private WithheldUnknowns withheld = new WithheldUnknowns();
   private QuestionedWindows questioned = QuestionedWindows.NONE;
   private RangeSet lostTimes = new RangeSet();
+  private HomeHistories homes = HomeHistories.NONE;
 
   /** The config as a snapshot holds it, which is costly to write and seldom changes. */
   private @Nullable StoredShardConfig savedConfig;
@@ -76,6 +79,7 @@ final class ShardDecider {
     if (!head.getLostTimes().isEmpty()) {
       lostTimes = RangeSet.read(Protos.reader(head.getLostTimes()));
     }
+    homes = HomeHistories.read(Protos.reader(head.getHomeHistories()));
     tellOfLostHistory();
     decider.restore(saved);
   }
@@ -93,6 +97,7 @@ final class ShardDecider {
     questioned = like.questioned;
     former = like.former;
     lostTimes = like.lostTimes;
+    homes = like.homes;
     withheld = like.withheld;
     savedConfig = like.savedConfig;
     decider = like.decider;
@@ -132,6 +137,7 @@ final class ShardDecider {
             .setFenceMs(fenceMs)
             .setQuestionedWindows(questioned.stored())
             .addAllWithheldUnknowns(withheld.stored())
+            .setHomeHistories(Protos.bytes(homes::write))
             .setStreams(Protos.bytes(streams::write));
     if (!former.clearSeconds().isEmpty()) {
       head.setFormerClears(Protos.bytes(former::writeClears));
@@ -189,7 +195,7 @@ final class ShardDecider {
   }
 
   private void tellOfLostHistory() {
-    decider.follow(new LostHistory(lostTimes, config.othersLostUntilMs()));
+    decider.follow(new LostHistory(lostTimes, homes.lostUntilMs(config.othersLostUntilMs())));
   }
 
   private List<Verdict> asShown(List<Verdict> records) {
@@ -310,9 +316,26 @@ final class ShardDecider {
     }
     decider.acceptUrgent(entry.urgent());
     entry.reports().forEach(this::accept);
-    entry.imports().forEach(decider::accept);
+    entry.imports().forEach(this::accept);
     entry.eventResponses().forEach(decider::accept);
     entry.recalled().forEach(decider::accept);
+  }
+
+  private void accept(Import part) {
+    String region = part.region();
+    RangeSet lost = part.history().lostTimes();
+    if (!lost.isEmpty()) {
+      RangeSet unheard = homes.unheardWindows(region, lost, config.rules().mission());
+      homes = homes.with(region, new HomeHistory(0, lost));
+      tellOfLostHistory();
+      decider.questionExcuses(region, unheard);
+    }
+    decider.accept(part);
+    if (part.history().heardMs() > 0
+        && part.step() != null
+        && decider.importedFrom(region).includes(part.step().through())) {
+      homes = homes.with(region, part.history());
+    }
   }
 
   /** Returns the records that it marks. */

@@ -345,6 +345,10 @@ final class ShardState implements ShardView {
     return own.lostTimes().intersects(timeMs, Mission.NO_END);
   }
 
+  RangeSet lostTimes() {
+    return own.lostTimes();
+  }
+
   ShardAbsences absences() {
     return absences;
   }

@@ -18,6 +18,7 @@ import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.ExportItems;
 import jigsaw.core.decide.Import;
 import jigsaw.core.decide.Recall;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.rule.Rulebook;
@@ -178,6 +179,11 @@ final class StagedShard implements Crossing.Shard {
   @Override
   public Decider committed() {
     return decider;
+  }
+
+  @Override
+  public RangeSet lostTimes() {
+    return new RangeSet();
   }
 
   @Override

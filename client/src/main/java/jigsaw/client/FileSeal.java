@@ -4,9 +4,13 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Checksums;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.spec.MissionCodec;
+import jigsaw.mission.control.FirstPlacement;
 
 /**
  * The checksum at the end of a folder's file. It travels with a file that is copied alone, and lies
@@ -44,11 +48,36 @@ enum FileSeal {
   }
 
   /** Whether it ends in a seal, or in what is left of one. */
-  boolean isOn(byte[] file) {
+  boolean isOn(String name, byte[] file) {
     int end = file.length - bytes();
-    return end >= 0
-        && (Arrays.equals(file, end, end + mark.length, mark, 0, mark.length)
-            || open(file).isPresent());
+    if (end < 0) {
+      return false;
+    }
+    int left = Arrays.mismatch(file, end, end + mark.length, mark, 0, mark.length);
+    return left < 0
+        || open(file).isPresent()
+        || (IntStream.range(end + left, file.length).allMatch(at -> file[at] == 0)
+            && !needsItsZeros(name, file, end));
+  }
+
+  /**
+   * A mission or a placement of release 0.6.0 may end in zeros, and cannot be read without them.
+   */
+  private static boolean needsItsZeros(String name, byte[] file, int end) {
+    Consumer<byte[]> reader =
+        name.endsWith(SettingsFolder.MISSION) ? MissionCodec::decode : FirstPlacement::decode;
+    return (name.endsWith(SettingsFolder.MISSION) || name.endsWith(SettingsFolder.PLACEMENT))
+        && reads(reader, file)
+        && !reads(reader, Arrays.copyOf(file, end));
+  }
+
+  private static boolean reads(Consumer<byte[]> reader, byte[] content) {
+    try {
+      reader.accept(content);
+      return true;
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   /** The content of a sealed file, unless it is damaged. */

@@ -203,7 +203,7 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
     }
     byte[] copy =
         keepsCopies() && has(name + COPY) ? Files.readAllBytes(fileOf(name + COPY)) : new byte[0];
-    if (!seal.isOn(held) && !isRemnantOf(copy, held)) {
+    if (!seal.isOn(name, held) && !isRemnantOf(copy, held)) {
       return held;
     }
     return seal.open(copy)

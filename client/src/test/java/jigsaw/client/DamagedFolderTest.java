@@ -122,8 +122,10 @@ class DamagedFolderTest {
     for (int at = whole.length - 1; at >= 0; at -= 1 + (whole.length - at) / 16) {
       byte[] flipped = whole.clone();
       flipped[at] ^= (byte) (1 << (at % 8));
+      byte[] cut = Arrays.copyOf(whole, at);
+      byte[] zeroed = Arrays.copyOf(cut, whole.length);
       for (byte[] damaged :
-          file.startsWith(node) ? List.of(flipped, Arrays.copyOf(whole, at)) : List.of(flipped)) {
+          file.startsWith(node) ? List.of(flipped, zeroed, cut) : List.of(flipped, zeroed)) {
         Files.write(file, damaged);
         try {
           assertThat(reader.apply(folderOf(file))).as("%s at %d", file, at).isEqualTo(right);

@@ -87,7 +87,7 @@ public final class ReportPage {
 
   private static String wordsFor(Verdict verdict) {
     if (verdict.isUnavailable()) {
-      return "Unavailable: its region was lost, and may have shown a Violation or a Clear";
+      throw new IllegalArgumentException("no report has an unavailable verdict");
     }
     return switch (verdict.answer()) {
       case VIOLATION -> verdict.contradicted() ? "Violation, since contradicted" : "Violation";

@@ -1,6 +1,7 @@
 package jigsaw.operator.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -36,13 +37,11 @@ class ReportPageTest {
   }
 
   @Test
-  void aVerdictThatALostRegionMayHaveShownIsNotCalledUnknown() {
-    ReportPage page = new ReportPage();
-    page.add(
-        Field.mission(Field.agent("a", 0)),
-        Verdict.unknown(window(0), Evidence.LOST, List.of(), false).asUnavailable());
+  void aVerdictThatALostRegionMayHaveShownGetsNoRow() {
+    Verdict lost = Verdict.unknown(window(0), Evidence.LOST, List.of(), false).asUnavailable();
 
-    assertThat(page.foot().getFirst()).contains("<td>Unavailable").doesNotContain("Unknown");
+    assertThatThrownBy(() -> new ReportPage().add(Field.mission(Field.agent("a", 0)), lost))
+        .hasMessageContaining("unavailable");
   }
 
   @Test

@@ -2,6 +2,7 @@ package jigsaw.server.http;
 
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +87,9 @@ record ReportEndpoint(
     @Override
     public void verdicts(VerdictJson names, List<Verdict> records) throws IOException {
       for (Verdict record : records) {
-        if (record.rule() != Verdict.LIMITS) {
+        if (record.isUnavailable()) {
+          unavailable(names, record.subject());
+        } else if (record.rule() != Verdict.LIMITS) {
           write(rows.add(names.mission(), record));
         }
       }
@@ -95,7 +98,18 @@ record ReportEndpoint(
     @Override
     public void unavailable(VerdictJson names, Verdict.Subject windows) {
       if (windows.rule() != Verdict.LIMITS) {
-        throw notWhole();
+        throw ApiException.unavailable(
+            "its verdicts at %s from %s to %s are unavailable. Ask again when they are back, or for the periods before and after"
+                .formatted(
+                    names
+                        .mission()
+                        .rules()
+                        .get(windows.rule())
+                        .places()
+                        .get(windows.place())
+                        .name(),
+                    Instant.ofEpochMilli(windows.fromMs()),
+                    Instant.ofEpochMilli(windows.toMs())));
       }
     }
 

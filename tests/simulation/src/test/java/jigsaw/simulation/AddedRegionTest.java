@@ -2,12 +2,10 @@ package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.Mission;
@@ -18,17 +16,18 @@ import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.Growth;
 import jigsaw.mission.control.KeyChanges;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Restores;
+import jigsaw.server.Node;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /**
  * The region mid is homed with west, and gets n10 to n12. It has the border's places, which w-2 and
@@ -242,10 +241,9 @@ class AddedRegionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nobody tells the partner of the split",
-      withExceptions = AssertionFailedError.class)
-  void norWhileTheNewRegionIsCutOff() {
+  void norWhileTheNewRegionIsCutOffUnlessItIsGivenUp() {
+    regions.order(
+        "west", (current, _) -> new Outcome(FormatSetting.forNewCluster(current), List.of()));
     order();
     boot();
     regions.await(() -> Growth.isHalted(west()));
@@ -254,9 +252,19 @@ class AddedRegionTest {
         "the split", 5000, () -> regions.node("n10").control().current().region().equals("mid"));
     regions.burn("n1", "n2", "n3");
 
-    Throwable refusal = catchThrowable(() -> regions.takeOver("west", regions.node("n4")));
+    assertThatThrownBy(() -> regions.takeOver("west", regions.node("n4")))
+        .hasMessageContaining("two owners");
 
-    assertThat(refusal instanceof CompletionException).as("it is refused").isTrue();
+    regions.burn("n10", "n11", "n12");
+    Node partner = regions.node("n4");
+    regions.order(
+        partner, regions.await(partner.guard().orElseThrow().planner().plan("west", 0, true)));
+    regions.world.network().heal();
+    regions.world.runFor(10_000);
+    regions.order("west", Restores.resume());
+    long laterMs = regions.intoNextWindow(23_000);
+    assertThat(regions.site(regions.nodesOf("west").getFirst(), "west").get(laterMs))
+        .matches(Verdict::isAllClear);
   }
 
   private void assertRefused(String region, List<Placement.Node> nodes, String cause) {

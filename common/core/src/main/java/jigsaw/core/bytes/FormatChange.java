@@ -54,6 +54,8 @@ public enum FormatChange {
   BLIND_BUNDLES(3),
   /** A host offers a further stand-in, and a take-over can be given again. */
   STAND_INS_MOVE(3),
+  /** A mirror's image says that a region is about to be split off. */
+  MIRRORED_GROWTH(3),
   /** A record can end an Unknown that no verdict will follow. */
   ENDED_UNKNOWNS(3),
   /** A route keeps the regions of the confined admin who gave it. */

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.region.Ground;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -19,6 +20,7 @@ import jigsaw.mission.atlas.RegionLinks;
 import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
+import jigsaw.mission.control.Growth;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Restores;
 import jigsaw.schema.image.ImageReply;
@@ -203,6 +205,11 @@ public final class MirrorSource {
           .setHistory(Restores.history(stored))
           .setInDoubt(Restores.doubtSinceMs(stored).isPresent())
           .setFoundedMs(origin.foundedMs())
+          .setLeaving(
+              Growth.in(stored)
+                  .filter(growth -> !growth.split() && FormatChange.MIRRORED_GROWTH.isInUse())
+                  .map(Growth::region)
+                  .orElse(""))
           .setRegion(
               ByteString.copyFrom(new Atlas(List.of(Partners.own(stored)), Ground.NONE).encode()))
           .build();

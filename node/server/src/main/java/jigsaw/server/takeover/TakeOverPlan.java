@@ -119,6 +119,15 @@ record TakeOverPlan(
         .allMatch(stamp -> MirrorKeeper.regionOf(stamp).placementVersion() <= shared);
   }
 
+  /** The region that may have been split off since the latest image, or empty. */
+  static String mayHaveLeft(Collection<TakeOverOffer> offers) {
+    return offers.stream()
+        .flatMap(offer -> offer.getImagesMap().values().stream())
+        .max(Comparator.comparingLong(ImageStamp::getRevision))
+        .map(ImageStamp::getLeaving)
+        .orElse("");
+  }
+
   /** Whether all the nodes of some squad or shard may be among those with no image. */
   boolean mayLackASet() {
     return imageless.size() >= COPIES;

@@ -89,7 +89,8 @@ public final class TakeOverPlanner {
    * region that runs here already answers only if its stand-ins have a quorum.
    *
    * @param basePort the first port that stand-ins may take, or 0 for the next on each machine
-   * @param acceptLoss go on even if some squad or shard may have no image
+   * @param acceptLoss go on even if some squad or shard may have no image, or a split may have been
+   *     missed
    */
   public CompletableFuture<Administration.Change> plan(
       String region, int basePort, boolean acceptLoss) {
@@ -143,8 +144,13 @@ public final class TakeOverPlanner {
       boolean acceptLoss) {
     return (latest, nowMs) -> {
       TakeOverPlan plan = TakeOverPlan.of(lost, offers);
+      String leaving = TakeOverPlan.mayHaveLeft(offers.values());
       if (!again && TakeOverPlan.missesASplit(latest.atlas(), lost.name(), offers.values())) {
         throw new RefusedChangeException(missesSplit(lost.name()));
+      } else if (!again && !leaving.isEmpty() && !acceptLoss) {
+        throw new RefusedChangeException(
+            "region %s was being split off from %s. Its new nodes do not answer, and if they run, places would get two owners. Mend the link to them. Or stop them for good, and give --accept-loss"
+                .formatted(leaving, lost.name()));
       } else if (again && plan.imageless().isEmpty()) {
         throw new RefusedChangeException(
             "region %s has been taken over, and its stand-ins are starting".formatted(lost.name()));

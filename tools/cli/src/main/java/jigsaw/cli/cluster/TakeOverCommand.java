@@ -39,7 +39,7 @@ final class TakeOverCommand implements Callable<Integer> {
   @Option(
       names = "--accept-loss",
       description =
-          "Even if the mirror may lack whole squads or shards, or to give up the stand-ins of a machine that is gone.")
+          "Even if the mirror may lack whole squads or shards, or to give up the stand-ins of a machine that is gone, or the nodes of an unfinished add-region.")
   private boolean acceptLoss;
 
   @Override

@@ -142,6 +142,11 @@ final class RecordCheck {
             && close.stream().anyMatch(agent -> !oracle.breaches(agent).isEmpty()))) {
       may.addAll(close);
     }
+    clear.missing().stream()
+        .filter(gap -> gap.cause() == Missing.Cause.HISTORY_LOST)
+        .map(Missing::agent)
+        .filter(agent -> oracle.wasExcusedBy(agent, oracle.mission().endOf(window)))
+        .forEach(may::add);
     boolean last = clear.toMs() == oracle.mission().endOf(window);
     if (may.isEmpty()
         || (last

@@ -41,6 +41,8 @@ final class MarkReasons {
                 switch (gap.cause()) {
                   case REVOKED_KEY ->
                       restsOnTheftFromMs(gap.agent()) < mission.endOf(cell.window());
+                  case HISTORY_LOST ->
+                      truth.referenceAt(cell.window()).oracle().wasExcusedBy(gap.agent(), endMs);
                   case TOO_CLOSE -> mayBeClose(cell, clear);
                   default ->
                       (truth.isWeighed(gap) && mayBeClose(cell, clear))

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.Rollup;
@@ -204,7 +205,11 @@ final class Shown {
   }
 
   private void remember(Verdict verdict) {
-    if (verdict.isUnavailable() && !expectsTakeOver) {
+    boolean marksALoss =
+        verdict.answer() == Answer.CLEAR
+            && verdict.missing().stream()
+                .anyMatch(gap -> gap.cause() == Missing.Cause.HISTORY_LOST);
+    if ((verdict.isUnavailable() || marksALoss) && !expectsTakeOver) {
       stage.invariantChecker().broken(Invariant.VERDICT_IS_FINAL, "no region is lost: %s", verdict);
     }
     if (verdict.answer() == Answer.UNKNOWN) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import jigsaw.consensus.Group;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.Drive;
@@ -79,6 +81,32 @@ class ExcusedAgentsTest {
       machine.disk().wipeBeside(Control.WITNESS_FOLDER);
     }
     NODES.forEach(node -> regions.machine(node).restart());
+
+    assertThatItIsAwaited();
+  }
+
+  /** The third looks just as it would had it missed nothing. */
+  @Test
+  void afterTwoLostDisksBesideANodeThatRanOn() {
+    excuse(false);
+    regions.machine("e-1").radio().jam();
+    brokenMs = regions.intoNextWindow(3900);
+    String third =
+        NODES.stream()
+            .filter(node -> regions.node(node).groups().stream().noneMatch(Group::leading))
+            .findFirst()
+            .orElseThrow();
+    List<String> others = NODES.stream().filter(node -> !node.equals(third)).toList();
+    reader = others.getFirst();
+    regions.cutOff(third);
+    emit();
+
+    for (Machine machine : machines(others.toArray(String[]::new))) {
+      machine.crash();
+      machine.disk().wipeBeside(Control.WITNESS_FOLDER);
+    }
+    regions.world.network().heal();
+    others.forEach(node -> regions.machine(node).restart());
 
     assertThatItIsAwaited();
   }
@@ -217,6 +245,7 @@ class ExcusedAgentsTest {
     assertThat(verdictAt(brokenMs).missing())
         .extracting(Missing::cause)
         .containsExactly(Missing.Cause.HISTORY_LOST);
+    assertThat(verdictAt(brokenMs).shownEvidence()).isEqualTo(Evidence.LOST);
     assertThat(verdictAt(linkedMs).isAllClear()).isTrue();
     regions.world.runFor(30_000);
     assertThat(verdictAt(regions.world.wallMs() - 15_000).isAllClear()).isTrue();
@@ -317,6 +346,10 @@ class ExcusedAgentsTest {
 
   private void breakZoneAtOnce() {
     brokenMs = regions.intoNextWindow(4000);
+    emit();
+  }
+
+  private void emit() {
     regions.robot(culprit).emit(1000);
     regions.world.runFor(1000);
     assertThat(verdictAt(brokenMs).answer()).isEqualTo(Answer.VIOLATION);

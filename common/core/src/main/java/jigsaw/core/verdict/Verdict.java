@@ -196,6 +196,7 @@ public record Verdict(
    */
   public Evidence shownEvidence() {
     return evidence == Evidence.LOST
+            && answer != Answer.CLEAR
             && missing.stream()
                 .anyMatch(
                     gap ->

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -51,6 +52,14 @@ public final class Oracle {
         IntStream.range(0, rules.size())
             .mapToObj(i -> new Closeness(this, rules.get(i), blockers.get(i)))
             .toList();
+  }
+
+  /** Whether the agent had been stood down, or had said that it is off, before that time. */
+  public boolean wasExcusedBy(int agent, long timeMs) {
+    return mission().service(agent).standDowns().all().stream()
+            .anyMatch(one -> one.fromMs() < timeMs)
+        || trace().log(agent).events().stream()
+            .anyMatch(event -> event.type() == EventType.OFF && event.timeMs() < timeMs);
   }
 
   public Trace trace() {

@@ -72,3 +72,11 @@ A model that had written none of them read these changes against `6d77e31b`. It 
 | the tests of twins and overtaken actions in `wire.py` | A whole log goes to `recover`, twice, and must be stored once. A log that does not match is refused, where it left a `blind`. `record` must now store a twin | [`record` no longer guesses](bugs/recovery-dropped-twin.md) |
 | the expected failure in `CrashedSourceTest` | It moved to `SocketLinesTest`, and also demands that the doubt lasts and can be lifted | It had no connection to hang up |
 | `DatingTest.aVirtualMachineThatWasNotPausedGetsClear` | **Weaker.** The machine with no hardware clock is 30 s fast, where it was 30 s slow. Two new tests bound the slow one's doubt | The slow one reads just as [a paused one](bugs/paused-virtual-machine.md), so this and the expected failure could not both pass |
+
+## Changed for a neighbour's lost history, and for signed reports
+
+| check | change |
+|---|---|
+| `RecordCheck`, `MarkReasons` | A Clear may be in question with `history_lost`, for an agent that had been off or stood down. `Shown` allows that only once a region is lost. Seed 21007060014 of `--region-losses` has such a mark |
+| `ExcusedAgentsTest.afterATakeOver` | The Clear that a neighbour gave in the cut must now be marked. It had to be plain, though nobody could tell it from one that hid a breach |
+| `ReportPageTest` | An unavailable verdict is refused, and gets no row |

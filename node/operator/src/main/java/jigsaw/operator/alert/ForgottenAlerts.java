@@ -47,7 +47,7 @@ final class ForgottenAlerts {
 
   /** Returns the thread that it has started, if a try is due. */
   Optional<Thread> start(AlertInputs news) {
-    if (!news.judgesAll() || news.history().forgottenMs() <= endedForMs) {
+    if (news.history().forgottenMs() <= endedForMs || !news.hasJudgedTheLostTime()) {
       dueMs = 0;
     } else if (dueMs == 0) {
       dueMs = Math.max(news.nowMs() + PAUSE_MS, news.history().forgottenMs() + route.holdMs());

@@ -44,7 +44,7 @@ final class PendingAlerts {
 
   private @Nullable IncidentAcknowledgements toldNotes;
 
-  /** Since when every shard has been judging, or 0. */
+  /** Since when a reset has been owed, with the lost time judged; or 0. */
   private long judgingSinceMs;
 
   PendingAlerts(AlertRoute route, SendingRegion sender, Deliveries deliveries) {
@@ -259,13 +259,14 @@ final class PendingAlerts {
    */
   private void addReset(AlertInputs news, List<Alert> due) {
     long forgottenMs = news.history().forgottenMs();
-    judgingSinceMs = !news.judgesAll() ? 0 : judgingSinceMs == 0 ? news.nowMs() : judgingSinceMs;
     String id = "reset-" + route.serial() + AFTER_RESTORE + forgottenMs;
-    if (forgottenMs != 0
-        && !sent.isAlertmanager()
-        && judgingSinceMs != 0
-        && news.nowMs() - Math.max(judgingSinceMs, forgottenMs) >= ForgottenAlerts.PAUSE_MS
-        && !sent.hasEnded(id)) {
+    boolean isOwed = forgottenMs != 0 && !sent.isAlertmanager() && !sent.hasEnded(id);
+    judgingSinceMs =
+        !(isOwed && news.hasJudgedTheLostTime())
+            ? 0
+            : judgingSinceMs == 0 ? news.nowMs() : judgingSinceMs;
+    if (judgingSinceMs != 0
+        && news.nowMs() - Math.max(judgingSinceMs, forgottenMs) >= ForgottenAlerts.PAUSE_MS) {
       Set<String> standing = new TreeSet<>();
       firing.forEach(one -> standing.add(sent.sentAs(one)));
       due.stream().filter(Alert::firing).forEach(one -> standing.add(sent.sentAs(one.id())));

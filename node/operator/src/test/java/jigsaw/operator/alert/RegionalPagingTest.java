@@ -124,6 +124,22 @@ class RegionalPagingTest {
   }
 
   @Test
+  void noResetComesWhileTheLostTimeAwaitsAnAgent() {
+    north.add(_ -> {});
+    north.judging = true;
+    north.restoredMs = north.shift.nowMs;
+    hear(north, lacking(2, SILENT));
+    north.shift.nowMs += 10 * ForgottenAlerts.PAUSE_MS;
+    north.round();
+    assertThat(ofKind(north, "reset")).isEmpty();
+
+    hear(north, clear(2));
+    north.shift.nowMs += ForgottenAlerts.PAUSE_MS;
+    north.round();
+    assertThat(ofKind(north, "reset")).hasSize(1);
+  }
+
+  @Test
   void aRouteHearsOfItsAgentsAndItsDeathFromAnotherRegionButGetsNoHeartbeatThere() {
     north.add(route -> route.putArray("regions").add("north"));
     LentRoutes first = LentRoutes.of(north.configuration);

@@ -29,6 +29,7 @@ def main() -> int:
     parser.add_argument("--cut", type=int, default=25, help="seconds that a link's fault lasts")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--base-port", type=int, default=19000, help=f"the first of {PORTS}")
+    parser.add_argument("--alertmanager", action="store_true", help="also page a real one")
     parser.add_argument("--corrupt", action="store_true", help="then see that each check can fail")
     options = parser.parse_args()
     if {"destroy", "mistake"} & set(options.faults[:-1]):

@@ -33,6 +33,8 @@ CORRUPTIONS: dict[str, tuple[str, Change]] = {
     "proved": ("feeds", _each("violation", lambda record: {"events": record["events"][1:]})),
     "feed": ("feeds", lambda records: records[: len(records) * 9 // 10]),
     "paged": ("pages", lambda pages: [p for p in pages if p["side"] == pages[0]["side"]]),
+    "fires": ("pages", lambda pages: [q for p in pages for q in (p, p | {"state": "resolved"})]),
+    "ended": ("pages", lambda pages: [p for p in pages if p.get("state") != "resolved"]),
     "orders": ("audit", lambda entries: entries * 2),
     "prompt": ("feeds", _each("violation", lambda record: {"shown": record["shown"] + 5000})),
     "progress": ("feeds", _each("clear", lambda record: {"shown": record["shown"] + 10_000})),

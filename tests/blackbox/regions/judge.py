@@ -24,7 +24,9 @@ CHECKS = {
     "covered": "an answer has each window of each place in its scope, once",
     "proved": "a Violation's events prove it",
     "feed": "every reader gets every verdict in its scope",
-    "paged": "each region pages the breaches that it proves, and no false ones",
+    "paged": "each breach reaches each route that it concerns, and no false one does",
+    "fires": "some alert fires at each such route until the place is Clear",
+    "ended": "every alert ends, if its place ends Clear",
     "orders": "each side takes its own orders, and keeps them",
     "prompt": "Violations and their pages come within 5 s",
     "progress": "acknowledgements and Clears go on, unless they need what is away",
@@ -44,7 +46,8 @@ class RegionsJudge(Tally):
             for i in range(ack["first"] - 1, ack["last"]):
                 times[i] = min(times[i], ack["at"])
         live_from = min(map(min, acked.values())) + WARM_UP_MS
-        self._truth = Truth(fleet, jams_of(fleet), acked, Weather(self._run["faults"]), live_from)
+        weather, routes = Weather(self._run["faults"]), self._run["routes"]
+        self._truth = Truth(fleet, jams_of(fleet), acked, weather, live_from, routes)
 
     def judge(self) -> None:
         self._check_acknowledgements()
@@ -120,14 +123,19 @@ class RegionsJudge(Tally):
                 self.expect("right", is_right, "no such place, or an honest agent:", subject)
 
     def _check_orders(self) -> None:
+        fleet = self._truth.fleet
+        regions = {agent.region for agent in fleet.agents.values()}
         audit = Counter((entry["side"], entry["reason"]) for entry in self._history.read("audit"))
         for order in self._history.read("orders"):
-            self.expect("orders", order["owed"] in (None, order["exit"]), order)
-            entries = audit[order["region"], order["reason"]]
-            if order["exit"] == 0 and not self._truth.weather.loses(
-                order["region"], order["shown"]
-            ):
-                self.expect("orders", entries == 1, entries, "entries in the audit log:", order)
+            # A mission that has ended rightly refuses a change, but then the run was too slow.
+            was_late = "has ended by" in order["said"] and order["shown"] + DEADLINE_MS > fleet.ends
+            self.expect(
+                "run" if was_late else "orders", order["owed"] in (None, order["exit"]), order
+            )
+            for region in [order["region"]] if order["region"] else regions:
+                entries = audit[region, order["reason"]]
+                if order["exit"] == 0 and not self._truth.weather.loses(region, order["shown"]):
+                    self.expect("orders", entries == 1, entries, "entries in", region, order)
 
 
 def _by_place(records: Iterable[Json]) -> dict[Subject, list[Json]]:

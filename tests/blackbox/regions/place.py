@@ -12,6 +12,7 @@ from ..place import DEADLINE_MS, DECIDED, is_settled
 from ..rules import Jam, Piece, Seqs, broken_windows, jams_in_reach, pieces_of
 from ..tally import Tally
 from ..tolerance import at_most, surely
+from .pages import PlacePages
 from .weather import Weather
 
 
@@ -23,6 +24,7 @@ class Truth(NamedTuple):
     acked: Mapping[str, Sequence[int]]
     weather: Weather
     live_from: int
+    routes: Sequence[str] = ()
 
     def received(self, name: str, seq: int) -> int:
         """An event's own time if its link stayed up, so that a stalled cluster excuses nothing."""
@@ -62,8 +64,15 @@ class SharedPlace:
         for side in self._sides:
             self._check_waits(side, [page for page in pages if page["side"] == side])
         for page in pages:
-            is_true = page["kind"] == "breach" and epoch_ms(page["from"]) in self._broken
-            self._expect("paged", is_true, "a false page:", page)
+            is_true = (
+                epoch_ms(page["from"]) in self._broken if "from" in page else bool(self._broken)
+            )
+            self._expect("paged", page["kind"] == "breach" and is_true, "a false page:", page)
+        truth, owner = self._truth, self._place.region
+        owed = PlacePages(owner, feeds[f"own {owner}"], truth.weather, self._expect)
+        for route in truth.routes:
+            got = [page for page in pages if page["side"] == route]
+            owed.judge(route, got, truth.fleet.window, truth.fleet.ends)
         self._check_progress()
 
     def _expect(self, check: str, holds: bool, *about: object) -> None:

@@ -43,6 +43,7 @@ final class FakeSquad {
   final Map<Long, Long> markerArrivalsMs = new HashMap<>();
   final List<Arrival> arrivals = new ArrayList<>();
   final Set<Integer> withholding = new HashSet<>();
+  final Set<Integer> uninformed = new HashSet<>();
   final Set<Integer> hanging = new HashSet<>();
   final Set<Integer> refusing = new HashSet<>();
   final Set<Integer> polled = new HashSet<>();
@@ -53,6 +54,9 @@ final class FakeSquad {
 
   /** What is due later is rejected. */
   long endsMs = Mission.NO_END;
+
+  /** The same for markers alone. */
+  long marksThroughMs = Mission.NO_END;
 
   int hellos;
   int newestVersion = FromAgent.REPEATING_VERSION;
@@ -205,6 +209,7 @@ final class FakeSquad {
                 announce(link);
               });
         }
+        case FromAgent.Inquiry _ when uninformed.contains(node) -> {}
         case FromAgent.Inquiry _ -> {
           RangeSet held = new RangeSet();
           events.keySet().forEach(seq -> held.add(seq, seq));
@@ -292,7 +297,7 @@ final class FakeSquad {
 
     private boolean answer(RangeSet numbers, RangeSet windows, long dueMs) {
       boolean future = dueMs > loop.wallMs() + 100;
-      if (dueMs > endsMs) {
+      if (dueMs > endsMs || (numbers.isEmpty() && dueMs > marksThroughMs)) {
         ToAgent.Reject.Cause cause = ToAgent.Reject.Cause.OUTSIDE_MISSION;
         link.send(new ToAgent.Reject(cause, numbers, windows, loop.wallMs()).encode());
         return false;

@@ -295,6 +295,15 @@ public final class ScriptedShard implements EventSource {
 
   /** Delivers all reports, and answers all event requests and recalls. */
   public void decideAt(long nowMs) {
+    decideAt(nowMs, true);
+  }
+
+  /** The same, but no replica answers an event request. */
+  void decideUnanswered(long seconds) {
+    decideAt(at(seconds), false);
+  }
+
+  private void decideAt(long nowMs, boolean answered) {
     folds.forEach(fold -> fold.catchUp(Integer.MAX_VALUE));
     for (int round = 0; round == 0 || (round < 1000 && isAsking()); round++) {
       decider
@@ -303,7 +312,8 @@ public final class ScriptedShard implements EventSource {
           .forEach(
               recall ->
                   recall.read(this::page, () -> settled(recall.id())).forEach(decider::accept));
-      for (EventRequest eventRequest : decider.eventRequests()) {
+      for (EventRequest eventRequest :
+          answered ? decider.eventRequests() : List.<EventRequest>of()) {
         eventRequest
             .squads()
             .forEach(squad -> decider.accept(folds.get(squad).respondTo(eventRequest)));

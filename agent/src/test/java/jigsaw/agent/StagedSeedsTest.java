@@ -1,0 +1,60 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.host.sim.World;
+import org.junit.jupiter.api.Test;
+
+/** What seeds of the simulation found in the agent. Their schedules shift with each change. */
+class StagedSeedsTest {
+  /** Seed 9000002249. */
+  @Test
+  void aRobotAsksAnotherNodeWhatTheClusterHoldsIfItsOwnCannotSay() {
+    LineRig robot = new LineRig();
+    robot.work(30, robot::numbered);
+    Map<Long, Event> before = Map.copyOf(robot.squad.events);
+    robot.squad.uninformed.add(robot.squad.arrivals.getLast().node());
+
+    robot.squad.forgetSince(World.START_MS + 15_000);
+    assertThat(robot.squad.events).hasSizeLessThan(before.size());
+    robot.work(20, robot::numbered);
+
+    assertThat(robot.squad.events).containsAllEntriesOf(before);
+  }
+
+  /** Seed 21000000158, with retention. */
+  @Test
+  void aMarkerBeyondTheMissionsEndHoldsUpNoLines() {
+    LineRig robot = new LineRig(1, 10_000, 0, new AgentSettings(1 << 20, 3000, 16 << 10));
+    robot.squad.marksThroughMs = World.START_MS;
+    robot.work(11, robot::numbered);
+    assertThat(robot.squad.markers).isEmpty();
+    RandomGenerator random = new Random(1);
+    for (int i = 0; i < 12; i++) {
+      String note =
+          random.ints(3000, 0, 10).mapToObj(Integer::toString).collect(Collectors.joining());
+      Event large =
+          new Event(
+              0,
+              robot.rig.systemMs(),
+              EventType.OTHER,
+              LineRig.LAT,
+              LineRig.LON,
+              0,
+              "note",
+              "",
+              "{\"n\":\"" + note + "\"}");
+      robot.tell(robot.numbered(Line.of(large)));
+      robot.world.runFor(400);
+    }
+    robot.work(3, robot::numbered);
+
+    assertThat(robot.stored(EventType.OTHER)).hasSize(12);
+  }
+}

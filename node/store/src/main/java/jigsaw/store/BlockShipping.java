@@ -27,7 +27,7 @@ public final class BlockShipping {
   private final Catalog catalog;
   private final Excerpts excerpts;
   private final ByAgent<HeldRanges> held;
-  private final int generationBytes;
+  private final StoreSettings settings;
   private final Runnable closeGeneration;
 
   /** What has been taken and is in no segment yet, oldest first. */
@@ -39,18 +39,23 @@ public final class BlockShipping {
       Catalog catalog,
       Excerpts excerpts,
       ByAgent<HeldRanges> held,
-      int generationBytes,
+      StoreSettings settings,
       Runnable closeGeneration) {
     this.catalog = catalog;
     this.excerpts = excerpts;
     this.held = held;
-    this.generationBytes = generationBytes;
+    this.settings = settings;
     this.closeGeneration = closeGeneration;
+  }
+
+  /** Whether the gap is too small to be filled in bulk. */
+  public boolean isSmall(EntryRanges gap) {
+    return gap.size() <= settings.smallGapEntries();
   }
 
   /** Whether a peer is likely to have so many of one agent's entries in its segments. */
   public boolean isLong(EntryRanges gap) {
-    return gap.size() >= generationBytes / LONG_GAP_DIVISOR;
+    return gap.size() >= settings.generationBytes() / LONG_GAP_DIVISOR;
   }
 
   /**
@@ -120,7 +125,8 @@ public final class BlockShipping {
    * @return false if it has taken none, because they are few or some numbers are held already
    */
   public boolean take(List<ShippedBlock> blocks, Consumer<List<ShippedBlock>> nowHeld) {
-    if (blocks.stream().mapToLong(ShippedBlock::length).sum() <= generationBytes / LEAST_SHARE) {
+    if (blocks.stream().mapToLong(ShippedBlock::length).sum()
+        <= settings.generationBytes() / LEAST_SHARE) {
       return false;
     }
     for (int i = 0; i < blocks.size(); i++) {

@@ -10,13 +10,14 @@ import jigsaw.host.sim.World;
 import jigsaw.judge.Run;
 
 /**
- * How long one robot's events and markers waited to be acknowledged. A Violation is timed from when
- * its pieces are durable, so a cluster that stopped taking them would otherwise look prompt.
+ * How long one robot's events and markers waited to be acknowledged. That wait counts towards a
+ * Violation's, or a cluster that stopped taking pieces would look prompt.
  */
 final class AcknowledgementWaits {
   private record Wait(Copies.Item item, long fromMs, long toMs) {}
 
   private final Map<Copies.Item, Long> sentMs = new HashMap<>();
+  private final Map<Copies.Item, Long> offeredMs = new HashMap<>();
   private final List<Wait> overdue = new ArrayList<>();
 
   /** Nothing is timed until somebody watches the robot. */
@@ -34,9 +35,15 @@ final class AcknowledgementWaits {
   void acknowledged(Copies.Item item, long nowMs) {
     Long firstMs = sentMs.remove(item);
     long fromMs = Math.max(firstMs == null ? nowMs : firstMs, workingSinceMs);
+    offeredMs.putIfAbsent(item, fromMs);
     if (nowMs - fromMs > Run.PROMISED_WAIT_MS) {
       overdue.add(new Wait(item, fromMs, nowMs));
     }
+  }
+
+  /** From when the robot offered it with no break, until it was acknowledged. */
+  long offeredMs(Copies.Item item) {
+    return offeredMs.getOrDefault(item, Mission.NO_END);
   }
 
   void judge(long promptFromMs, InvariantChecker checker) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -125,6 +126,15 @@ final class Copies {
 
   /** The times at which evidence became durable, but none before {@code fromMs}, plus a shift. */
   Arrivals arrivals(long fromMs, long shiftMs) {
+    return arrivals(fromMs, shiftMs, _ -> Arrivals.NEVER);
+  }
+
+  /** The same, or when its robot began to offer it, if that was earlier. */
+  Arrivals offers(long fromMs, long shiftMs, List<SentLog> logs) {
+    return arrivals(fromMs, shiftMs, item -> logs.get(item.agent()).waits().offeredMs(item));
+  }
+
+  private Arrivals arrivals(long fromMs, long shiftMs, ToLongFunction<Item> offeredMs) {
     return new Arrivals() {
       @Override
       public long eventMs(int agent, int seq, long eventTimeMs) {
@@ -138,7 +148,11 @@ final class Copies {
 
       private long timeMs(Item item) {
         long micros = durableMicros(item);
-        return micros == NEVER ? NEVER : Math.max(fromMs, World.START_MS + micros / 1000) + shiftMs;
+        if (micros == NEVER) {
+          return NEVER;
+        }
+        long atMs = Math.min(World.START_MS + micros / 1000, offeredMs.applyAsLong(item));
+        return Math.max(fromMs, atMs) + shiftMs;
       }
     };
   }

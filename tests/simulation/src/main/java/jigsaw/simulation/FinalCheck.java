@@ -8,6 +8,7 @@ import jigsaw.judge.Fault;
 import jigsaw.judge.Judge;
 import jigsaw.judge.Judgement;
 import jigsaw.judge.Run;
+import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Trace;
 
@@ -51,11 +52,28 @@ final class FinalCheck {
     Oracle oracle = new Oracle(truth());
     report(stage, Judge.judgeVerdicts(oracle, run), finals);
     judgeAcknowledgements(stage, promptFromMs);
+    judgeWholeWaits(stage, oracle, run, stage.copies().offers(promptFromMs, slackMs, stage.logs()));
     seals.check(oracle, readers.getFirst().seen());
   }
 
   static void judgeAcknowledgements(Stage stage, long promptFromMs) {
     stage.logs().forEach(log -> log.waits().judge(promptFromMs, stage.invariantChecker()));
+  }
+
+  /** A piece's wait to be stored and its Violation's wait after that have 5 s together. */
+  static void judgeWholeWaits(Stage stage, Oracle oracle, Run run, Arrivals offers) {
+    Run whole =
+        new Run(
+            run.earliest(),
+            offers,
+            run.liveFromMs(),
+            Run.PROMISED_WAIT_MS,
+            run.feeds(),
+            List.of(),
+            run.finalVerdicts(),
+            run.lapses(),
+            run.heard());
+    report(stage, Judge.judgeVerdicts(oracle, whole), List.of());
   }
 
   static void report(Stage stage, Judgement judgement, List<Verdict> finals) {

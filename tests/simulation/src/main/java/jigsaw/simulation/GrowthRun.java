@@ -275,6 +275,9 @@ final class GrowthRun {
             List.of(feed),
             List.of(),
             finals);
-    FinalCheck.report(stage, Judge.judgeVerdicts(new Oracle(truth), run), finals);
+    Oracle oracle = new Oracle(truth);
+    FinalCheck.report(stage, Judge.judgeVerdicts(oracle, run), finals);
+    FinalCheck.judgeWholeWaits(
+        stage, oracle, run, stage.copies().offers(promptFromMs, 0, stage.logs()));
   }
 }

@@ -82,6 +82,8 @@ public enum Invariant {
   BREACH_HAS_AN_INCIDENT,
   /** Each such incident is paged. */
   BREACH_IS_PAGED,
+  /** At each route that a breach concerns, an alert fires until its owner says Clear, and ends. */
+  ALERTS_FOLLOW_VERDICTS,
 
   /** Only a place's owner says Clear or Unknown of it. */
   ONE_OWNER,

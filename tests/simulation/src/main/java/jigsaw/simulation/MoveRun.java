@@ -28,7 +28,8 @@ final class MoveRun {
   private static Simulation.Result moveSquads(long seed) {
     World world = new World(seed);
     Random random = new Random(world.random().nextLong());
-    Stage stage = Stage.of(world, ChangeRun.lengthened(severe(random), random, LENGTH_MS));
+    Stage stage =
+        Stage.of(world, ChangeRun.lengthened(severe(random).shipping(seed), random, LENGTH_MS));
     SimNodes cluster = new SimNodes(stage, SimNodes.MOST_SPARES);
     List<SimRobot> robots =
         IntStream.range(0, stage.setup().agentCount())

@@ -201,6 +201,7 @@ final class RegionRun {
     } else {
       orders.judge(finals);
     }
+    RouteCheck.judgeAll(stage, regions);
     await(Invariant.ACKNOWLEDGED_SURVIVES, SimRegion::awaitedEvidence);
     stage.invariantChecker().throwIfBroken();
     return new Simulation.Result(

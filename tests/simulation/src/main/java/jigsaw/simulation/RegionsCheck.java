@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
@@ -107,8 +108,8 @@ final class RegionsCheck {
     feed.sort(Comparator.comparingDouble(Run.Seen::atMs));
     Run run =
         new Run(
-            arrivals(0, slackMs),
-            arrivals(promptFromMs, slackMs),
+            arrivals(home -> home.copies().arrivals(0, slackMs)),
+            arrivals(home -> home.copies().arrivals(promptFromMs, slackMs)),
             0,
             unhindered ? UNHINDERED_WAIT_MS : Run.PROMISED_WAIT_MS,
             List.of(feed),
@@ -116,6 +117,11 @@ final class RegionsCheck {
             finals);
     regions.forEach(region -> region.judgeAcknowledgements(promptFromMs));
     FinalCheck.report(whole, Judge.judgeVerdicts(oracle, run), finals);
+    FinalCheck.judgeWholeWaits(
+        whole,
+        oracle,
+        run,
+        arrivals(home -> home.copies().offers(promptFromMs, slackMs, home.logs())));
   }
 
   /** A proxy's record by window, but for those where it could only mark the owner's Clear. */
@@ -140,7 +146,7 @@ final class RegionsCheck {
         .toList();
   }
 
-  private Arrivals arrivals(long fromMs, long shiftMs) {
+  private Arrivals arrivals(Function<Stage, Arrivals> atHome) {
     return new Arrivals() {
       @Override
       public long eventMs(int agent, int seq, long eventTimeMs) {
@@ -153,7 +159,7 @@ final class RegionsCheck {
       }
 
       private Arrivals of(int agent) {
-        return homeOf(agent).region().stage().copies().arrivals(fromMs, shiftMs);
+        return atHome.apply(homeOf(agent).region().stage());
       }
     };
   }

@@ -57,6 +57,9 @@ record Setup(
   /** From this seed on, they also use any, of, where, sum and for. */
   static final long OTHER_FORMS_FROM_SEED = 21_000_000_000L;
 
+  /** From this seed on, even a short log is refilled by stored blocks. */
+  static final long SHIPPING_FROM_SEED = 22_000_000_000L;
+
   /** In these seeds, a mission that changes also has agents stood down, carried and resumed. */
   static final long STANDING_DOWN_FROM_SEED = 7_000_000_000L;
 
@@ -106,7 +109,15 @@ record Setup(
     ranged = seed < NARROWED_FROM_SEED ? ranged : RandomTerms.of(ranged, random);
     ranged = seed < OTHER_FORMS_FROM_SEED ? ranged : RandomTerms.inOtherForms(ranged, random);
     Trace deeds = RandomLog.trace(ranged, random, random.nextInt(6) > 0, random.nextInt(1, 6));
-    return with(ranged, deeds, placement).handingIn(seed);
+    return with(ranged, deeds, placement).handingIn(seed).shipping(seed);
+  }
+
+  Setup shipping(long seed) {
+    StoreSettings eager =
+        new StoreSettings(store.generationBytes(), store.scrubIntervalMicros(), 4);
+    return seed < SHIPPING_FROM_SEED
+        ? this
+        : new Setup(rulebook, actions, placement, control, eager, severity);
   }
 
   Setup handingIn(long seed) {

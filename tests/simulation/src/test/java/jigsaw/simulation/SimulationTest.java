@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import jigsaw.core.probe.RareBranch;
 import jigsaw.wire.Membership;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -188,6 +189,16 @@ class SimulationTest {
       sweep.run(2);
       assertThat(sweep.failures()).isEmpty();
     }
+  }
+
+  @Test
+  @Tag("slow")
+  void replicasAreRefilledByStoredBlocks() throws InterruptedException {
+    Sweep sweep = new Sweep(MoveRun::run, Setup.SHIPPING_FROM_SEED, 20, 3);
+    sweep.run(2);
+
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(RareBranch.REPAIR_TAKES_STORED_BLOCKS.wasReached()).isTrue();
   }
 
   @Test

@@ -99,8 +99,8 @@ public record AlertRoute(
         .toList();
   }
 
-  /** A webhook for everything, with the default terms and no address. */
-  static AlertRoute usual(long addedMs) {
+  /** A webhook for those regions or else all, with the default terms and no address. */
+  static AlertRoute usual(List<String> regions, long addedMs) {
     long usualMs = Durations.parse(USUAL_WAIT);
     return new AlertRoute(
         "",
@@ -108,7 +108,7 @@ public record AlertRoute(
         "",
         ReceiverOptions.NONE,
         List.of(),
-        List.of(),
+        regions,
         GiversSight.ALL,
         usualMs,
         usualMs,

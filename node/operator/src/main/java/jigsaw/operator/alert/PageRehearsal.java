@@ -4,10 +4,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
+import jigsaw.mission.control.Configuration;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentAcknowledgements;
 import jigsaw.operator.incident.IncidentBook;
@@ -26,11 +28,19 @@ public final class PageRehearsal {
   private final Set<String> paged = new HashSet<>();
 
   public PageRehearsal(Mission mission) {
+    this(mission, SendingRegion.NONE, List.of());
+  }
+
+  /** What one region's nodes would send to a route for those regions, or with none for all. */
+  public PageRehearsal(Configuration sender, List<String> regions) {
+    this(sender.mission(), SendingRegion.of(sender), regions);
+  }
+
+  private PageRehearsal(Mission mission, SendingRegion sender, List<String> regions) {
     this.mission = mission;
     names = new Names(mission);
     pending =
-        new PendingAlerts(
-            AlertRoute.usual(mission.startsMs()), SendingRegion.NONE, new Deliveries());
+        new PendingAlerts(AlertRoute.usual(regions, mission.startsMs()), sender, new Deliveries());
   }
 
   public void accept(Verdict record, long decidedMs) {
@@ -41,12 +51,33 @@ public final class PageRehearsal {
     book.accept(mission, names, shard, record, decidedMs);
   }
 
+  /** Ends the breaches at that region's places which it has since called Clear. */
+  public void followOwner(PageRehearsal owner, long nowMs) {
+    for (Incident one : book.incidents(nowMs)) {
+      long clearedToMs = owner.book.clearedToMs(one.rule(), one.place());
+      if (one.isBreachOpenBefore(clearedToMs)) {
+        book.clearedByOwner(mission, one, clearedToMs, nowMs);
+      }
+    }
+  }
+
   public List<Incident> incidents(long nowMs) {
     return book.incidents(nowMs);
   }
 
   /** Gives the content of each page that has fallen due since the last call. An update is none. */
   public void page(long nowMs, Consumer<JsonNode> pages) {
+    send(
+        nowMs,
+        (content, firing) -> {
+          if (firing && paged.add(content.path("id").asString())) {
+            pages.accept(content);
+          }
+        });
+  }
+
+  /** The same for each message, with whether its alert fires or ends. */
+  public void send(long nowMs, BiConsumer<JsonNode, Boolean> messages) {
     book.tidy(mission, notes::isPending, nowMs);
     List<Incident> incidents = book.incidents(nowMs);
     List<ToDo> toDo =
@@ -68,9 +99,7 @@ public final class PageRehearsal {
                 List.of(),
                 nowMs))) {
       pending.delivered(alert, nowMs, nowMs);
-      if (alert.firing() && paged.add(alert.id())) {
-        pages.accept(alert.content());
-      }
+      messages.accept(alert.content(), alert.firing());
     }
   }
 }

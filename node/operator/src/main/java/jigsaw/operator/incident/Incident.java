@@ -168,6 +168,11 @@ public record Incident(
     return !course.mergedInto().isEmpty();
   }
 
+  /** Whether it is a breach that has not ended, though its place is Clear up to a later time. */
+  public boolean isBreachOpenBefore(long clearedToMs) {
+    return kind() == Kind.BREACH && resolvedMs() == 0 && clearedToMs > toMs();
+  }
+
   /** Whether it proves a fault or has marked a Clear, so that its page waits for no other. */
   public boolean isUrgent() {
     return kind.isProved() || (kind == Kind.LOST && !covered.timesByMatter().isEmpty());

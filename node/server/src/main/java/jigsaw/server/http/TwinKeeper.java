@@ -74,9 +74,7 @@ record TwinKeeper(
               for (int i = 0; i < own.size(); i++) {
                 Incident one = own.get(i);
                 long clearedToMs = answer.path(TwinFinder.CLEARED_TO).path(i).asLong(0);
-                if (one.kind() == Incident.Kind.BREACH
-                    && one.resolvedMs() == 0
-                    && clearedToMs > one.toMs()) {
+                if (one.isBreachOpenBefore(clearedToMs)) {
                   tracker.clearedByOwner(one, clearedToMs);
                 }
                 TwinNote.of(one, tracker.acknowledgements(), answer.path(TwinFinder.TWINS).path(i))

@@ -32,7 +32,6 @@ import jigsaw.store.ShippedBlock;
  * else oldest first for a fold that waits for them.
  */
 public final class Repair {
-  private static final int SMALL_GAP_ENTRIES = 256;
   private static final int FETCH_ENTRIES = 2 * Scheduler.READ_EVENTS;
   private static final int LIVE_REQUESTS = 2;
   private static final int BULK_REQUESTS = 8;
@@ -95,8 +94,8 @@ public final class Repair {
     }
   }
 
-  private static Priority priorityOf(EntryRanges gap) {
-    return gap.size() <= SMALL_GAP_ENTRIES ? Priority.LIVE : Priority.BULK;
+  private Priority priorityOf(EntryRanges gap) {
+    return logs.store().shipping().isSmall(gap) ? Priority.LIVE : Priority.BULK;
   }
 
   /**

@@ -7,7 +7,8 @@ Changing the place's `region` was refused in the same order, and passed over in 
 
 **Cause.** A place keeps the name of its first region. A change of the mission compared only what is judged, and only new agents gave a new region a home.
 
-**Fix.** `Heirs`: a region that no row names lives on in those to which its last agents went. Owners and pages go by that. A stated `region` now counts as a change of the place.
+**Fix.** `Heirs`: a region that no row names lives on in those to which its last agents went. Owners and pages go by that. An edit of only a place's `region` gets a note on how to move it.
+Counting it as a change in `RuleChanges` passed a unit test and did nothing on a cluster, since no item's digest covers the region.
 Rewriting the places at the renaming would have had each read its lookback again, and would not mend a cluster that was renamed before.
 
 **Test.** `RenamedRegionTest`, `RegionalPagingTest.aConfinedAdminsRouteFollowsItsRegionToANewName`.

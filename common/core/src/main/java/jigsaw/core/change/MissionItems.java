@@ -108,6 +108,17 @@ public final class MissionItems {
         .toList();
   }
 
+  /** The places for which these state a region that the other does not. No digest covers that. */
+  public List<MissionItem> placesMovedFrom(MissionItems other) {
+    return items().stream()
+        .filter(item -> item.kind() == MissionItem.Kind.PLACE && other.items().contains(item))
+        .filter(
+            item ->
+                !placeOf(item).region().isEmpty()
+                    && !Unicode.same(placeOf(item).region(), other.placeOf(item).region()))
+        .toList();
+  }
+
   /** These, but with the given items as the other has them, or lacks them. */
   public MissionItems with(Collection<MissionItem> items, MissionItems other) {
     Map<MissionItem, Mission> next = new LinkedHashMap<>(values);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
@@ -53,15 +51,7 @@ public record MissionPatch(List<MissionItem> items, Mission values) {
         items.add(MissionItem.ofAgent(row.name()));
       }
     }
-    if (!held.homes().equals(Homes.NONE)) {
-      Map<MissionItem, String> regions = regionsOfPlaces(held);
-      regionsOfPlaces(files).entrySet().stream()
-          .filter(
-              place ->
-                  !place.getValue().isEmpty()
-                      && !place.getValue().equals(regions.get(place.getKey())))
-          .forEach(place -> items.add(place.getKey()));
-    }
+    items.addAll(wanted.placesMovedFrom(MissionItems.of(held)));
     List<MissionItem> padding = enoughForSoundFiles(files).toList();
     return pagesOf(items, mostItems).stream()
         .map(
@@ -143,19 +133,5 @@ public record MissionPatch(List<MissionItem> items, Mission values) {
                         .min(Comparator.comparingInt(place -> place.shape().getNumPoints()))
                         .map(place -> MissionItem.ofPlace(rule.name(), place.name()))
                         .stream()));
-  }
-
-  private static Map<MissionItem, String> regionsOfPlaces(Mission mission) {
-    Map<MissionItem, String> regions = new LinkedHashMap<>();
-    mission
-        .rules()
-        .forEach(
-            rule ->
-                rule.places()
-                    .forEach(
-                        place ->
-                            regions.put(
-                                MissionItem.ofPlace(rule.name(), place.name()), place.region())));
-    return regions;
   }
 }

@@ -166,9 +166,6 @@ record RuleChanges(MissionDraft draft, long fromMs) {
     } else if (before.limit() != after.limit()) {
       found.add(before.limit() + " -> " + after.limit());
     }
-    if (!after.region().isEmpty() && !Unicode.same(after.region(), before.region())) {
-      found.add("its region");
-    }
     if (!before.terms().layers().equals(after.terms().layers())) {
       found.add("its heights");
     }

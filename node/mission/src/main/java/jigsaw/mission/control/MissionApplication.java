@@ -119,6 +119,9 @@ public record MissionApplication(
     List<MissionItem> differing = new ArrayList<>(wanted.differingFrom(held));
     List<MissionItem> leaving = leavingAgents(differing, wanted, mission);
     differing.removeAll(Set.copyOf(leaving));
+    List<MissionItem> moved = new ArrayList<>(wanted.placesMovedFrom(held));
+    moved.removeAll(Set.copyOf(differing));
+    note(notes, "keeps its region, unless it is removed and added again", moved);
     note(notes, "retired or lost, whatever the roster says", leaving);
     for (Plan plan : then.plans()) {
       MissionItems planned = MissionItems.of(plan.edit().values());

@@ -292,15 +292,19 @@ public record AlertRoute(
   public static Administration.Change removing(JsonNode body) {
     String name = body.path("name").asString("");
     return (current, nowMs) -> {
-      List<String> names = in(current).stream().map(AlertRoute::name).toList();
-      AlertRoute removed =
+      String goesOnAt = body.path(GOES_ON_AT).asString("").strip();
+      Configuration next =
           stored(name, current)
-              .orElseThrow(
-                  () -> new RefusedChangeException(Spelling.unknown("route", name, names)));
-      return new Outcome(
-          removed.removedFrom(
-              current, nowMs, removed.url.equals(body.path(GOES_ON_AT).asString("").strip())),
-          List.of("alerts no longer go to " + name));
+              .map(route -> route.removedFrom(current, nowMs, route.url.equals(goesOnAt)))
+              .orElse(current);
+      for (AlertRoute left : new RouteHistory(current.settings()).goingOnElsewhere(name)) {
+        next = RouteHistory.ending(left, next, left.endedMs, left.url.equals(goesOnAt));
+      }
+      if (next.settings().equals(current.settings())) {
+        throw new RefusedChangeException(
+            Spelling.unknown("route", name, in(current).stream().map(AlertRoute::name).toList()));
+      }
+      return new Outcome(next, List.of("alerts no longer go to " + name));
     };
   }
 

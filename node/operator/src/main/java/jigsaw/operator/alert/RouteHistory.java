@@ -34,6 +34,13 @@ final class RouteHistory {
         route.ended(url, url.isEmpty() ? ReceiverOptions.NONE : route.options(), nowMs).text());
   }
 
+  /** The webhooks of that name which this home has left to another, and still sends ends to. */
+  List<AlertRoute> goingOnElsewhere(String name) {
+    return named(name).stream()
+        .filter(route -> route.format() == AlertRoute.Format.WEBHOOK && !route.url().isEmpty())
+        .toList();
+  }
+
   List<AlertRoute> named(String name) {
     return past.stream().filter(route -> route.name().equals(name)).toList();
   }

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Who hears of an incident, and who may end its alert, where several regions or nodes send. */
 class RegionalPagingTest {
@@ -301,6 +302,17 @@ class RegionalPagingTest {
     hear(south, clear(2), crowded(1, 3));
     assertThat(south.active).hasSize(left);
     assertThat(south.pages()).isOne();
+  }
+
+  @Test
+  void butNoMoreOnceItIsRemoved() {
+    south.add(_ -> {});
+    hear(south, crowded(0, 1));
+    ObjectNode removal = Json.MAPPER.createObjectNode().put("name", "pager");
+    south.order(AlertRoute.removing(removal.deepCopy().put(AlertRoute.GOES_ON_AT, "http://p/")));
+    south.order(AlertRoute.removing(removal));
+    hear(south, clear(2), crowded(1, 3));
+    assertThat(south.states()).containsExactly("firing");
   }
 
   @ParameterizedTest

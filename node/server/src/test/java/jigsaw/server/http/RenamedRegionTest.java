@@ -9,12 +9,10 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
-import jigsaw.core.change.Amendment;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
-import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
@@ -70,20 +68,14 @@ class RenamedRegionTest {
   }
 
   @Test
-  void aPlainClusterTakesAPlacesNewRegion() {
+  void anEditOfOnlyAPlacesRegionIsSeen() {
     String name = first.rules().getFirst().places().getFirst().name();
 
-    Mission after =
-        Amendment.apply(
-                renamed,
-                stating(renamed, Set.of(name)),
-                renamed.startOf(renamed.windowOf(Field.START_MS) + 1))
-            .mission();
-
-    assertThat(StatedMission.latest(after).rules().getFirst().places())
-        .filteredOn(place -> place.name().equals(name))
-        .map(PlaceSpec::region)
-        .containsExactly("upland");
+    assertThat(
+            MissionPatch.between(renamed, stating(renamed, Set.of(name)), Set.of(), 100)
+                .getFirst()
+                .items())
+        .contains(MissionItem.ofPlace(first.rules().getFirst().name(), name));
   }
 
   private static Mission stating(Mission files, Set<String> places) {

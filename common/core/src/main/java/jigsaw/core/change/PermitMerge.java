@@ -5,14 +5,18 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
 
 /**
- * Makes a plan's edits to a place's permits. Who holds a permit, when it begins and when it ends
- * are three fields.
+ * Makes a plan's edits to a place's permits. Who holds a permit, and when each of their shifts
+ * begins and ends, are fields of their own.
  *
  * @param fromMs the plan's time. Nothing before it is in the result
  */
@@ -20,11 +24,10 @@ record PermitMerge(long fromMs) {
   List<Permit> of(Versions<List<Permit>> permits) {
     Map<Permit, List<String>> holdersByTimes = new LinkedHashMap<>();
     for (Versions<List<Permit>> named : apart(permits, one -> List.of(one.name())).values()) {
-      Set<String> first = grouped(named.found(), Permit::agents).keySet();
-      Versions<List<Permit>> others =
-          named.of(
-              rows ->
-                  rows.stream().filter(row -> !Collections.disjoint(first, row.agents())).toList());
+      if (isEndedIn(named.present(), named.found())) {
+        continue;
+      }
+      Versions<List<Permit>> others = named.of(rows -> leadingAmong(rows, named.found()));
       apart(named, Permit::agents)
           .forEach(
               (holder, held) -> {
@@ -36,6 +39,19 @@ record PermitMerge(long fromMs) {
     return holdersByTimes.entrySet().stream()
         .map(one -> heldBy(one.getValue(), one.getKey()))
         .toList();
+  }
+
+  /** The rows that give the permit's own times: its first holders', or else their successors'. */
+  private List<Permit> leadingAmong(List<Permit> rows, List<Permit> found) {
+    Set<String> first = grouped(found, Permit::agents).keySet();
+    List<Permit> theirs =
+        rows.stream().filter(row -> !Collections.disjoint(first, row.agents())).toList();
+    return isEndedIn(theirs, found) ? rows : theirs;
+  }
+
+  /** Whether these rows have been cut short, and are over by the plan's time. */
+  private boolean isEndedIn(List<Permit> rows, List<Permit> found) {
+    return endOf(rows) < endOf(found) && endOf(rows) <= fromMs;
   }
 
   /** A holder that either side has added for the same times as the others follows their edits. */
@@ -61,20 +77,65 @@ record PermitMerge(long fromMs) {
 
   /** One that either side has taken off stays off. */
   private List<Permit> ofHolder(Versions<List<Permit>> held) {
-    Versions<Long> endMs = held.of(PermitMerge::endOf);
-    boolean isEnded = endMs.present() < endMs.found() && endMs.present() <= fromMs;
-    boolean isToEnd = held.planned().isEmpty() && !held.found().isEmpty();
-    return isEnded || isToEnd ? List.of() : ofTimes(held.of(this::timesOf));
+    if (isTakenOff(held)) {
+      return List.of();
+    }
+    List<Permit> whole = ofBothEnds(held).orElse(List.of());
+    return whole.isEmpty()
+        ? Permit.joined(shiftsOf(held).flatMap(shift -> ofShift(shift).stream()).toList())
+        : whole;
   }
 
-  private List<Permit> ofTimes(Versions<List<Permit>> times) {
+  private boolean isTakenOff(Versions<List<Permit>> held) {
+    return isEndedIn(held.present(), held.found())
+        || (held.planned().isEmpty() && !held.found().isEmpty());
+  }
+
+  /** Rows that overlap, in whichever versions, are of one shift. */
+  private static Stream<Versions<List<Permit>>> shiftsOf(Versions<List<Permit>> held) {
+    List<Permit> all = held.all().flatMap(List::stream).map(row -> heldBy(List.of(), row)).toList();
+    return Permit.joined(all).stream()
+        .map(
+            shift ->
+                held.of(
+                    rows ->
+                        rows.stream()
+                            .filter(row -> row.overlaps(shift.fromMs(), shift.toMs()))
+                            .toList()));
+  }
+
+  private List<Permit> ofShift(Versions<List<Permit>> shift) {
+    return isTakenOff(shift) ? List.of() : ofBothEnds(shift).orElseGet(() -> ofEachInstant(shift));
+  }
+
+  /** Empty unless each version has one span. */
+  private Optional<List<Permit>> ofBothEnds(Versions<List<Permit>> held) {
+    Versions<List<Permit>> times = held.of(this::timesOf);
     if (times.all().anyMatch(all -> all.size() != 1)) {
-      return times.merged(all -> all);
+      return Optional.empty();
     }
     Versions<Permit> one = times.of(List::getFirst);
-    return new Permit(
-            one.planned().name(), List.of(), one.merged(Permit::fromMs), one.merged(Permit::toMs))
-        .cutTo(fromMs, Mission.NO_END).stream().toList();
+    Permit merged =
+        new Permit(
+            one.planned().name(), List.of(), one.merged(Permit::fromMs), one.merged(Permit::toMs));
+    return Optional.of(timesOf(List.of(merged)));
+  }
+
+  /** The present times, with those that the plan adds and without those that it takes away. */
+  private List<Permit> ofEachInstant(Versions<List<Permit>> shift) {
+    Versions<RangeSet> instants =
+        shift.of(
+            rows -> {
+              RangeSet all = new RangeSet();
+              timesOf(rows).forEach(row -> all.add(row.fromMs(), row.toMs() - 1));
+              return all;
+            });
+    RangeSet merged = instants.present().minus(instants.found().minus(instants.planned()));
+    merged.addAll(instants.planned().minus(instants.found()));
+    String name = shift.all().flatMap(List::stream).findAny().orElseThrow().name();
+    return IntStream.range(0, merged.rangeCount())
+        .mapToObj(i -> new Permit(name, List.of(), merged.first(i), merged.last(i) + 1))
+        .toList();
   }
 
   private List<Permit> timesOf(List<Permit> permits) {

@@ -25,6 +25,14 @@ class PermitMergeTest {
       the plan adds a holder to an ended one,    b08,  ab08,    b03,     -
       each side moves one end,                   b08,  b68,     b07,     b67
       both add it,                               -,    a58,     b37,     a58 b57
+      a holder with its own times and an end,    a08,  a08 x07, a02,     -
+      one shift is longer and another withdrawn, a06 a78, a06 a79, a02 a78, a79
+      a shift is added and another postponed,    a07,  a07 a89, a02 a67, a67 a89
+      one shift is longer and another added,     a78,  a79,     a26 a78, a56 a79
+      a shift is cut in two and begins later,    a09,  a07 a89, a02 a69, a67 a89
+      a shift is longer and moved away,          a06,  a07,     a02 a89, a89
+      the plan swaps holders and one joins,      a08,  b08,     a08 x28, bx58
+      the plan adds a holder to swapped ones,    a08,  ax08,    a02 b28, bx58
       """)
   void eachSideChangesOnlyWhatItHasEdited(
       String story, String found, String planned, String present, String expected) {

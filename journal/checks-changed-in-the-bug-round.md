@@ -39,7 +39,9 @@ A model that had written none of them read these changes, and found each as stri
 
 | check | change | why |
 |---|---|---|
-| `RegionsAsOneTest.anyOrders...` | It also draws permits, roster columns, stand-downs, resumes, enrolments, retirements, losses, cancelled plans, retention, blinds and the default tolerance. So each seed is another run | It drew only changes of rules and places. The old seeds that failed were run again on the old draw |
+| `RegionsAsOneTest.anyOrders...` | The first keeps its draw. A second also draws permits, roster columns, stand-downs, resumes, enrolments, retirements, losses, cancelled plans, retention, blinds and the default tolerance | The first draws only changes of rules and places |
+| `TwinClusters.assertAlike` | A mark may stand only within a lookback of a breach of limits, and no longer throughout the run. It may also stand for an Unknown, and in either cluster | A close call is marked as a proof is. A plain cluster too can say Clear just before it hears of the offence |
+| the judge's `RecordCheck.checkMark` | A close call with an offender among its agents may mark a Clear, also if the log has no late record | The rule has changed: `bugs/offenders-close-call-left-clear-unmarked.md` |
 | `TwinClusters.assertAlike` | Where a marked Clear may stand for the plain cluster's Violation, the offender's region may show that Violation | It forbade what promise 4 demands. A cut-off region must show its stood-down robot's breach, and the owner cannot tell that history from one in which the robot did nothing. Any other proof that its owner lacks still fails |
 
 ## A third reading

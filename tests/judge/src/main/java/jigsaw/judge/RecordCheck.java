@@ -8,9 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import jigsaw.core.verdict.Answer;
-import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Arrivals;
@@ -136,10 +134,9 @@ final class RecordCheck {
         .forEach(loss -> may.add(loss.agent()));
     Closeness closeness = oracle.closeness(subject.rule());
     List<Integer> close = closeness.suspects(subject.place(), window).boxed().toList();
-    // A late record has the windows around it judged again, with what an offender has added since.
+    // The Clear did not wait for a late record, nor for what an offender had ruled out.
     if (closeness.hasLatePiece(subject.place(), window, held)
-        || ((oracle.anyLateRecord(held) || anyActedWhileStoodDown(held))
-            && close.stream().anyMatch(agent -> !oracle.breaches(agent).isEmpty()))) {
+        || close.stream().anyMatch(agent -> !oracle.breaches(agent).isEmpty())) {
       may.addAll(close);
     }
     clear.missing().stream()
@@ -157,17 +154,6 @@ final class RecordCheck {
                     may)))) {
       subject.report(Fault.WRONG_BLOCKERS, window, "only " + may + " may mark " + clear);
     }
-  }
-
-  private boolean anyActedWhileStoodDown(Held held) {
-    return IntStream.range(0, oracle.mission().agents().size())
-        .anyMatch(
-            agent ->
-                oracle.breaches(agent).stream()
-                    .anyMatch(
-                        breach ->
-                            breach.limit() == Limit.STOOD_DOWN
-                                && held.event(agent, (int) breach.seq())));
   }
 
   private BitSet proves(long fromWindow, long throughWindow, Held held) {

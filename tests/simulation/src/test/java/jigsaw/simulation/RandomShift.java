@@ -12,6 +12,7 @@ import static jigsaw.simulation.Quayside.sites;
 import static jigsaw.simulation.Quayside.stray;
 import static jigsaw.simulation.Quayside.twins;
 import static jigsaw.simulation.TwinClusters.WINDOW_MS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -37,16 +38,16 @@ import jigsaw.core.spec.Tolerance;
 import jigsaw.host.sim.World;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.RetentionSetting;
 import jigsaw.mission.control.StintOrders;
 
-/** A seeded run of actions, faults and orders of every kind, on {@link TwinClusters}. */
+/** A seeded run of actions, faults and orders on {@link TwinClusters}. */
 final class RandomShift {
-  private static final int STEPS = 16;
-
   /** Longer than any lookback, so that no verdict depends on when a node deletes. */
   private static final long KEEP_MS = 8 * WINDOW_MS;
 
+  private final boolean drawsAll;
   private final Random random;
   private final TwinClusters twins;
   private final List<String> story = new ArrayList<>();
@@ -54,10 +55,20 @@ final class RandomShift {
   private boolean isCut;
   private boolean wasCut;
 
-  RandomShift(long seed) {
+  /** It changes only rules and places, and so does that more often. */
+  static RandomShift ofRuleChanges(long seed) {
+    return new RandomShift(seed, false);
+  }
+
+  static RandomShift ofEveryOrder(long seed) {
+    return new RandomShift(seed, true);
+  }
+
+  private RandomShift(long seed, boolean drawsAll) {
+    this.drawsAll = drawsAll;
     random = new Random(new SplittableRandom(seed).nextLong());
     RuleSpec other = Field.mission().rules().get(1 + random.nextInt(2));
-    Tolerance tolerance = random.nextBoolean() ? Tolerance.DEFAULT : Tolerance.NONE;
+    Tolerance tolerance = drawsAll && random.nextBoolean() ? Tolerance.DEFAULT : Tolerance.NONE;
     twins =
         new TwinClusters(
             seed,
@@ -73,31 +84,55 @@ final class RandomShift {
 
   void playAndCompare() {
     try {
-      for (int step = 0; step < STEPS; step++) {
-        // No step lies near a window's edge, where the two clusters' robots could differ.
-        twins.runFor(WINDOW_MS - twins.nowMs() % WINDOW_MS + 1000 + random.nextInt(6000));
-        if (random.nextInt(9) < 5) {
-          act(any(twins.files().agents()).name(), step);
+      for (int step = 0; step < (drawsAll ? 16 : 14); step++) {
+        if (drawsAll) {
+          takeAnyStep(step);
         } else {
-          orderAndPerhapsCut();
+          actOrChangeRules(step);
         }
       }
-      twins.assertAlike(wasCut && twins.hasAnyBrokenItsLimits());
+      twins.assertAlike(wasCut);
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(e + "\nafter:\n" + String.join("\n", story), e);
     }
+  }
+
+  private void takeAnyStep(int step) {
+    runIntoNextWindow();
+    if (random.nextInt(9) < 5) {
+      act(any(twins.files().agents()).name(), step, random.nextInt(8));
+    } else {
+      orderAndPerhapsCut();
+    }
+  }
+
+  private void actOrChangeRules(int step) {
+    String robot = any(ROSTER).name();
+    runIntoNextWindow();
+    List<Integer> actions = List.of(0, 1, 3, 4, 6);
+    int drawn = random.nextInt(9);
+    if (drawn < actions.size()) {
+      act(robot, step, actions.get(drawn));
+    } else {
+      orderAndPerhapsCut();
+    }
+  }
+
+  /** No step lies near a window's edge, where the two clusters' robots could differ. */
+  private void runIntoNextWindow() {
+    twins.runFor(WINDOW_MS - twins.nowMs() % WINDOW_MS + 1000 + random.nextInt(6000));
   }
 
   private void tell(String what) {
     story.add((twins.nowMs() - World.START_MS) / 1000.0 + " " + what);
   }
 
-  private void act(String robot, int step) {
-    switch (random.nextInt(8)) {
+  private void act(String robot, int step, int action) {
+    switch (action) {
       case 0, 1, 2 -> {
         String collector = any(List.of("w-2", "e-2"));
         String site =
-            random.nextBoolean()
+            !drawsAll || random.nextBoolean()
                 ? any(List.of("", "mill", "quay"))
                 : any(twins.files().rules().getFirst().places()).name();
         if (serves(collector)) {
@@ -141,7 +176,7 @@ final class RandomShift {
     twins.runFor(isCut ? 2 * WINDOW_MS : 0);
     long laterMs = twins.nowMs() + 3 * WINDOW_MS;
     boolean planned = false;
-    switch (random.nextInt(12)) {
+    switch (drawsAll ? random.nextInt(12) : -1) {
       case 0, 1 -> orderAgent(any(twins.files().agents()));
       case 2 -> {
         tell("retention is set");
@@ -162,10 +197,10 @@ final class RandomShift {
         changeFiles(planned ? laterMs : MissionChanges.SOON);
       }
     }
-    isCut = random.nextInt(3) == 0;
+    isCut = random.nextInt(drawsAll ? 3 : 4) == 0;
     wasCut |= isCut;
     if (isCut) {
-      twins.runFor(random.nextInt(2) * 1500L);
+      twins.runFor(drawsAll ? random.nextInt(2) * 1500L : 0);
       String region = any(Borderland.REGIONS);
       tell(region + " is cut off");
       twins.regional.cutOff(region);
@@ -208,10 +243,14 @@ final class RandomShift {
     long permitsFromMs = Math.max(fromMs, twins.nowMs() + WINDOW_MS) + 15_000;
     List<RuleSpec> rules = changed(files.rules(), permitsFromMs);
     Mission next =
-        random.nextInt(3) == 0
+        drawsAll && random.nextInt(3) == 0
             ? files.withRules(rules).withAgents(changedRoster(files.agents()))
             : files.withRules(changed(rules, permitsFromMs));
-    tell((fromMs == MissionChanges.SOON ? "" : "planned: ") + twins.apply(next, fromMs));
+    try {
+      tell((fromMs == MissionChanges.SOON ? "" : "planned: ") + twins.apply(next, fromMs));
+    } catch (RefusedChangeException e) {
+      assertThat(e).hasMessageContaining("cannot move");
+    }
   }
 
   private List<AgentSpec> changedRoster(List<AgentSpec> before) {
@@ -257,7 +296,7 @@ final class RandomShift {
         all -> all.withPlaces(all.places().stream().filter(one -> !one.equals(chosen)).toList());
     Function<PlaceSpec, RuleSpec> with =
         next -> rule.withEachPlace(one -> one.equals(chosen) ? next : one);
-    switch (random.nextInt(10)) {
+    switch (drawsAll ? random.nextInt(10) : any(List.of(0, 1, 2, 3, 4, 5, 9))) {
       case 0 -> rules.set(index, withNewPlace(rule));
       case 1 -> rules.set(index, without.apply(withNewPlace(rule)));
       case 2 ->

@@ -26,6 +26,7 @@ import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tolerance;
+import jigsaw.core.verdict.Limit;
 import jigsaw.mission.control.MissionChanges;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -231,6 +232,58 @@ class RegionsAsOneTest {
     return twins.isBroken("jigsaw", "quay");
   }
 
+  @Test
+  void aCollectThatNamesAFarSiteBreaksLimitsAlsoOnceItsCopyHasEnded() {
+    TwinClusters twins = twins(1, sites("jigsaw", WINDOW_MS, BARN));
+    collectBoth(twins, "w-2", "barn");
+    twins.runFor(2000);
+    twins.apply(List.of(sites("jigsaw", 2 * WINDOW_MS, BARN)));
+    twins.runFor(4 * WINDOW_MS);
+    twins.apply(List.of(sites("jigsaw", WINDOW_MS, place("barn", FAR_M + 50, "far"))));
+    twins.runFor(2 * WINDOW_MS);
+    twins.regional.cutOff("far");
+    long namedMs = twins.nowMs();
+    collectBoth(twins, "w-2", "barn");
+    twins.runFor(2 * WINDOW_MS);
+
+    assertThat(twins.regional.verdicts("west", "w-2", namedMs))
+        .anyMatch(verdict -> verdict.broke() == Limit.SENSOR_RANGE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"w-1,west", "f-1,far"})
+  void aStraysCloseCallMarksAClearThatDidNotWaitForIt(String robot, String home) {
+    TwinClusters twins =
+        new TwinClusters(
+            1,
+            Borderland.mission()
+                .withAgents(ROSTER.stream().filter(row -> row.name().endsWith("-1")).toList())
+                .withRules(List.of(sites("jigsaw", WINDOW_MS, QUAY)))
+                .withTolerance(Tolerance.DEFAULT));
+    twins.regional.cutOff(home);
+    stray(twins, robot, BORDER_M - 32);
+    twins.runFor(2 * WINDOW_MS);
+    twins.assertAlike(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"west", "east", "far"})
+  void aRenamedPlaceKeepsWhatWasPermitted(String home) {
+    List<Permit> job = List.of(new Permit("job", List.of("w-2"), 0, Mission.NO_END));
+    TwinClusters twins = twins(1, sites("jigsaw", HOUR_MS, MILL.withPermits(job)));
+    collectBoth(twins, "w-2", "");
+    List<RuleSpec> renamed =
+        List.of(sites("jigsaw", HOUR_MS, place("weir", BORDER_M - 30, home).withPermits(job)));
+    if (home.equals(MILL.region())) {
+      twins.apply(renamed);
+      twins.assertAlike(false);
+      assertThat(twins.isBroken("jigsaw", "weir")).isFalse();
+    } else {
+      assertThatThrownBy(() -> twins.apply(renamed))
+          .hasMessageContainingAll("mill", "weir", "cannot move");
+    }
+  }
+
   static LongStream seeds() {
     long first = Long.getLong("twin.from", 0);
     return LongStream.range(first, first + Long.getLong("twin.seeds", 8));
@@ -240,6 +293,13 @@ class RegionsAsOneTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void anyOrdersGiveTheVerdictsOfAPlainCluster(long seed) {
-    new RandomShift(seed).playAndCompare();
+    RandomShift.ofRuleChanges(seed).playAndCompare();
+  }
+
+  @Tag("slow")
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anyOrdersOfEveryKindDoToo(long seed) {
+    RandomShift.ofEveryOrder(seed).playAndCompare();
   }
 }

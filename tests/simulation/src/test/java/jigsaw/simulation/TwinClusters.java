@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ import org.jspecify.annotations.Nullable;
 /** A regional cluster and a plain one, which are given the same logs and the same orders. */
 final class TwinClusters {
   static final long WINDOW_MS = ThreeRegions.WINDOW_MS;
+  private static final long LONGEST_LOOKBACK_MS = 6 * WINDOW_MS;
 
   private enum Shown {
     CLEAR,
@@ -52,6 +54,10 @@ final class TwinClusters {
     VIOLATION,
     UNKNOWN,
     NOTHING;
+
+    boolean mayStandFor(Shown other) {
+      return this == MARKED && (other == VIOLATION || other == UNKNOWN);
+    }
 
     static Shown of(@Nullable Verdict verdict) {
       if (verdict == null) {
@@ -155,9 +161,8 @@ final class TwinClusters {
    * @return what that changed
    */
   String apply(Mission stated, long fromMs) {
-    files = stated;
     FilesBasis basis = new FilesBasis.Overwrite();
-    MissionPatch patch = new MissionPatch(List.copyOf(MissionItems.of(files).items()), files);
+    MissionPatch patch = new MissionPatch(List.copyOf(MissionItems.of(stated).items()), stated);
     SequencedMap<String, SurveyAnswer> answers = new LinkedHashMap<>();
     for (String region : Borderland.REGIONS) {
       answers.put(
@@ -187,6 +192,7 @@ final class TwinClusters {
       }
     }
     common.setTurnover(ShareRehearsals.together(rehearsals));
+    files = stated;
     List<CompletableFuture<AuditEntry>> given = new ArrayList<>();
     shares.forEach(
         (region, share) ->
@@ -209,15 +215,6 @@ final class TwinClusters {
     return changes.toString();
   }
 
-  /** By the plain cluster, once it has had the time to show it. */
-  boolean hasAnyBrokenItsLimits() {
-    runFor(1000);
-    return plain
-        .scan(plain.node("n1"), new Selection(Selection.EVERY_RULE, "", 0, nowMs()))
-        .stream()
-        .anyMatch(run -> run.rule() == Verdict.LIMITS && run.answer() == Answer.VIOLATION);
-  }
-
   /** Whether the plain cluster calls the place broken in its last window but one. */
   boolean isBroken(String rule, String place) {
     long second = (nowMs() / WINDOW_MS * WINDOW_MS - 2 * WINDOW_MS - World.START_MS) / 1000;
@@ -229,8 +226,9 @@ final class TwinClusters {
    * Heals all cuts. The owners' verdicts must then be the plain cluster's, and no region may show a
    * Violation at a foreign place that its owner does not.
    *
-   * @param marksMayStand whether an agent has broken its limits where a place's home could not hear
-   *     of it, so that a marked Clear may stand for a Violation, which the agent's region has shown
+   * @param marksMayStand whether a place's home may not have heard in time that an agent broke its
+   *     limits. For a lookback after such a breach, a marked Clear may then stand for another
+   *     answer
    */
   void assertAlike(boolean marksMayStand) {
     regional.world.network().heal();
@@ -250,7 +248,9 @@ final class TwinClusters {
             window -> {
               Shown owner = Shown.of(owners.get(window));
               Shown right = Shown.of(expected.get(window));
-              if (marksMayStand && owner == Shown.MARKED && right == Shown.VIOLATION) {
+              if (marksMayStand
+                  && followsAnOffence(window, expected.keySet())
+                  && (owner.mayStandFor(right) || right.mayStandFor(owner))) {
                 return;
               }
               if (owner != right) {
@@ -267,6 +267,13 @@ final class TwinClusters {
             });
     assertThat(expected).isNotEmpty();
     assertThat(differences).isEmpty();
+  }
+
+  private static boolean followsAnOffence(Window window, Set<Window> shown) {
+    return shown.stream()
+        .filter(other -> other.rule.equals("limits"))
+        .map(offence -> 1000 * (window.second - offence.second))
+        .anyMatch(afterMs -> afterMs >= 0 && afterMs <= LONGEST_LOOKBACK_MS);
   }
 
   private static String describe(@Nullable Verdict verdict) {

@@ -119,6 +119,11 @@ public final class CollectFilter extends Filter {
   }
 
   @Override
+  public boolean namesFarPlace(EventView event) {
+    return names.isFar(event.site(), event.timeMs());
+  }
+
+  @Override
   public boolean needsFix(EventView event) {
     return takes(event) && !names.isKnown(event.site(), event.timeMs());
   }

@@ -95,6 +95,11 @@ public abstract class Filter {
     return false;
   }
 
+  /** Whether it names another region's place that no agent of this one could reach then. */
+  public boolean namesFarPlace(EventView event) {
+    return false;
+  }
+
   /** Whether this event, which has no fix, is a piece for a place that nobody knows. */
   public boolean needsFix(EventView event) {
     return takes(event);

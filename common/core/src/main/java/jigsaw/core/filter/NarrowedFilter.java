@@ -118,6 +118,11 @@ final class NarrowedFilter extends Filter {
   }
 
   @Override
+  public boolean namesFarPlace(EventView event) {
+    return whole.namesFarPlace(event);
+  }
+
+  @Override
   public boolean needsFix(EventView event) {
     return whole.needsFix(event);
   }

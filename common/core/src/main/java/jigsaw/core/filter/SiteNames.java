@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.FarSite;
 import jigsaw.core.spec.Mission;
@@ -40,6 +41,16 @@ final class SiteNames {
   /** Whether only another region knows yet what the name meant at that time. */
   boolean isAwaited(String name, long timeMs) {
     return far.isAwaited(ruleName, name, timeMs) && !isHeld(name, timeMs);
+  }
+
+  /** Whether it was then the name of a site that this region had no need to copy. */
+  boolean isFar(String name, long timeMs) {
+    // Unless awaited sites are noted, a copy may have ended only for an order's outcome.
+    return far.has(ruleName, name, timeMs)
+        && !far.isAwaited(ruleName, name, timeMs)
+        && (FormatChange.AWAITED_SITES.isInUse()
+            ? !isHeld(name, timeMs)
+            : namesakes(name).isEmpty());
   }
 
   private boolean isHeld(String name, long timeMs) {

@@ -3,6 +3,7 @@ package jigsaw.core.fold;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Box;
@@ -128,6 +129,20 @@ final class LatePieces {
         track.mayHaveStayed(held, stampMs);
       }
     }
+  }
+
+  /** A Clear may have rested on the limit that this piece breaks, and now be too close to call. */
+  void noteOffending(Rule rule, EventView piece, int[] places) {
+    if (rulebook.mission().tolerance().isNone()) {
+      return;
+    }
+    // The notices of one second are alike, and so are sent once.
+    long fromMs = piece.timeMs() / 1000 * 1000;
+    IntStream.concat(
+            IntStream.of(places), IntStream.of(rule.filter().placesBeside(agent, piece, places)))
+        .forEach(
+            place ->
+                sink.doubt(Doubt.ofLatePiece(rule.index(), place, agent, 1, fromMs, fromMs + 999)));
   }
 
   /** Takes an action that no Clear has waited for, since its agent was stood down. */

@@ -280,9 +280,11 @@ final class OrderedChecks {
           breach);
     }
     for (Rule rule : rulebook.rules()) {
-      for (int place : rule.filter().placesOf(agent, piece)) {
+      int[] places = rule.filter().placesOf(agent, piece);
+      for (int place : places) {
         sink.breach(breach.with(new Breach.Pieces(rule.index(), place, piece.timeMs(), seq, seq)));
       }
+      late.noteOffending(rule, piece, places);
     }
   }
 

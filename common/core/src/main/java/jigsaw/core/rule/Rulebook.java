@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.filter.FarSiteNames;
 import jigsaw.core.geo.Shape;
 import jigsaw.core.log.EventView;
 import jigsaw.core.report.BorderNames;
@@ -28,7 +27,6 @@ public final class Rulebook implements Fact.Reader {
   private final Mission mission;
   private final Roster roster;
   private final Reach reach;
-  private final FarSiteNames farSites;
   private final List<Rule> rules;
   private final long recentMs;
   private final long presenceRules;
@@ -42,7 +40,6 @@ public final class Rulebook implements Fact.Reader {
     this.mission = mission;
     this.roster = new Roster(mission);
     this.reach = new Reach(mission);
-    this.farSites = new FarSiteNames(mission);
     this.rules =
         IntStream.range(0, mission.rules().size()).mapToObj(i -> new Rule(mission, i)).toList();
     this.presenceRules =
@@ -122,24 +119,9 @@ public final class Rulebook implements Fact.Reader {
 
   /** Whether a collect names another region's site that no agent of this one can reach. */
   public boolean namesFarSite(EventView collect) {
-    if (farSites.isEmpty() || collect.site().isEmpty()) {
-      return false;
-    }
-    for (Rule rule : rules) {
-      String name = rule.spec().name();
-      if (!rule.spec().kinds().isEmpty()
-          && rule.places().named(collect.site()).length == 0
-          && farSites.has(name, collect.site(), collect.timeMs())
-          && !rule.filter().namesAwaitedPlace(collect)
-          && rules.stream()
-              .noneMatch(
-                  version ->
-                      version.spec().name().equals(name)
-                          && version.places().named(collect.site()).length > 0)) {
-        return true;
-      }
-    }
-    return false;
+    return mission.homes().isSlice()
+        && !collect.site().isEmpty()
+        && rules.stream().anyMatch(rule -> rule.filter().namesFarPlace(collect));
   }
 
   public Shape shape(int rule, int place) {

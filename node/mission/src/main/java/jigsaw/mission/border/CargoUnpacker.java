@@ -166,6 +166,7 @@ final class CargoUnpacker {
     for (int place : trespass.places().filter(place -> ownership.owns(rule, place)).toArray()) {
       visits.add(
           new Visit(home, nameOf(log), HotPlaces.key(rule, place), trespass.windowsAt(place)));
+      trespass.closeCallAt(place).ifPresent(doubts::add);
       if (agent == BorderNames.UNKNOWN) {
         strangers.add(nameOf(log).name());
         intruders.add(nameOf(log));

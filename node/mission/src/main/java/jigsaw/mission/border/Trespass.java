@@ -40,6 +40,14 @@ record Trespass(Rule rule, Doubt notice, DoubtTerms.Abroad terms) {
                     rule.lastCloseMs(notice.throughMs() + mission.tolerance().clockMs()))));
   }
 
+  /** Has the place look for Clears that the piece makes too close to call. No agent is needed. */
+  Optional<Doubt> closeCallAt(int place) {
+    return rule.mission().tolerance().isNone()
+        ? Optional.empty()
+        : Optional.of(
+            Doubt.ofLatePiece(rule.index(), place, 0, 1, notice.fromMs(), notice.throughMs()));
+  }
+
   /** What names the agent, which has that number here, if the piece contradicts a Clear. */
   Optional<Breach> originAt(int place, int agent) {
     Breach.Pieces pieces =

@@ -19,13 +19,17 @@ public final class ShareRehearsals {
   public static ShareRehearsal of(Configuration before, Configuration after) {
     SequencedMap<Long, Mission> was = Plans.stages(before);
     SequencedMap<Long, Mission> is = Plans.stages(after);
-    Set<Long> had = new TreeSet<>(BorderState.ownSites(was.lastEntry().getValue()));
-    Set<Long> has = new TreeSet<>(BorderState.ownSites(is.lastEntry().getValue()));
+    Mission without = was.lastEntry().getValue();
+    Mission with = is.lastEntry().getValue();
+    Set<Long> had = new TreeSet<>(BorderState.ownSites(without));
+    Set<Long> has = new TreeSet<>(BorderState.ownSites(with));
     return ShareRehearsal.newBuilder()
         .setTurnover(
             SiteTurnover.newBuilder()
                 .addAllBegun(has.stream().filter(site -> !had.contains(site)).toList())
                 .addAllEnded(had.stream().filter(site -> !has.contains(site)).toList()))
+        .addAllAdded(MovedPlaces.onlyIn(with, without))
+        .addAllDropped(MovedPlaces.onlyIn(without, with))
         .addAllBefore(RuleTimeline.of(was, before.plans()))
         .addAllAfter(RuleTimeline.of(is, after.plans()))
         .build();
@@ -35,9 +39,11 @@ public final class ShareRehearsals {
    * The turnover that each share must be given.
    *
    * @throws RefusedChangeException if regions would come to judge one rule by different terms. A
-   *     region takes part in a plan for a rule only if it has a place of it
+   *     region takes part in a plan for a rule only if it has a place of it. See also {@link
+   *     MovedPlaces}
    */
   public static SiteTurnover together(Collection<ShareRehearsal> all) {
+    MovedPlaces.refuseAmong(all);
     Set<String> divided =
         new RuleTimeline(all.stream().map(ShareRehearsal::getAfterList).toList())
             .dividedSince(

@@ -10,9 +10,11 @@ import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,15 +32,43 @@ final class Chromium implements AutoCloseable {
 
   private final Playwright playwright;
   private final Browser browser;
+  private final boolean trustsAll;
   private final List<String> scriptErrors = new ArrayList<>();
 
+  /** It accepts any certificate. */
   Chromium() {
+    this(System.getenv(), true);
+  }
+
+  /** It has a home folder of its own, with that authority imported, and checks certificates. */
+  static Chromium trusting(Path authority, Path home) throws IOException, InterruptedException {
+    String certutil = onPath("certutil").toString();
+    String store = "sql:" + Files.createDirectories(home.resolve(".pki/nssdb"));
+    for (List<String> command :
+        List.of(
+            List.of(certutil, "-d", store, "-N", "--empty-password"),
+            List.of(
+                certutil, "-d", store, "-A", "-n", "c", "-t", "C,,", "-i", authority.toString()))) {
+      assertThat(new ProcessBuilder(command).start().waitFor()).as("%s", command).isZero();
+    }
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    environment.put("HOME", home.toString());
+    return new Chromium(environment, false);
+  }
+
+  private static Path onPath(String name) {
     Optional<Path> program =
         Stream.of(System.getenv("PATH").split(File.pathSeparator))
-            .map(dir -> Path.of(dir, "chromium"))
+            .map(dir -> Path.of(dir, name))
             .filter(Files::isExecutable)
             .findFirst();
-    assumeTrue(program.isPresent(), "chromium is not on the PATH");
+    assumeTrue(program.isPresent(), name + " is not on the PATH");
+    return program.orElseThrow();
+  }
+
+  private Chromium(Map<String, String> environment, boolean trustsAll) {
+    this.trustsAll = trustsAll;
+    Path program = onPath("chromium");
     PlaywrightAssertions.setDefaultAssertionTimeout(PATIENCE_MS);
     playwright =
         Playwright.create(
@@ -48,7 +78,8 @@ final class Chromium implements AutoCloseable {
             .chromium()
             .launch(
                 new BrowserType.LaunchOptions()
-                    .setExecutablePath(program.orElseThrow())
+                    .setExecutablePath(program)
+                    .setEnv(environment)
                     .setArgs(QUIET));
   }
 
@@ -57,7 +88,7 @@ final class Chromium implements AutoCloseable {
     BrowserContext context =
         browser.newContext(
             new Browser.NewContextOptions()
-                .setIgnoreHTTPSErrors(true)
+                .setIgnoreHTTPSErrors(trustsAll)
                 .setViewportSize(width, height));
     context.setDefaultTimeout(PATIENCE_MS);
     context.onWebError(error -> scriptErrors.add(error.error()));

@@ -192,24 +192,29 @@ static int load(jr_outbox *box) {
   char *record = NULL, sum[SUM_BYTES + 1];
   size_t room = 0;
   int result = 0;
-  bool ends_damaged = true, has_recovery = false;
+  bool ends_damaged = true, has_recovery = false, damaged = false, has_hole = false;
   int64_t dated_number = 0;
   box->exposed = true; /* Until a record says otherwise. */
   for (ssize_t size; !result && (size = getline(&record, &room, in)) > 0;) {
     if (record[size - 1] == '\n') record[--size] = '\0';
+    bool was_damaged = damaged;
     ends_damaged = true;
+    damaged |= size > 0;
     if (size <= SUM_BYTES) continue;
     size_t body_size = (size_t)size - SUM_BYTES;
     write_sum(sum, record + SUM_BYTES, body_size);
     ends_damaged = memcmp(sum, record, SUM_BYTES) != 0;
     if (ends_damaged) continue;
+    has_hole = damaged = was_damaged;
     const char *body = record + SUM_BYTES;
     result = load_record(box, body, body_size, dated_number);
     dated_number = body[0] == 'T' ? strtoll(body + 1, NULL, 10) : 0;
     if (body[0] == 'R') load_recovery(&box->recovery, body + 1);
     has_recovery |= body[0] == 'R';
   }
-  if (!has_recovery) jr_recovery_begin_after(&box->recovery, box->latest_ms);
+  /* An action that counts as kept may be gone, so its doubt must stay. */
+  if (has_hole) box->recovery.blind_ms = box->latest_ms;
+  if (has_hole || !has_recovery) jr_recovery_begin_after(&box->recovery, box->latest_ms);
   /* The agent may know the numbers that were there, and must not know the crash's. No run takes as
    * many as the clock has milliseconds. */
   if (ends_damaged && box->exposed) box->last += jr_now().ms;

@@ -346,6 +346,20 @@ class Cases(unittest.TestCase):
         own_log = ["early", "a", "a", "b"]
         self.assertEqual(self.recover(["early", "a"], own_log, whole=True), (own_log, False))
 
+    def test_a_recovery_leaves_the_doubt_about_a_damaged_line(self) -> None:
+        program = self.start()
+        time.sleep(0.02)
+        t_ms = now_ms()
+        program.report("record", "collect", "a", t=t_ms)
+        program.kill()
+        self.start().kill()
+        self.file.write_bytes(self.file.read_bytes().replace(b"imagery", b"imagerx"))
+        time.sleep(0.3)
+        program = self.start()
+        program.report("note", "collect", "a", t=t_ms)
+        program.do("recover")
+        self.assertEqual(self.drain(program, 1)[1]["from"], t_ms + 300)
+
     def test_a_recovery_that_a_later_blind_has_overtaken_is_refused(self) -> None:
         self.start().kill()
         time.sleep(0.02)

@@ -89,11 +89,14 @@ class Outbox:
             return
         lines = []
         dated_number, has_recovery = 0, False
+        damaged = has_hole = False
         self.exposed = ends_damaged = True  # Until a record says otherwise.
         for record in self._path.read_bytes().split(b"\n"):
             ends_damaged = record[:9] != b"%08x " % zlib.crc32(record[9:])
             if ends_damaged:
+                damaged |= bool(record)
                 continue
+            has_hole = damaged
             kind, *words = record[9:].decode(errors="replace").split(" ", 5)
             if kind == "L":
                 line = Line(int(words[0]), int(words[1]), int(words[2]), words[3], words[4])
@@ -108,7 +111,9 @@ class Outbox:
                 self.last, self.answered, self.lost, exposed, self.latest_ms = map(int, words)
                 self.exposed = bool(exposed)
             dated_number = 0
-        if not has_recovery:
+        if has_hole:  # An action that counts as kept may be gone, so its doubt must stay.
+            self.recovery.blind_ms = self.latest_ms
+        if has_hole or not has_recovery:
             self.recovery.begin_after(self.latest_ms)
         if ends_damaged and self.exposed:
             # The agent may know the numbers that were there, and must not know the crash's. No run

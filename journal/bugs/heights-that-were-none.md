@@ -12,4 +12,7 @@
 
 **Cost.** Such rows are uncertain in a layer. That holds for `agl` too, though it may come from a range finder.
 
-**Options and wrong guesses.** The roster's rule alone would refuse `512.345` in any table with semicolons. No height is 512,345, so such a cell now settles its column's mark. An `agl` of -9999 in a trace or from a robot is still its sender's word.
+**Options and wrong guesses.** The roster's rule alone would refuse `512.345` in any table with semicolons. No height is 512,345, so such a cell now settles its column's mark.
+
+**From a robot or a trace** such a mark still put its agent outside a layer. `Height` itself now takes none that is over 60 km, 99 m or more below the ground, below the deepest sea, or -999 or -9999 above the sea (`HeightTest`).
+That covers agents of every release, and the event is stored as it came.

@@ -16,9 +16,17 @@ public record Height(double aglM, double amslM) {
   public static final String AMSL = "amsl";
   public static final Height UNKNOWN = new Height(Double.NaN, Double.NaN);
 
+  /** What senders write for no height begins here, and no vehicle gets so far. */
+  private static final double NO_AGL_M = -99;
+
+  private static final double HIGHEST_M = 60_000;
+  private static final double DEEPEST_M = -11_000;
+
+  /** A height that cannot be true is none. */
   public Height {
-    aglM = Double.isFinite(aglM) ? aglM : Double.NaN;
-    amslM = Double.isFinite(amslM) ? amslM : Double.NaN;
+    boolean isMark = (long) amslM == -999 || (long) amslM == -9999;
+    aglM = aglM > NO_AGL_M && aglM <= HIGHEST_M ? aglM : Double.NaN;
+    amslM = amslM >= DEEPEST_M && amslM <= HIGHEST_M && !isMark ? amslM : Double.NaN;
   }
 
   public static Height aboveGround(double metres) {

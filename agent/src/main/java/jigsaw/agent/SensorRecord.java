@@ -11,11 +11,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import jigsaw.core.geo.Geo;
-import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
-import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
@@ -80,7 +78,7 @@ public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans, bool
     NavigableMap<Long, Event> fixes = new TreeMap<>();
     log.stream().filter(Event::hasFix).forEach(fix -> fixes.put(fix.timeMs(), fix));
     collects.forEach(collect -> requireInReach(collect, fixes, rows, mission));
-    List<Event> logged = ofType(EventType.COLLECT, log);
+    List<Event> logged = collectsIn(log);
     long slackMs = slackMs(mission);
     double fixesM = Math.max(1, 2 * mission.tolerance().fixM());
     List<Alignment.Pair> pairs =
@@ -98,16 +96,17 @@ public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans, bool
       found.set(pair.logged());
     }
     without(found, logged).forEach(unmatched -> requireOutside(unmatched, slackMs));
-    if (pairs.isEmpty() && !trueTimes) {
-      requireWithinDoubt(ofType(EventType.BLIND, log), slackMs);
+    if (pairs.isEmpty() && !collects.isEmpty() && !trueTimes) {
+      throw new IllegalArgumentException(
+          "the log has none of its collects, so nothing confirms the sensor's clock. Check that, correct the times if need be, and add --true-times");
     }
     return without(known, collects);
   }
 
-  private static List<Event> ofType(EventType type, Collection<Event> log) {
+  private static List<Event> collectsIn(Collection<Event> log) {
     return log.stream()
         .map(LateRecord::unwrapped)
-        .filter(event -> event.type() == type)
+        .filter(event -> event.type() == EventType.COLLECT)
         .sorted(Comparator.comparingLong(Event::timeMs).thenComparingLong(Event::seq))
         .toList();
   }
@@ -146,26 +145,6 @@ public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans, bool
           "its collect at %s may or may not be the log's of %s. Widen --from and --until by 2 s, and give that time's rows too"
               .formatted(
                   Instant.ofEpochMilli(row.timeMs()), Instant.ofEpochMilli(logged.timeMs())));
-    }
-  }
-
-  /** A wrong clock may have moved a collect out of the very doubt that the record would lift. */
-  private void requireWithinDoubt(List<Event> blinds, long slackMs) {
-    RangeSet doubted = new RangeSet();
-    blinds.stream()
-        .filter(blind -> Concerns.of(blind).includes(spans.getFirst().concerns()))
-        .forEach(
-            blind ->
-                doubted.add(
-                    Math.max(0, blind.timeMs() - slackMs),
-                    Math.max(blind.timeMs(), blind.value()) + slackMs));
-    boolean lifts = !doubted.within(spans.getFirst().fromMs(), spans.getLast().untilMs()).isEmpty();
-    for (Event collect : collects) {
-      if (lifts && !doubted.contains(collect.timeMs())) {
-        throw new IllegalArgumentException(
-            "it has a collect at %s, when the robot has said that it made none, and nothing in the log confirms its clock. Once its times are right, add --true-times"
-                .formatted(Instant.ofEpochMilli(collect.timeMs())));
-      }
     }
   }
 

@@ -118,11 +118,12 @@ class SensorRecordTest {
   }
 
   @Test
-  void aClockThatNothingConfirmsMustPutEachPictureWithinTheDoubt() {
+  void aClockThatNothingConfirmsNeedsItsUsersWordEvenWithinTheDoubt() {
     Event blind = Event.blind(World.START_MS + 15_000, 0, 0, World.START_MS + 19_000);
     List<RecoveredSpan> spans = List.of(span(World.START_MS + 20_000));
 
-    assertThat(missing(new SensorRecord(series(6000), spans), List.of(blind))).hasSize(4);
+    assertThatThrownBy(() -> missing(new SensorRecord(series(6000), spans), List.of(blind)))
+        .hasMessageContaining("--true-times");
     assertThat(missing(new SensorRecord(series(0), spans, true), List.of(blind))).hasSize(4);
     assertThatThrownBy(() -> missing(new SensorRecord(series(0), spans), List.of(blind)))
         .hasMessageContaining("--true-times");

@@ -240,7 +240,7 @@ final class Story {
             .toList();
     RecoveredSpan span = new RecoveredSpan(fromMs, toMs, Concerns.collect(RobotTruth.IMAGERY));
     agent.recover(
-        new SensorRecord(card, List.of(span)),
+        new SensorRecord(card, List.of(span), true),
         receipt ->
             note(
                 "a card of %d to %d: %s",

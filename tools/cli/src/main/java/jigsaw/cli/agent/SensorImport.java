@@ -78,9 +78,7 @@ final class SensorImport {
       description = "The vehicle's MAVLink system id in a .tlog.")
   private int system;
 
-  @Option(
-      names = "--true-times",
-      description = "The files' times are right, although the robot's clock is not.")
+  @Option(names = "--true-times", description = "You have checked that the files' times are right.")
   private boolean trueTimes;
 
   @Mixin private MavlinkOptions vehicle = new MavlinkOptions();

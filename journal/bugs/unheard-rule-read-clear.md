@@ -10,6 +10,9 @@
 
 **Test.** `ChangedMissionTest`. A robot that reports the action gets no doubt.
 
-**Cost.** The doubt is a late record, so the jam's windows can be plainly Clear until it is sealed, and are then marked.
+**The jam's markers came before that doubt,** so its windows were plainly Clear until it was sealed. After a time with no link that answers, a robot's agent now holds its markers until a pong, and until it has any change that the node has announced (`HeldMarkers`).
+If that change needs doubt, they also wait for the marker that seals it, which goes first. The test is `noWindowOfAJamIsSealedBeforeTheDoubtOfItsNewRuleIsStored`, which was an expected failure.
 
-**Options.** Unknown from the first would need the log to say what its sources report, which is a new form for every node. The agent could instead hold its markers until that doubt is stored. But a node tells of a change only after its Welcome, so every link of every robot would have to hold them, and markers also prove crowds. A rule with no place in a robot's briefing has no start there, and is doubted only from when it is heard.
+**Cost.** One round trip after each outage, and one more after a change. Events do not wait. A robot that makes no marker within two windows and 5 s, as in an `off`, sends the old ones: holding them would leave every rule Unknown until its return.
+
+**Options.** A cure for that too would need the log to say what its sources report, which is a new form for every node. A rule with no place in a robot's briefing has no start there, and is doubted only from when it is heard.

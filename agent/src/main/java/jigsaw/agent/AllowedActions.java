@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.agent.spool.KnownRow;
@@ -62,12 +63,24 @@ final class AllowedActions {
    * The doubt, once, for what new rows and rules have allowed before that time and is not reported.
    */
   List<Event> catchUp(Concerns reported, long untilMs) {
+    List<Event> blinds = owed(reported, untilMs);
+    if (isBehind()) {
+      staging.setKnownRow(latest);
+    }
+    return blinds;
+  }
+
+  private boolean isBehind() {
     KnownRow stored = staging.knownRow();
-    if (stored != null && (stored.equals(latest) || isForgotten(stored))) {
+    return stored == null || !(stored.equals(latest) || isForgotten(stored));
+  }
+
+  /** What {@link #catchUp} would give. */
+  List<Event> owed(Concerns reported, long untilMs) {
+    if (!isBehind()) {
       return List.of();
     }
-    KnownRow known = stored == null ? enrolled : stored;
-    staging.setKnownRow(latest);
+    KnownRow known = Objects.requireNonNullElse(staging.knownRow(), enrolled);
     List<Event> blinds = new ArrayList<>();
     for (long rowFromMs = known.fromMs(); rowFromMs < untilMs; ) {
       ServicePeriod.Row row = roster.statedAt(rowFromMs);

@@ -17,6 +17,7 @@ import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -107,26 +108,28 @@ class ChangedMissionTest {
     assertThat(blinds()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the jam's markers arrive before the doubt",
-      withExceptions = MultipleFailuresError.class)
-  void noWindowOfAJamIsSealedBeforeTheDoubtOfItsNewRuleIsStored() {
+  @ParameterizedTest
+  @CsvSource({"26,false", "60,false", "63,false", "67,false", "69,false", "60,true", "68,true"})
+  void noWindowOfAJamIsSealedBeforeTheDoubtOfItsNewRuleIsStored(int seconds, boolean restarts) {
     work(10, ALL_BUT_SPRAY);
     robot.rig.robot.radio().jam();
     long jammedMs = apply(withSprayRule(List.of())) + 15_000;
-    work(60, ALL_BUT_SPRAY);
+    work(seconds, ALL_BUT_SPRAY);
+    if (restarts) {
+      robot.restart(500, true);
+    }
     robot.rig.robot.radio().up();
     long window = mission.windowOf(jammedMs);
-    for (int ms = 0; ms < 30_000 && !robot.squad.markers.containsKey(window); ms++) {
+    for (int ms = 0; ms < 60_000 && robot.squad.markers.ceilingKey(window) == null; ms++) {
+      if (ms % 1000 == 0) {
+        robot.tell(robot.numbered(robot.position(0)));
+      }
       robot.world.runFor(1);
     }
-    assertThat(robot.squad.markers).containsKey(window);
-    boolean doubtCameFirst = doubtsSprayAt(jammedMs);
-    work(30, ALL_BUT_SPRAY);
-    assertThat(doubtsSprayAt(jammedMs)).isTrue();
 
-    assertSoftly(bug -> bug.assertThat(doubtCameFirst).isTrue());
+    assertThat(doubtsSprayAt(jammedMs)).isTrue();
+    assertThat(robot.squad.markers.lastEntry().getValue().lastSeq())
+        .isGreaterThanOrEqualTo(blinds().getFirst().seq());
   }
 
   @Test

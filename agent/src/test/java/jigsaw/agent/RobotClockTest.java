@@ -1,6 +1,7 @@
 package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.assertj.core.data.Offset.offset;
 
 import java.util.stream.IntStream;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Whatever a robot's system clock shows, its events get the cluster's time. */
 class RobotClockTest {
@@ -204,6 +207,27 @@ class RobotClockTest {
     robot.work(20);
     assertPictureAt(actedMs);
     robot.assertAllClear();
+  }
+
+  /** Every packet is as with a right clock on an even link, whose Violations must be shown. */
+  @Test
+  @ExpectedToFail(
+      value = "the link's asymmetry hides the clock's error",
+      withExceptions = MultipleFailuresError.class)
+  void aClockThatIsWrongByASlowLinksAsymmetryStoresNoPictureAtAWrongTime() {
+    robot.squad.pongDelayMs = 2000;
+    robot.squad.welcomeDelayMs = 2000;
+    robot.reboot(0, 1000);
+    robot.work(30, robot::numbered);
+    long takenMs = robot.world.wallMs();
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.work(30, robot::numbered);
+    assertThat(robot.doubtsPictureAt(takenMs)).isTrue();
+
+    assertSoftly(
+        bug ->
+            bug.assertThat(robot.stored(EventType.COLLECT))
+                .allMatch(picture -> Math.abs(picture.timeMs() - takenMs) <= 250));
   }
 
   @Test

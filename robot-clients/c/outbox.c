@@ -49,7 +49,8 @@ static void frame_state(jr_text *out, const jr_outbox *box) {
 
 static void frame_recovery(jr_text *out, const jr_recovery *recovery) {
   jr_text body = {0};
-  jr_text_format(&body, "R %" PRId64 " %" PRId64, recovery->after_ms, recovery->blind_ms);
+  jr_text_format(&body, "R %" PRId64 " %" PRId64 " %" PRId64 " %" PRId64 " %d", recovery->since_ms,
+                 recovery->after_ms, recovery->older, recovery->blind_ms, recovery->owed);
   for (int i = 0; i < recovery->count; i++) {
     jr_text_format(&body, " %" PRId64 " %" PRIu64, recovery->keys[i].t_ms,
                    recovery->keys[i].digest);
@@ -59,8 +60,11 @@ static void frame_recovery(jr_text *out, const jr_recovery *recovery) {
 
 static void load_recovery(jr_recovery *recovery, const char *numbers) {
   char *rest;
-  *recovery = (jr_recovery){.after_ms = strtoll(numbers, &rest, 10)};
+  *recovery = (jr_recovery){.since_ms = strtoll(numbers, &rest, 10)};
+  recovery->after_ms = strtoll(rest, &rest, 10);
+  recovery->older = strtoll(rest, &rest, 10);
   recovery->blind_ms = strtoll(rest, &rest, 10);
+  recovery->owed = strtoll(rest, &rest, 10);
   for (int64_t t_ms; (t_ms = strtoll(rest, &rest, 10)) > 0;) {
     jr_recovery_remember(recovery, (jr_key){t_ms, strtoull(rest, &rest, 10)});
   }
@@ -135,13 +139,14 @@ static void hold(jr_outbox *box, jr_line *line, bool dated) {
   if (line->number > box->last) box->last = line->number;
   int64_t bound_ms = bounds_recovery_ms(line);
   if (bound_ms > box->latest_ms) box->latest_ms = bound_ms;
-  if (has_type(line, "blind") && bound_ms > box->recovery.blind_ms) {
-    box->recovery.blind_ms = bound_ms;
-  }
-  if (dated) {
+  if (has_type(line, "blind")) {
+    if (bound_ms > box->recovery.blind_ms) box->recovery.blind_ms = bound_ms;
+  } else if (has_type(line, "recovered")) {
+    box->recovery.owed = false;
+  } else if (bound_ms) {
     jr_recovery_remember(&box->recovery, jr_recovery_key(line->time.ms, line->text));
-  } else {
-    jr_recovery_begin_after(&box->recovery, bound_ms);
+    /* The program's log has another time for it. */
+    if (!dated) jr_recovery_count_through(&box->recovery, bound_ms);
   }
 }
 

@@ -106,11 +106,12 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
   int64_t now_ms = jr_now().ms;
   if (!box->exposed || !box->latest_ms) {
     if (now_ms > box->latest_ms) box->latest_ms = now_ms;
-    jr_recovery_begin_after(&box->recovery, box->latest_ms);
+    if (!box->recovery.owed) jr_recovery_begin_after(&box->recovery, box->latest_ms);
   }
   if (box->exposed) {
     source->crashed_after_ms = box->latest_ms;
     box->lost = ++box->last;
+    box->recovery.owed = true;
   }
   box->exposed = !options->records_first;
   source->opened_at_ms = jr_uptime_ms();
@@ -235,11 +236,30 @@ int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms) {
   return result;
 }
 
+static bool is_older(const jr_recovery *kept, const jigsaw_event *event) {
+  return is_action(event->type) && kept->since_ms < event->t_ms && event->t_ms <= kept->after_ms;
+}
+
+/* Nothing tells which of them was not kept. */
+static int doubt_older(jigsaw_source *source, const jigsaw_event *own_log, size_t count) {
+  int64_t first_ms = INT64_MAX, last_ms = 0;
+  for (size_t i = 0; i < count; i++) {
+    if (!is_older(&source->outbox.recovery, &own_log[i])) continue;
+    if (own_log[i].t_ms < first_ms) first_ms = own_log[i].t_ms;
+    if (own_log[i].t_ms > last_ms) last_ms = own_log[i].t_ms;
+  }
+  return keep_blind(source, first_ms, last_ms + 1);
+}
+
 /* Takes the action out of `kept`. Returns 1 if that lacks it, 0, or a negated errno. */
 static int is_missing(const jigsaw_source *source, jr_recovery *kept, const jigsaw_event *action) {
   jr_text fields = {0}, line = {0};
   int result = action->t_ms > 0 ? write_fields(&fields, action) : -EINVAL;
-  if (!result && action->t_ms > kept->after_ms && is_action(action->type)) {
+  if (!result && strcmp(action->type, "blind") == 0) {
+    result = action->until_ms > kept->blind_ms && action->until_ms > kept->since_ms;
+  } else if (!result && is_older(kept, action)) {
+    kept->older--;
+  } else if (!result && action->t_ms > kept->after_ms && is_action(action->type)) {
     result = write_line(&line, source, action->type, 0, action->t_ms, &fields);
     if (!result) result = !jr_recovery_take(kept, jr_recovery_key(action->t_ms, line.bytes));
   }
@@ -258,11 +278,11 @@ static int by_time(const void *left, const void *right) {
 
 int jigsaw_recover(jigsaw_source *source, const jigsaw_event *own_log, size_t count) {
   if (!is_own(source)) return -ECHILD;
-  if (!source->crashed_after_ms) return 0;
+  if (!source->outbox.recovery.owed && !source->crashed_after_ms) return 0;
   const jigsaw_event **missing = (const jigsaw_event **)calloc(count + 1, sizeof(jigsaw_event *));
   if (!missing) return -ENOMEM;
   jr_recovery kept = source->outbox.recovery;
-  int64_t now_ms = jr_now().ms;
+  jr_time now = jr_now();
   size_t found = 0;
   int result = 0;
   for (size_t i = 0; i < count && !result; i++) {
@@ -271,8 +291,10 @@ int jigsaw_recover(jigsaw_source *source, const jigsaw_event *own_log, size_t co
     if (lacks < 0) result = lacks;
   }
   qsort((void *)missing, found, sizeof(jigsaw_event *), by_time);
-  bool ahead = found && missing[found - 1]->t_ms > now_ms + MOST_AHEAD_MS;
-  if (!result && (kept.count || ahead || kept.after_ms > source->crashed_after_ms)) {
+  if (!result && kept.older < 0) result = doubt_older(source, own_log, count);
+  /* One of this run may be on its way to jigsaw_record. */
+  bool is_pending = found && missing[found - 1]->t_ms - now.lead_ms > source->opened_at_ms;
+  if (!result && (kept.count || kept.older || is_pending)) {
     source->link.on_trouble(source->link.context,
                             "the log cannot be matched with what was kept, so the doubt stays:"
                             " record each missing action, and then call recovered");
@@ -280,9 +302,10 @@ int jigsaw_recover(jigsaw_source *source, const jigsaw_event *own_log, size_t co
   }
   for (size_t i = 0; i < found && !result; i++) result = jigsaw_record(source, missing[i]);
   free((void *)missing);
+  int64_t from_ms = source->outbox.recovery.blind_ms;
+  if (from_ms < kept.after_ms) from_ms = kept.after_ms;
   /* Its own blind may still last. */
-  return result || kept.after_ms > now_ms ? result
-                                          : jigsaw_recovered(source, kept.after_ms, now_ms);
+  return result || from_ms > now.ms ? result : jigsaw_recovered(source, from_ms, now.ms);
 }
 
 void jigsaw_alive(jigsaw_source *source) {

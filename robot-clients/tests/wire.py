@@ -360,13 +360,66 @@ class Cases(unittest.TestCase):
         program.do("recover")
         self.assertEqual(self.drain(program, 1)[1]["from"], t_ms + 300)
 
-    def test_a_recovery_that_a_later_blind_has_overtaken_is_refused(self) -> None:
-        self.start().kill()
-        time.sleep(0.02)
+    def crash_after(self, last_words: Callable[[Program], object]) -> tuple[Program, int]:
+        """The next run, and a time before those words."""
         program = self.start()
-        program.report("note", "emit", "missed", t=now_ms() - 10)
-        program.report("record", "blind", "own", until=now_ms() + 50)
+        time.sleep(0.02)
+        t_ms = now_ms() - 10
+        last_words(program)
+        program.kill()
+        return self.start(), t_ms
+
+    def types(self, program: Program, count: int) -> list[str]:
+        return [line["type"] for line in self.drain(program, count)[1:]]
+
+    def test_a_recovery_gives_an_action_that_a_blind_has_overtaken(self) -> None:
+        until_ms = now_ms() + 60_000
+        program, t_ms = self.crash_after(
+            lambda it: it.report("record", "blind", "b", until=until_ms)
+        )
+        program.report("note", "emit", "missed", t=t_ms)
+        program.do("recover")
+        self.assertEqual(self.types(program, 2), ["blind", "emit", "alive"])
+
+    def test_a_missing_action_among_those_that_are_only_counted_is_doubt(self) -> None:
+        program, t_ms = self.crash_after(lambda it: it.record("emit", "undated"))
+        program.report("note", "emit", "missed", t=t_ms)
+        program.report("note", "emit", "undated", t=t_ms + 5)
         self.assertEqual(program.ask("recover"), "error")
+        blind = self.drain(program, 2)[2]
+        self.assertEqual((blind["type"], blind["t"], blind["until"]), ("blind", t_ms, t_ms + 6))
+
+    def test_a_log_that_has_each_counted_action_is_believed(self) -> None:
+        program, t_ms = self.crash_after(lambda it: it.record("emit", "undated"))
+        self.assertEqual(program.ask("recover"), "error")
+        program.report("note", "emit", "undated", t=t_ms)
+        program.do("recover")
+        self.assertEqual(self.types(program, 2), ["emit", "recovered", "alive"])
+
+    def test_a_recovery_records_the_logs_blind_and_leaves_it(self) -> None:
+        program, t_ms = self.crash_after(lambda _: time.sleep(0.35))
+        program.report("note", "blind", "b", t=t_ms, until=t_ms + 5)
+        program.do("recover")
+        _, blind, span, _ = self.drain(program, 2)
+        self.assertEqual((blind["until"], span["from"]), (t_ms + 5, t_ms + 305))
+
+    def test_a_recovery_waits_for_the_record_of_this_runs_action(self) -> None:
+        program, _ = self.crash_after(lambda _: None)
+        time.sleep(0.02)
+        t_ms = now_ms()
+        program.report("note", "emit", "a", t=t_ms)
+        self.assertEqual(program.ask("recover"), "error")
+        program.report("record", "emit", "a", t=t_ms)
+        program.do("recover")
+        self.assertEqual(self.types(program, 2), ["emit", "recovered", "alive"])
+
+    def test_a_crash_can_be_recovered_after_a_clean_run(self) -> None:
+        program, t_ms = self.crash_after(lambda _: None)
+        program.close()
+        program = self.start()
+        program.report("note", "emit", "missed", t=t_ms)
+        program.do("recover")
+        self.assertEqual(self.types(program, 2), ["emit", "recovered", "alive"])
 
     def test_a_forks_refused_record_is_doubt_from_its_own_time(self) -> None:
         program = self.start()

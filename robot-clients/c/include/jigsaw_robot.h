@@ -82,8 +82,9 @@ JIGSAW_API int jigsaw_record(jigsaw_source *source, const jigsaw_event *event);
 JIGSAW_API int64_t jigsaw_crashed_after_ms(const jigsaw_source *source);
 
 /* After a crash, records what was not kept of the program's whole log, and ends the doubt. Each
- * action has the t_ms and fields that jigsaw_record got or would have got. The log must have the
- * kept ones too: if it lacks any of the last 256, this does nothing and returns -ENOENT. */
+ * action has the t_ms and fields that jigsaw_record got or would have got. The log must have all
+ * since the last clean start, and this run's must have been recorded. Otherwise this records none
+ * of them and returns -ENOENT. */
 JIGSAW_API int jigsaw_recover(jigsaw_source *source, const jigsaw_event *own_log, size_t count);
 
 /* Says that each of its actions in that span has now been recorded, which ends doubt. */

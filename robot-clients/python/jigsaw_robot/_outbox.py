@@ -31,8 +31,8 @@ class Line(NamedTuple):
     def encode(self) -> bytes:
         return _frame("L", *self)
 
-    def is_blind(self) -> bool:
-        return self.text.startswith('{"type":"blind"')
+    def has_type(self, type: str) -> bool:
+        return self.text.startswith(f'{{"type":"{type}"')
 
     def bounds_recovery_ms(self) -> int:
         """A recovery must not give an action again, nor lift a `blind` of the program's own."""
@@ -106,7 +106,7 @@ class Outbox:
                 dated_number = int(words[0])
                 continue
             elif kind == "R":
-                self.recovery, has_recovery = Recovery(*map(int, record[11:].split())), True
+                self.recovery, has_recovery = Recovery([*map(int, record[11:].split())]), True
             elif kind == "S":
                 self.last, self.answered, self.lost, exposed, self.latest_ms = map(int, words)
                 self.exposed = bool(exposed)
@@ -126,7 +126,7 @@ class Outbox:
         """It has the next number, and is synced on return. `dated`: the program gave its `t`."""
         if self._kept_bytes + len(line.text) > self._max_bytes:
             raise OSError(errno.ENOBUFS, "too many lines are unanswered", str(self._path))
-        dated = dated and not line.is_blind() and line.bounds_recovery_ms() > 0
+        dated = dated and not line.has_type("blind") and line.bounds_recovery_ms() > 0
         self._append((_frame("T", line.number) if dated else b"") + line.encode(), sync=True)
         self.lines.append(line)
         self._kept_bytes += len(line.text)
@@ -136,12 +136,14 @@ class Outbox:
         self.last = max(self.last, line.number)
         bound_ms = line.bounds_recovery_ms()
         self.latest_ms = max(self.latest_ms, bound_ms)
-        if line.is_blind():
+        if line.has_type("blind"):
             self.recovery.blind_ms = max(self.recovery.blind_ms, bound_ms)
-        if dated:
-            self.recovery.remember(key_of(line.t_ms, line.text))
+        elif line.has_type("recovered"):
+            self.recovery.owed = 0
         elif bound_ms:
-            self.recovery.begin_after(bound_ms)
+            self.recovery.remember(key_of(line.t_ms, line.text))
+            if not dated:  # The program's log has another time for it.
+                self.recovery.count_through(line.t_ms)
 
     def skip(self) -> None:
         """Leaves a number out, for which the agent records doubt since the source's last word."""

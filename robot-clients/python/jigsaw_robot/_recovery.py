@@ -1,8 +1,8 @@
-"""The time since which every kept action is known, and those actions."""
+"""What a program's own log must match: the latest kept actions, and a count of the others."""
 
 from __future__ import annotations
 
-from typing import NamedTuple
+from typing import NamedTuple, Sequence
 
 _MOST_KEYS = 256
 
@@ -24,20 +24,30 @@ def key_of(t_ms: int, text: str) -> Key:
 
 
 class Recovery:
-    def __init__(self, after_ms: int = 0, blind_ms: int = 0, *numbers: int) -> None:
-        self.after_ms = after_ms
-        self.blind_ms = blind_ms  # The end of the program's own latest `blind`.
-        self.keys = list(map(Key, numbers[::2], numbers[1::2]))
+    def __init__(self, numbers: Sequence[int] = (0, 0, 0, 0, 0)) -> None:
+        # `older` actions lie between the first two times, and `keys` has each one since. The
+        # program's latest `blind` ends at the third. `owed`: a crash has had no `recovered`.
+        self.since_ms, self.after_ms, self.older, self.blind_ms, self.owed = numbers[:5]
+        self.keys = list(map(Key, numbers[5::2], numbers[6::2]))
 
     def numbers(self) -> list[int]:
-        return [self.after_ms, self.blind_ms, *(number for key in self.keys for number in key)]
+        keys = (number for key in self.keys for number in key)
+        return [self.since_ms, self.after_ms, self.older, self.blind_ms, self.owed, *keys]
 
     def begin_after(self, t_ms: int) -> None:
+        self.count_through(t_ms)
+        self.since_ms, self.older = self.after_ms, 0
+
+    def count_through(self, t_ms: int) -> None:
         self.after_ms = max(self.after_ms, t_ms)
-        self.keys = [key for key in self.keys if key.t_ms > self.after_ms]
+        later = [key for key in self.keys if key.t_ms > self.after_ms]
+        self.older += len(self.keys) - len(later)
+        self.keys = later
 
     def remember(self, key: Key) -> None:
         if key.t_ms > self.after_ms:
             self.keys.append(key)
+        elif key.t_ms > self.since_ms:
+            self.older += 1
         if len(self.keys) > _MOST_KEYS:
-            self.begin_after(min(self.keys).t_ms)
+            self.count_through(min(self.keys).t_ms)

@@ -100,10 +100,12 @@ class Source:
         try:
             if not outbox.exposed or not outbox.latest_ms:
                 outbox.latest_ms = max(outbox.latest_ms, now_and_lead_ms()[0])
-                outbox.recovery.begin_after(outbox.latest_ms)
+                if not outbox.recovery.owed:
+                    outbox.recovery.begin_after(outbox.latest_ms)
             self.crashed_after_ms = outbox.latest_ms if outbox.exposed else None
             if outbox.exposed:
                 outbox.last = outbox.lost = outbox.last + 1
+                outbox.recovery.owed = 1
             outbox.exposed = not records_first
             self._lost_in_fork = map_loss_flag(Path(folder) / f"{name}.lost")
             outbox.rewrite()
@@ -201,33 +203,25 @@ class Source:
         """After a crash, records what was not kept of the program's whole log, and ends the doubt.
 
         Each action has its `type`, and the `t` and fields that `record` got or would have got.
-        The log must have the kept ones too: if it lacks any of the last 256, this does nothing,
-        tells `on_trouble` and returns False.
+        The log must have all since the last clean start, and this run's must have been recorded.
+        Otherwise this records none of them, tells `on_trouble` and returns False.
         """
         with self._turn() as free:
             self._require_open()
-            if self.crashed_after_ms is None or not free:
+            known = self._outbox.recovery
+            if not free or not (known.owed or self.crashed_after_ms):
                 return free
             now = now_and_lead_ms()
-            after_ms, kept = self._outbox.recovery.after_ms, list(self._outbox.recovery.keys)
-            missing = []
-            for fields in sorted(map(dict, own_log), key=lambda action: action["t"]):
-                type, t_ms = fields.pop("type"), fields.pop("t")
-                self._check(type, fields)
-                if t_ms > after_ms and type not in _NOT_ACTIONS:
-                    key = key_of(t_ms, self._text(type, 0, t_ms, fields))
-                    if key in kept:
-                        kept.remove(key)
-                    else:
-                        missing.append((type, t_ms, fields))
-            ahead = any(t_ms > now[0] + _MOST_AHEAD_MS for _, t_ms, _ in missing)
-            if kept or ahead or after_ms > self.crashed_after_ms:
+            missing = self._missing_from(own_log, now)
+            if missing is None:
                 self._on_trouble(_UNMATCHED)
                 return False
-            for action in missing:
-                self._keep(*action, now)
-            if after_ms <= now[0]:  # Or its own `blind` still lasts.
-                self.recovered(after_ms, now[0])
+            from_ms = known.after_ms
+            for event in missing:
+                self._keep(*event, now)
+            from_ms = max(from_ms, known.blind_ms)
+            if from_ms <= now[0]:  # Or its own `blind` still lasts.
+                self.recovered(from_ms, now[0])
         return True
 
     def recovered(self, from_ms: int, until_ms: int) -> None:
@@ -396,6 +390,31 @@ class Source:
         boot = self._link.boot if of_this_run or unchanged else "-"
         self._outbox.keep(Line(number, t_ms, lead_ms, boot, text), dated)
         self._link.has_fix |= of_this_run and _is_fix(type, fields)
+
+    def _missing_from(
+        self, own_log: Iterable[Mapping[str, Any]], now: tuple[int, int]
+    ) -> list[tuple[str, int, dict[str, object]]] | None:
+        known = self._outbox.recovery
+        kept, older_ms, missing = list(known.keys), [], []
+        for fields in sorted(map(dict, own_log), key=lambda event: event["t"]):
+            type, t_ms = fields.pop("type"), fields.pop("t")
+            self._check(type, fields)
+            if type == "blind" and fields["until"] > max(known.blind_ms, known.since_ms):
+                missing.append((type, t_ms, {"concerns": self._concerns, **fields}))
+            elif type in _NOT_ACTIONS or t_ms <= known.since_ms:
+                continue
+            elif t_ms <= known.after_ms:
+                older_ms.append(t_ms)
+            elif (key := key_of(t_ms, self._text(type, 0, t_ms, fields))) in kept:
+                kept.remove(key)
+            else:
+                missing.append((type, t_ms, fields))
+        if len(older_ms) > known.older:  # Nothing tells which of them was not kept.
+            span = {"until": older_ms[-1] + 1, "concerns": self._concerns}
+            self._keep("blind", older_ms[0], span, now)
+        # One of this run may be on its way to `record`.
+        is_pending = any(t_ms - now[1] > self._opened_at_ms for _, t_ms, _ in missing)
+        return None if kept or is_pending or len(older_ms) != known.older else missing
 
     def _record_first(self, type: str, fields: dict[str, object]) -> tuple[int, int]:
         """Returns the recorded line's time, by the system clock and as an uptime."""

@@ -289,7 +289,6 @@ final class Merge {
         // With nothing in the queue, a source that closed at the off would be awaited until its
         // end.
         store(still(untilMs));
-        heardMs = Math.max(heardMs, untilMs);
       }
     }
   }
@@ -398,6 +397,7 @@ final class Merge {
 
   private void record(Event event) {
     if (isStill(event)) {
+      heardMs = Math.max(heardMs, event.timeMs());
       recorder.stayedUntil(event.timeMs());
     }
     requireReporters(event.timeMs());

@@ -267,8 +267,8 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 6})
-  void aParkedRobotRecoversThoughItsOtherSourceHasClosed(int idleSeconds) {
+  @CsvSource({"0,false", "6,false", "1,true"})
+  void aParkedRobotRecoversThoughItsOtherSourceHasClosed(int idleSeconds, boolean killed) {
     fly(5, true);
     long crashedMs = robot.rig.systemMs() - 1000;
     robot.tell(robot.numbered(robot.off(robot.rig.systemMs() + 3_600_000)));
@@ -277,6 +277,9 @@ class RecoveryTest {
     robot.tell(camera(robot.alive()));
     robot.tell(camera(Line.recovered(crashedMs - 1000, robot.rig.systemMs(), CAMERA)));
     robot.work(idleSeconds, _ -> camera(robot.alive()));
+    if (killed) {
+      robot.restart(1000, false);
+    }
     robot.world.runFor(50_000);
 
     assertRecovered(crashedMs, crashedMs + 4000);

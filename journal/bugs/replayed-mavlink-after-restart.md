@@ -14,4 +14,5 @@ Those still passed. With a key and a stated delay, `Freshness` now wants the tim
 By their sources, ArduPilot sets its signatures from GPS, and PX4 puts its receiver's time in `GPS_RAW_INT`. `SYSTEM_TIME` serves too.
 
 - **Test.** `LinkTest.signedPacketsThatWereNeverHeardGiveNoFixLater`, which was an expected failure.
-- **Cost.** Such a link is blind while the vehicle gives none of the three, or while the agent has a wrong clock and has not yet reached the cluster. The agent says so.
+- **Cost.** Such a link is blind while the vehicle gives none of the three. The agent says so.
+- **What failed.** At first a robot's wrong clock judged until the first pong, which left an honest start in a jam Unknown. Frames that disagree with it now wait in memory for the cluster's time, up to 60,000 (`MavlinkFeedTest`). A recording that is just as old as that clock is slow still passes until then.

@@ -34,6 +34,7 @@ import jigsaw.robot.mavlink.Question;
 import jigsaw.robot.mavlink.Signing;
 import jigsaw.robot.mavlink.StatusRequests;
 import jigsaw.robot.mavlink.Tlog;
+import jigsaw.robot.mavlink.UnjudgedFrames;
 import org.jspecify.annotations.Nullable;
 
 /** Records one vehicle's MAVLink messages, each at the time that the vehicle gives it. */
@@ -81,6 +82,7 @@ public final class MavlinkFeed {
   private Concerns reported = Concerns.ALL;
   private Supplier<OptionalLong> clockErrorMs = () -> OptionalLong.of(0);
   private boolean mayBeReplayed;
+  private @Nullable UnjudgedFrames unjudged;
   private boolean begun;
   private boolean ended;
   private long latestMs;
@@ -118,7 +120,9 @@ public final class MavlinkFeed {
   /** Listens until the thread is interrupted. It sends only {@link StatusRequests}. */
   public void listen(InetSocketAddress address) throws IOException {
     // A recording cannot answer the questions that measure a delay.
-    mayBeReplayed = link.signing().hasKey() && link.delayMs().isPresent();
+    if (link.signing().hasKey() && link.delayMs().isPresent()) {
+      expectReplays();
+    }
     try (DatagramChannel channel = DatagramChannel.open().bind(address)) {
       notes.accept("Listening for MAVLink on UDP " + channel.getLocalAddress());
       channel.socket().setSoTimeout(TICK_MS);
@@ -146,6 +150,23 @@ public final class MavlinkFeed {
         release(clock.getAsLong());
         ask(channel, clock.getAsLong());
       }
+    }
+  }
+
+  synchronized void expectReplays() {
+    mayBeReplayed = true;
+    unjudged = new UnjudgedFrames(link.delayMs().orElseThrow());
+  }
+
+  private void takeUnjudged() {
+    UnjudgedFrames held = unjudged;
+    unjudged = null;
+    if (held != null) {
+      held.forEach(
+          (frame, arrivalMs) -> {
+            release(arrivalMs);
+            take(frame, arrivalMs);
+          });
     }
   }
 
@@ -210,6 +231,7 @@ public final class MavlinkFeed {
 
   /** Records what is held back, and nothing more after that. Any thread may call it. */
   public synchronized void stop() {
+    takeUnjudged();
     end(LiveVehicle::abandon, latestMs);
   }
 
@@ -226,12 +248,15 @@ public final class MavlinkFeed {
 
   synchronized void take(Frame frame, long nowMs) {
     latestMs = nowMs;
-    if (frame.system() == link.system()) {
+    if (frame.system() == link.system() && unjudged != null) {
+      unjudged.add(frame, nowMs);
+    } else if (frame.system() == link.system()) {
       if (followed == null) {
         followed = new LiveVehicle(cameras.get(), link.delayMs(), nowMs);
         firstHeardMs = nowMs;
         if (mayBeReplayed) {
           followed.requireFreshness();
+          followed.setClockError(clockErrorMs.get());
         }
       }
       followed.hear(frame, nowMs);
@@ -241,6 +266,9 @@ public final class MavlinkFeed {
   }
 
   synchronized void release(long nowMs) {
+    if (unjudged != null && (!unjudged.awaitClustersTime() || clockErrorMs.get().isPresent())) {
+      takeUnjudged();
+    }
     latestMs = nowMs;
     LiveVehicle.Cameras carried = cameras.get();
     tellOfDoubt(carried);

@@ -18,6 +18,8 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -26,16 +28,53 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import jigsaw.agent.Receipt;
 import jigsaw.core.log.Event;
 import jigsaw.robot.mavlink.Camera;
+import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.LiveVehicle;
 import jigsaw.robot.mavlink.PacketStream;
 import jigsaw.robot.mavlink.Signing;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MavlinkFeedTest {
+  @ParameterizedTest
+  @CsvSource({"5000,0", "-9000000000,0", "0,5000"})
+  void onlyTheClustersTimeTellsAWrongClockFromARecording(long clockErrorMs, long ageMs) {
+    long startMs = 1_800_000_000_000L;
+    AtomicLong utcMs = new AtomicLong(startMs);
+    List<Event> events = new ArrayList<>();
+    MavlinkFeed feed =
+        new MavlinkFeed(
+            line -> Receipt.of(events.add(line.event()) ? 1 : 0),
+            () -> utcMs.get() + clockErrorMs,
+            () -> 0,
+            new MavlinkFeed.Link(1, Signing.none(), OptionalLong.of(0)),
+            () -> new LiveVehicle.Cameras("imagery", Set.of(), Set.of()),
+            _ -> {});
+    feed.takeUtcFrom(
+        () -> utcMs.get() < startMs + 30_000 ? OptionalLong.empty() : OptionalLong.of(utcMs.get()));
+    feed.expectReplays();
+    Object fix =
+        GpsRawInt.builder()
+            .timeUsec(BigInteger.ONE)
+            .fixType(GpsFixType.GPS_FIX_TYPE_3D_FIX)
+            .build();
+    for (int i = 1; i <= 160; i++) {
+      long signedMs = utcMs.addAndGet(250) - ageMs;
+      Object position = GlobalPositionInt.builder().timeBootMs(i * 250L).lat(i).lon(1).build();
+      feed.take(new Frame(1, 1, 2 * i % 256, fix, -i, signedMs), feed.nowMs());
+      feed.take(new Frame(1, 1, (2 * i + 1) % 256, position, i, signedMs), feed.nowMs());
+      feed.release(feed.nowMs());
+    }
+
+    assertThat(events).hasSizeGreaterThan(150).allMatch(event -> event.hasFix() == (ageMs == 0));
+  }
+
   @Test
   void putsEachSendersPiecesTogether() throws Exception {
     BlockingQueue<String> notes = new LinkedBlockingQueue<>();

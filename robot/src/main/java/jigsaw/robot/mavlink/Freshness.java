@@ -23,13 +23,7 @@ final class Freshness {
   }
 
   void hear(DatedFrame dated) {
-    long toldMs =
-        switch (dated.frame().message()) {
-          case SystemTime time -> time.timeUnixUsec().longValue() / 1000;
-          case GpsRawInt gps -> gps.timeUsec().longValue() / 1000;
-          case null, default -> 0;
-        };
-    if (dated.ownClock() && (agrees(toldMs, dated) || agrees(dated.frame().signedMs(), dated))) {
+    if (dated.ownClock() && tells(dated.frame(), dated.timeMs() - clockErrorMs)) {
       shown = dated;
     }
   }
@@ -40,9 +34,18 @@ final class Freshness {
         && position.timeMs() - shown.timeMs() <= HOLDS_MS;
   }
 
+  static boolean tells(Frame frame, long utcMs) {
+    long toldMs =
+        switch (frame.message()) {
+          case SystemTime time -> time.timeUnixUsec().longValue() / 1000;
+          case GpsRawInt gps -> gps.timeUsec().longValue() / 1000;
+          case null, default -> 0;
+        };
+    return agrees(toldMs, utcMs) || agrees(frame.signedMs(), utcMs);
+  }
+
   /** A count from a boot could agree with a clock that nobody has set. */
-  private boolean agrees(long toldMs, DatedFrame dated) {
-    return toldMs > Frame.SIGNING_EPOCH_MS
-        && Math.abs(dated.timeMs() - clockErrorMs - toldMs) <= AGREES_MS;
+  private static boolean agrees(long toldMs, long utcMs) {
+    return toldMs > Frame.SIGNING_EPOCH_MS && Math.abs(utcMs - toldMs) <= AGREES_MS;
   }
 }

@@ -1,0 +1,37 @@
+package jigsaw.robot.mavlink;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * A signed link's first frames, while their time of day is not the robot's. Only the cluster's time
+ * can tell a recording from a wrong clock, so they wait for that.
+ */
+public final class UnjudgedFrames {
+  /** About 20 minutes of a usual link. After that the robot's own clock must judge. */
+  private static final int MOST_FRAMES = 60_000;
+
+  private record Heard(Frame frame, long arrivalMs) {}
+
+  private final Deque<Heard> frames = new ArrayDeque<>();
+  private final long delayMs;
+  private boolean agrees;
+
+  public UnjudgedFrames(long delayMs) {
+    this.delayMs = delayMs;
+  }
+
+  public void add(Frame frame, long arrivalMs) {
+    frames.add(new Heard(frame, arrivalMs));
+    agrees |= Freshness.tells(frame, arrivalMs - delayMs);
+  }
+
+  public boolean awaitClustersTime() {
+    return !agrees && frames.size() < MOST_FRAMES;
+  }
+
+  public void forEach(ObjLongConsumer<Frame> taker) {
+    frames.forEach(heard -> taker.accept(heard.frame, heard.arrivalMs));
+  }
+}

@@ -303,6 +303,8 @@ class OneChangeOfMissionTest {
         "permits.csv|job,|# job,|comment",
         "permits.csv|2027-01-11T00:00:00Z|11012027120000|not a time",
         "roster.csv|900,drone|900,drone/heavy|spaces",
+        "roster.csv|900,drone|900,heavy(Drone)|spaces",
+        "mission.yaml|\\[drone]|[D-1]|takes tags",
         "roster.csv|(?s)state(.*?)drone,120,|state,tag2$1heavy,120,,drone|tag2",
         "mission.yaml|\\[drone]|[d-1]|takes tags",
         "mission.yaml|\\[drone]|[north]|takes tags",

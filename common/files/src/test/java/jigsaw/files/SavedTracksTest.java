@@ -34,10 +34,15 @@ class SavedTracksTest {
         "+12:00|''|Date,Time,Lat,Lon~2026-07-26,2026-07-25T14:30:00Z,54,-1.5",
         "UTC|''|time,AM/PM,lat,lon~2026-07-25 02:30:00,PM,54,-1.5",
         "UTC|''|time,shift,lat,lon~2026-07-25 14:30:00,PM,54,-1.5",
-        "Europe/London|time=datetime(utc)|datetime(utc),lat,lon~2026-07-25 14:30:00,54,-1.5",
-        "UTC|''|Time (UTC+2),lat,lon~2026-07-25 16:30:00,54,-1.5",
+        "''|time=datetime(utc)|datetime(utc),lat,lon~2026-07-25 14:30:00,54,-1.5",
+        "Europe/London|time=t (GMT/BST)|t (GMT/BST),lat,lon~2026-07-25 15:30:00,54,-1.5",
+        "+05:30|time=t (UTC+5.5)|t (UTC+5.5),lat,lon~2026-07-25 20:00:00,54,-1.5",
+        "+02:00|time=t_utc_plus_2|t_utc_plus_2,lat,lon~2026-07-25 16:30:00,54,-1.5",
+        "+12:00|date=Date|Date,Time,Lat,Lon~2026-07-26,2026-07-25T14:30:00Z,54,-1.5",
+        "UTC|''|time,lat,lon~UTC,rad N,rad E~2026-07-25T14:30:00Z,0.942477796,-0.026179939",
+        "''|''|Time (UTC+2),lat,lon~2026-07-25 16:30:00,54,-1.5",
         "Europe/Berlin|''|Time zone: UTC+02:00~time,lat,lon~2026-07-25 16:30:00,54,-1.5",
-        "Asia/Tokyo|''|Time (UTC),Latitude (deg),Longitude [°]~2026-07-25 14:30:00,54,-1.5",
+        "''|''|Time (UTC),Latitude (deg),Longitude [°]~2026-07-25 14:30:00,54,-1.5",
         "UTC|''|time;lat;lon~2026-07-25 14:30:00,000;54;\u22121,5",
         "UTC|''|time;lat;lon~7/25/2026, 2:30:00\u202fPM;54;-1,5",
         "UTC|''|time,lat,lon,velN~,(deg),(deg),(m/s)~2026-07-25T14:30:00Z,54,-1.5,3",
@@ -60,6 +65,11 @@ class SavedTracksTest {
         "correct 'time'|''|time,half,lat,lon~2026-07-25 02:30:00,p.m.,54,-1.5",
         "--time-zone +02:00|''|Time zone: UTC+02:00~time,lat,lon~2026-07-25 16:30:00,54,-1.5",
         "which unit|agl=Höhe (Fuß)|time,lat,lon,Höhe (Fuß)~2026-07-25T14:30:00Z,54,-1.5,300",
+        "--time-zone +02:00|''|Time (UTC+2),lat,lon~2026-07-25 16:30:00,54,-1.5",
+        "correct 'time'|''|time,half,lat,lon~2026-07-25 02:30:00,p. m.,54,-1.5",
+        "dates alone|''|Date,Time,Lat,Lon~2026-07-24 06:00,07:00:00,54,-1.5~2026-07-25 06:10,19:00:00,54,-1.5",
+        "which unit|agl=h (100 ft)|time,lat,lon,h (100 ft)~2026-07-25T14:30:00Z,54,-1.5,3",
+        "which unit|''|time,lat,lon,agl~UTC,deg,deg,Fuss~2026-07-25T14:30:00Z,54,-1.5,300",
         "which unit|agl=agl_dm|time,lat,lon,agl_dm~2026-07-25T14:30:00Z,54,-1.5,900"
       })
   void orItIsAQuestion(String question, String chosen, String table) {
@@ -83,7 +93,9 @@ class SavedTracksTest {
     String[] choice = chosen.split("=", 2);
     Path file = Files.writeString(folder.resolve("one.csv"), table.replace('~', '\n') + "\n");
     return new TrackCsv(
-            chosen.isEmpty() ? Map.of() : Map.of(choice[0], choice[1]), ZoneId.of(zone), null)
+            chosen.isEmpty() ? Map.of() : Map.of(choice[0], choice[1]),
+            zone.isEmpty() ? null : ZoneId.of(zone),
+            null)
         .read(file, _ -> {}, _ -> {})
         .getOrDefault("one", List.of());
   }

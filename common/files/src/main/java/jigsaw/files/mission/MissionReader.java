@@ -322,13 +322,13 @@ final class MissionReader {
   /** A permit's {@code agents} lists names, so a rule's is easily written alike. */
   private void refuseNamesForTags(List<AgentSpec> agents, Set<String> carried) {
     Set<String> names =
-        Unicode.composed(
-            agents.stream()
-                .flatMap(agent -> Stream.of(agent.name(), agent.squad(), agent.region()))
-                .toList());
+        agents.stream()
+            .flatMap(agent -> Stream.of(agent.name(), agent.squad(), agent.region()))
+            .map(Spelling::plain)
+            .collect(Collectors.toSet());
     ruleOfTag.forEach(
         (tag, rule) -> {
-          if (names.contains(tag) && !carried.contains(tag)) {
+          if (names.contains(Spelling.plain(tag)) && !carried.contains(tag)) {
             rule.error(
                 Settings.AGENTS,
                 "'agents' takes tags, and '%s' is the name of an agent, squad or region; add it to those agents' 'tags'"

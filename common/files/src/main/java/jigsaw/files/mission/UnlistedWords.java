@@ -8,27 +8,28 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.spec.Unicode;
 import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.FileProblems;
+import jigsaw.files.text.Spelling;
 
 /**
  * The words in a roster's rows that their writer may have meant as kinds or tags, and that are
  * none.
  */
 final class UnlistedWords {
-  private static final Pattern BREAK = Pattern.compile(RosterReader.KIND_SEPARATORS + "|[/+&\\\\]");
+  private static final Pattern BREAK = Pattern.compile("[^\\p{L}\\p{M}\\p{N}_.-]+");
 
   private record Place(long line, String column) {}
 
   private final Map<String, Place> firstOfWord = new HashMap<>();
 
   void see(CsvTable table, CsvTable.Row row, AgentSpec agent, List<Integer> columns) {
-    Set<String> listed =
-        Unicode.composed(Stream.concat(agent.kinds().stream(), agent.tags().stream()).toList());
+    List<String> listed =
+        Stream.concat(agent.kinds().stream(), agent.tags().stream()).map(Spelling::plain).toList();
     for (int column : columns) {
       BREAK
-          .splitAsStream(Unicode.composed(row.cell(column)))
+          .splitAsStream(row.cell(column))
+          .map(Spelling::plain)
           .filter(word -> !listed.contains(word))
           .forEach(
               word ->
@@ -42,7 +43,7 @@ final class UnlistedWords {
     List<String> parts =
         ruled.stream().filter(BREAK.asPredicate()).flatMap(BREAK::splitAsStream).toList();
     for (String name : ruled) {
-      Place place = firstOfWord.get(name);
+      Place place = firstOfWord.get(Spelling.plain(name));
       if (place != null && !parts.contains(name)) {
         findings.error(
             roster,

@@ -130,13 +130,27 @@ public record CsvTable(
    */
   public CsvTable withUnitsAbove() {
     List<String> first = stream().limit(1).flatMap(row -> row.cells.stream()).toList();
-    if (!numericAmong(first).isEmpty()
-        || first.stream().filter(ANGLE.asMatchPredicate()).count() < 2) {
+    if (!areUnits(first)) {
       return this;
     }
     List<String> lines = new ArrayList<>(above);
     lines.add(String.join(String.valueOf(separator), first));
     return new CsvTable(separator, lines, header, () -> stream().skip(1).iterator(), ended);
+  }
+
+  /** The column's cell in a row of units, or empty. */
+  public String unitOf(int column) {
+    return above.stream()
+        .map(line -> cellsOf(line, separator))
+        .filter(CsvTable::areUnits)
+        .map(cells -> new Row(0, cells).cell(column).strip())
+        .findFirst()
+        .orElse("");
+  }
+
+  private static boolean areUnits(List<String> cells) {
+    return numericAmong(cells).isEmpty()
+        && cells.stream().filter(ANGLE.asMatchPredicate()).count() >= 2;
   }
 
   /** What stands over a column in the lines above the header that are as wide, as its unit may. */

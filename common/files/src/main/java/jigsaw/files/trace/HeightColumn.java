@@ -27,6 +27,9 @@ record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
   /** Brackets hold a unit, unless they say from what the height is measured. */
   private static final Pattern BRACKETS = Pattern.compile("(?i)[(\\[](?!(agl|a?msl)[)\\]])");
 
+  private static final Pattern FACTOR =
+      Pattern.compile("(?i)(10+|0[.,]0*1)s? ?(of )?(m|ft|feet)\\b|[x×*/] ?10");
+
   private static final int SAMPLED_ROWS = 10_000;
 
   /**
@@ -73,15 +76,18 @@ record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
             .flatMap(text -> Lengths.unitsIn(text).stream())
             .distinct()
             .toList();
-    if (stated.size() == 1) {
+    boolean scaled = FACTOR.matcher(heading + " " + table.unitOf(index)).find();
+    if (stated.size() == 1 && !scaled) {
       return stated.getFirst();
     }
     String sign =
-        !stated.isEmpty()
+        stated.size() > 1
             ? "the table gives it several"
-            : Stream.concat(Stream.of(heading), table.cellsAbove(index).stream())
-                    .anyMatch(
-                        text -> BRACKETS.matcher(text).find() || Leftovers.namesOtherUnit(text))
+            : scaled
+                    || !table.unitOf(index).isEmpty()
+                    || Stream.concat(Stream.of(heading), table.cellsAbove(index).stream())
+                        .anyMatch(
+                            text -> BRACKETS.matcher(text).find() || Leftovers.namesOtherUnit(text))
                 ? "its own is not known"
                 : signOfOtherUnit(table);
     if (sign == null) {

@@ -30,9 +30,6 @@ final class RivalColumn {
 
   private static final long SAME_TIME_MS = 250;
 
-  /** Every time zone differs from UTC by a multiple of this. */
-  private static final long ZONE_STEP_MS = 900_000;
-
   /** A vehicle that gives one row in twice so many is still noticed. */
   private static final int ROWS_A_TURN = 20;
 
@@ -149,7 +146,8 @@ final class RivalColumn {
       timeVaries |= !cell.equals(firstTime);
       long ofDayMs = TrackTimes.timeOfDayMs(cell, namesTime);
       if (ofDayMs >= 0) {
-        long aheadMs = (long) Math.IEEEremainder((double) (timeMs - ofDayMs), ZONE_STEP_MS);
+        long aheadMs =
+            (long) Math.IEEEremainder((double) (timeMs - ofDayMs), TimeColumns.ZONE_STEP_MS);
         timeDiffers |= Math.abs(aheadMs) > SAME_TIME_MS && aheadMs != timeMs % 1000;
         return;
       }

@@ -18,9 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class TimeColumns {
   private static final Pattern HALF_HEADING = Pattern.compile("(?i)am[\\W_]*pm|meridiem");
+
+  /** Anything after it, as in GMT/BST, may mean another zone. */
   private static final Pattern ZONE =
       Pattern.compile(
-          "(?i)(?:^|[^a-z]|time|date|stamp)(?:UTC|GMT)(?: ?([-+])(0?\\d|1[0-4])(?::?([0-5]\\d))?(?!\\d))?");
+          "(?i)(?:^|[^a-z/]|time|date|stamp)(?:UTC|GMT)(?: ?([-+]) ?(0?\\d|1[0-4])(?::?([0-5]\\d))?)?[)\\]\\s,;|\"]*$");
+
+  /** Two clocks differ by a multiple of the first, within the second. */
+  static final long ZONE_STEP_MS = 900_000;
+
+  private static final long CLOCK_ERROR_MS = 120_000;
   private static final long HOUR_MS = 3_600_000;
 
   /** What the column of dates holds. */
@@ -76,27 +83,24 @@ final class TimeColumns {
         .collect(Collectors.joining("' and '", "'", "'"));
   }
 
-  /** That of the time's heading or unit, or else the given one. */
+  /** The given one, or else that of the time's heading or unit. */
   @Nullable ZoneId zoneOr(@Nullable ZoneId given) {
-    return Stream.concat(
-            Stream.of(table.header().cell(time)),
-            table.cellsAbove(time).stream()
-                .filter(cell -> ZONE.matcher(cell.replaceAll("[()\\[\\]]", "").strip()).matches()))
-        .flatMap(text -> zoneIn(text).stream())
-        .findFirst()
-        .orElse(given);
+    return given != null
+        ? given
+        : zoneIn(table.header().cell(time)).or(() -> zoneIn(table.unitOf(time))).orElse(null);
   }
 
-  /** A title's zone may be that of the export, and so is only a reason to ask. */
-  void requireZoneOfTitle(CsvTable.Row row, TrackTimes times) {
-    for (String line : table.above()) {
-      Optional<ZoneId> stated = zoneIn(line);
-      if (stated.isPresent()
-          && zoneOr(null) == null
-          && timeMs(row, times) != timeMs(row, times.in(stated.get()))) {
+  /** Every zone that the table names must give the row the same time. */
+  void requireOneZone(CsvTable.Row row, TrackTimes times) {
+    for (String text :
+        Stream.concat(
+                Stream.of(table.header().cell(time), table.unitOf(time)), table.above().stream())
+            .toList()) {
+      Optional<ZoneId> stated = zoneIn(text);
+      if (stated.isPresent() && timeMs(row, times) != timeMs(row, times.in(stated.get()))) {
         throw new IllegalArgumentException(
-            "are its times in the zone of the line '%s'? If so, add --time-zone %s; if not, remove that line"
-                .formatted(line, stated.get()));
+            "are its times in the zone of '%s'? If so, give --time-zone %s; if not, remove that zone"
+                .formatted(text, stated.get()));
       }
     }
   }
@@ -112,11 +116,20 @@ final class TimeColumns {
   }
 
   long timeMs(CsvTable.Row row, TrackTimes times) {
-    if (dates == Dates.DAYS) {
+    // With its own zone, a time may lie on the day before or after a local date.
+    if (date == ABSENT
+        || (TrackTimes.looksDated(ownText(row))
+            && dates == Dates.DAYS
+            && !times.isOnAnotherDay(ownText(row), row.cell(date)))) {
+      return times.parse(ownText(row));
+    } else if (dates == Dates.DAYS) {
       return times.parse(text(row));
     }
     long nearestMs = times.nearest(TrackTimes.withoutDate(ownText(row)), row.cell(date));
-    if (dates == Dates.MOMENT && nearestMs < times.parse(row.cell(date)) - HOUR_MS) {
+    long beforeMs = times.parse(row.cell(date)) - nearestMs;
+    if (beforeMs > HOUR_MS
+        && (dates == Dates.MOMENT
+            || Math.abs(Math.IEEEremainder((double) beforeMs, ZONE_STEP_MS)) > CLOCK_ERROR_MS)) {
       throw new IllegalArgumentException(
           "is %s before or after %s? Give the column '%s' dates alone"
               .formatted(row.cell(time), row.cell(date), table.header().cell(date)));

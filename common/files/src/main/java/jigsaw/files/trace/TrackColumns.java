@@ -345,7 +345,7 @@ final class TrackColumns {
   private Coordinate coordinate(int column, HemisphereColumn.Axis axis) {
     boolean inRadians =
         Stream.concat(Stream.of(heading(column)), table.cellsAbove(column).stream())
-            .anyMatch(text -> Spelling.words(text).matches("(.* )?rad(ians?)?"));
+            .anyMatch(text -> Spelling.words(text).matches("(.* )?rad(ians?)?( .*)?"));
     return optional(
         axis.role(),
         heading -> new Coordinate(column, inRadians, HemisphereColumn.in(table, axis, heading)));

@@ -167,7 +167,7 @@ public record TrackCsv(
       Values.name(name);
       long timeMs = columns.when().timeMs(row, times);
       if (rows == 0) {
-        columns.when().requireZoneOfTitle(row, times);
+        columns.when().requireOneZone(row, times);
       }
       boolean mayBeCut =
           shorter && last <= lastUsed && (last > columns.lastOfWhoAndWhen() || last < lastUsed);

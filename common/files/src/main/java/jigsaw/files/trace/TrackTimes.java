@@ -51,7 +51,7 @@ public final class TrackTimes {
    */
   private static final long LONG_STEP_MS = 3_900_000;
 
-  private static final Pattern HALF = Pattern.compile("(?i)[ap]\\.?m\\.?");
+  private static final Pattern HALF = Pattern.compile("(?i)[ap]\\.? ?m\\.?");
   private static final long DAY_MS = 86_400_000;
   private static final int SAMPLED_ROWS = 1000;
 
@@ -101,7 +101,7 @@ public final class TrackTimes {
     if (!HALF.matcher(cell).matches()) {
       return false;
     }
-    Matcher halved = match(text + " " + cell.replace(".", ""));
+    Matcher halved = match(text + " " + cell.replaceAll("[. ]", ""));
     return halved.matches()
         && hourOf(halved) != Integer.parseInt(halved.group(4))
         && Integer.parseInt(halved.group(4)) <= 12;
@@ -115,17 +115,16 @@ public final class TrackTimes {
     String noon = withoutMidnight(cell) + " 12:00";
     Matcher parts = match(text);
     long slackMs = parts.matches() && parts.group(7) == null ? 0 : 14 * 3_600_000L;
-    long timeMs = in(ZoneOffset.UTC).parse(text);
     boolean isDate = false;
     for (DateOrder either : DateOrder.values()) {
       try {
-        long aheadMs = timeMs - new TrackTimes(ZoneOffset.UTC, either, Stream.empty()).parse(noon);
-        if (Math.abs(aheadMs) <= DAY_MS / 2 + slackMs) {
+        long noonMs = new TrackTimes(ZoneOffset.UTC, either, Stream.empty()).parse(noon);
+        isDate = true;
+        if (Math.abs(in(ZoneOffset.UTC).parse(text) - noonMs) <= DAY_MS / 2 + slackMs) {
           return false;
         }
-        isDate = true;
       } catch (IllegalArgumentException _) {
-        // It is no date in that order.
+        // It is no date in that order, or the time has a spreadsheet's day zero.
       }
     }
     return isDate;

@@ -12,4 +12,4 @@
 
 **Cost.** None. An action from before the client was loaded is still doubt if its source is new and the agent began later.
 
-**Options.** A second of grace would be a guess, and vouching for every past time brings back the misdated recovery.
+**Options.** A second of grace would be a guess, and vouching for every past time brings back the misdated recovery. The kernel can show that this boot's clock was never set, but a robot with no hardware clock begins each boot at one time, so a line of an earlier boot looks just the same. No fix is possible for that remainder.

@@ -23,4 +23,6 @@ Its logs are too short for this path: none of 150 seeds took it. With small gaps
 Of 200 with moves, 12 failed `ACKNOWLEDGED_SURVIVES`. The checker saw copies only in journals. It now also reads each new index as it is written (`SegmentTap`), and the same 200 pass, as did 600 more, and 300 more with retention.
 A sabotage that counts blocks before their segment is synced got through 400 seeds, so that rests on `BlockShippingTest`.
 
+That threshold is now a setting of the store, and seeds from 22,000,000,000 cut it to 4. `SimulationTest` demands that they reach this path.
+
 [A month of history](month.md) has the figures.

@@ -72,8 +72,7 @@ Of four sabotages the simulation catches three within three seeds: expiring name
 withholding bases. It missed a fold that skips without its doubt in 150 seeds, so squad's `ExpiryTest` and the week's added
 rule hold that.
 
-One race is left open. An agent that backdates an emission into expired time, while an old disk reports totals of that
-time, could start an inquiry that no replica can answer. Its zone would then stay Unknown.
+A back-dated emission beside [an old disk's totals](bugs/old-disk-totals.md) seemed to leave a race open, and does not.
 
 ## After 0.3.0
 

@@ -43,7 +43,32 @@ Each test was seen to fail with its fix taken out.
 | any ids for `limits` incidents | the same on every node, but for ids that lead to another | no fault was put in |
 
 A limit of 2 s for acknowledgements failed eight of the first 46 seeds, with waits of up to 4.2 s. An agent rests for up to 4.8 s between calls
-after a long outage, which fits, but we did not trace them. So the wait for an acknowledgement and the wait for the Violation have 5 s each, and not together.
+after a long outage, which fits, but we did not trace them. So an acknowledgement has 5 s.
+
+## Both waits together (K164)
+
+Plain, regional and growing seeds are now judged a second time, with each piece's wait counted from when its robot began to offer it (`FinalCheck.judgeWholeWaits`). Seeds with orders are not.
+Of 200 plain and 80 regional seeds from 22,000,000,000, none failed by that. Two failed older checks: 22000000083, which `StagedSeedsTest` stages, and
+22000000005, where a budget's Violation took 961 ms with no fault. That one is not traced.
+
+## Pinned seeds (K165)
+
+Three bugs of the product had only a pinned seed. With their fixes taken out, **all three seeds still passed**.
+
+| seed | staged by | with the fix taken out |
+|---|---|---|
+| 9000002249; 21000000158 with retention | `StagedSeedsTest` | Both fail |
+| 1000000010 with changes | `LostAgentsClockTest` | The old short cut does not change this answer either. The test does tell two `clock` tolerances apart |
+
+By the journal, the other pinned seeds' bugs have staged tests, or were faults of a check.
+
+## Pages against verdicts
+
+`RouteCheck` gives each region's feed to the code that groups incidents and decides on alerts, for a route of each region and one for all. It works out what is owed from the records alone.
+It replays the feeds after the run, so that no seed's schedule moves. Hence it covers neither which node sends, nor lent routes, nor a split. It demands no page about a risk.
+
+The regional black box does the same for breaches on real nodes (`pages.py`), and with `--alertmanager` at a real one. In one run through three restarts, three pauses, a cut and a mistaken take-over, 8,271 cases held.
+Its cores were starved, so only the restarts and one pause came under load, and 56 waits were too long. It has no fault for `add-region`, a hand-back or a restore.
 
 ## Still loose
 

@@ -127,15 +127,21 @@ class RegionsJudge(Tally):
         regions = {agent.region for agent in fleet.agents.values()}
         audit = Counter((entry["side"], entry["reason"]) for entry in self._history.read("audit"))
         for order in self._history.read("orders"):
-            # A mission that has ended rightly refuses a change, but then the run was too slow.
-            was_late = "has ended by" in order["said"] and order["shown"] + DEADLINE_MS > fleet.ends
-            self.expect(
-                "run" if was_late else "orders", order["owed"] in (None, order["exit"]), order
+            # An order that waits for a neighbour is tried until the mission ends, and then refused.
+            outlasted = (
+                "has ended by" in order["said"] and order["shown"] + DEADLINE_MS > fleet.ends
             )
+            if outlasted:
+                had_time = order["began"] + 3 * DEADLINE_MS < fleet.ends
+                self.expect("run", had_time, "given too late to show anything:", order)
+            owed = 2 if outlasted and order["owed"] == 4 else order["owed"]
+            self.expect("orders", owed in (None, order["exit"]), order)
             for region in [order["region"]] if order["region"] else regions:
                 entries = audit[region, order["reason"]]
                 if order["exit"] == 0 and not self._truth.weather.loses(region, order["shown"]):
                     self.expect("orders", entries == 1, entries, "entries in", region, order)
+                elif order["owed"] == 4:
+                    self.expect("orders", entries == 0, "carried out in", region, order)
 
 
 def _by_place(records: Iterable[Json]) -> dict[Subject, list[Json]]:

@@ -85,3 +85,17 @@ A model that had written none of them read these changes against `6d77e31b`. It 
 | `RecordCheck`, `MarkReasons` | A Clear may be in question with `history_lost`, for an agent that had been off or stood down. `Shown` allows that only once a region is lost. Seed 21007060014 of `--region-losses` has such a mark |
 | `ExcusedAgentsTest.afterATakeOver` | The Clear that a neighbour gave in the cut must now be marked. It had to be plain, though nobody could tell it from one that hid a breach |
 | `ReportPageTest` | An unavailable verdict is refused, and gets no row |
+
+## A fourth reading
+
+A model that had written none of them read the changes of the four sections on twin clusters, halts, robots and a neighbour's lost history. It ran none.
+
+| check | as strict? |
+|---|---|
+| `TwinClusters.assertAlike`, `MarkReasons`, `Shown`, `ExcusedAgentsTest`, `ReportPageTest` | Yes, for the product as it now is |
+| `RegionsAsOneTest.anyOrders...` | Wider, but it replaced the old seeds' workload |
+| `RevokedNodeTest` | It asserts more. No test now has a third node that dies before the first reconciliation |
+| `DatingTest` | Weaker, as no agent can pass both its old cases |
+| `RecordCheck` | **Weaker** outside the simulation: `bench` and the property tests have no `Shown`, and so allow a `history_lost` mark with no loss |
+
+The regional black box's `orders` check [also changed](bugs/order-outlasted-the-mission.md). Its author made this reading, so it has had no second reader.

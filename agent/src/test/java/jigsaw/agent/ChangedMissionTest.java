@@ -162,6 +162,25 @@ class ChangedMissionTest {
         .anyMatch(event -> event.seq() <= sealedSeq && RecoveredSpan.of(event) != null);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "no marker comes to seal the doubt",
+      withExceptions = MultipleFailuresError.class)
+  void norIsAJamSealedBeforeThatDoubtIfTheRobotHasFallenSilent() {
+    work(10, ALL_BUT_SPRAY);
+    robot.rig.robot.radio().jam();
+    long jammedMs = apply(withSprayRule(List.of())) + 15_000;
+    work(60, ALL_BUT_SPRAY);
+    robot.rig.robot.radio().up();
+    robot.world.runFor(40_000);
+    assertThat(robot.squad.markers).containsKey(mission.windowOf(jammedMs));
+    boolean doubtCameFirst = doubtsSprayAt(jammedMs);
+    work(30, ALL_BUT_SPRAY);
+    assertThat(doubtsSprayAt(jammedMs)).isTrue();
+
+    assertSoftly(bug -> bug.assertThat(doubtCameFirst).isTrue());
+  }
+
   private Mission withSprayRule(List<String> tags) {
     RuleSpec spray =
         new RuleSpec(

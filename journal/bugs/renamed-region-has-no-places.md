@@ -11,4 +11,7 @@ Changing the place's `region` was refused in the same order, and passed over in 
 Counting it as a change in `RuleChanges` passed a unit test and did nothing on a cluster, since no item's digest covers the region.
 Rewriting the places at the renaming would have had each read its lookback again, and would not mend a cluster that was renamed before.
 
+A second tester found a leak in it: a region that had once lent a robot gave that borrower its places when its last robot retired. A move now counts only if it left the region empty.
+The check of orders also went by a mission with no history, and so refused the heir. And after a merger across homes, `status --region` left out the inherited places.
+
 **Test.** `RenamedRegionTest`, `RegionalPagingTest.aConfinedAdminsRouteFollowsItsRegionToANewName`.

@@ -11,17 +11,21 @@ import java.util.stream.Collectors;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
 
-/** A region that no row names any more lives on in those to which its last agents went. */
+/** A region lives on in those to which its agents went, if that left it empty. */
 public final class Heirs {
-  private final Set<RosterRegion> named = new HashSet<>();
+  private final Map<RosterRegion, Long> emptiedMs = new HashMap<>();
   private final Map<RosterRegion, NavigableMap<Long, Set<RosterRegion>>> moves = new HashMap<>();
 
   public Heirs(Mission mission) {
     for (int agent = 0; agent < mission.agents().size(); agent++) {
-      if (!mission.service(agent).leaves()) {
-        named.add(new RosterRegion(mission.agents().get(agent).region()));
-      }
       List<ServicePeriod.Row> rows = mission.rosterHistory(agent).rows();
+      long leavesMs = mission.service(agent).leavesMs();
+      rows.forEach(
+          row ->
+              emptiedMs.merge(
+                  new RosterRegion(row.spec().region()),
+                  Math.min(row.untilMs(), leavesMs),
+                  Math::max));
       for (int row = 1; row < rows.size(); row++) {
         RosterRegion left = new RosterRegion(rows.get(row - 1).spec().region());
         RosterRegion entered = new RosterRegion(rows.get(row).spec().region());
@@ -35,14 +39,16 @@ public final class Heirs {
     }
   }
 
-  /** The region itself, while it has an agent or none has ever left it for another. */
+  /** The region itself, unless it has heirs. */
   public Set<RosterRegion> of(RosterRegion region) {
     return after(Long.MIN_VALUE, region);
   }
 
   private Set<RosterRegion> after(long sinceMs, RosterRegion region) {
     NavigableMap<Long, Set<RosterRegion>> away = moves.get(region);
-    return named.contains(region) || away == null || away.lastKey() <= sinceMs
+    return away == null
+            || away.lastKey() <= sinceMs
+            || away.lastKey() < emptiedMs.getOrDefault(region, 0L)
         ? Set.of(region)
         : away.lastEntry().getValue().stream()
             .flatMap(heir -> after(away.lastKey(), heir).stream())

@@ -18,6 +18,7 @@ import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Plan;
 import jigsaw.operator.access.Person;
 import jigsaw.operator.alert.AlertRoute;
+import jigsaw.operator.region.Heirs;
 import jigsaw.operator.region.Owners;
 import jigsaw.operator.region.RosterRegion;
 import tools.jackson.databind.JsonNode;
@@ -86,21 +87,22 @@ record Confinement(Set<RosterRegion> regions) {
         requireAgent(after, agent);
       }
     }
-    requireItems(StatedMission.latest(before), StatedMission.latest(after));
+    requireItems(before, StatedMission.latest(after));
   }
 
   /** Those that the other configuration lacks. */
   private void requirePlans(Configuration holder, Configuration other) {
     for (Plan plan : holder.plans()) {
       if (other.plans().stream().noneMatch(one -> one.id() == plan.id())) {
-        requireItems(
-            StatedMission.latest(holder.mission()), plan.edit().statedAfter(holder.mission()));
+        requireItems(holder.mission(), plan.edit().statedAfter(holder.mission()));
         plan.joining().forEach(agent -> requireAgent(holder.mission(), agent));
       }
     }
   }
 
-  private void requireItems(Mission stated, Mission otherwise) {
+  private void requireItems(Mission held, Mission otherwise) {
+    Mission stated = StatedMission.latest(held);
+    Heirs heirs = new Heirs(held);
     Set<MissionItem> changed =
         Set.copyOf(MissionItems.of(stated).differingFrom(MissionItems.of(otherwise)));
     if (changed.contains(MissionItem.ENDS)) {
@@ -117,7 +119,12 @@ record Confinement(Set<RosterRegion> regions) {
             .filter(
                 place ->
                     hasNewTerms || changed.contains(MissionItem.ofPlace(rule.name(), place.name())))
-            .forEach(place -> require(owners.of(place)));
+            .forEach(
+                place ->
+                    require(
+                        owners.of(place).stream()
+                            .flatMap(owner -> heirs.of(owner).stream())
+                            .collect(Collectors.toSet())));
       }
     }
   }

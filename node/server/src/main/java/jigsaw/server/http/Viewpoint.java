@@ -222,15 +222,14 @@ record Viewpoint(
 
   private boolean isOf(String named, int rule, int place) {
     KnownSlice slice = slice();
-    if (outlook.confined()) {
-      // Only the home knows its agents' first rows.
-      return ownersIn(slice).of(rule, place).contains(new RosterRegion(named))
-          || (rule != Verdict.LIMITS && isPlaceOf(named, rule, place));
+    if (ownersIn(slice).of(rule, place).contains(new RosterRegion(named))) {
+      return true;
     } else if (rule == Verdict.LIMITS) {
-      return named.equals(slice.mission().agents().get(place).region())
-          || (!slice.mission().homes().inherited()
-              && named.equals(slice.mission().homeOfAgent(place)));
+      return !outlook.confined()
+          && !slice.mission().homes().inherited()
+          && named.equals(slice.mission().homeOfAgent(place));
     }
+    // Only the home knows its agents' first rows.
     return isPlaceOf(named, rule, place);
   }
 

@@ -3,31 +3,44 @@ package jigsaw.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
+import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.files.text.Json;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.control.Outcome;
 import jigsaw.mission.neighbour.MissionDivision;
 import jigsaw.mission.neighbour.MissionSurvey;
+import jigsaw.mission.query.AbsentShards;
+import jigsaw.mission.query.Selector;
+import jigsaw.operator.region.Heirs;
 import jigsaw.operator.region.Owners;
 import jigsaw.operator.region.RosterRegion;
 import jigsaw.schema.orders.StoredShare;
 import jigsaw.schema.orders.SurveyAnswer;
+import jigsaw.server.far.KnownSlice;
+import jigsaw.wire.keys.KeyRing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The roster's west becomes upland. */
 class RenamedRegionTest {
@@ -76,6 +89,89 @@ class RenamedRegionTest {
                 .getFirst()
                 .items())
         .contains(MissionItem.ofPlace(first.rules().getFirst().name(), name));
+  }
+
+  @Test
+  void itsAdminMayChangeItsPlaces() {
+    List<Configuration> homes = ClusterShape.REGIONAL.homesOf(first);
+    Configuration west = homes.getFirst().withMission(applied(renamed, homes));
+    Mission stated = StatedMission.latest(west.mission());
+    Mission edited =
+        stated.withRules(
+            stated.rules().stream()
+                .map(
+                    rule ->
+                        rule.withPlaces(
+                            rule.places().stream()
+                                .filter(place -> !place.region().equals("west"))
+                                .toList()))
+                .toList());
+    Mission next = Amendment.apply(west.mission(), edited, later(10)).mission();
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    body.putArray(Confinement.FIELD).add("upland");
+
+    assertThat(
+            Confinement.around(
+                    "mission-apply",
+                    body,
+                    (now, _) -> new Outcome(now.withMission(next), List.of()))
+                .applyTo(west, later(9))
+                .next()
+                .mission())
+        .isEqualTo(next);
+  }
+
+  @Test
+  void aRegionThatLentARobotAndThenRetiredTheRestHasNoHeir() {
+    List<AgentSpec> rows = new ArrayList<>(first.agents());
+    rows.set(0, rows.getFirst().withGroups(rows.getFirst().squad(), "east"));
+    Mission mission = Amendment.apply(first, first.withAgents(rows), later(1)).mission();
+    for (AgentSpec row : rows) {
+      mission =
+          row.region().equals("west")
+              ? Amendment.end(mission, row.name(), later(2), false).mission()
+              : mission;
+    }
+
+    assertThat(first.agents().getFirst().region()).isEqualTo("west");
+    assertThat(new Heirs(mission).of(new RosterRegion("west")))
+        .containsExactly(new RosterRegion("west"));
+  }
+
+  @Test
+  void aRegionOnOtherNodesThatItIsMergedIntoCountsItsPlaces() {
+    List<Configuration> homes = ClusterShape.REGIONAL.homesOf(first);
+    Mission merged =
+        applied(
+            first.withAgents(
+                first.agents().stream()
+                    .map(row -> row.withGroups(row.squad(), row.region().replace("west", "east")))
+                    .toList()),
+            homes);
+    Map<String, KnownSlice> slices = new HashMap<>();
+    homes.forEach(
+        home ->
+            slices.put(
+                home.region(),
+                new KnownSlice(
+                    home.region().equals("west") ? merged : home.mission(),
+                    home.placement(),
+                    KeyRing.NONE)));
+
+    Viewpoint atWest =
+        new Viewpoint(
+            "west",
+            false,
+            new ReaderScope.Outlook(List.of("east"), false, false),
+            new AbsentShards(new Selector(merged, homes.getFirst().placement()), 0),
+            name -> Objects.requireNonNull(slices.get(name)),
+            name -> name);
+
+    assertThat(atWest.holdsEveryPlaceOf(merged)).isTrue();
+  }
+
+  private long later(int windows) {
+    return first.startOf(first.windowOf(Field.START_MS) + windows);
   }
 
   private static Mission stating(Mission files, Set<String> places) {

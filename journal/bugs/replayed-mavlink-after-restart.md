@@ -10,7 +10,7 @@
 
 ## Packets that no run has heard
 
-Those still passed. With a key and a stated delay, `Freshness` now wants the time of day from the sender of positions, within 2 s and at least every 5 s.
+Those still passed. With a key and a stated delay, `ReplayCheck` now wants the time of day from the sender of positions, within 2 s and at least every 5 s.
 By their sources, ArduPilot sets its signatures from GPS, and PX4 puts its receiver's time in `GPS_RAW_INT`. `SYSTEM_TIME` serves too.
 
 - **Test.** `LinkTest.signedPacketsThatWereNeverHeardGiveNoFixLater`, which was an expected failure.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A sender's timestamps must rise, which refuses a replay of what this run has heard. They are
  * not compared with the clock, since PX4's only count on from a stored one. A replay from before
  * the run cannot answer a TIMESYNC, and so gives no fix. Where none is asked for, the stamps must
- * outlast a run, and {@link Freshness} tells a recording that no run has heard.
+ * outlast a run, and {@link ReplayCheck} tells a recording that no run has heard.
  */
 public final class Signing {
   private final byte @Nullable [] key;

@@ -24,7 +24,7 @@ public final class UnjudgedFrames {
 
   public void add(Frame frame, long arrivalMs) {
     frames.add(new Heard(frame, arrivalMs));
-    agrees |= Freshness.tells(frame, arrivalMs - delayMs);
+    agrees |= ReplayCheck.tells(frame, arrivalMs - delayMs);
   }
 
   public boolean awaitClustersTime() {

@@ -52,7 +52,7 @@ final class Vehicle {
    */
   private boolean timed = true;
 
-  private @Nullable Freshness freshness;
+  private @Nullable ReplayCheck freshness;
   private long positionMs;
   private long latestMs;
 
@@ -69,7 +69,7 @@ final class Vehicle {
   }
 
   void requireFreshness() {
-    freshness = new Freshness();
+    freshness = new ReplayCheck();
   }
 
   /** Takes a log's frame as it arrives, before those that wait to be dated. */

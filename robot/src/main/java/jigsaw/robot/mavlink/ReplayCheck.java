@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Tells a signed one-way link from a recording of one, by the time of day that the vehicle gives.
  * ArduPilot's signatures have it, and so does PX4's receiver.
  */
-final class Freshness {
+final class ReplayCheck {
   /** ArduPilot sets its stamps to whole seconds, and a receiver's report lags. */
   private static final long AGREES_MS = 2000;
 

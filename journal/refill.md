@@ -24,5 +24,6 @@ Of 200 with moves, 12 failed `ACKNOWLEDGED_SURVIVES`. The checker saw copies onl
 A sabotage that counts blocks before their segment is synced got through 400 seeds, so that rests on `BlockShippingTest`.
 
 That threshold is now a setting of the store, and seeds from 22,000,000,000 cut it to 4. `SimulationTest` demands that they reach this path.
+That sabotage was tried again for a few minutes, with moves, and was again not caught.
 
 [A month of history](month.md) has the figures.

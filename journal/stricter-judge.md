@@ -50,6 +50,7 @@ after a long outage, which fits, but we did not trace them. So an acknowledgemen
 Plain, regional and growing seeds are now judged a second time, with each piece's wait counted from when its robot began to offer it (`FinalCheck.judgeWholeWaits`). Seeds with orders are not.
 Of 200 plain and 80 regional seeds from 22,000,000,000, none failed by that. Two failed older checks: 22000000083, which `StagedSeedsTest` stages, and
 22000000005, where a budget's Violation took 961 ms with no fault. That one is not traced.
+With replication stopped for 3 s, and each record shown 3 s late, the second judgement failed five of eight seeds, and the first four.
 
 ## Pinned seeds (K165)
 
@@ -66,6 +67,7 @@ By the journal, the other pinned seeds' bugs have staged tests, or were faults o
 
 `RouteCheck` gives each region's feed to the code that groups incidents and decides on alerts, for a route of each region and one for all. It works out what is owed from the records alone.
 It replays the feeds after the run, so that no seed's schedule moves. Hence it covers neither which node sends, nor lent routes, nor a split. It demands no page about a risk.
+It catches the sabotages `unknown-ends-breach` and `page-only-named-agents` within two seeds.
 
 The regional black box does the same for breaches on real nodes (`pages.py`), and with `--alertmanager` at a real one. In one run through three restarts, three pauses, a cut and a mistaken take-over, 8,271 cases held.
 Its cores were starved, so only the restarts and one pause came under load, and 56 waits were too long. It has no fault for `add-region`, a hand-back or a restore.

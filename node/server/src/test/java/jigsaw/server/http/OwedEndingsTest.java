@@ -2,6 +2,7 @@ package jigsaw.server.http;
 
 import static jigsaw.core.sample.Field.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import jigsaw.core.bytes.Release;
@@ -11,8 +12,11 @@ import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.query.Focus;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The reader asks about agent 0 and place 0. */
 class OwedEndingsTest {
@@ -47,6 +51,19 @@ class OwedEndingsTest {
     assertThat(feed.admits(Verdict.clear(far(1), false), START_MS + 30_500, MISSION))
         .isEqualTo(!confined);
     assertThat(feed.admits(Verdict.clear(far(2), false), START_MS + 30_500, MISSION)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cursor does not say which Unknowns its reader was shown",
+      withExceptions = MultipleFailuresError.class)
+  void aConfinedReaderThatResumesGetsTheEndOfAnUnknownThatItWasShown() {
+    OwedEndings first = new OwedEndings(FOCUS, true, false);
+    assertThat(first.admits(awaiting(0, 1), START_MS + 22_000, MISSION)).isTrue();
+
+    OwedEndings resumed = new OwedEndings(FOCUS, true, true);
+    boolean ended = resumed.admits(Verdict.clear(far(1), false), START_MS + 30_500, MISSION);
+    assertSoftly(bug -> bug.assertThat(ended).isTrue());
   }
 
   private static Verdict awaiting(int agent, int window) {

@@ -14,3 +14,34 @@ The first of those may also explain the Violation that came 76 s after narrow li
 
 **The restart's queue** was read again, and left. Live frames already have their own lane, with four times the replay's share. What waits is a piece inside its agent's backlog, and
 [no order of frames](k42-late-after-all-restart.md) finds that sooner.
+
+## At the standard load
+
+Three runs each of 6,000 agents, in turn on a machine with 32 cores, before and after [the shorter replay](long-replay-before-the-lead.md) and [the stand-ins' priority](stand-ins-ran-in-the-background.md).
+The restart had four cores for each node. In the two scripts, cut to 70 and 60 s, nodes and generator shared 16. The host was short of CPU in each side's first run, and both scripts failed their set-up in the very first.
+
+| | 642c0585 | 7702eaac |
+|---|---|---|
+| restart: the shard leads, s after the nodes serve | 2.8; 1.8; 1.8 | 1.1; 0.4; 0.9 |
+| the last Violation that waited over 2 s is shown | 10.8; 6.1; 5.2 | 6.1; 4.1; 6.0 |
+| take-over: late after the resume | -; 1; 3 | 99; 11; 21 |
+| the worst, s | -; 6.4; 6.3 | 18.7; 8.8; 8.2 |
+| the generator's own lateness, p99, s | -; 0.8; 0.5 | 11.7; 4.2; 3.5 |
+| `add-region`: late | -; 2; 8 | 0; 51; 0 |
+| the worst, s | -; 5.9; 7.0 | 1.8; 11.4; 4.6 |
+| the generator's own lateness, p99, s | -; 2.5; 1.2 | 0.5; 4.2; 1.0 |
+
+So the shard leads sooner, and **all three stay open.** After a restart the backlog now sets the time. The take-over's waits were longer than before. The generator's lateness, which counts in them, rose by more,
+perhaps since stand-ins now compete with it as equals. No run has given it cores of its own. In the first `add-region` on the right, the command ended after the load.
+
+## On seven cores of a busy machine
+
+| case | agents | result |
+|---|---|---|
+| a take-over, before and after | 400 | The last waiting Violation came 7 s after `resume` returned, and then before it did. With 1,200 the new code was starved in both runs, and failed by 50 and 64 s |
+| a rolling upgrade from 0.6.0 | 1,200 | None of 116 was late. The worst took 0.12 s |
+| a cut in a drain | 500 | None of 54, and 0.52 s. With 1,200 they were late before the fault |
+| `add-region` | 400 | 16 of 45 were late while squads moved. That was the rig: Linux shares busy cores among sessions, and its three nodes had one. With one each, none was late. The split came after the load, and took 10 s with no core idle |
+
+**The hand-back's page is true.** On two or three cores it came in four of six runs before, and two of six after. In those two, the last stand-in offered the lead to a cold member, whose election timed out.
+The stand-in won again, and offered it again at once, for up to 20 terms. A `DoublingPause` between such offers, or a longer election for a starved member, was not built.

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterFolder;
 import jigsaw.core.bytes.Release;
@@ -21,6 +22,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.files.mission.MissionFiles;
 import jigsaw.files.text.Json;
@@ -98,6 +100,57 @@ class RegionalOrdersTest {
           .extracting(PlaceSpec::limit)
           .containsOnly(70L);
     }
+  }
+
+  @Test
+  void anOrderForOneOfTwoNamesakesMustNameItsRegion() throws Exception {
+    Path first = MissionFiles.write(Borderland.mission(), scratch.resolve("first"));
+    edit(first, "starts: .*", "starts: " + Times.format(System.currentTimeMillis() - 60_000));
+    try (RunningRegions regions =
+        new RunningRegions(
+            scratch.resolve("cluster"), MissionFiles.read(first), List.of("west", "far"))) {
+      regions.up();
+      regions.cutOff("far");
+      addSpare("west", "w-1");
+      addSpare("far", "f-1");
+      regions.heal();
+      Object[] export = {"mission", "export", scratch.resolve("all"), "--cluster", regions.dir()};
+      assertThat(Jigsaw.run(export).err()).contains("their own agent spare");
+
+      Object[] retire = {"agent", "retire", "spare", "--dry-run", "--cluster", regions.dir()};
+      Jigsaw.Outcome unaddressed = Jigsaw.run(retire);
+      // A node looks at another region each second.
+      for (int tries = 0; tries < 5 && unaddressed.status() == 0; tries++) {
+        unaddressed = Jigsaw.run(retire);
+      }
+      assertThat(unaddressed.err()).contains("west and far", "--region");
+      assertThat(order("agent", "retire", "spare", "--region", "far").status()).isZero();
+      Jigsaw.succeed(export);
+      assertThat(Files.readAllLines(scratch.resolve("all/roster.csv")))
+          .filteredOn(row -> row.startsWith("spare"))
+          .singleElement()
+          .asString()
+          .contains("west");
+      edit(scratch.resolve("all/roster.csv"), "spare,west-squad", "spare,reserve");
+      assertThat(
+              order("mission", "apply", scratch.resolve("all/mission.yaml"), "--region", "west")
+                  .out())
+          .contains("reserve");
+    }
+  }
+
+  private void addSpare(String region, String like) throws IOException, InterruptedException {
+    Path files = scratch.resolve(region);
+    read("mission", "export", files, "--region", region);
+    Mission own = MissionFiles.read(files.resolve("mission.yaml"));
+    String key = own.agents().get(new Roster(own).agentNamed(like)).key();
+    edit(
+        files.resolve("roster.csv"),
+        "(?m)^" + like + "(,.*)" + Pattern.quote(key) + "(.*)$",
+        "$0\nspare$1$2");
+    assertThat(
+            order("mission", "apply", files.resolve("mission.yaml"), "--region", region).status())
+        .isZero();
   }
 
   @Test

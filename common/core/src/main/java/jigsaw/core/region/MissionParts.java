@@ -218,18 +218,22 @@ public final class MissionParts {
   }
 
   /**
-   * What to do, if two of these regions each have a place of one name, which no files can state.
+   * What to do, if two of these regions each have an agent or a place of one name, which no files
+   * can state.
    */
   public static Optional<String> namesakesIn(List<Mission> slices) {
     Map<MissionItem, String> owners = new HashMap<>();
     for (Mission slice : slices) {
-      for (RuleSpec rule : StatedMission.latest(slice).rules()) {
-        for (PlaceSpec place : rule.places()) {
-          MissionItem item = MissionItem.ofPlace(rule.name(), place.name());
-          String other = owners.put(item, slice.homes().own());
-          if (other != null && !other.equals(slice.homes().own())) {
-            return Optional.of(wayOutOfNamesakes(item, List.of(other, slice.homes().own())));
-          }
+      Mission stated = StatedMission.latest(slice);
+      List<MissionItem> names = new ArrayList<>();
+      stated.agents().forEach(row -> names.add(MissionItem.ofAgent(row.name())));
+      for (RuleSpec rule : stated.rules()) {
+        rule.places().forEach(place -> names.add(MissionItem.ofPlace(rule.name(), place.name())));
+      }
+      for (MissionItem item : names) {
+        String other = owners.put(item, slice.homes().own());
+        if (other != null && !other.equals(slice.homes().own())) {
+          return Optional.of(wayOutOfNamesakes(item, List.of(other, slice.homes().own())));
         }
       }
     }
@@ -237,9 +241,12 @@ public final class MissionParts {
   }
 
   public static String wayOutOfNamesakes(MissionItem item, List<String> owners) {
-    return ("%s each have their own %s, added while they were cut apart. Give one another name:"
-            + " 'jigsaw mission export' and 'mission apply' it with --region %s")
-        .formatted(String.join(" and ", owners), item, owners.getLast());
+    String wayOut =
+        item.kind() == MissionItem.Kind.AGENT
+            ? "Retire one, and add it again by another name. An order for either needs its region, as in"
+            : "Give one another name: 'jigsaw mission export' and 'mission apply' it with";
+    return "%s each have their own %s, added while they were cut apart. %s --region %s"
+        .formatted(String.join(" and ", owners), item, wayOut, owners.getLast());
   }
 
   private static RuleSpec withPlacesOfBoth(RuleSpec one, RuleSpec other) {

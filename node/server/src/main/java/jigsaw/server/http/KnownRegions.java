@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -227,6 +228,18 @@ final class KnownRegions {
               List<String> away = lookAt(scope.regions());
               return find.get().or(() -> away.stream().findFirst()).orElse(own());
             });
+  }
+
+  /** The regions that have an agent of that name. Both sides of a cut may have added one. */
+  List<String> ownersOfAgent(String name) {
+    Predicate<String> owns =
+        region -> homesAbout(region, name).ofAgent(name).filter(region::equals).isPresent();
+    List<String> owners = atlas().names().stream().filter(owns).toList();
+    if (owners.size() > 1) {
+      // A copy may be from before a region was split off.
+      var _ = lookAt(owners);
+    }
+    return owners.stream().filter(owns).toList();
   }
 
   /**

@@ -27,6 +27,7 @@ import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.neighbour.MissionDivision;
 import jigsaw.mission.neighbour.MissionSurvey;
 import jigsaw.operator.alert.AlertRoute;
@@ -104,7 +105,7 @@ final class OrderRouter {
     String fallback = addressed.orElse(calls.links().own());
     List<String> all = calls.links().atlas().names();
     if (body.has("agent") || body.has("agents") || name.equals("key-rotate")) {
-      Map<String, ObjectNode> parts = byAgents(body, fallback);
+      Map<String, ObjectNode> parts = byAgents(body, addressed);
       return WHERE_THEY_ARE_NEWS.contains(name) ? round.whereItIsNews(parts) : round.inAll(parts);
     } else if (body.has("squad")) {
       return addressed.isPresent()
@@ -188,14 +189,24 @@ final class OrderRouter {
                                 && slice.homeOfAgent(agent).equals(region)));
   }
 
-  private Map<String, ObjectNode> byAgents(ObjectNode body, String fallback) {
+  private Map<String, ObjectNode> byAgents(ObjectNode body, Optional<String> addressed) {
     String field = body.has("agent") ? "agent" : body.has("agents") ? "agents" : "keys";
     Mission slice = local.administration().current().mission();
     Roster roster = new Roster(slice);
     Map<MissionItem, String> homes = new HashMap<>();
     List<MissionItem> unknown = new ArrayList<>();
     for (String agent : namesIn(body.path(field))) {
-      if (roster.agentNamed(agent) >= 0) {
+      List<String> owners = known.ownersOfAgent(agent);
+      if (owners.size() > 1) {
+        MissionItem item = MissionItem.ofAgent(agent);
+        homes.put(
+            item,
+            addressed
+                .filter(owners::contains)
+                .orElseThrow(
+                    () ->
+                        new RefusedChangeException(MissionParts.wayOutOfNamesakes(item, owners))));
+      } else if (roster.agentNamed(agent) >= 0) {
         homes.put(MissionItem.ofAgent(agent), slice.homeOfAgent(roster.agentNamed(agent)));
       } else {
         unknown.add(MissionItem.ofAgent(agent));
@@ -218,6 +229,7 @@ final class OrderRouter {
         }
       }
     }
+    String fallback = addressed.orElse(calls.links().own());
     return split(body, field, agent -> homes.getOrDefault(MissionItem.ofAgent(agent), fallback));
   }
 

@@ -135,7 +135,9 @@ public final class OrderOptions {
 
   private ObjectNode withRegion(ObjectNode fields) {
     // A squad's home takes its order, but members who came from other squads keep their own homes.
-    String implied = fields.has("squad") ? "" : folder().region();
+    // Two regions may have an agent of one name, and only a person can say which is meant.
+    boolean findsItsHomes = fields.has("squad") || fields.has("agent") || fields.has("agents");
+    String implied = findsItsHomes ? "" : folder().region();
     String region = regions.isEmpty() ? implied : regions.getFirst();
     return region.isEmpty() || fields.has("region") ? fields : fields.put("region", region);
   }

@@ -35,6 +35,11 @@ A model that had written none of them read these changes, and found each as stri
 | `SettlingWatch` | A longer wait after overload, and only while open time shrinks |
 | `OracleTerms`, `Leeways` | Doubt at a layer after a breach of `max_height`. They allow that doubt and do not demand it, so only `DisprovedExcuseTest` would catch its loss |
 
+## Hidden lag
+
+The oracle lets a monitor move a guest's stamps by the link's delay at sites and cells: by the run's longest in `BorderPropertyTest`, and by 1.2 s in the simulations of regions and of growth, where all agents count as guests.
+What it demands is unchanged, and so are zones. It had demanded Clears that a wrong clock makes false: `bugs/regions-times-taken-as-equal.md`.
+
 ## Twin clusters
 
 | check | change | why |

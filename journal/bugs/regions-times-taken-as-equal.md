@@ -10,4 +10,15 @@ sender's time has stepped.
 But fleets whose clocks agree then lost Clears for good: 4 of 24 seeds of `--regions` from 21007000000 failed, and so did five properties of `BorderPropertyTest`. Most were zones, where a guest's total
 counts twice once it may move by a second. A link with unequal delays gives the same letters as a wrong clock, so no measurement can spare them. The first step would be a moved total that counts once.
 
+**Second attempt, which stays.** The owner's leader moves each guest's fact by the lag that the link's delay may hide, and logs that with the import (`MovedFacts`). No format changes. A zone's total is moved only
+as far as its rounding reaches, which is 750 ms by default, so none counts twice.
+
+| variant, on `BorderPropertyTest` with delays of up to 600 ms | result |
+|---|---|
+| Judged as if links had no delay | 1 to 3 seeds of each property lose a Clear or get a mark |
+| The judge lets a guest's stamps move by the delay | No Clear is lost needlessly, but three runs with right clocks get a mark |
+| The same, and a hidden lag marks no Clear | All pass. Chosen, as a mark pages |
+
+**What stays.** A zone has no room for the lag if `clock` is 0 or whole seconds (`norIsAZoneUnderAnyTolerance`). And a guest's piece that is stamped less than the delay into a window cannot reach back to a Clear that has been given.
+
 **Tests.** `BorderSchedulesTest`: `norIsASiteWhereTheirTimesDifferByLittle`, `whichCostsAZoneNoRoom` and `norIsASiteIfAClockWasSetRightBeforeTheCutHealed`.

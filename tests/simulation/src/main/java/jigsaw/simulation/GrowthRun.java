@@ -275,7 +275,7 @@ final class GrowthRun {
             List.of(feed),
             List.of(),
             finals);
-    Oracle oracle = new Oracle(truth);
+    Oracle oracle = new Oracle(truth, BorderFaults.HIDDEN_LAG_MS);
     FinalCheck.report(stage, Judge.judgeVerdicts(oracle, run), finals);
     FinalCheck.judgeWholeWaits(
         stage, oracle, run, stage.copies().offers(promptFromMs, 0, stage.logs()));

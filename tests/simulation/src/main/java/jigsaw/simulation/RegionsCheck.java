@@ -50,7 +50,7 @@ final class RegionsCheck {
         }
       }
     }
-    oracle = new Oracle(truth);
+    oracle = new Oracle(truth, BorderFaults.HIDDEN_LAG_MS);
   }
 
   /** A breach that the region's own agents made within their limits, and that it has not shown. */

@@ -4,9 +4,9 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
 /**
- * How far another region's time is behind this one's, or if negative ahead. Each figure is 0 unless
- * the two times provably differ, and is then the most that they can.
+ * How far another region's time is behind this one's, or if negative ahead.
  *
+ * @param nowMs 0 unless the two times provably differ, and then the most that they can
  * @param leastMs the least since the two were last compared, or 0
  * @param mostMs the most since then, or 0
  */

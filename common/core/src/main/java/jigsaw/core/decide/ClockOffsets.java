@@ -5,15 +5,9 @@ import java.util.List;
 import java.util.stream.LongStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.log.Event;
-import jigsaw.core.report.Doubt;
-import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
-import jigsaw.core.report.Renumbering;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.core.spec.Roster;
-import jigsaw.core.verdict.Missing;
 
 /**
  * When another region's time is known to have differed from this one's. Its agents stamp by that
@@ -59,85 +53,15 @@ final class ClockOffsets {
     lagMs = lag.nowMs();
   }
 
-  /** Gives the near facts, or else the doubt, that make up for the offset of a guest's fact. */
+  /** Makes up for the offset of a guest's fact. */
   void widen(Fact fact, Rulebook rulebook, FoldSink sink) {
     for (Offset spell : spells) {
       if (fact.fromMs() <= spell.throughMs && spell.fromMs <= fact.throughMs()) {
         LongStream.of(spell.leastMs, spell.mostMs)
             .filter(byMs -> byMs != 0)
-            .forEach(byMs -> widen(fact, byMs, rulebook, sink));
+            .forEach(byMs -> MovedFacts.report(fact, byMs, rulebook, sink));
       }
     }
-  }
-
-  private static void widen(Fact fact, long byMs, Rulebook rulebook, FoldSink sink) {
-    List<? extends Fact> possible =
-        rulebook.rules().get(fact.rule()).summary().movedByUpTo(fact, byMs);
-    long fromMs = Math.max(0, fact.fromMs() + Math.min(0, byMs));
-    long throughMs = Math.min(Event.MAX_TIME_MS, fact.throughMs() + Math.max(0, byMs));
-    int agent = authorOf(fact, rulebook.roster());
-    if (possible == null) {
-      sink.doubt(
-          new Doubt(
-              fact.rule(),
-              agent,
-              1,
-              Missing.Cause.REGION_CLOCK,
-              fromMs,
-              throughMs,
-              null,
-              List.of(),
-              fact.place(),
-              true,
-              new DoubtTerms.Lasting()));
-      return;
-    }
-    possible.forEach(sink::fact);
-    if (!possible.isEmpty()
-        && rulebook.mission().windowOf(fromMs) < rulebook.mission().windowOf(fact.fromMs())) {
-      sink.doubt(Doubt.ofLatePiece(fact.rule(), fact.place(), agent, 1, fromMs, fact.fromMs()));
-    }
-  }
-
-  /** An agent that the fact is of, or one of its squad. */
-  private static int authorOf(Fact fact, Roster roster) {
-    int[] author = {0};
-    var _ =
-        fact.renumbered(
-            new Renumbering() {
-              @Override
-              public int rule() {
-                return fact.rule();
-              }
-
-              @Override
-              public int place() {
-                return fact.place();
-              }
-
-              @Override
-              public int changeNumber() {
-                return 0;
-              }
-
-              @Override
-              public int agent(int agent) {
-                author[0] = agent;
-                return agent;
-              }
-
-              @Override
-              public int squad(int squad) {
-                author[0] = roster.members(squad).getFirst();
-                return squad;
-              }
-
-              @Override
-              public int vouchedIn(int agent, int version) {
-                return version;
-              }
-            });
-    return author[0];
   }
 
   void write(ByteWriter out) {

@@ -50,6 +50,11 @@ public interface Summary {
     return null;
   }
 
+  /** Up to here, {@link #movedByUpTo} adds only the doubt of the move and of its rounding. */
+  default long furthestExactMoveMs() {
+    return Long.MAX_VALUE;
+  }
+
   /** The last instant whose window a piece at the given time can change. */
   long lastAffectedMs(long pieceMs);
 

@@ -11,6 +11,7 @@ import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.ExportPosition;
 import jigsaw.core.decide.HomeHistory;
 import jigsaw.core.decide.Import;
+import jigsaw.core.decide.MovedFacts;
 import jigsaw.core.decide.Visit;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.BorderNames;
@@ -89,6 +90,10 @@ final class ImportLane {
     boolean covers = step != null && export.getEdition() == edition();
     Map<Integer, List<List<Coverage>>> views =
         covers ? cargo.unpack(export.getCoverageList()) : Map.of();
+    if (!rules.mission().tolerance().isNone()) {
+      cargo.facts.addAll(
+          MovedFacts.forHiddenLag(cargo.facts, home.lag.hidden(home.roundTripMs()), rules));
+    }
     Report report =
         new Report(cargo.facts, step == null ? List.of() : cargo.doubts, cargo.breaches, List.of());
     HomeHistory history = historyIn(letter);

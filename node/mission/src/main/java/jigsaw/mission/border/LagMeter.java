@@ -59,6 +59,18 @@ final class LagMeter {
         : 0;
   }
 
+  /**
+   * The lag that may be there though none is proved: it looks like a link that is slower one way.
+   */
+  ClockLag hidden(long roundTripMs) {
+    return nowMs() != 0
+        ? ClockLag.NONE
+        : new ClockLag(
+            0,
+            Math.max((long) Math.floor(leastMs), -roundTripMs),
+            Math.min((long) Math.ceil(mostMs), roundTripMs));
+  }
+
   long nowMs() {
     return untold.nowMs();
   }

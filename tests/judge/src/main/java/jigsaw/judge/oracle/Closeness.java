@@ -72,7 +72,8 @@ public final class Closeness {
         place,
         _ ->
             Stream.concat(
-                    placed.getOrDefault(place, List.of()).stream(),
+                    placed.getOrDefault(place, List.of()).stream()
+                        .map(one -> one.widenedBy(oracle.hiddenLagMs(rule, place, one.agent()))),
                     blockers.lostFixes().at(place, inTheEnd).stream())
                 .toList());
   }

@@ -12,4 +12,17 @@ record Leeway(
     int agent,
     List<WeightedSpans.Span> surely,
     List<WeightedSpans.Span> possibly,
-    List<WeightedSpans.Span> late) {}
+    List<WeightedSpans.Span> late) {
+
+  /** What a monitor must allow for stays as it is. */
+  Leeway widenedBy(long ms) {
+    List<WeightedSpans.Span> wider =
+        possibly.stream()
+            .map(
+                one ->
+                    new WeightedSpans.Span(
+                        one.fromMs() - ms, one.toMs() + ms, one.key(), one.weight()))
+            .toList();
+    return new Leeway(place, agent, surely, wider, late);
+  }
+}

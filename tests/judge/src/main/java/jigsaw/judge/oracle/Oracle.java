@@ -29,9 +29,16 @@ public final class Oracle {
   private final List<Closeness> closeness;
   private final Map<Integer, Closeness> lateCloseness = new ConcurrentHashMap<>();
   private final List<EventRange> lateRecords;
+  private final long linkDelayMs;
 
   /** The trace must not grow afterwards. */
   public Oracle(Trace trace) {
+    this(trace, 0);
+  }
+
+  /** For regions whose letters take so long one way, and whose times may differ by that unseen. */
+  public Oracle(Trace trace, long linkDelayMs) {
+    this.linkDelayMs = linkDelayMs;
     this.trace = trace;
     markers = new Markers(trace);
     lateRecords =
@@ -68,6 +75,17 @@ public final class Oracle {
 
   public Mission mission() {
     return trace.mission();
+  }
+
+  /** How far a monitor may move the agent's stamps at that place, beyond the tolerance. */
+  long hiddenLagMs(OracleRule rule, int place, int agent) {
+    String home = mission().homeOfAgent(agent);
+    // A mission that is split as it runs names no homes. A zone's rounding must do for the lag.
+    boolean isOwn =
+        !home.isEmpty() && home.equals(mission().homeOfPlace(rules.indexOf(rule), place));
+    return isOwn || rule.type() == OracleRule.Type.BUDGET || mission().tolerance().isNone()
+        ? 0
+        : linkDelayMs;
   }
 
   public Markers markers() {

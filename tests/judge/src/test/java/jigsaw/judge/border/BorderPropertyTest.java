@@ -114,7 +114,7 @@ class BorderPropertyTest {
       boolean restores,
       UnaryOperator<Trace> logged) {
     Mission whole = split.whole();
-    Oracle oracle = new Oracle(logged.apply(RandomLog.trace(whole, random, honest)));
+    Trace trace = logged.apply(RandomLog.trace(whole, random, honest));
     StagedRegions world =
         new StagedRegions(
             whole,
@@ -124,6 +124,8 @@ class BorderPropertyTest {
     world.slowestMs = List.of(1, 150, 600).get(random.nextInt(3));
     world.lossPercent = List.of(0, 5, 30).get(random.nextInt(3));
     world.dropsKnownFacts = random.nextBoolean();
+    // A letter is read at the first step after it arrives.
+    Oracle oracle = new Oracle(trace, world.slowestMs + 3 * StagedRegions.STEP_MS);
     Deliveries deliveries = new Deliveries(oracle, world);
     Map<String, List<Runnable>> backups = new HashMap<>();
     while (world.nowMs() <= whole.endsMs() + LONGEST_JAM_MS + StagedRegions.STEP_MS) {

@@ -25,6 +25,7 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Span;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -302,9 +303,6 @@ class BorderSchedulesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a difference that cannot be measured is taken for none",
-      withExceptions = MultipleFailuresError.class)
   void norIsOneWhereTheyDifferByLessThanTheLinksDelay() {
     scene.east.aheadMs = 110;
     scene.runTo(11.04, 120);
@@ -312,8 +310,44 @@ class BorderSchedulesTest {
     scene.runTo(21.48, 120);
     scene.robot("e-2").collect("b", "border");
     scene.runTo(36, 120);
-    String shown = scene.owners(SITE, "border", 21);
-    assertSoftly(bug -> bug.assertThat(shown).startsWith("unknown lost"));
+    assertThat(scene.owners(SITE, "border", 21)).startsWith("unknown lost");
+  }
+
+  @Test
+  void whichCostsASiteNoMoreThanThatDelay() {
+    scene.runTo(11.04, 120);
+    scene.robot("w-2").collect("a", "border");
+    scene.runTo(21.72, 120);
+    scene.robot("e-2").collect("b", "border");
+    scene.runTo(36, 120);
+    assertThat(scene.owners(SITE, "border", 21)).isEqualTo(CLEAR);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a clock tolerance of whole seconds leaves a zone's rounding no room for the lag",
+      withExceptions = MultipleFailuresError.class)
+  void norIsAZoneUnderAnyTolerance() {
+    assertThat(isZoneClearDespiteAHiddenLag(new Tolerance(20, 5, 3000))).isFalse();
+    boolean clear = isZoneClearDespiteAHiddenLag(new Tolerance(0, 5, 3000));
+    assertSoftly(bug -> bug.assertThat(clear).isFalse());
+  }
+
+  /** The emissions lie within one lookback, and their stamps do not. */
+  private boolean isZoneClearDespiteAHiddenLag(Tolerance tolerance) {
+    scene = new BorderScene(BorderScene.mission().withTolerance(tolerance), slice -> slice);
+    scene.east.aheadMs = 110;
+    for (int step = 0; step < 3; step++) {
+      scene.runTo(1.2 * (step + 1), 120);
+      scene.robot("w-2").moveTo(BORDER_M - 21 + 9 * step);
+      scene.robot("e-2").moveTo(BORDER_M + 21 - 9 * step);
+    }
+    scene.runTo(12.48, 120);
+    scene.robot("w-2").emit(60);
+    scene.runTo(16.92, 120);
+    scene.robot("e-2").emit(60);
+    scene.runTo(24, 120);
+    return scene.owners(ZONE, "border", 15).equals(CLEAR);
   }
 
   @Test

@@ -37,10 +37,7 @@ record TotalSummary(Rule rule) implements Summary {
    */
   @Override
   public @Nullable List<? extends Fact> movedByUpTo(Fact fact, long byMs) {
-    // With no inset a total is moved by whole seconds, which is further than the agents' clocks
-    // need.
-    Tolerance tolerance = rule.mission().tolerance();
-    long beyondMs = Math.abs(byMs) - (1000 * tolerance.clockSeconds() - tolerance.clockMs());
+    long beyondMs = Math.abs(byMs) - furthestExactMoveMs();
     if (beyondMs <= 0) {
       return withoutInset(fact);
     }
@@ -73,6 +70,13 @@ record TotalSummary(Rule rule) implements Summary {
                 0,
                 total.changeNumber()));
     return Stream.concat(withoutInset(fact).stream(), Stream.of(moved)).toList();
+  }
+
+  /** With no inset a total is moved by whole seconds, which is further than agents' clocks need. */
+  @Override
+  public long furthestExactMoveMs() {
+    Tolerance tolerance = rule.mission().tolerance();
+    return 1000 * tolerance.clockSeconds() - tolerance.clockMs();
   }
 
   private static List<Fact> withoutInset(Fact fact) {

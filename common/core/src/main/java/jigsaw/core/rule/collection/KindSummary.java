@@ -48,6 +48,11 @@ record KindSummary(Rule rule, List<String> kinds) implements Summary {
   }
 
   @Override
+  public long furthestExactMoveMs() {
+    return rule.withinMs();
+  }
+
+  @Override
   public long lastAffectedMs(long pieceMs) {
     return pieceMs + rule.withinMs();
   }

@@ -14,7 +14,9 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -31,6 +34,7 @@ import jigsaw.files.text.InputException;
 import jigsaw.host.Disk;
 import jigsaw.mission.control.RestoreMark;
 import jigsaw.net.FileDisk;
+import jigsaw.wire.Placement;
 
 /**
  * A copy of a node's data: the mission, the audit log, its shards' ledgers and its evidence. A node
@@ -43,6 +47,24 @@ public final class NodeBackup {
 
   private static final String FAILURE = "FAILURE";
   private static final String DATA = "data";
+
+  /**
+   * Whether copies of the first placement's nodes, taken one by one until the second, may all have
+   * missed some squad or group. A node erases what has moved away from it.
+   */
+  public static boolean mayMissASet(Placement first, Placement last) {
+    return first.shardCount() != last.shardCount()
+        || anyHasLeft(first.squadReplicas(), last.squadReplicas())
+        || anyHasLeft(first.shardMembers(), last.shardMembers())
+        || Collections.disjoint(first.controlMembers(), last.controlMembers());
+  }
+
+  private static boolean anyHasLeft(List<List<Integer>> first, List<List<Integer>> last) {
+    return IntStream.range(0, Math.min(first.size(), last.size()))
+        .anyMatch(
+            set ->
+                !first.get(set).isEmpty() && Collections.disjoint(first.get(set), last.get(set)));
+  }
 
   /** One file's bytes. */
   public interface Content {

@@ -8,6 +8,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.Release;
 import jigsaw.net.Authority;
 import jigsaw.wire.Placement;
@@ -15,6 +17,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeBackupTest {
+  @Test
+  void aBackupNeedsOneNodeOfEachSquadToStay() {
+    assertThat(NodeBackup.mayMissASet(withSquadOn(3, 4, 5), withSquadOn(0, 1, 5))).isFalse();
+    assertThat(NodeBackup.mayMissASet(withSquadOn(3, 4, 5), withSquadOn(0, 1, 2))).isTrue();
+    assertThat(NodeBackup.mayMissASet(withSquadOn(), withSquadOn())).as("a guest").isFalse();
+  }
+
+  private static Placement withSquadOn(Integer... replicas) {
+    List<Placement.Node> nodes =
+        IntStream.range(0, 6)
+            .mapToObj(i -> new Placement.Node("n" + i, "", "host", 1, 2, 3))
+            .toList();
+    List<Integer> members = List.of(0, 1, 2);
+    return new Placement(
+        1, nodes, 1, List.of(List.of(replicas)), List.of(members), members, List.of());
+  }
+
   @Test
   void onlyAnUndamagedBackupIsRestoredAndNeverOverData(@TempDir Path temp) throws IOException {
     Placement.Node at = new Placement.Node("n1", "", "localhost", 1, 2, 3);

@@ -282,13 +282,24 @@ final class ClusterNodeCommands {
     }
 
     private void backUp(List<String> named, List<String> failures) {
-      Placement placement;
       try {
-        placement = ClusterClient.connect(order.folder()).placement();
+        Placement first = placement();
+        copy(first, named, failures);
+        if (named.isEmpty() && NodeBackup.mayMissASet(first, placement())) {
+          failures.add(
+              "squads or shards moved meanwhile, so %s may lack them. Run 'jigsaw cluster ready', and back up again"
+                  .formatted(backup));
+        }
       } catch (UnreachableException e) {
         failures.add(String.valueOf(e.getMessage()));
-        return;
       }
+    }
+
+    private Placement placement() {
+      return ClusterClient.connect(order.folder()).placement();
+    }
+
+    private void copy(Placement placement, List<String> named, List<String> failures) {
       for (int node : chosen(placement, named)) {
         Path copy = backup.resolve(placement.nodes().get(node).name());
         try {

@@ -109,8 +109,12 @@ final class ConfigurationDelta {
         .filter(name -> !next.containsKey(name))
         .sorted()
         .forEach(stored::addRemovedSettings);
+    // A node whose folder release 0.6.0 wrote has a first configuration without the format.
     next.entrySet().stream()
-        .filter(setting -> !setting.getValue().equals(base.get(setting.getKey())))
+        .filter(
+            setting ->
+                setting.getKey().equals(FormatSetting.NAME)
+                    || !setting.getValue().equals(base.get(setting.getKey())))
         .sorted(Map.Entry.comparingByKey())
         .forEach(setting -> stored.putChangedSettings(setting.getKey(), setting.getValue()));
   }

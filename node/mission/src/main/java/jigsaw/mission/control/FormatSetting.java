@@ -8,7 +8,7 @@ import jigsaw.core.bytes.Release;
  * since.
  */
 public final class FormatSetting {
-  private static final String NAME = "format";
+  static final String NAME = "format";
 
   private FormatSetting() {}
 

@@ -104,6 +104,12 @@ final class RegionalRoles implements Administration, Mirroring {
 
   /** An order that the first split overtakes begins again, since it may now concern a neighbour. */
   @Override
+  public CompletableFuture<Void> reachRegionsConcerned(Configuration current, Configuration next) {
+    Neighbours others = neighbours;
+    return others == null ? CompletableFuture.allOf() : others.reachRegionsConcerned(current, next);
+  }
+
+  @Override
   public CompletableFuture<AuditEntry> commit(Order order, Change change) {
     Neighbours others = neighbours;
     if (others != null) {

@@ -33,6 +33,11 @@ public interface Administration {
    */
   CompletableFuture<AuditEntry> commit(Order order, Change change);
 
+  /** Fails unless each other region answers that must prepare for this step. */
+  default CompletableFuture<Void> reachRegionsConcerned(Configuration current, Configuration next) {
+    return CompletableFuture.allOf();
+  }
+
   /** A pure function, which runs again whenever another change gets in first. */
   interface Change {
     /**

@@ -105,6 +105,12 @@ public final class Neighbours implements Administration {
     return new SharedOrder(local, talks, loop, order, change).start();
   }
 
+  @Override
+  public CompletableFuture<Void> reachRegionsConcerned(Configuration current, Configuration next) {
+    return CompletableFuture.completedFuture(current)
+        .thenComposeAsync(known -> SharedOrder.reach(talks, new BorderState(known), next), loop);
+  }
+
   /**
    * Has this region hold an agent or a place of another from now on, though no bound says so: an
    * agent has strayed. Any thread may call this, and should again if the name has not come after a

@@ -142,13 +142,14 @@ final class SharedOrder {
               });
     }
     // Asked first, so that an order which cannot succeed disturbs nobody.
-    Set<String> concerned =
-        state
-            .intentOf("", outcome.next())
-            .map(intent -> state.concernedBy(intent).keySet())
-            .orElse(Set.of());
-    return each(concerned, talks::stampOf)
+    return reach(talks, state, outcome.next())
         .thenCompose(_ -> prepareAndCommit(loop.wallMs() + LEAD_MS));
+  }
+
+  static CompletableFuture<Void> reach(BorderTalks talks, BorderState state, Configuration next) {
+    return each(
+        state.intentOf("", next).map(intent -> state.concernedBy(intent).keySet()).orElse(Set.of()),
+        talks::stampOf);
   }
 
   /** The order is always worked out as of one time, so that it keeps its window. */

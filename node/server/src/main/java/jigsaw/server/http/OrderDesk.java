@@ -127,6 +127,12 @@ final class OrderDesk {
         ? local.rehearse(
             (current, nowMs) -> {
               Outcome outcome = change.applyTo(current, nowMs);
+              Reply.awaitSilently(
+                  local
+                      .administration()
+                      .reachRegionsConcerned(current, outcome.next())
+                      .thenApply(_ -> true),
+                  PATIENCE_MS);
               if (routed.hasShare()) {
                 answer.setRehearsal(ShareRehearsals.of(current, outcome.next()));
               }

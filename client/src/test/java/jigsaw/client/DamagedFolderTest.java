@@ -1,6 +1,7 @@
 package jigsaw.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,8 @@ import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Damages each file of a cluster's, a node's and a robot's folder in turn. */
 class DamagedFolderTest {
@@ -114,6 +117,18 @@ class DamagedFolderTest {
       }
     }
     assertThat(seen).containsAll(READERS.keySet());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an agent of 0.6.0 refuses that file with a seal",
+      withExceptions = MultipleFailuresError.class)
+  void norInThePartnersAddresses() {
+    Path file = cluster.resolve("regions/west").resolve(ClusterFolder.PARTNER);
+    assertThat(file).exists();
+
+    assertSoftly(
+        bug -> bug.check(() -> damage(file, folder -> ((ClusterFolder) folder).partner())));
   }
 
   private void damage(Path file, Function<SettingsFolder, Object> reader) throws IOException {

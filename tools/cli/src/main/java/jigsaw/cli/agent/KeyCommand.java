@@ -68,6 +68,12 @@ public final class KeyCommand {
         description = "How long the old keys still open links. Default: a day.")
     private @Nullable Long graceS;
 
+    @Option(
+        names = "--until",
+        paramLabel = "T",
+        description = "For a repeat after a restore: when the grace ends, whatever its length.")
+    private @Nullable String until;
+
     @Override
     public Integer call() throws IOException {
       ObjectNode fields = Json.MAPPER.createObjectNode();
@@ -92,6 +98,11 @@ public final class KeyCommand {
         return 0;
       }
       order.in(addressed);
+      if (until != null) {
+        long leftMs =
+            Times.parse(order.time("--until", until)) - ClusterClient.connect(addressed).nowMs();
+        graceS = Math.max(0, leftMs / 1000);
+      }
       List<Map.Entry<String, JsonNode>> all = List.copyOf(keys.properties());
       for (int first = 0; first == 0 || first < all.size(); first += OrderOptions.MOST_ITEMS) {
         ObjectNode page = fields.putObject("keys");

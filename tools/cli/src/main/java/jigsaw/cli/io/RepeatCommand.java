@@ -29,6 +29,14 @@ final class RepeatCommand {
       Pattern.compile(
           "(?m)^\\s*(?:[^:\\n]+: )?\\+ agent (.*): resumed from \\S+, within \\S+ m of (\\S+), (\\S+)$");
 
+  /** An option that one command's repeat takes from what the order changed. */
+  private record Echo(String command, String option, Pattern change) {}
+
+  private static final List<Echo> ECHOES =
+      List.of(
+          new Echo("cancel", "--same-as", Pattern.compile("- plan \\d+, from (\\S+)")),
+          new Echo("rotate", "--until", Pattern.compile("(?m)the old one works until (\\S+)$")));
+
   private final Map<String, String> times = new HashMap<>();
   private final Map<String, String> added = new LinkedHashMap<>();
 
@@ -68,6 +76,16 @@ final class RepeatCommand {
         .ifPresent(
             option ->
                 timeIn(changes).ifPresent(time -> options.add(option.longestName() + "=" + time)));
+    for (Echo echo : ECHOES) {
+      if (echo.command.equals(command.name())
+          && typed(command.findOption(echo.option)).findAny().isEmpty()) {
+        echo.change
+            .matcher(changes)
+            .results()
+            .limit(1)
+            .forEach(found -> options.add(echo.option + "=" + found.group(1)));
+      }
+    }
     added.entrySet().stream()
         .map(Object::toString)
         .filter(option -> !options.contains(option))

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import jigsaw.cli.agent.AgentCommand;
+import jigsaw.cli.agent.KeyCommand;
+import jigsaw.cli.mission.MissionCommand;
 import jigsaw.cli.mission.PermitCommand;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -68,6 +70,14 @@ class RepeatCommandTest {
   }
 
   @Test
+  void aPlanIsNamedByItsTimeAndAGraceByItsEnd() {
+    assertThat(linesFor("- plan 12, from " + T, "mission cancel 12"))
+        .containsExactly("jigsaw mission cancel --cluster=c --same-as=" + T + " -- 12");
+    assertThat(linesFor("~ agent a: the old one works until " + T, "key rotate a"))
+        .containsExactly("jigsaw key rotate --cluster=c --until=" + T + " -- a");
+  }
+
+  @Test
   void aFlagIsKept() {
     assertThat(linesFor("version 2 from " + T, "agent stand-down a --unheard"))
         .containsExactly("jigsaw agent stand-down --cluster=c --unheard --from=" + T + " -- a");
@@ -77,6 +87,8 @@ class RepeatCommandTest {
     CommandLine jigsaw =
         new CommandLine(CommandSpec.create().name("jigsaw"))
             .addSubcommand(AgentCommand.class)
+            .addSubcommand(KeyCommand.class)
+            .addSubcommand(MissionCommand.class)
             .addSubcommand(PermitCommand.class);
     List<CommandLine> commands =
         jigsaw.parseArgs((typed + " --cluster c").split(" ", -1)).asCommandLineList();

@@ -98,7 +98,8 @@ A model that had written none of them read the changes of the four sections on t
 | check | as strict? |
 |---|---|
 | `TwinClusters.assertAlike`, `MarkReasons`, `Shown`, `ExcusedAgentsTest`, `ReportPageTest` | Yes, for the product as it now is |
-| `RegionsAsOneTest.anyOrders...` | Wider, but it replaced the old seeds' workload |
+| `RegionsAsOneTest.anyOrders...` | Yes, now that its old draw is back |
+| `TwinClusters`' later excuse, and `RecordCheck.checkMark` | The first is narrower in time. Both are **wider** in kind: a mark may stand for an Unknown, and needs no late record. That follows the changed rule |
 | `RevokedNodeTest` | It asserts more. No test now has a third node that dies before the first reconciliation |
 | `DatingTest` | Weaker, as no agent can pass both its old cases |
 | `RecordCheck` | **Weaker** outside the simulation: `bench` and the property tests have no `Shown`, and so allow a `history_lost` mark with no loss |

@@ -154,7 +154,7 @@ paths:
       summary: Verdict records as they are decided, without end
       parameters:
         - {name: cursor, in: query, description: By default now, schema: {type: string}}
-        - {name: format, in: query, schema: {enum: [json, brief]}}
+        - {name: format, in: query, schema: {enum: [json, brief, packed]}}
         - {name: pause, in: query, description: "Waits this long after each write, up to 500ms", schema: {type: string}, example: 200ms}
         - {name: region, in: query, schema: {type: string}}
       responses:

@@ -102,6 +102,6 @@ A model that had written none of them read the changes of the four sections on t
 | `TwinClusters`' later excuse, and `RecordCheck.checkMark` | The first is narrower in time. Both are **wider** in kind: a mark may stand for an Unknown, and needs no late record. That follows the changed rule |
 | `RevokedNodeTest` | It asserts more. No test now has a third node that dies before the first reconciliation |
 | `DatingTest` | Weaker, as no agent can pass both its old cases |
-| `RecordCheck` | **Weaker** outside the simulation: `bench` and the property tests have no `Shown`, and so allow a `history_lost` mark with no loss |
+| `RecordCheck` | **Weaker**, and mended. `bench` and the property tests have no `Shown`, so only the regional simulation now allows a `history_lost` mark |
 
-The regional black box's `orders` check [also changed](bugs/order-outlasted-the-mission.md). Its author made this reading, so it has had no second reader.
+The regional black box's `orders` check [also changed](bugs/order-outlasted-the-mission.md). A second model read it. It is stricter about the audit log. It is **looser** in one case: an order that outlasts the mission no longer fails the run, which then has not shown exit 4.

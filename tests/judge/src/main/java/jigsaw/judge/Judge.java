@@ -35,9 +35,11 @@ public final class Judge {
   private final Seals received;
   private final Seals replayed;
   private final Hearing hearing;
+  private final boolean mayLoseHistory;
   private final Map<Answer, Long> answers = new ConcurrentHashMap<>();
 
-  private Judge(Oracle oracle, Run run, Findings findings) {
+  private Judge(Oracle oracle, Run run, Findings findings, boolean mayLoseHistory) {
+    this.mayLoseHistory = mayLoseHistory;
     this.oracle = oracle;
     this.run = run;
     this.findings = findings;
@@ -51,12 +53,17 @@ public final class Judge {
 
   /** Judges a whole run: its verdicts, its acknowledgements and its stored evidence. */
   public static Judgement judge(Oracle oracle, Run run, EvidenceAudit audit) {
-    return new Judge(oracle, run, audit.finish(run.latest())).judgePlaces();
+    return new Judge(oracle, run, audit.finish(run.latest()), false).judgePlaces();
   }
 
   /** Judges only the verdicts, for a run of the engine that has no storage. */
   public static Judgement judgeVerdicts(Oracle oracle, Run run) {
-    return new Judge(oracle, run, new Findings()).judgePlaces();
+    return new Judge(oracle, run, new Findings(), false).judgePlaces();
+  }
+
+  /** The same where a region may be lost, which puts its neighbours' Clears in question. */
+  public static Judgement judgeRegions(Oracle oracle, Run run) {
+    return new Judge(oracle, run, new Findings(), true).judgePlaces();
   }
 
   private Judgement judgePlaces() {
@@ -132,7 +139,7 @@ public final class Judge {
       return Timing.NONE;
     }
     BitSet broken = oracle.broken(key.rule(), key.place());
-    new RecordCheck(subject, broken).check(readings.firstSeenMs());
+    new RecordCheck(subject, broken, mayLoseHistory).check(readings.firstSeenMs());
     BitSet explained = new BitSet();
     for (Verdict.Subject clear : contradicted) {
       if (clear.rule() == key.rule() && clear.place() == key.place()) {

@@ -23,11 +23,13 @@ final class RecordCheck {
   private final Case subject;
   private final Oracle oracle;
   private final BitSet broken;
+  private final boolean mayLoseHistory;
 
   /** By offset, when any reader was first told that the window is broken. */
   private final Map<Integer, Long> calledBrokenMs = new HashMap<>();
 
-  RecordCheck(Case subject, BitSet broken) {
+  RecordCheck(Case subject, BitSet broken, boolean mayLoseHistory) {
+    this.mayLoseHistory = mayLoseHistory;
     this.subject = subject;
     this.broken = broken;
     oracle = subject.oracle();
@@ -140,7 +142,7 @@ final class RecordCheck {
       may.addAll(close);
     }
     clear.missing().stream()
-        .filter(gap -> gap.cause() == Missing.Cause.HISTORY_LOST)
+        .filter(gap -> mayLoseHistory && gap.cause() == Missing.Cause.HISTORY_LOST)
         .map(Missing::agent)
         .filter(agent -> oracle.wasExcusedBy(agent, oracle.mission().endOf(window)))
         .forEach(may::add);

@@ -116,7 +116,7 @@ final class RegionsCheck {
             proofs,
             finals);
     regions.forEach(region -> region.judgeAcknowledgements(promptFromMs));
-    FinalCheck.report(whole, Judge.judgeVerdicts(oracle, run), finals);
+    FinalCheck.report(whole, Judge.judgeRegions(oracle, run), finals);
     FinalCheck.judgeWholeWaits(
         whole,
         oracle,

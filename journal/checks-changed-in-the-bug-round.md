@@ -38,6 +38,7 @@ A model that had written none of them read these changes, and found each as stri
 ## Hidden lag
 
 The oracle lets a monitor move a guest's stamps by the link's delay at sites and cells: by the run's longest in `BorderPropertyTest`, and by 1.2 s in the simulations of regions and of growth, where all agents count as guests.
+That is **looser** than the simulations need: their links take 20 to 40 ms without a fault. Only `BorderSchedulesTest.whichCostsASiteNoMoreThanThatDelay` bounds a needless close call tightly.
 What it demands is unchanged, and so are zones. It had demanded Clears that a wrong clock makes false: `bugs/regions-times-taken-as-equal.md`.
 
 ## Twin clusters

@@ -80,7 +80,6 @@ A model that had written none of them read these changes against `6d77e31b`. It 
 | the tests of twins and overtaken actions in `wire.py` | A whole log goes to `recover`, twice, and must be stored once. A log that does not match is refused, where it left a `blind`. `record` must now store a twin | [`record` no longer guesses](bugs/recovery-dropped-twin.md) |
 | the expected failure in `CrashedSourceTest` | It moved to `SocketLinesTest`, and also demands that the doubt lasts and can be lifted | It had no connection to hang up |
 | `SensorRecordTest`, and the cards of `Story` and of five scripts | A card whose clock nothing confirms must be refused even within the doubt. Honest cards now say that their times are true | [A wrong clock looks the same](bugs/card-by-wrong-clock.md) |
-| the jam's test in `ChangedMissionTest` | It has seven cases, and the first marker must seal the doubt. The robot goes on speaking after the jam, where it fell silent | A silent one stays an open bug |
 | `manual/way_back_strands_upgraded_robot` | Removed. It passes with 0.6.0, and with 0.5.0 would only read the changelog | [No fix for 0.5.0](bugs/way-back-strands-an-upgraded-robot.md) |
 | `DatingTest.aVirtualMachineThatWasNotPausedGetsClear` | **Weaker.** The machine with no hardware clock is 30 s fast, where it was 30 s slow. Two new tests bound the slow one's doubt | The slow one reads just as [a paused one](bugs/paused-virtual-machine.md), so this and the expected failure could not both pass |
 

@@ -10,9 +10,10 @@
 
 **Test.** `ChangedMissionTest`. A robot that reports the action gets no doubt.
 
-**The jam's markers came before that doubt,** so its windows were plainly Clear until it was sealed. After a time with no link that answers, a robot's agent now holds its markers until a pong, and until it has any change that the node has announced (`HeldMarkers`).
-If that change needs doubt, they also wait for the marker that seals it, which goes first. The test is `noWindowOfAJamIsSealedBeforeTheDoubtOfItsNewRuleIsStored`, which was an expected failure.
+**Cost.** The doubt is a late record, so the jam's windows can be plainly Clear until it is sealed, and are then marked.
 
-**Cost.** One round trip after each outage, and one more after a change. Events do not wait. A robot that makes no marker within two windows and 5 s, as in an `off`, sends the old ones: holding them would leave every rule Unknown until its return.
+**Options.** Unknown from the first would need the log to say what its sources report, which is a new form for every node. The agent could instead hold its markers until that doubt is stored. But a node tells of a change only after its Welcome, so every link of every robot would have to hold them, and markers also prove crowds. A rule with no place in a robot's briefing has no start there, and is doubted only from when it is heard.
 
-**Options.** A cure for that too would need the log to say what its sources report, which is a new form for every node. A rule with no place in a robot's briefing has no start there, and is doubted only from when it is heard.
+**Holding the markers was tried** in 7247d907, and undone. On real processes the jam then read Unknown throughout, but not for a robot that fell silent.
+Markers also waited over 20 s on a busy link, where nothing asked for a pong (seeds 21000000001 and 21000000003 of `SimulationTest.andWithEveryFormOfRule`).
+With a ping for that, the test failed at seed 21000000002 instead: `ALERTS_FOLLOW_VERDICTS`, a route never hears of a breach's end. That was not traced, and may be a bug of its own.

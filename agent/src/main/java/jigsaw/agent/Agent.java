@@ -141,9 +141,6 @@ public final class Agent {
     if (recalled != null) {
       uplink.recall(recalled);
     }
-    if (briefing != null) {
-      uplink.heldMarkers().use();
-    }
     uplink.recall(group.clusterCache().nodes());
     group.clusterCache().partner().ifPresent(uplink::recall);
     log.unmirrored().onDropping(this::reportUnmirrored);
@@ -489,9 +486,7 @@ public final class Agent {
   private void adopt(boolean isClustersWord) {
     monitor.follow(known.rulebook(), known.agent());
     recorder.follow(rows().service());
-    if (merge.follow(rows(), isClustersWord)) {
-      uplink.heldMarkers().await(mission().windowOf(recorder.completeMs()));
-    }
+    merge.follow(rows(), isClustersWord);
     long endsMs = Math.min(mission().endsMs(), group.stopsMs());
     group.clusterCache().keepEnd(mission().version(), endsMs, restored);
     log.endAt(endsMs);
@@ -575,9 +570,7 @@ public final class Agent {
     public void updated(byte[] missionUpdate, boolean afresh) {
       updating = true;
       uplink.offerRejectedAgain();
-      uplink.heldMarkers().updating();
       group.signer().execute(() -> compile(missionUpdate, afresh));
-      group.signer().execute(() -> group.loop().execute(uplink.heldMarkers()::updated));
     }
 
     @Override

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.agent.spool.KnownRow;
@@ -63,24 +62,12 @@ final class AllowedActions {
    * The doubt, once, for what new rows and rules have allowed before that time and is not reported.
    */
   List<Event> catchUp(Concerns reported, long untilMs) {
-    List<Event> blinds = owed(reported, untilMs);
-    if (isBehind()) {
-      staging.setKnownRow(latest);
-    }
-    return blinds;
-  }
-
-  private boolean isBehind() {
     KnownRow stored = staging.knownRow();
-    return stored == null || !(stored.equals(latest) || isForgotten(stored));
-  }
-
-  /** What {@link #catchUp} would give. */
-  List<Event> owed(Concerns reported, long untilMs) {
-    if (!isBehind()) {
+    if (stored != null && (stored.equals(latest) || isForgotten(stored))) {
       return List.of();
     }
-    KnownRow known = Objects.requireNonNullElse(staging.knownRow(), enrolled);
+    KnownRow known = stored == null ? enrolled : stored;
+    staging.setKnownRow(latest);
     List<Event> blinds = new ArrayList<>();
     for (long rowFromMs = known.fromMs(); rowFromMs < untilMs; ) {
       ServicePeriod.Row row = roster.statedAt(rowFromMs);

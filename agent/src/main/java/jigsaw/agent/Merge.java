@@ -74,8 +74,8 @@ final class Merge {
     sources = new Sources(group, log, recorder, advice, this::doubt);
   }
 
-  boolean follow(RosterHistory latest, boolean isClustersWord) {
-    return sources.follow(latest, isClustersWord);
+  void follow(RosterHistory latest, boolean isClustersWord) {
+    sources.follow(latest, isClustersWord);
   }
 
   /** A run began to listen at that time, or before. */

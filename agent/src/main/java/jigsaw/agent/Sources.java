@@ -78,11 +78,8 @@ final class Sources {
     allowed = new AllowedActions(staging, group.mission(), log.agent(), advice::latestMission);
   }
 
-  /** Returns whether the log will need doubt about a time that it has passed. */
-  boolean follow(RosterHistory latest, boolean isClustersWord) {
+  void follow(RosterHistory latest, boolean isClustersWord) {
     allowed.follow(latest, isClustersWord);
-    Concerns reported = reportedAt(recorder.completeMs());
-    return reported != null && !allowed.owed(reported, recorder.completeMs()).isEmpty();
   }
 
   /** A run began to listen at that time, or before. */

@@ -71,19 +71,16 @@ final class Backlog {
   }
 
   /** Sends one burst of what is due, between the two pings that time it. */
-  void sendBurst(ReplicaLink link, long recentFromMs, boolean withMarkers, long nowMs) {
+  void sendBurst(ReplicaLink link, long recentFromMs, long nowMs) {
     DueGate gate = link.gate;
-    if (withMarkers) {
-      sendNewestMarker(link, nowMs);
-    }
+    sendNewestMarker(link, nowMs);
     boolean piecesFirst =
         EVENTS_FOR_EACH_PIECE * pieces.countIn(waiting.events()) <= waiting.events().size();
     long sentBytes = 0;
     while (link.hasCredit(Lane.REPLAY) && sentBytes < link.pacer.burstBytes()) {
       long frameBytes = Math.min(MAX_FRAME_BYTES, link.pacer.burstBytes() - sentBytes);
       FromAgent.Events events = takeEvents(gate, recentFromMs, piecesFirst, frameBytes);
-      List<Marker> markers =
-          events == null && withMarkers ? takeMarkers(gate, frameBytes) : List.of();
+      List<Marker> markers = events == null ? takeMarkers(gate, frameBytes) : List.of();
       if (events == null && markers.isEmpty()) {
         break;
       }

@@ -32,7 +32,6 @@ final class MissionUpdateFetch {
   private int comingFromNode;
   private long announcedVersion;
   private long answeredVersion;
-  private long hurriedVersion;
   private long history;
 
   /** The changes that the agent knows may be those of a history that a restore has lost. */
@@ -107,18 +106,6 @@ final class MissionUpdateFetch {
     alarm.ringWithin(PAGE_PAUSE_MS);
   }
 
-  boolean isCurrent() {
-    return answeredVersion >= announcedVersion;
-  }
-
-  /** Something waits for the answer. */
-  void hurry() {
-    if (hurriedVersion < announcedVersion) {
-      hurriedVersion = announcedVersion;
-      alarm.ringWithin(0);
-    }
-  }
-
   void close() {
     alarm.stop();
   }
@@ -128,7 +115,7 @@ final class MissionUpdateFetch {
   }
 
   private void ask() {
-    if (!isCurrent()) {
+    if (answeredVersion < announcedVersion) {
       ReplicaLink link = active.get();
       if (link != null && link.health().answers()) {
         link.ask(question());

@@ -89,7 +89,6 @@ public final class Uplink {
   private final ExpiredItems expired;
   private final FrameRouter router;
   private final MissionUpdateFetch missionUpdate;
-  private final HeldMarkers heldMarkers;
   private final Alarm alarm;
   private final Alarm starter;
   private final EntryRanges unanswered = EntryRanges.none();
@@ -123,7 +122,6 @@ public final class Uplink {
         new MissionUpdateFetch(
             loop, random, rulebook.mission().changeNumber(), links::active, listener);
     backlog = new Backlog(log, this::fetch);
-    heldMarkers = new HeldMarkers(rulebook.mission().windowMs());
     expired = new ExpiredItems(log);
     recentMs = rulebook.recentMs();
     alarm = new Alarm(loop, this::review);
@@ -176,10 +174,6 @@ public final class Uplink {
   public void holdBack(long forMs) {
     heldUntilMs = Alarm.nowMs(loop) + forMs;
     alarm.ringBy(heldUntilMs);
-  }
-
-  public HeldMarkers heldMarkers() {
-    return heldMarkers;
   }
 
   /** Starts to call the replicas after the delay. */
@@ -245,9 +239,6 @@ public final class Uplink {
     long nowMs = Alarm.nowMs(loop);
     unanswered.addAll(items);
     backlog.waiting.addAll(items);
-    if (!items.windows().isEmpty()) {
-      heldMarkers.signed(items.windows().max());
-    }
     if (shelf != null && !items.windows().isEmpty()) {
       EntryRanges surplus =
           new EntryRanges(new RangeSet(), backlog.surplusMarkers(shelf.mostMarkers()));
@@ -257,11 +248,7 @@ public final class Uplink {
     if (withholding || nowMs < heldUntilMs) {
       return;
     }
-    router.send(
-        holdsMarkers(nowMs) ? new EntryRanges(items.events(), new RangeSet()) : items,
-        urgent,
-        live,
-        nowMs);
+    router.send(items, urgent, live, nowMs);
     ReplicaLink active = links.active();
     if (active == null) {
       return;
@@ -319,33 +306,21 @@ public final class Uplink {
     long nowMs = Alarm.nowMs(loop);
     links.choose(nowMs);
     router.choosePolling(nowMs);
-    heldMarkers.follow(links.open());
     ReplicaLink active = links.active();
-    boolean withMarkers = !holdsMarkers(nowMs);
     boolean sends = !withholding && nowMs >= heldUntilMs;
     if (active != null && sends && active.health().answers() && isLiveWorseOffThanOn(active)) {
       router.copyLive(active, nowMs);
     }
     if (active != null && sends && hasBacklog() && !active.detector.awaitsPong()) {
-      backlog.sendBurst(active, presentMs.getAsLong() - recentMs, withMarkers, nowMs);
+      backlog.sendBurst(active, presentMs.getAsLong() - recentMs, nowMs);
     }
     followHints();
     followEase();
     long nextMs = Math.min(links.tend(nowMs), nowMs < heldUntilMs ? heldUntilMs : Long.MAX_VALUE);
-    if (active != null
-        && hasBacklog()
-        && (active.gate.holding() || (!withMarkers && active.health().answers()))) {
+    if (active != null && hasBacklog() && active.gate.holding()) {
       nextMs = Math.min(nextMs, nowMs + GATE_POLL_MS);
     }
     alarm.ringBy(Math.min(nextMs, nowMs + Timings.AGENT_HEARTBEAT_MS));
-  }
-
-  private boolean holdsMarkers(long nowMs) {
-    boolean holds = heldMarkers.holds(missionUpdate.isCurrent(), nowMs);
-    if (holds) {
-      missionUpdate.hurry();
-    }
-    return holds;
   }
 
   /** Whether live items may wait on no link, or on one that is less healthy than this. */
@@ -449,9 +424,6 @@ public final class Uplink {
         case ToAgent.Holdings holdings -> listener.held(holdings);
         case ToAgent.Page page -> missionUpdate.heard(link.node, page);
         case ToAgent.Pong pong -> {
-          if (!link.detector.awaitsPong()) {
-            heldMarkers.ponged(Alarm.nowMs(loop));
-          }
           if (pong.clusterMs() != ToAgent.Pong.NO_TIME) {
             listener.timed(pong.clusterMs(), link.lastRoundTripMs());
           }

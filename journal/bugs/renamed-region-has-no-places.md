@@ -14,4 +14,6 @@ Rewriting the places at the renaming would have had each read its lookback again
 A second tester found a leak in it: a region that had once lent a robot gave that borrower its places when its last robot retired. A move now counts only if it left the region empty.
 The check of orders also went by a mission with no history, and so refused the heir. And after a merger across homes, `status --region` left out the inherited places.
 
+An order for a merged robot needed `--region`. That ended with [the fix for namesakes](namesake-agents.md), as its script then showed.
+
 **Test.** `RenamedRegionTest`, `RegionalPagingTest.aConfinedAdminsRouteFollowsItsRegionToANewName`.

@@ -97,3 +97,19 @@ The standard load for 50 s with a kill, in turn with `16cabc25`, on a machine th
 | `4708308f`, 3102 | 90.6, 24.2, 13.6 | 15.8, 14.0, 14.5 | 8.3, 6.2, 5.0 | 6.6, 5.6, 6.0 | 3.37, 3.14, 2.64 | 2.57, 2.75, 2.78 |
 
 Between the two, `b7b787d6` took routine work out of a Violation's way. These runs do not show that it helped. In the 90.6 ms run the host kept the cores waiting for 339 s, against 1 to 43 s in the others.
+
+## After 0.6.0: all fixes together
+
+`2f77595b` and `6a9469b6` in turn, on a machine that ran nothing else. The judge passed every run.
+
+```sh
+./jigsaw bench --quick --node-cpus 0-3/4-7/8-11 --swarm-cpus 12-27 --console --duration 70s --fault kill:n1@45s+10s --seed 4651
+```
+
+| | 0.6.0 | with the fixes |
+|---|---|---|
+| live wait, p99, ms | 42.7, 46.0, 42.0 | 44.5, 41.7, 40.2 |
+| worst wait after the kill, ms | 237, 242, 308 | 539, 233, 250 |
+| p99 during the replay, ms | 7.2, 12.4, 9.9 | 12.8, 10.7, 15.7 |
+| CPU of the cluster, cores | 2.78, 2.83, 2.84 | 3.49, 2.97, 2.66 |
+| seconds for which the host kept the cores waiting | 24, 17, 1 | 112, 1, 1 |

@@ -18,5 +18,5 @@ A node's start, and `cluster ready`, seal older files. Damage that is older than
 | A checksum in a second file | People copy single files to robots, and 0.6.0 rewrites them. Either would look like damage |
 | Just append it | A mission's last parts are optional, so 0.6.0 would read the seal as a tolerance. They are now written in full. For the same reader, the seal of an atlas is an unknown field, and that of a text is white space |
 
-**Not covered.** `partner.bin` takes no further bytes in 0.6.0, and has only addresses, which certificates must match. `key-logs.txt` and the keys have no seal.
+**Not covered.** `partner.bin` has [a seal of its own](partner-file-had-no-seal.md). `key-logs.txt` and the keys have no seal.
 Outside a node's folder, a file that is cut short loses its seal. It is then refused only if it does not parse.

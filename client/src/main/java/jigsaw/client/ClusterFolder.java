@@ -216,9 +216,7 @@ public final class ClusterFolder extends SettingsFolder {
 
   /** Whom this region's robots ask if its nodes are gone. */
   public Optional<ToAgent.Partner> partner() {
-    return has(PARTNER) && read(PARTNER, ToAgent::decode) instanceof ToAgent.Partner kept
-        ? Optional.of(kept)
-        : Optional.empty();
+    return has(PARTNER) ? Optional.of(read(PARTNER, PartnerFile::decode)) : Optional.empty();
   }
 
   /** The nodes of which a relay on this folder has heard, from any region. */
@@ -237,8 +235,8 @@ public final class ClusterFolder extends SettingsFolder {
     for (String name : atlas.names()) {
       atlas
           .partnerOf(name)
-          .ifPresent(
-              partner -> new ClusterFolder(path(), name, token).write(PARTNER, partner.encode()));
+          .map(PartnerFile::encode)
+          .ifPresent(file -> new ClusterFolder(path(), name, token).write(PARTNER, file));
     }
   }
 

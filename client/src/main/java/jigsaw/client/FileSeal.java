@@ -31,11 +31,11 @@ enum FileSeal {
 
   /**
    * Empty for a file that people edit or other programs read, and for one whose damage can only
-   * fail a check: a key, a token, or addresses that certificates must match.
+   * fail a check: a key or a token. {@link PartnerFile} has a seal of its own.
    */
   static Optional<FileSeal> of(String name) {
     if (name.matches(
-        "((latest-)?(mission|placement|atlas)|revoked-keys|given-revocations|withdrawals|key-ring)\\.bin")) {
+        "((latest-)?(mission|placement|atlas)|revoked-keys|given-revocations|withdrawals|key-ring|heard-nodes)\\.bin")) {
       return Optional.of(BINARY);
     }
     return Optional.of(TEXT)

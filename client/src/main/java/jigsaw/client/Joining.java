@@ -40,7 +40,8 @@ public final class Joining {
     ObjectNode answer = ask(token, agent, request);
     folder.write(SettingsFolder.AUTHORITY, token.trust().pem());
     if (answer.hasNonNull("partner")) {
-      folder.write(ClusterFolder.PARTNER, answer.path("partner").binaryValue());
+      byte[] partner = answer.path("partner").binaryValue();
+      folder.write(ClusterFolder.PARTNER, PartnerFile.encode(PartnerFile.decode(partner)));
     }
     folder.fill(
         MissionCodec.decode(answer.path("mission").binaryValue()),

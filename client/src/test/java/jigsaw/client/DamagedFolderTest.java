@@ -1,7 +1,7 @@
 package jigsaw.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,18 +23,17 @@ import jigsaw.mission.control.FirstPlacement;
 import jigsaw.mission.control.ShelvedSlices;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
+import jigsaw.wire.agent.ToAgent;
 import jigsaw.wire.keys.KeyRing;
 import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Damages each file of a cluster's, a node's and a robot's folder in turn. */
 class DamagedFolderTest {
   /** Damage to these can only make a check fail: of a signature, a certificate or a token. */
-  private static final String CREDENTIALS = ".*\\.(pem|key|keys|token)|partner\\.bin";
+  private static final String CREDENTIALS = ".*\\.(pem|key|keys|token)";
 
   /** People edit these, or only other programs read them. */
   private static final String NOT_OURS =
@@ -59,6 +58,8 @@ class DamagedFolderTest {
           Map.entry("key-ring.bin", folder -> ((ClusterFolder) folder).enrolledMission().agents()),
           Map.entry("given-revocations.bin", folder -> ((ClusterFolder) folder).givenRevocations()),
           Map.entry("withdrawals.bin", folder -> ((ClusterFolder) folder).withdrawals()),
+          Map.entry("partner.bin", folder -> ((ClusterFolder) folder).partner()),
+          Map.entry("heard-nodes.bin", folder -> ((ClusterFolder) folder).heardNodes()),
           Map.entry("latest-stamp.txt", folder -> ((ClusterFolder) folder).stamp()),
           Map.entry(
               "admin.sha256",
@@ -92,6 +93,7 @@ class DamagedFolderTest {
     west.remember(new HistoryStamp(0, 7, 1, 2));
     west.withdraw(
         _ -> new Withdrawals(Set.of("west3"), Map.of("ada", 1L), 2, 3, "digest", List.of()));
+    west.keepHeardNodes(ToAgent.Nodes.of(west.placement()).addresses());
     west.keep(new GivenRevocation("w-1", 1, "new", 2));
     west.write(
         "key-ring.bin", new KeyRing(Map.of(0, List.of(KeyRing.Key.unlimited("new")))).encode());
@@ -120,15 +122,41 @@ class DamagedFolderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an agent of 0.6.0 refuses that file with a seal",
-      withExceptions = MultipleFailuresError.class)
-  void norInThePartnersAddresses() {
-    Path file = cluster.resolve("regions/west").resolve(ClusterFolder.PARTNER);
-    assertThat(file).exists();
+  void norInAnyBitOfThePartnersAddresses() throws IOException {
+    byte[] whole = Files.readAllBytes(partnerFile());
+    for (int bit = 0; bit < 8 * whole.length; bit++) {
+      byte[] flipped = whole.clone();
+      flipped[bit / 8] ^= (byte) (1 << (bit % 8));
+      Files.write(partnerFile(), flipped);
 
-    assertSoftly(
-        bug -> bug.check(() -> damage(file, folder -> ((ClusterFolder) folder).partner())));
+      assertThatThrownBy(() -> west().partner(), "bit %d", bit)
+          .isInstanceOf(InputException.class)
+          .hasMessageContaining(partnerFile().toString());
+    }
+  }
+
+  @Test
+  void eachReleaseReadsTheOthersPartnerFile() throws IOException {
+    ToAgent.Partner partner = west().atlas().partnerOf("west").orElseThrow();
+    assertThat(west().partner()).contains(partner);
+
+    ToAgent.Partner asOfOld = (ToAgent.Partner) ToAgent.decode(Files.readAllBytes(partnerFile()));
+    assertThat(asOfOld.region()).isEqualTo(partner.region());
+    assertThat(asOfOld.addresses()).containsAll(partner.addresses());
+    assertThat(asOfOld.addresses())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("node")
+        .isSubsetOf(partner.addresses());
+
+    Files.write(partnerFile(), partner.encode());
+    assertThat(west().partner()).contains(partner);
+  }
+
+  private ClusterFolder west() {
+    return ClusterFolder.open(cluster).region("west");
+  }
+
+  private Path partnerFile() {
+    return cluster.resolve("regions/west").resolve(ClusterFolder.PARTNER);
   }
 
   private void damage(Path file, Function<SettingsFolder, Object> reader) throws IOException {

@@ -303,12 +303,12 @@ public sealed interface ToAgent {
     }
 
     /** An agent takes a number to mean one address for good, so it follows from the name. */
+    public static int numberOf(String name) {
+      return FIRST_NUMBER + Math.floorMod(name.hashCode(), FIRST_NUMBER);
+    }
+
     private static Address addressOf(Placement.Node node) {
-      return new Address(
-          FIRST_NUMBER + Math.floorMod(node.name().hashCode(), FIRST_NUMBER),
-          node.name(),
-          node.host(),
-          node.agentPort());
+      return new Address(numberOf(node.name()), node.name(), node.host(), node.agentPort());
     }
 
     @Override

@@ -16,5 +16,4 @@
 
 **Holding the markers was tried** in 7247d907, and undone. On real processes the jam then read Unknown throughout, but not for a robot that fell silent.
 Markers also waited over 20 s on a busy link, where nothing asked for a pong (seeds 21000000001 and 21000000003 of `SimulationTest.andWithEveryFormOfRule`).
-With a ping for that, the test failed at seed 21000000002 instead: `ALERTS_FOLLOW_VERDICTS`, a route never hears of a breach's end. That was not traced, and may be a bug of its own.
-To repeat it at 52dc6aa1, have `Uplink.review` ping the active link after its burst, if that link answers, awaits no pong, and `HeldMarkers` holds with no pong yet.
+With a ping for that, the test failed at seed 21000000002 instead: `ALERTS_FOLLOW_VERDICTS`, a route never hears of a breach's end. That was [a fault of the check](route-check-took-a-marked-clear-for-an-end.md).

@@ -26,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 final class RouteCheck {
   private static final long ROUND_MS = 1000;
   private static final String BREACH = "breach";
+  private static final String CONTRADICTION = "contradiction";
 
   private record Sender(
       Mission slice, Names names, Deque<PagingCheck.Heard> unread, PageRehearsal pager) {}
@@ -39,7 +40,7 @@ final class RouteCheck {
   private final List<String> route;
   private final List<Sender> senders = new ArrayList<>();
   private final List<Owed> owed = new ArrayList<>();
-  private final Set<Matter> shown = new HashSet<>();
+  private final Map<Matter, Long> shownToMs = new HashMap<>();
   private final Map<Matter, Long> clearedToMs = new HashMap<>();
 
   /** Of each matter that has ever been paged, the senders and ids that fire. */
@@ -73,12 +74,20 @@ final class RouteCheck {
     long endsMs = senders.stream().mapToLong(one -> one.slice.endsMs()).max().orElseThrow();
     firing.forEach(
         (matter, ids) -> {
-          if (matter.kind.equals(BREACH) && !shown.contains(matter)) {
+          if (matter.kind.equals(BREACH) && !shownToMs.containsKey(matter)) {
             broken("has a breach that no record shows", matter);
-          } else if (!ids.isEmpty() && clearedToMs.getOrDefault(matter, 0L) >= endsMs) {
+          } else if (!ids.isEmpty()
+              && clearedToMs.getOrDefault(matter, 0L) >= endsMs
+              && !lastsToTheEnd(matter, endsMs)) {
             broken("never hears of the end", matter);
           }
         });
+  }
+
+  /** A stray's own region can prove a last window broken whose Clear the owner then marks. */
+  private boolean lastsToTheEnd(Matter breach, long endsMs) {
+    return Stream.of(breach, new Matter(CONTRADICTION, breach.rule, breach.place))
+        .allMatch(matter -> shownToMs.getOrDefault(matter, 0L) >= endsMs);
   }
 
   private void round(long nowMs) {
@@ -112,13 +121,13 @@ final class RouteCheck {
     boolean ofLimits = record.rule() == Verdict.LIMITS;
     Matter matter =
         new Matter(
-            ofLimits ? "limits" : record.contradicted() ? "contradiction" : BREACH,
+            ofLimits ? "limits" : record.contradicted() ? CONTRADICTION : BREACH,
             sender.names.rule(record.rule()),
             sender.names.place(record.rule(), record.place()));
     if (record.isAllClear()) {
       clearedToMs.merge(matter, record.toMs(), Math::max);
     } else if (record.answer() == Answer.VIOLATION || record.contradicted()) {
-      shown.add(matter);
+      shownToMs.merge(matter, record.toMs(), Math::max);
       String home =
           ofLimits
               ? slice.homeOfAgent(record.place())

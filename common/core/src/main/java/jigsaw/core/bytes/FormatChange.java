@@ -64,6 +64,8 @@ public enum FormatChange {
   AUDITED_ACCOUNTS(3),
   /** A sign-out names its browser too, whatever token each tab has. */
   BROWSER_SIGN_OUTS(3),
+  /** A lag that a link's delay hides moves totals by seconds, and pieces over a window's start. */
+  HIDDEN_MOVES(3),
   ;
 
   private final int format;

@@ -127,7 +127,7 @@ public final class Decider {
     report.breaches().forEach(this::accept);
     List<Doubt> spreading = new ArrayList<>(0);
     for (Doubt doubt : report.doubts()) {
-      if (doubt.terms().isOnlyForOtherRegions() || wasCounted(doubt)) {
+      if (doubt.terms().isOnlyForOtherRegions() || doubt.isOfCrossing() || wasCounted(doubt)) {
         continue;
       }
       if (mission.isDelegate(doubt.agent()) && !doubt.isOfLatePiece()) {
@@ -210,6 +210,9 @@ public final class Decider {
     part.visits().forEach(coverage.folded()::add);
     coverage.folded().intrusions().addAll(part.intrusions());
     if (inTurn) {
+      part.report().doubts().stream()
+          .filter(Doubt::isOfCrossing)
+          .forEach(placeDeciders::noteCrossing);
       imports.takeCoverage(part, this::accept);
       if (part.hasCoverage()) {
         endVisitsFrom(part.region());

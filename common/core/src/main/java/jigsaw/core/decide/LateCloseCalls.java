@@ -31,6 +31,26 @@ final class LateCloseCalls {
     findings.judgeAgain(windows.within(0, findings.residentFrom() - 1));
   }
 
+  /**
+   * A piece that is stamped in the next window may have happened in this one, the last settled. As
+   * with an agent's own clock, the next stands in. Only if it cannot is the Clear marked.
+   */
+  void showInNext(long window, LostSpans lost) {
+    long next = window + 1;
+    if (!lost.at(window).isEmpty() || findings.isBroken(window) || findings.isBroken(next)) {
+      return;
+    }
+    if (window < findings.residentFrom() || next >= findings.endWindow()) {
+      watch(RangeSet.of(window, window));
+      return;
+    }
+    LostSpans close = new LostSpans();
+    findings.state().nearMisses().tooClose(window, next + 1, close::add);
+    if (close.at(next).isEmpty()) {
+      close.at(window).forEach(piece -> lost.add(next, next + 1, piece));
+    }
+  }
+
   boolean hasAnyInMemory() {
     return !watched.isEmpty() && watched.max() >= findings.residentFrom();
   }

@@ -1,15 +1,18 @@
 package jigsaw.core.decide;
 
 import java.util.List;
-import java.util.stream.LongStream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Renumbering;
+import jigsaw.core.report.Report;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.Summary;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Missing;
 
@@ -17,25 +20,33 @@ import jigsaw.core.verdict.Missing;
 public final class MovedFacts {
   private MovedFacts() {}
 
-  /**
-   * Allows for a lag between these bounds, which a link's delay hides. Clocks that agree pay for
-   * that too, so it marks no Clear, and moves no fact so far that it would count twice.
-   */
-  public static List<Fact> forHiddenLag(List<Fact> facts, ClockLag lag, Rulebook rulebook) {
+  /** Allows for a lag between these bounds, which a link's delay hides. */
+  public static Report forHiddenLag(List<Fact> facts, ClockLag lag, Rulebook rulebook) {
     ReportOutbox allowance = new ReportOutbox();
+    Mission mission = rulebook.mission();
     for (Fact fact : facts) {
-      long furthestMs = rulebook.rules().get(fact.rule()).summary().furthestExactMoveMs();
-      LongStream.of(Math.max(lag.leastMs(), -furthestMs), Math.min(lag.mostMs(), furthestMs))
-          .filter(byMs -> byMs != 0)
-          .forEach(byMs -> report(fact, byMs, rulebook, allowance));
+      Summary summary = rulebook.rules().get(fact.rule()).summary();
+      for (long byMs : new long[] {lag.leastMs(), lag.mostMs()}) {
+        List<? extends Fact> possible = byMs == 0 ? List.of() : summary.forHiddenLag(fact, byMs);
+        possible.forEach(allowance::fact);
+        long startMs = mission.startOf(mission.windowOf(fact.fromMs()));
+        if (FormatChange.HIDDEN_MOVES.isInUse()
+            && possible.stream().anyMatch(moved -> moved.fromMs() < startMs)) {
+          int agent = authorOf(fact, rulebook.roster());
+          allowance.doubt(Doubt.ofCrossing(fact.rule(), fact.place(), agent, startMs));
+        }
+      }
     }
-    return allowance.peek().facts();
+    return allowance.peek();
   }
 
   /** Gives the near facts, or else the doubt, that make up for stamps which are off by so much. */
   static void report(Fact fact, long byMs, Rulebook rulebook, FoldSink sink) {
-    List<? extends Fact> possible =
-        rulebook.rules().get(fact.rule()).summary().movedByUpTo(fact, byMs);
+    Summary summary = rulebook.rules().get(fact.rule()).summary();
+    if (summary.isMoved(fact)) {
+      return;
+    }
+    List<? extends Fact> possible = summary.movedByUpTo(fact, byMs);
     long fromMs = Math.max(0, fact.fromMs() + Math.min(0, byMs));
     long throughMs = Math.min(Event.MAX_TIME_MS, fact.throughMs() + Math.max(0, byMs));
     int agent = authorOf(fact, rulebook.roster());

@@ -246,6 +246,14 @@ final class PlaceDecider {
     doubts.noteLatePiece(piece, nowMs);
   }
 
+  /** Is called once the piece's facts are merged. */
+  void noteCrossing(Doubt piece) {
+    long window = mission.windowOf(piece.fromMs());
+    if (window == settlement.settledTo() && window > findings.firstWindow()) {
+      doubts.closeCalls().showInNext(window - 1, lost);
+    }
+  }
+
   /** Takes a piece that its agent had ruled out. */
   void question(Doubt piece) {
     doubts.question(piece);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -402,10 +403,18 @@ final class PlaceDeciders {
   }
 
   void noteLatePiece(Doubt piece, long nowMs) {
+    tellPlaceOf(piece, place -> place.noteLatePiece(piece, nowMs));
+  }
+
+  void noteCrossing(Doubt piece) {
+    tellPlaceOf(piece, place -> place.noteCrossing(piece));
+  }
+
+  private void tellPlaceOf(Doubt piece, Consumer<PlaceDecider> news) {
     if (piece.place() >= 0
         && piece.place() < numberOf[piece.rule()].length
         && owns(piece.rule(), piece.place())) {
-      touch(numberOf(piece.rule(), piece.place())).noteLatePiece(piece, nowMs);
+      news.accept(touch(numberOf(piece.rule(), piece.place())));
     }
   }
 

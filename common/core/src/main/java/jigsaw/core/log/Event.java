@@ -93,8 +93,7 @@ public record Event(
   }
 
   static boolean saysStill(String extra) {
-    return extra.equals(STILL)
-        || (extra.startsWith(STILL_AT) && extra.equals(Height.in(extra).addedTo(STILL)));
+    return extra.equals(STILL) || (extra.startsWith(STILL_AT) && Height.isAllAddedTo(STILL, extra));
   }
 
   @Override

@@ -73,17 +73,27 @@ public record Height(double aglM, double amslM) {
 
   /** An event's other fields, which give no height, with these added. */
   public String addedTo(String extra) {
+    return added(aglM, amslM, extra);
+  }
+
+  /** Whether the fields are the others and heights. Agents of 0.6.0 add impossible ones too. */
+  static boolean isAllAddedTo(String others, String extra) {
+    Map<String, String> fields = EventFields.of(extra);
+    return extra.equals(added(metres(fields.get(AGL)), metres(fields.get(AMSL)), others));
+  }
+
+  private static String added(double aglM, double amslM, String extra) {
     StringJoiner fields = new StringJoiner(",", "{", "}");
     if (extra.indexOf('"') >= 0) {
       fields.add(extra.substring(extra.indexOf('{') + 1, extra.lastIndexOf('}')));
     }
     add(AGL, aglM, fields);
     add(AMSL, amslM, fields);
-    return equals(UNKNOWN) ? extra : fields.toString();
+    return Double.isNaN(aglM) && Double.isNaN(amslM) ? extra : fields.toString();
   }
 
   private static void add(String name, double metres, StringJoiner fields) {
-    if (!Double.isNaN(metres)) {
+    if (Double.isFinite(metres)) {
       fields.add(
           '"' + name + "\":" + BigDecimal.valueOf(metres).stripTrailingZeros().toPlainString());
     }

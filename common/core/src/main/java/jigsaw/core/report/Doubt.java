@@ -117,6 +117,26 @@ public record Doubt(
         new DoubtTerms.Lasting());
   }
 
+  /** Tells a place that a guest's piece may have happened before that start of its window. */
+  public static Doubt ofCrossing(int rule, int place, int agent, long startMs) {
+    return new Doubt(
+        rule,
+        agent,
+        1,
+        Missing.Cause.REGION_CLOCK,
+        startMs,
+        startMs,
+        null,
+        List.of(),
+        place,
+        false,
+        new DoubtTerms.Lasting());
+  }
+
+  public boolean isOfCrossing() {
+    return !late && cause == Missing.Cause.REGION_CLOCK;
+  }
+
   public boolean isOfLatePiece() {
     return late && cause == Missing.Cause.TOO_CLOSE && terms.isLasting();
   }

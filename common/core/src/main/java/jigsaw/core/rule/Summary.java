@@ -1,6 +1,7 @@
 package jigsaw.core.rule;
 
 import java.util.List;
+import java.util.Objects;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.log.EventView;
 import jigsaw.core.report.Columns;
@@ -50,9 +51,17 @@ public interface Summary {
     return null;
   }
 
-  /** Up to here, {@link #movedByUpTo} adds only the doubt of the move and of its rounding. */
-  default long furthestExactMoveMs() {
-    return Long.MAX_VALUE;
+  /**
+   * The same for a lag that is only not disproved. Clocks that agree pay for it too, so it adds
+   * only the doubt of the move and of its rounding.
+   */
+  default List<? extends Fact> forHiddenLag(Fact fact, long byMs) {
+    return Objects.requireNonNullElse(movedByUpTo(fact, byMs), List.<Fact>of());
+  }
+
+  /** Whether {@link #forHiddenLag} made it, and it cannot be moved again. */
+  default boolean isMoved(Fact fact) {
+    return false;
   }
 
   /** The last instant whose window a piece at the given time can change. */

@@ -14,6 +14,15 @@ class HeightTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"agl,12.5,true", "agl,-9999,true", "amsl,65535,true", "speed,0,false"})
+  void aRepeatedFixStaysOneWithAnImpossibleHeight(String field, String value, boolean repeated) {
+    String extra = "{\"still\":true,\"" + field + "\":" + value + "}";
+
+    assertThat(new Event(1, 1, EventType.POSITION, 1, 1, 0, "", "", extra).isRepeatedFix())
+        .isEqualTo(repeated);
+  }
+
+  @ParameterizedTest
   @CsvSource({"-30,-430", "2,-4000", "35000,35000"})
   void anUnusualHeightIsKept(double aglM, double amslM) {
     Height height = Height.in("{\"agl\":" + aglM + ",\"amsl\":" + amslM + "}");

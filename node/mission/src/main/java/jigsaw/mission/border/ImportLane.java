@@ -91,8 +91,10 @@ final class ImportLane {
     Map<Integer, List<List<Coverage>>> views =
         covers ? cargo.unpack(export.getCoverageList()) : Map.of();
     if (!rules.mission().tolerance().isNone()) {
-      cargo.facts.addAll(
-          MovedFacts.forHiddenLag(cargo.facts, home.lag.hidden(home.roundTripMs()), rules));
+      Report moved =
+          MovedFacts.forHiddenLag(cargo.facts, home.lag.hidden(home.roundTripMs()), rules);
+      cargo.facts.addAll(moved.facts());
+      cargo.doubts.addAll(moved.doubts());
     }
     Report report =
         new Report(cargo.facts, step == null ? List.of() : cargo.doubts, cargo.breaches, List.of());

@@ -80,11 +80,16 @@ public final class Oracle {
   /** How far a monitor may move the agent's stamps at that place, beyond the tolerance. */
   long hiddenLagMs(OracleRule rule, int place, int agent) {
     String home = mission().homeOfAgent(agent);
-    // A mission that is split as it runs names no homes. A zone's rounding must do for the lag.
+    // A mission that is split as it runs names no homes.
     boolean isOwn =
         !home.isEmpty() && home.equals(mission().homeOfPlace(rules.indexOf(rule), place));
-    return isOwn || rule.type() == OracleRule.Type.BUDGET || mission().tolerance().isNone()
-        ? 0
+    if (isOwn || mission().tolerance().isNone()) {
+      return 0;
+    }
+    // A zone's totals move by whole seconds, once the rounding of the clock's error is used up.
+    long spareMs = Math.floorMod(-mission().tolerance().clockMs(), 1000);
+    return rule.type() == OracleRule.Type.BUDGET
+        ? 1000 * Math.max(0, Math.ceilDiv(linkDelayMs - spareMs, 1000))
         : linkDelayMs;
   }
 

@@ -181,6 +181,13 @@ final class BorderScene {
       jammed = isJammed;
     }
 
+    Flyer sendAndJam() {
+      unsent.forEach(Runnable::run);
+      unsent.clear();
+      jammed = true;
+      return this;
+    }
+
     Event here() {
       return Event.position(home.timeMs(), Field.lat(0), lonE7);
     }

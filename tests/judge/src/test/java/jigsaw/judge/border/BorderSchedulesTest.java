@@ -6,13 +6,13 @@ import static jigsaw.judge.border.BorderScene.SITE;
 import static jigsaw.judge.border.BorderScene.ZONE;
 import static jigsaw.judge.border.BorderScene.at;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.KeyTheft;
 import jigsaw.core.log.Event;
@@ -31,8 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * The schedules that break a naive border. Numbers are those of the protocol's review in the
@@ -323,31 +321,78 @@ class BorderSchedulesTest {
     assertThat(scene.owners(SITE, "border", 21)).isEqualTo(CLEAR);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a clock tolerance of whole seconds leaves a zone's rounding no room for the lag",
-      withExceptions = MultipleFailuresError.class)
-  void norIsAZoneUnderAnyTolerance() {
-    assertThat(isZoneClearDespiteAHiddenLag(new Tolerance(20, 5, 3000))).isFalse();
-    boolean clear = isZoneClearDespiteAHiddenLag(new Tolerance(0, 5, 3000));
-    assertSoftly(bug -> bug.assertThat(clear).isFalse());
+  /** The emissions lie within one lookback, and their stamps do not. */
+  @ParameterizedTest
+  @CsvSource({"20, 16.92", "0, 16.92", "1000, 18.96"})
+  void norIsAZoneUnderAnyTolerance(long clockMs, double second) {
+    finalized(
+        () -> {
+          enterBehindAHiddenLag(clockMs);
+          emitOnBothSides(60, second, 60);
+          assertThat(scene.owners(ZONE, "border", 15)).startsWith("unknown lost");
+        });
   }
 
-  /** The emissions lie within one lookback, and their stamps do not. */
-  private boolean isZoneClearDespiteAHiddenLag(Tolerance tolerance) {
-    scene = new BorderScene(BorderScene.mission().withTolerance(tolerance), slice -> slice);
+  @ParameterizedTest
+  @CsvSource({"12.6, 39", "16.92, 39", "18.12, 99"})
+  void whichCountsNoTotalTwiceAndCostsAZoneOneSecond(double second, long ofEast) {
+    finalized(
+        () -> {
+          enterBehindAHiddenLag(0);
+          emitOnBothSides(60, second, ofEast);
+          assertThat(scene.owners(ZONE, "border", 15)).isEqualTo(CLEAR);
+          assertThat(scene.owners(ZONE, "border", 25)).isEqualTo(CLEAR);
+        });
+  }
+
+  private void enterBehindAHiddenLag(long clockMs) {
+    scene =
+        new BorderScene(
+            BorderScene.mission().withTolerance(new Tolerance(clockMs, 5, 3000)), slice -> slice);
     scene.east.aheadMs = 110;
     for (int step = 0; step < 3; step++) {
       scene.runTo(1.2 * (step + 1), 120);
       scene.robot("w-2").moveTo(BORDER_M - 21 + 9 * step);
       scene.robot("e-2").moveTo(BORDER_M + 21 - 9 * step);
     }
+  }
+
+  private void emitOnBothSides(long ofWest, double secondOfEast, long ofEast) {
     scene.runTo(12.48, 120);
-    scene.robot("w-2").emit(60);
-    scene.runTo(16.92, 120);
-    scene.robot("e-2").emit(60);
-    scene.runTo(24, 120);
-    return scene.owners(ZONE, "border", 15).equals(CLEAR);
+    scene.robot("w-2").emit(ofWest);
+    scene.runTo(secondOfEast, 120);
+    scene.robot("e-2").emit(ofEast);
+    scene.runTo(36, 120);
+  }
+
+  /**
+   * East's piece happens at 19.92 s and is stamped 20.03 s. It arrives after that window's Clear.
+   * West's counts until 19.98 s, or 19.74 s.
+   */
+  @ParameterizedTest
+  @CsvSource({"9.48, unknown lost", "9.24, clear complete"})
+  void theNextWindowStandsInForAClearThatAGuestsPieceReachesBackTo(double second, String next) {
+    finalized(
+        () -> {
+          scene.east.aheadMs = 110;
+          scene.runTo(second, 120);
+          scene.robot("w-2").collect("a", "border");
+          scene.runTo(19.92, 120);
+          scene.robot("e-2").sendAndJam().collect("b", "border");
+          scene.runTo(22, 120);
+          assertThat(scene.owners(SITE, "border", 15)).isEqualTo(CLEAR);
+          scene.robot("e-2").jam(false);
+          scene.runTo(48, 120);
+          assertThat(scene.owners(SITE, "border", 15)).isEqualTo(CLEAR);
+          assertThat(scene.owners(SITE, "border", 25)).startsWith(next);
+          assertThat(scene.owners(SITE, "border", 35)).isEqualTo(CLEAR);
+        });
+  }
+
+  private static void finalized(Runnable test) {
+    Release release = new Release("test", 3);
+    release.use(3);
+    release.run(test);
   }
 
   @Test

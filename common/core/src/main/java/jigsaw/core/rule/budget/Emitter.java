@@ -65,4 +65,8 @@ record Emitter(int rule, int place, int agent, long second, long firstSeq, long 
     long firstSeq = columns.seq.read(in);
     return new Emitter(rule, place, agent, second, firstSeq, firstSeq + in.varint());
   }
+
+  Emitter movedBy(long seconds) {
+    return new Emitter(rule, place, agent, second + seconds, firstSeq, lastSeq);
+  }
 }

@@ -15,6 +15,9 @@ final class MinuteTotals {
   private long sum;
   private int lastSecond;
 
+  /** A bit for each second with {@link HiddenMoves}. */
+  private long copied;
+
   /** Whether its squads' totals are shared with another, and must be copied to be raised. */
   private boolean draft;
 
@@ -33,6 +36,7 @@ final class MinuteTotals {
     System.arraycopy(sums, 0, copy.sums, 0, SECONDS);
     copy.sum = sum;
     copy.lastSecond = lastSecond;
+    copy.copied = copied;
     copy.draft = true;
     return copy;
   }
@@ -57,10 +61,30 @@ final class MinuteTotals {
       squads.put(squad, totals);
     }
     totals[second] = total;
+    if (HiddenMoves.isCopy(squad)) {
+      copied |= 1L << second;
+      return true;
+    }
     lastSecond = Math.max(lastSecond, second);
     sums[second] = Amounts.plus(sums[second], gain);
     sum = Amounts.plus(sum, gain);
     return true;
+  }
+
+  /** Whether the second has a total, or a copy of one. */
+  boolean hasAny(int second) {
+    return sums[second] > 0 || (copied >>> second & 1) != 0;
+  }
+
+  /** The {@link HiddenMoves} to that second, which no other sum includes. */
+  long copiesIn(int second, boolean later) {
+    long copies = 0;
+    for (int i = squads.size() - 1; i >= 0 && HiddenMoves.isCopy(squads.keyAt(i)); i--) {
+      if (HiddenMoves.isCopy(squads.keyAt(i), later)) {
+        copies = Amounts.plus(copies, squads.valueAt(i)[second]);
+      }
+    }
+    return copies;
   }
 
   /**

@@ -68,6 +68,11 @@ public record SquadTotal(
     return second << 24 | squad;
   }
 
+  /** A copy in another second, under a number that no squad has. */
+  SquadTotal movedBy(long seconds, int standIn) {
+    return new SquadTotal(rule, place, standIn, second + seconds, total, 0, changeNumber);
+  }
+
   SquadTotal with(Inset other) {
     return other.equals(inset)
         ? this

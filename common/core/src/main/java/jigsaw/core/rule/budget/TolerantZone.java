@@ -170,6 +170,7 @@ final class TolerantZone extends TolerantState<ZoneState> {
 
   private long sum(long from, long to, List<UnplacedPiece> unplaced) {
     long sum = Amounts.plus(logged.sum(from, to), near.sum(from, to));
+    sum = Amounts.plus(sum, near.movedInto(from, to));
     for (UnplacedPiece one : unplaced) {
       if (one.overlaps(1000 * from, 1000 * to)) {
         sum = Amounts.plus(sum, one.weight().amount());

@@ -3,6 +3,7 @@ package jigsaw.core.rule.budget;
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.geo.Locator;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.EventView;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Adds up the amounts of a zone's pieces within the lookback, by whole seconds. */
 record TotalSummary(Rule rule) implements Summary {
   /** More than any mission has. */
-  private static final int STAND_IN_SQUADS = 1 << 21;
+  static final int STAND_IN_SQUADS = 1 << 21;
 
   /** An emission of this share of a budget is urgent by itself. */
   static final int LARGE_SHARE_DIVISOR = 500;
@@ -37,7 +38,7 @@ record TotalSummary(Rule rule) implements Summary {
    */
   @Override
   public @Nullable List<? extends Fact> movedByUpTo(Fact fact, long byMs) {
-    long beyondMs = Math.abs(byMs) - furthestExactMoveMs();
+    long beyondMs = Math.abs(byMs) - spareMs();
     if (beyondMs <= 0) {
       return withoutInset(fact);
     }
@@ -46,35 +47,34 @@ record TotalSummary(Rule rule) implements Summary {
       return null;
     }
     if (fact instanceof Near(Emitter named)) {
-      return List.of(
-          new Near(
-              new Emitter(
-                  named.rule(),
-                  named.place(),
-                  named.agent(),
-                  named.second() + seconds,
-                  named.firstSeq(),
-                  named.lastSeq())));
+      return List.of(new Near(named.movedBy(seconds)));
     }
     SquadTotal total = (SquadTotal) Near.unwrapped(fact);
     int standIn =
         total.squad() + STAND_IN_SQUADS * ((byMs > 0 ? 1 : 2) + (fact instanceof Near ? 2 : 0));
-    Fact moved =
-        new Near(
-            new SquadTotal(
-                total.rule(),
-                total.place(),
-                standIn,
-                total.second() + seconds,
-                total.total(),
-                0,
-                total.changeNumber()));
-    return Stream.concat(withoutInset(fact).stream(), Stream.of(moved)).toList();
+    return Stream.concat(
+            withoutInset(fact).stream(), Stream.of(new Near(total.movedBy(seconds, standIn))))
+        .toList();
+  }
+
+  @Override
+  public List<? extends Fact> forHiddenLag(Fact fact, long byMs) {
+    long seconds =
+        Math.clamp(Math.ceilDiv(Math.abs(byMs) - spareMs(), 1000), 0, HiddenMoves.MOST_SECONDS);
+    List<Near> copies =
+        FormatChange.HIDDEN_MOVES.isInUse()
+            ? HiddenMoves.of(fact, Long.signum(byMs) * (int) seconds)
+            : List.of();
+    return Stream.concat(withoutInset(fact).stream(), copies.stream()).toList();
+  }
+
+  @Override
+  public boolean isMoved(Fact fact) {
+    return fact instanceof Near(SquadTotal total) && HiddenMoves.isCopy(total.squad());
   }
 
   /** With no inset a total is moved by whole seconds, which is further than agents' clocks need. */
-  @Override
-  public long furthestExactMoveMs() {
+  private long spareMs() {
     Tolerance tolerance = rule.mission().tolerance();
     return 1000 * tolerance.clockSeconds() - tolerance.clockMs();
   }

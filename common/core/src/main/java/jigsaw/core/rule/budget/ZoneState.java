@@ -450,12 +450,22 @@ final class ZoneState implements PlaceState, Outlook {
   long nextSecond(long after) {
     for (int i = minutes.ceiling(minuteOf(after)); i < minutes.size(); i++) {
       for (long second = Math.max(0, after + 1 - minutes.keyAt(i)); second < MINUTE; second++) {
-        if (minutes.valueAt(i).sum(second, second + 1) > 0) {
+        if (minutes.valueAt(i).hasAny((int) second)) {
           return minutes.keyAt(i) + second;
         }
       }
     }
     return Long.MAX_VALUE;
+  }
+
+  /** What {@link HiddenMoves} add to the sum of those seconds. */
+  long movedInto(long from, long to) {
+    return from < to ? Amounts.plus(copiesIn(from, true), copiesIn(to - 1, false)) : 0;
+  }
+
+  private long copiesIn(long second, boolean later) {
+    MinuteTotals minute = minutes.get(minuteOf(second));
+    return minute == null ? 0 : minute.copiesIn((int) (second - minuteOf(second)), later);
   }
 
   long sum(long from, long to) {

@@ -1,6 +1,7 @@
 package jigsaw.core.rule.collection;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -48,8 +49,9 @@ record KindSummary(Rule rule, List<String> kinds) implements Summary {
   }
 
   @Override
-  public long furthestExactMoveMs() {
-    return rule.withinMs();
+  public List<Near> forHiddenLag(Fact fact, long byMs) {
+    return Objects.requireNonNull(
+        movedByUpTo(fact, Math.clamp(byMs, -rule.withinMs(), rule.withinMs())));
   }
 
   @Override

@@ -107,3 +107,5 @@ A model that had written none of them read the changes of the four sections on t
 The regional black box's `orders` check [also changed](bugs/order-outlasted-the-mission.md). A second model read it. It is stricter about the audit log. It is **looser** in one case: an order that outlasts the mission no longer fails the run, which then has not shown exit 4.
 
 `RouteCheck` [expects no end](bugs/route-check-took-a-marked-clear-for-an-end.md) of a breach whose last window has both a Violation and a contradicted Clear. It is looser in that one case.
+
+`Oracle.hiddenLagMs` is **looser** at zones. It allowed a guest's emission no move, which held the product to a false Clear. It now allows the whole seconds by which the link's delay exceeds the rounding's spare. What a monitor must doubt is as before.

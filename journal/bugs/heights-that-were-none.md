@@ -16,3 +16,6 @@
 
 **From a robot or a trace** such a mark still put its agent outside a layer. `Height` itself now takes none that is over 60 km, 99 m or more below the ground, below the deepest sea, or -999 or -9999 above the sea (`HeightTest`).
 That covers agents of every release, and the event is stored as it came.
+
+**Found in that fix** by a reading of the code. A repeated fix was known by encoding its height again, so one from an agent of 0.6.0 with an `agl` of -9999 passed for a measured fix. `Height.isAllAddedTo` takes the numbers as they were written
+(`HeightTest.aRepeatedFixStaysOneWithAnImpossibleHeight`, which failed before).

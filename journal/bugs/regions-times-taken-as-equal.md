@@ -19,6 +19,13 @@ as far as its rounding reaches, which is 750 ms by default, so none counts twice
 | The judge lets a guest's stamps move by the delay | No Clear is lost needlessly, but three runs with right clocks get a mark |
 | The same, and a hidden lag marks no Clear | All pass. Chosen, as a mark pages |
 
-**What stays.** A zone has no room for the lag if `clock` is 0 or whole seconds (`norIsAZoneUnderAnyTolerance`). And a guest's piece that is stamped less than the delay into a window cannot reach back to a Clear that has been given.
+That left two false Clears. A zone had no room for the lag if `clock` was 0 or whole seconds. And a guest's piece that was stamped less than the delay into a window could not reach back to a Clear that had been given.
+
+**Third step, after `cluster finalize`.** A total is copied into each second that the lag can move it to, up to four. A copy counts only in a lookback's first or last second, so the total counts once (`HiddenMoves`).
+A piece that may cross a window's start comes with a notice. If the last settled window is then too close and the next is not, the next is Unknown in its place, as with an agent's own clock (`LateCloseCalls.showInNext`).
+Only where that window has left memory, or is the place's last, is its Clear marked.
+
+**Cost.** Where rounding has no room, a guest's emissions count for a second longer at each end. Under the default tolerance that takes a delay of over 750 ms. A lag that is proved still counts a total twice.
 
 **Tests.** `BorderSchedulesTest`: `norIsASiteWhereTheirTimesDifferByLittle`, `whichCostsAZoneNoRoom` and `norIsASiteIfAClockWasSetRightBeforeTheCutHealed`.
+`norIsAZoneUnderAnyTolerance` and `theNextWindowStandsInForAClearThatAGuestsPieceReachesBackTo` failed without the third step. `BorderPropertyTest.andSoTheyDoOnceTheClusterIsFinalized` shows that no Clear is lost needlessly.

@@ -308,6 +308,13 @@ class OneChangeOfMissionTest {
         "roster.csv|(?s)state(.*?)drone,120,|state,tag2$1heavy,120,,drone|tag2",
         "mission.yaml|\\[drone]|[d-1]|takes tags",
         "mission.yaml|\\[drone]|[north]|takes tags",
+        "roster.csv|(?s)state(.*?)drone,120,|state,is_drone$1heavy,120,,yes|is_drone",
+        "roster.csv|(?s)state(.*?)drone,120,|state,class$1heavy,120,,Drones|class",
+        "own.json|at_most.:2|max_agents\":2|ignore: [max_agents]",
+        "own.json|at_most.:2|limit\":2|ignore: [limit]",
+        "own.json|at_most.:2|for\":\"5s\"|ignore: [for]",
+        "own.json|at_most.:2|agents\":[\"heavy\"]|ignore: [agents]",
+        "own.json|at_most.:2|buffer_m\":500|ignore: [buffer_m]",
         "mission.yaml|90m|1.500ft|two readings"
       })
   void whatWouldTakeAnAgentOutOfARuleIsRefused(

@@ -46,6 +46,11 @@ class SavedTracksTest {
         "UTC|''|time;lat;lon~2026-07-25 14:30:00,000;54;\u22121,5",
         "UTC|''|time;lat;lon~7/25/2026, 2:30:00\u202fPM;54;-1,5",
         "UTC|''|time,lat,lon,velN~,(deg),(deg),(m/s)~2026-07-25T14:30:00Z,54,-1.5,3",
+        "''|time=utc_time|utc_time,lat,lon~2026-07-25 14:30:00,54,-1.5",
+        "''|time=Time (Zulu)|Time (Zulu),lat,lon~2026-07-25 14:30:00,54,-1.5",
+        "Europe/Berlin|''|time,lat,lon,offset~2026-07-25 16:30:00,54,-1.5,+02:00",
+        "Europe/London|''|time,lat,lon,offset~2026-07-25 15:30:00,54,-1.5,0",
+        "UTC|''|time,lat,lon~2026-07-25 14:30:00 AM,54,-1.5",
         "UTC|''|,rad,rad~time,lat,lon~2026-07-25T14:30:00Z,0.942477796,-0.026179939"
       })
   void itIsReadRightly(String zone, String chosen, String table) throws IOException {
@@ -70,10 +75,42 @@ class SavedTracksTest {
         "dates alone|''|Date,Time,Lat,Lon~2026-07-24 06:00,07:00:00,54,-1.5~2026-07-25 06:10,19:00:00,54,-1.5",
         "which unit|agl=h (100 ft)|time,lat,lon,h (100 ft)~2026-07-25T14:30:00Z,54,-1.5,3",
         "which unit|''|time,lat,lon,agl~UTC,deg,deg,Fuss~2026-07-25T14:30:00Z,54,-1.5,300",
+        "which unit|agl=agl_kft|time,lat,lon,agl_kft~2026-07-25T14:30:00Z,54,-1.5,3.5",
+        "which unit|agl=hundreds of feet|time,lat,lon,hundreds of feet~2026-07-25T14:30:00Z,54,-1.5,35",
+        "which unit|amsl=FL|time,lat,lon,FL~2026-07-25T14:30:00Z,54,-1.5,35",
+        "two zones|date=Date (local)|Date (local),Time (UTC),lat,lon~2026-07-26,23:30:00,54,-1.5",
+        "--time-zone +02:00|''|time,lat,lon,offset~2026-07-25 16:30:00,54,-1.5,+02:00",
+        "--time-zone Europe/Berlin|time=time|time,lat,lon,zone~2026-07-25 16:30:00,54,-1.5,Europe/Berlin",
+        "from when|time=gps_time|gps_time,lat,lon~1469025018,54,-1.5",
+        "midnight|''|date,time,lat,lon~2026-07-25,23:59:59,54,-1.5~2026-07-25,00:00:00,54,-1.5",
+        "minutes|''|time,lat,N/S,lon,E/W~2026-07-25T14:30:00Z,0030.5000,N,00130.0000,E",
         "which unit|agl=agl_dm|time,lat,lon,agl_dm~2026-07-25T14:30:00Z,54,-1.5,900"
       })
   void orItIsAQuestion(String question, String chosen, String table) {
     assertThatThrownBy(() -> read("UTC", chosen, table)).hasMessageContaining(question);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "time=utc_time|utc_time,lat,lon~2026-07-25 14:30:00,54,-1.5",
+        "time=UTC Time|UTC Date,UTC Time,lat,lon~2026-07-25,14:30:00,54,-1.5",
+        "''|Date (UTC),Time,lat,lon~2026-07-25,14:30:00,54,-1.5",
+        "''|time,lat,lon,timezone~2026-07-25 14:30:00,54,-1.5,UTC",
+        "''|time,lat,lon,utc_offset~2026-01-25 14:30:00,54,-1.5,0~2026-07-25 14:30:00,54,-1.5,0"
+      })
+  void aStatedUtcIsNotPassedOverForTheOption(String chosen, String table) {
+    assertThatThrownBy(() -> read("Europe/London", chosen, table))
+        .hasMessageContaining("give --time-zone Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9999", "32767", "65535"})
+  void aLoggersLargestNumberIsNoHeight(String cell) throws IOException {
+    assertThat(read("UTC", "", "time,lat,lon,agl~2026-07-25 14:30:00,54,-1.5," + cell))
+        .allMatch(fix -> fix.hasFix() && Double.isNaN(fix.height().aglM()))
+        .hasSize(1);
   }
 
   @ParameterizedTest

@@ -19,17 +19,27 @@ import jigsaw.files.text.Spelling;
 final class UnlistedWords {
   private static final Pattern BREAK = Pattern.compile("[^\\p{L}\\p{M}\\p{N}_.-]+");
 
+  /** Such a cell says that its heading holds of the row. */
+  private static final Pattern TICK = Pattern.compile("(?i)x|y|yes|true|1");
+
   private record Place(long line, String column) {}
 
   private final Map<String, Place> firstOfWord = new HashMap<>();
 
   void see(CsvTable table, CsvTable.Row row, AgentSpec agent, List<Integer> columns) {
     List<String> listed =
-        Stream.concat(agent.kinds().stream(), agent.tags().stream()).map(Spelling::plain).toList();
+        Stream.concat(agent.kinds().stream(), agent.tags().stream())
+            .map(UnlistedWords::stem)
+            .toList();
     for (int column : columns) {
       BREAK
-          .splitAsStream(row.cell(column))
-          .map(Spelling::plain)
+          .splitAsStream(
+              TICK.matcher(row.cell(column)).matches()
+                  ? row.cell(column)
+                      + " "
+                      + table.header().cell(column).replaceFirst("(?i)^(is|has)[ _-]", "")
+                  : row.cell(column))
+          .map(UnlistedWords::stem)
           .filter(word -> !listed.contains(word))
           .forEach(
               word ->
@@ -38,12 +48,16 @@ final class UnlistedWords {
     }
   }
 
+  private static String stem(String word) {
+    return Spelling.plain(word).replaceFirst("(?<=...)s$", "");
+  }
+
   /** A rule that has the whole of eo/ir for one name shows that its parts are none. */
   void refuse(Set<String> ruled, Path roster, FileProblems findings) {
     List<String> parts =
         ruled.stream().filter(BREAK.asPredicate()).flatMap(BREAK::splitAsStream).toList();
     for (String name : ruled) {
-      Place place = firstOfWord.get(Spelling.plain(name));
+      Place place = firstOfWord.get(stem(name));
       if (place != null && !parts.contains(name)) {
         findings.error(
             roster,

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import jigsaw.core.rule.RuleSyntax;
 import jigsaw.core.spec.Settings;
 import jigsaw.files.text.Leftovers;
+import jigsaw.files.text.Lengths;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
 import tools.jackson.databind.JsonNode;
@@ -33,11 +35,19 @@ final class ForeignMembers {
           "true|yes|y|1|ok|active|enabled|valid|inforce|current|permanent|published|approved");
   private static final Pattern NO = Pattern.compile("false|no|n|0");
 
+  private static final Pattern SAYS_LIMIT =
+      Pattern.compile(
+          "(agent|drone|robot|vehicle)?(limit|capacity|quota)|max(imum)?(num|numberof)?(agents|drones|robots|vehicles|uas|uavs|count|occupancy)?");
+  private static final Pattern SAYS_MARGIN =
+      Pattern.compile("(buffer|standoff|setback|margin)(dist(ance)?|width)?");
+
+  private final RuleSyntax rule;
   private final PlaceChoices choices;
   private final Set<String> leftOut = new TreeSet<>();
   private boolean anyMeasured;
 
-  ForeignMembers(PlaceChoices choices) {
+  ForeignMembers(RuleSyntax rule, PlaceChoices choices) {
+    this.rule = rule;
     this.choices = choices;
   }
 
@@ -64,6 +74,32 @@ final class ForeignMembers {
         measured);
     leave(feature.path("properties"), used, wanted, measured);
     ofGeometry(feature.path("geometry"), measured);
+    refuseOwnTerms(feature.path("properties"), used);
+  }
+
+  /** Asks about a property by which a place seems to set terms that only its rule can. */
+  private void refuseOwnTerms(JsonNode properties, Set<String> used) {
+    for (String key :
+        new Leftovers(properties.propertyNames()).but(used).but(choices.ignored()).names()) {
+      JsonNode value = properties.get(key);
+      String word = Lengths.withoutUnit(key);
+      if (!StatedBounds.isStated(value)) {
+        continue;
+      }
+      if (SAYS_MARGIN.matcher(word).matches() && value.toString().matches(".*[1-9].*")) {
+        throw question(key, "Does it widen the place? If so, draw that outline");
+      } else if (rule.hasLimit()
+          && !properties.hasNonNull(rule.limitKey())
+          && SAYS_LIMIT.matcher(Spelling.plain(key)).matches()
+          && value.asString("").matches("\\d+")) {
+        throw question(key, "Is it the place's '" + rule.limitKey() + "'? If so, name it that");
+      } else if (!rule.settings().isEmpty()
+          && (word.equals(Settings.AGENTS)
+              || rule.settings().stream().anyMatch(setting -> setting.key().equals(word)))) {
+        throw question(
+            key, "Is it the place's own '" + word + "'? If so, give that a rule of its own");
+      }
+    }
   }
 
   private void ofGeometry(JsonNode geometry, boolean measured) {

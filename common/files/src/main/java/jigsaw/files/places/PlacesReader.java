@@ -52,7 +52,7 @@ public final class PlacesReader {
     List<PlaceSpec> places = new ArrayList<>();
     PlaceNames names = new PlaceNames(choices.namedBy());
     List<FeatureFile.Feature> features = whole.features();
-    ForeignMembers foreign = new ForeignMembers(choices);
+    ForeignMembers foreign = new ForeignMembers(rule, choices);
     List<String> wanted = new ArrayList<>(FeatureTerms.keys(choices));
     if (rule.hasLimit()) {
       wanted.add(rule.limitKey());

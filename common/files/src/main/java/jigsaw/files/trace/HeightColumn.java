@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** A table's heights above the ground or the sea. Its methods throw IllegalArgumentException. */
 record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
   /** What loggers write for no height. */
-  private static final Pattern NONE = Pattern.compile("(?i)|nan|-(9{3,}|3276[78])([.,][09]*)?");
+  private static final Pattern NONE =
+      Pattern.compile("(?i)|nan|(-999|-?(9{4,}|3276[78])|65535)([.,][09]*)?");
 
   private static final Pattern UNIT_AT_END = Pattern.compile("(?<=[\\d\\s])\\p{L}+$");
 
@@ -28,7 +29,9 @@ record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
   private static final Pattern BRACKETS = Pattern.compile("(?i)[(\\[](?!(agl|a?msl)[)\\]])");
 
   private static final Pattern FACTOR =
-      Pattern.compile("(?i)(10+|0[.,]0*1)s? ?(of )?(m|ft|feet)\\b|[x×*/] ?10");
+      Pattern.compile(
+          "(?i)(10+|0[.,]0*1)s? ?(of )?(m|ft|feet)\\b|[x×*/] ?10"
+              + "|(?<![a-z])([kh] ?f(ee)?t|kilo ?feet|(ten|hundred|thousand)(th)?s?|fl|flight[ _]?level)(?![a-z])");
 
   private static final int SAMPLED_ROWS = 10_000;
 
@@ -94,8 +97,9 @@ record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
       return Unit.M;
     }
     throw new IllegalArgumentException(
-        "in which unit is '%1$s', as %2$s? Add --column %3$s=%1$s:m or --column %3$s=%1$s:ft"
-            .formatted(heading, sign, role));
+        "in which unit is '%1$s', as %2$s? %4$s --column %3$s=%1$s:m or --column %3$s=%1$s:ft"
+            .formatted(
+                heading, sign, role, scaled ? "Give it plain metres or feet, and add" : "Add"));
   }
 
   private static @Nullable String signOfOtherUnit(CsvTable table) {

@@ -4,12 +4,12 @@ import static jigsaw.files.trace.TrackColumns.ABSENT;
 
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Optional;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import jigsaw.files.text.CsvTable;
+import jigsaw.files.text.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TimeColumns {
   private static final Pattern HALF_HEADING = Pattern.compile("(?i)am[\\W_]*pm|meridiem");
-
-  /** Anything after it, as in GMT/BST, may mean another zone. */
-  private static final Pattern ZONE =
-      Pattern.compile(
-          "(?i)(?:^|[^a-z/]|time|date|stamp)(?:UTC|GMT)(?: ?([-+]) ?(0?\\d|1[0-4])(?::?([0-5]\\d))?)?[)\\]\\s,;|\"]*$");
 
   /** Two clocks differ by a multiple of the first, within the second. */
   static final long ZONE_STEP_MS = 900_000;
@@ -45,6 +40,10 @@ final class TimeColumns {
   private final int date;
   private final int half;
   private final Dates dates;
+  private final StatedZones zones;
+
+  /** Whether the days are called local, and the times of day UTC. */
+  private final boolean hasLocalDays;
 
   TimeColumns(CsvTable table, int time, int date) {
     this.table = table;
@@ -71,6 +70,12 @@ final class TimeColumns {
               ? Dates.CLOCK
               : Dates.MOMENT;
     }
+    boolean hasDays = date != ABSENT && dates == Dates.DAYS;
+    zones = new StatedZones(table, hasDays ? IntStream.of(time, date) : IntStream.of(time));
+    hasLocalDays =
+        hasDays
+            && Spelling.words(table.header().cell(date)).matches(".*\\blocal\\b.*")
+            && StatedZones.in(table.header().cell(time)).filter(ZoneOffset.UTC::equals).isPresent();
   }
 
   IntStream columns() {
@@ -87,22 +92,46 @@ final class TimeColumns {
   @Nullable ZoneId zoneOr(@Nullable ZoneId given) {
     return given != null
         ? given
-        : zoneIn(table.header().cell(time)).or(() -> zoneIn(table.unitOf(time))).orElse(null);
+        : StatedZones.in(table.header().cell(time))
+            .or(() -> StatedZones.in(table.unitOf(time)))
+            .orElse(null);
   }
 
-  /** Every zone that the table names must give the row the same time. */
-  void requireOneZone(CsvTable.Row row, TrackTimes times) {
-    for (String text :
-        Stream.concat(
-                Stream.of(table.header().cell(time), table.unitOf(time)), table.above().stream())
-            .toList()) {
-      Optional<ZoneId> stated = zoneIn(text);
-      if (stated.isPresent() && timeMs(row, times) != timeMs(row, times.in(stated.get()))) {
+  /** Every zone that the table names must give the row that time. */
+  void requireOneZone(CsvTable.Row row, TrackTimes times, long timeMs) {
+    if (hasLocalDays && !TrackTimes.looksDated(ownText(row))) {
+      throw new IllegalArgumentException(
+          "are %s of two zones? Give both in one, or remove the word 'local'".formatted(source()));
+    }
+    zones.forEach(
+        row,
+        (text, stated) -> {
+          if (!times.isIn(stated) && timeMs != timeMs(row, times.in(stated))) {
+            throw new IllegalArgumentException(
+                "are its times in the zone of '%s'? If so, give --time-zone %s; if not, remove that zone"
+                    .formatted(text, stated));
+          }
+        });
+  }
+
+  /** Throws if a track of one stated day seems to run on past its midnight. */
+  void requireOneNight(List<RivalColumn.Numbered> inTimeOrder) {
+    for (int i = 1; date != ABSENT && dates == Dates.DAYS && i < inTimeOrder.size(); i++) {
+      RivalColumn.Numbered early = inTimeOrder.get(i - 1);
+      RivalColumn.Numbered late = inTimeOrder.get(i);
+      if (late.event().timeMs() - early.event().timeMs() > 12 * HOUR_MS
+          && late.row() < early.row()
+          && table.column(date).filter(cell -> !cell.isEmpty()).distinct().limit(2).count() == 1) {
         throw new IllegalArgumentException(
-            "are its times in the zone of '%s'? If so, give --time-zone %s; if not, remove that zone"
-                .formatted(text, stated.get()));
+            "do the times pass midnight, though '%s' has one day? If so, correct the later rows' day; if not, put the rows in time order"
+                .formatted(table.header().cell(date)));
       }
     }
+  }
+
+  /** The column of {@link #text}, if that is a number. */
+  int counting() {
+    return dates == Dates.DAYS ? time : date;
   }
 
   /** The part of the row that has its date. */
@@ -135,21 +164,6 @@ final class TimeColumns {
               .formatted(row.cell(time), row.cell(date), table.header().cell(date)));
     }
     return nearestMs;
-  }
-
-  private static Optional<ZoneId> zoneIn(String text) {
-    return ZONE.matcher(text)
-        .results()
-        .findFirst()
-        .map(
-            zone ->
-                zone.group(1) == null
-                    ? ZoneOffset.UTC
-                    : ZoneOffset.ofHoursMinutes(
-                        Integer.parseInt(zone.group(1) + zone.group(2)),
-                        zone.group(3) == null
-                            ? 0
-                            : Integer.parseInt(zone.group(1) + zone.group(3))));
   }
 
   private String ownText(CsvTable.Row row) {

@@ -53,6 +53,8 @@ final class TrackColumns {
 
   private static final Pattern DEGREES = Pattern.compile("[-+]?\\d*[.,]?\\d+([eE][-+]?\\d+)?");
 
+  private static final Pattern WITH_MINUTES = Pattern.compile("[-+]?\\d{4,5}[.,]\\d+");
+
   private static final Pattern BRACKETS =
       Pattern.compile("(?i)[(\\[](°|deg(rees)?|rad(ians)?|(UTC|GMT)([-+][\\d:]+)?)[)\\]]\\s*$");
 
@@ -179,7 +181,7 @@ final class TrackColumns {
 
   /** What the user or the heading says of the unit of times that are numbers. */
   String wordsOnTime() {
-    return chosenUnits.getOrDefault("time", heading(time));
+    return chosenUnits.getOrDefault("time", heading(when.counting()));
   }
 
   private Stream<HeightColumn> heights() {
@@ -365,6 +367,10 @@ final class TrackColumns {
       String text = row.cell(column).replace('\u2212', '-');
       if (!DEGREES.matcher(text).matches()) {
         throw new IllegalArgumentException("'" + text + "' is not a number of degrees");
+      }
+      if (WITH_MINUTES.matcher(text).matches()) {
+        throw new IllegalArgumentException(
+            "is '" + text + "' degrees and minutes, as NMEA writes them? Give decimal degrees");
       }
       double angle = Double.parseDouble(text.replace(',', '.'));
       double degrees = inRadians ? Math.toDegrees(angle) : angle;

@@ -127,6 +127,11 @@ public record TrackCsv(
       tracks
           .values()
           .forEach(track -> track.sort(Comparator.comparingLong(each -> each.event().timeMs())));
+      try {
+        tracks.values().forEach(columns.when()::requireOneNight);
+      } catch (IllegalArgumentException e) {
+        throw columns.question(String.valueOf(e.getMessage()));
+      }
       rivals.forEach(rival -> rival.askIfRival(tracks.values()));
       denials.forEach(
           (heading, count) ->
@@ -166,8 +171,8 @@ public record TrackCsv(
       }
       Values.name(name);
       long timeMs = columns.when().timeMs(row, times);
-      if (rows == 0) {
-        columns.when().requireOneZone(row, times);
+      if (!unfinished || rows == 0) {
+        columns.when().requireOneZone(row, times, timeMs);
       }
       boolean mayBeCut =
           shorter && last <= lastUsed && (last > columns.lastOfWhoAndWhen() || last < lastUsed);

@@ -70,6 +70,10 @@ public final class TrackTimes {
     this.order = order != null ? order : evidentOrder(samples);
   }
 
+  boolean isIn(ZoneId other) {
+    return zone != null && zone.normalized().equals(other.normalized());
+  }
+
   /** The same reading in another zone. */
   TrackTimes in(ZoneId other) {
     return new TrackTimes(other, order, Stream.empty());
@@ -102,9 +106,7 @@ public final class TrackTimes {
       return false;
     }
     Matcher halved = match(text + " " + cell.replaceAll("[. ]", ""));
-    return halved.matches()
-        && hourOf(halved) != Integer.parseInt(halved.group(4))
-        && Integer.parseInt(halved.group(4)) <= 12;
+    return halved.matches() && hourOf(halved) != Integer.parseInt(halved.group(4));
   }
 
   /**
@@ -131,8 +133,12 @@ public final class TrackTimes {
   }
 
   private static int hourOf(Matcher written) {
-    int hour = Integer.parseInt(written.group(4));
-    return written.group(6) == null ? hour : hour % 12 + (written.group(6).equals("PM") ? 12 : 0);
+    return hourOf(Integer.parseInt(written.group(4)), written.group(6));
+  }
+
+  /** An hour over 12 has one reading, whatever follows it. */
+  private static int hourOf(int hour, @Nullable String half) {
+    return half == null || hour > 12 ? hour : hour % 12 + (half.equals("PM") ? 12 : 0);
   }
 
   /** Whether it has the form of a date with a time of day. */
@@ -154,8 +160,7 @@ public final class TrackTimes {
         || (parts.group(2).isEmpty() && !(mayLackColons && parts.group(1).length() == 2))) {
       return -1;
     }
-    int hour = Integer.parseInt(parts.group(1));
-    hour = parts.group(5) == null ? hour : hour % 12 + (parts.group(5).equals("PM") ? 12 : 0);
+    int hour = hourOf(Integer.parseInt(parts.group(1)), parts.group(5));
     long minutes = hour * 60L + Integer.parseInt(parts.group(3));
     return hour > 23
         ? -1
@@ -246,8 +251,9 @@ public final class TrackTimes {
   }
 
   /**
-   * A count from a boot, or a date with no marks, can have the size of a Unix time in another unit.
-   * Throws IllegalArgumentException with a question if the column's numbers may be either.
+   * A count from a boot or from GPS's epoch, or a date with no marks, can have the size of a Unix
+   * time in another unit. Throws IllegalArgumentException with a question if the column's numbers
+   * may be either.
    *
    * @param heading or the unit that the user has given
    */
@@ -275,7 +281,7 @@ public final class TrackTimes {
             ? (longSteps > 2 && 10 * longSteps >= 9L * (timesMs.length - 1))
                 || numbers.stream().allMatch(Times::isCompactDate)
             : !stated.contains(shiftOf(numbers.getFirst()).orElseThrow());
-    if (doubtful || words.stream().anyMatch(word -> word.matches("boot|uptime|elapsed"))) {
+    if (doubtful || words.stream().anyMatch(word -> word.matches("boot|uptime|elapsed|gps"))) {
       throw new IllegalArgumentException(
           "from when does the time %s count? As Unix times these would run from %s to %s"
               .formatted(

@@ -1,0 +1,17 @@
+# `import` passed over a zone that the table stated
+
+**Found by** an independent tester (a model), with hand-typed tables. Each gave a false Clear for a rule with hours.
+
+**How it showed.** With `--time-zone Europe/London`, these were an hour off: `utc_time`, `Date (UTC),Time`, and a column `timezone` of `UTC`. A column `offset` of `+02:00` was left out. `Date (local),Time (UTC)` was a day off.
+Two of them were regressions: 0.6.0 did not know those headings, and refused them.
+
+**Cause.** Three places looked for a zone, each in its own way, and only the first row was compared. The check of left-out columns took UTC for "no correction", whatever the option said.
+
+**Fix.** `StatedZones` gathers every zone that a table names, and each must give every row the same time. Leads from the same report are fixed too: one `date` with times that pass midnight, seconds from GPS's epoch,
+`13:00 AM`, and NMEA's degrees and minutes near 0, 0.
+
+**Test.** `SavedTracksTest`.
+
+**Wrong guess.** That `gps` in the time's heading is enough to ask about the epoch. A time of day takes its number from another column, and an earlier test showed the needless question.
+
+**What stays.** A heading's `CEST` is not compared with the option, since such letters name several zones.

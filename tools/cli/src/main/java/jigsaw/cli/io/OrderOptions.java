@@ -61,6 +61,9 @@ public final class OrderOptions {
       description = "Give it to that region's nodes, and for that region.")
   private List<String> regions = new ArrayList<>();
 
+  @Option(names = RepeatCommand.PLANNED, hidden = true)
+  private boolean planned;
+
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command = CommandSpec.create();
 
@@ -265,6 +268,9 @@ public final class OrderOptions {
   /** Sends the order, prints what it changed, and returns that. */
   public ObjectNode send(String action, ObjectNode fields) {
     AdminClient client = client();
+    if (planned) {
+      requirePlan(client.dryRun(action, withRegion(fields)));
+    }
     ObjectNode answer =
         dryRun
             ? client.dryRun(action, withRegion(fields))
@@ -286,6 +292,17 @@ public final class OrderOptions {
                   System.err.println("To repeat it after a restore: " + Output.printable(line)));
     }
     return answer;
+  }
+
+  /** Only the operator knows whether a lost plan's cancellation was lost with it. */
+  private static void requirePlan(ObjectNode rehearsed) {
+    if (!RepeatCommand.makesPlan(AuditCommand.changesOf(rehearsed))) {
+      throw new InputException(
+          RepeatCommand.PLANNED,
+          0,
+          "this plan's time has come, so it would apply at once, and could not be cancelled. If it"
+              + " was cancelled, skip it and its cancellation. If not, leave this option out");
+    }
   }
 
   /** The same for an order that ends somebody's access. */

@@ -19,12 +19,16 @@ import picocli.CommandLine.Model.CommandSpec;
  * left to the moment: its times, and where agents resume.
  */
 final class RepeatCommand {
+  /** Says that the order which is repeated made a plan. */
+  static final String PLANNED = "--planned";
+
   /** Other orders mean the same at any time, and their options may hold secrets. */
   private static final Set<String> DATED = Set.of("mission", "permit", "agent", "key");
 
   private static final Pattern APPLIES =
       Pattern.compile(
           "(?m)^\\s*(?:[^:\\n]+: )?(?:version \\d+|plan \\d+,|- agent .*: (?:lost|retired)) from (\\S+)$");
+  private static final Pattern PLANS = Pattern.compile("(?m)^\\s*(?:[^:\\n]+: )?plan \\d+, from ");
   private static final Pattern RESUMED =
       Pattern.compile(
           "(?m)^\\s*(?:[^:\\n]+: )?\\+ agent (.*): resumed from \\S+, within \\S+ m of (\\S+), (\\S+)$");
@@ -86,6 +90,9 @@ final class RepeatCommand {
             .forEach(found -> options.add(echo.option + "=" + found.group(1)));
       }
     }
+    if (makesPlan(changes) && !options.contains(PLANNED)) {
+      options.add(PLANNED);
+    }
     added.entrySet().stream()
         .map(Object::toString)
         .filter(option -> !options.contains(option))
@@ -107,6 +114,10 @@ final class RepeatCommand {
                     Stream.concat(options.stream(), Stream.of(base.getKey())).toList(),
                     base.getValue()))
         .toList();
+  }
+
+  static boolean makesPlan(String changes) {
+    return PLANS.matcher(changes).find();
   }
 
   private static Stream<String> typed(ArgSpec argument) {

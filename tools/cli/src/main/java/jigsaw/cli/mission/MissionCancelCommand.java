@@ -47,6 +47,10 @@ final class MissionCancelCommand implements Callable<Integer> {
             .filter(one -> one.path("from").asString().equals(time))
             .map(one -> one.path("plan").asLong())
             .toList();
+    if (numbers.isEmpty()) {
+      throw new InputException(
+          "--same-as", 0, "no plan is for %s. If you skipped it, skip this too".formatted(time));
+    }
     if (numbers.size() != 1 && !numbers.contains(plan)) {
       throw new InputException(
           "--same-as",

@@ -78,6 +78,16 @@ class RepeatCommandTest {
   }
 
   @Test
+  void aPlanSaysOnceThatItWasOne() {
+    for (String typed : List.of("agent retire a", "agent retire a --planned")) {
+      assertThat(linesFor("  west: plan 12, from " + T, typed))
+          .singleElement()
+          .asString()
+          .containsOnlyOnce("--planned");
+    }
+  }
+
+  @Test
   void aFlagIsKept() {
     assertThat(linesFor("version 2 from " + T, "agent stand-down a --unheard"))
         .containsExactly("jigsaw agent stand-down --cluster=c --unheard --from=" + T + " -- a");

@@ -277,9 +277,6 @@ class SquadExpiryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replica that is cut off lets expire what its peer has counted",
-      withExceptions = MultipleFailuresError.class)
   void whatAnAddedZoneCountsKeepsTwoCopiesDuringACut() {
     round(new NeededEvidence());
     world.runFor(KEEP_MS);
@@ -295,7 +292,7 @@ class SquadExpiryTest {
         Stream.of(0, 1, 2).map(node -> cluster.tier(node).base(0)).toList();
     world.runFor(100);
     long copies = bases.stream().filter(base -> base.join().isEmpty()).count();
-    assertSoftly(bug -> bug.assertThat(copies).isGreaterThan(1));
+    assertThat(copies).isGreaterThan(1);
   }
 
   /** The standby hears of the zone before it is asked, after it has agreed, or after the base. */

@@ -92,7 +92,11 @@ public final class ExpiryConsent {
     stripe.loop().schedule(ASK_AGAIN_MICROS, () -> ask(id, attemptsLeft - 1));
   }
 
+  /** The asker may be cut off from the replica that knows of a change, so this one speaks for it. */
   public void onQuestion(Peer peer, ExpiryQuestion question) {
+    if (question.getCutsList().stream().anyMatch(cut -> hasPeerAhead(cut.getAgent()))) {
+      return;
+    }
     for (ExpiryQuestion.Cut cut : question.getCutsList()) {
       if (cut.getUnawareSeq() < cut.getLastSeq()) {
         RangeSet events = RangeSet.of(cut.getUnawareSeq() + 1, cut.getLastSeq());
@@ -101,6 +105,13 @@ public final class ExpiryConsent {
     }
     ExpiryAnswer answer = ExpiryAnswer.newBuilder().setQuestion(question.getId()).build();
     channels.send(peer, Priority.LIVE, new PeerMessage.ExpiryVote(answer));
+  }
+
+  private boolean hasPeerAhead(int index) {
+    AgentReplica agent = replicas.agent(index);
+    return agent != null
+        && agent.squad.peers().stream()
+            .anyMatch(peer -> peer.missionVersion() > stripe.mission().version());
   }
 
   public void onAnswer(Peer peer, ExpiryAnswer answer) {

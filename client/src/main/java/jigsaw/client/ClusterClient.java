@@ -41,9 +41,13 @@ public final class ClusterClient {
   /** On a regional cluster, the regions that gave no part of a document. */
   public static final String UNAVAILABLE_REGIONS = "unavailable_regions";
 
+  /** Clients of every release know {@link #LOG_AWAITED} by these words. */
+  static final String LOG_AWAITED_SIGN =
+      "its region was taken over, and it has not yet sent again what the mirror may lack";
+
   /** The error that follows all the stored events of a log which may have had more. */
   public static final String LOG_AWAITED =
-      "its region was taken over, and it has not yet sent again what the mirror may lack";
+      "it has been unheard since a restore; or " + LOG_AWAITED_SIGN;
 
   public static final String SIGN_OUT = "/console/sign-out";
 

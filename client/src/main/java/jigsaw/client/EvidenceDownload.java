@@ -62,7 +62,7 @@ record EvidenceDownload(
       requests.stream(node, target, lines);
       return true;
     } catch (IOException e) {
-      if (String.valueOf(e.getMessage()).contains(ClusterClient.LOG_AWAITED)) {
+      if (String.valueOf(e.getMessage()).contains(ClusterClient.LOG_AWAITED_SIGN)) {
         return false;
       }
       throw e;

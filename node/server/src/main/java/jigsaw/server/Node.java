@@ -39,6 +39,7 @@ import jigsaw.server.growth.GrowthDriver;
 import jigsaw.server.growth.InheritedGroups;
 import jigsaw.server.growth.OwnSide;
 import jigsaw.server.release.Upgrades;
+import jigsaw.server.takeover.AwaitedLogs;
 import jigsaw.server.takeover.RegionGuard;
 import jigsaw.server.takeover.StandInHost;
 import jigsaw.squad.SquadTier;
@@ -241,6 +242,10 @@ public final class Node {
 
   public RegionCalls regionCalls() {
     return regionCalls;
+  }
+
+  public AwaitedLogs awaitedLogs() {
+    return new AwaitedLogs(administration()::current, squads());
   }
 
   /** Its part in mirrors and take-overs, if the cluster has regions. */

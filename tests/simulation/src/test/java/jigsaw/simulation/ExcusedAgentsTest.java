@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import jigsaw.consensus.Group;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.sample.Borderland;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
@@ -144,6 +145,30 @@ class ExcusedAgentsTest {
     settle();
 
     assertThat(verdictAt(brokenMs).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void itsLogIsNotWholeForTheTimeThatARestoreLost() {
+    finalizeFormat();
+    long sealedMs = regions.intoNextWindow(0);
+    regions.world.runFor(30_000);
+    assertThat(isWhole(culprit, 0, Mission.NO_END)).isTrue();
+
+    breakZoneAndRestore("west");
+    settle();
+
+    assertThat(isWhole(culprit, brokenMs, brokenMs + 1000)).isFalse();
+    assertThat(isWhole(culprit, 0, Mission.NO_END)).isFalse();
+    assertThat(isWhole(culprit, 0, sealedMs)).isTrue();
+    assertThat(isWhole(culprit, regions.world.wallMs() - 10_000, Mission.NO_END)).isTrue();
+  }
+
+  private boolean isWhole(String robot, long fromMs, long toMs) {
+    return regions.await(
+        regions
+            .node(reader)
+            .awaitedLogs()
+            .holdsAll(regions.robot(robot).index, 1, Long.MAX_VALUE, fromMs, toMs));
   }
 
   @Test

@@ -635,9 +635,8 @@ class TakeOverTest {
     return regions.await(
         regions
             .any("west")
-            .guard()
-            .orElseThrow()
-            .holdsAll(regions.robot(robot).index, 1, Long.MAX_VALUE, toMs));
+            .awaitedLogs()
+            .holdsAll(regions.robot(robot).index, 1, Long.MAX_VALUE, 0, toMs));
   }
 
   private Verdict westAt(long windowMs) {

@@ -42,6 +42,12 @@ public final class Restores {
     return lineage(configuration).getLast();
   }
 
+  /** When the present history began, or 0 if there has been no restore. */
+  public static long lastBeganMs(Configuration configuration) {
+    long history = history(configuration);
+    return history == 0 ? 0 : configuration.entryAt(history).map(AuditEntry::atMs).orElse(history);
+  }
+
   /** The histories that the present one continues, oldest first, and then itself. */
   public static List<Long> lineage(Configuration configuration) {
     return Stream.concat(

@@ -27,7 +27,6 @@ import jigsaw.files.trace.TraceWriter;
 import jigsaw.net.NodeIdentity;
 import jigsaw.operator.proof.Witnesses;
 import jigsaw.operator.reconstruction.PeriodReader;
-import jigsaw.server.takeover.RegionGuard;
 import jigsaw.squad.query.EvidencePage;
 import tools.jackson.core.exc.JacksonIOException;
 
@@ -41,7 +40,6 @@ final class EvidenceEndpoint {
   private final Supplier<ClusterClient> cluster;
   private final int self;
   private final NodeServices services;
-  private final Optional<RegionGuard> guard;
   private final NodeServices.TimeIndex times;
   private final LongSupplier expiredThroughMs;
   private final NodeServices.EvidencePages pages;
@@ -57,7 +55,6 @@ final class EvidenceEndpoint {
       int self) {
     this.self = self;
     this.services = services;
-    this.guard = services.guard().get();
     this.cluster = cluster;
     this.identity = identity;
     this.mission = mission;
@@ -100,8 +97,7 @@ final class EvidenceEndpoint {
       return;
     }
     // Asked first, since the log may become whole behind the reader.
-    boolean whole =
-        guard.isEmpty() || reply.await(guard.get().holdsAll(agent, fromSeq, toSeq, toMs));
+    boolean whole = reply.await(services.logs().holdsAll(agent, fromSeq, toSeq, fromMs, toMs));
     long records = 0;
     RangeSet skipped =
         fromMs > 0 || toMs < Mission.NO_END
@@ -139,8 +135,10 @@ final class EvidenceEndpoint {
       throws IOException {
     requireWhole(
         relayed
-            || guard.isEmpty()
-            || reply.await(guard.get().holdsAll(agent, 1, Long.MAX_VALUE, period.toMs())));
+            || reply.await(
+                services
+                    .logs()
+                    .holdsAll(agent, 1, Long.MAX_VALUE, period.fromMs(), period.toMs())));
     TraceWriter trace = new TraceWriter(reply.stream(), mission);
     long[] records = {0};
     PeriodReader.Sink lines =
@@ -197,10 +195,11 @@ final class EvidenceEndpoint {
       return;
     }
     // One that is stood down may never seal again. Its limits say which times are in doubt.
-    if (unsealed
-        && guard.isPresent()
-        && !mission.service(agent).standDowns().holds(Event.MAX_TIME_MS)) {
-      requireWhole(reply.await(guard.get().holdsAll(agent, 1, Long.MAX_VALUE, Mission.NO_END)));
+    // The markers say what a restore has lost, so only an epoch that may still run is awaited.
+    if (unsealed && !mission.service(agent).standDowns().holds(Event.MAX_TIME_MS)) {
+      requireWhole(
+          reply.await(
+              services.logs().holdsAll(agent, 1, Long.MAX_VALUE, Mission.NO_END, Mission.NO_END)));
     }
     // Only a replica that has caught up gives the log's end, so the markers below are all there
     // are.

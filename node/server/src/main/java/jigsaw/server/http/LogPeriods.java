@@ -49,11 +49,8 @@ final class LogPeriods implements PeriodReader {
       try {
         if (node == self) {
           readStored(services, agent, fromMs, toMs, progress);
-          return services
-              .guard()
-              .get()
-              .map(guard -> Reply.awaitSilently(guard.holdsAll(agent, 1, Long.MAX_VALUE, toMs)))
-              .orElse(true);
+          return Reply.awaitSilently(
+              services.logs().holdsAll(agent, 1, Long.MAX_VALUE, fromMs, toMs));
         }
         // Most agents turn out to be far away, and a stream is costly to break off.
         relay(node, agent, fromMs, fromMs + 1, progress);

@@ -39,6 +39,7 @@ public record NodeServices(
     EvidencePages evidence,
     TimeIndex times,
     MarkerPages markers,
+    WholeLogs logs,
     IntFunction<CompletableFuture<Optional<LogBase>>> bases,
     Supplier<OptionalLong> neededFromMs,
     LongSupplier expiredThroughMs,
@@ -66,6 +67,12 @@ public record NodeServices(
   /** Finds events that need not be read for a period. A log may be in any order of time. */
   public interface TimeIndex {
     CompletableFuture<RangeSet> eventsOutside(int agent, long fromMs, long toMs);
+  }
+
+  /** See {@link jigsaw.server.takeover.AwaitedLogs}. */
+  public interface WholeLogs {
+    CompletableFuture<Boolean> holdsAll(
+        int agent, long fromSeq, long toSeq, long fromMs, long toMs);
   }
 
   /** Reads an agent's durable markers. */

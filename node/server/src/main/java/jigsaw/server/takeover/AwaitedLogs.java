@@ -7,30 +7,32 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Restores;
 import jigsaw.server.mirror.Partners;
 import jigsaw.squad.SquadTier;
 
 /**
- * Tells whether a log may lack events that an earlier epoch of the region acknowledged. Only the
- * agent knows where its log ended, so that holds until it has sealed a window since the take-over.
- * Any thread may call it.
+ * Tells whether a log may lack events that were acknowledged before a restore or a take-over. Only
+ * the agent knows where its log ended, so that holds until it has sealed a window since. Any thread
+ * may call it.
  */
-record AwaitedLogs(Supplier<Configuration> current, SquadTier squads) {
+public record AwaitedLogs(Supplier<Configuration> current, SquadTier squads) {
   /** An agent signs its last marker again, and may have had later events acknowledged than that. */
   private static final int MARKERS_BEYOND = 2;
 
-  /** Whether no such event, up to that number and stamped before that time, is lacking here. */
-  CompletableFuture<Boolean> holdsAll(int agent, long fromSeq, long toSeq, long toMs) {
+  /** Whether no such event, among those numbers and stamped in that period, is lacking here. */
+  public CompletableFuture<Boolean> holdsAll(
+      int agent, long fromSeq, long toSeq, long fromMs, long toMs) {
     Configuration known = current.get();
     Mission mission = known.mission();
     ServicePeriod service = mission.service(agent);
-    long epochMs = Partners.own(known).epoch();
+    long lossMs = lastLossMs(known, fromMs);
     long endMs = Math.min(toMs, Math.min(mission.endsMs(), service.leavesMs()));
-    if (service.lost() || Math.min(epochMs, endMs) <= mission.joinsMs(agent)) {
+    if (service.lost() || Math.min(lossMs, endMs) <= mission.joinsMs(agent)) {
       return CompletableFuture.completedFuture(true);
     }
     long lastWindow = mission.windowOf(endMs - 1);
-    return markerFrom(agent, Math.min(lastWindow, mission.windowOf(epochMs)))
+    return markerFrom(agent, Math.min(lastWindow, mission.windowOf(lossMs)))
         .thenCompose(
             first ->
                 markerFrom(
@@ -50,6 +52,17 @@ record AwaitedLogs(Supplier<Configuration> current, SquadTier squads) {
                                   .orElse(toSeq);
                           return durable.nextAbsent(fromSeq) > Math.min(owedSeq, toSeq);
                         }));
+  }
+
+  /**
+   * When events that are stamped from that time on were last lost, or 0. Nodes that were restored
+   * took none after that, but an epoch that was taken over may have run on.
+   */
+  private static long lastLossMs(Configuration known, long fromMs) {
+    long restoredMs = Restores.lastBeganMs(known);
+    return Math.max(
+        known.atlas().isRegional() ? Partners.own(known).epoch() : 0,
+        fromMs < restoredMs + MARKERS_BEYOND * known.mission().windowMs() ? restoredMs : 0);
   }
 
   private CompletableFuture<Optional<Marker>> markerFrom(int agent, long window) {

@@ -38,7 +38,6 @@ public final class RegionGuard implements Mirroring {
   private final AtlasNews news;
   private final HostWatch hosts;
   private final HandoverDesk desk;
-  private final AwaitedLogs logs;
   private final CompletableFuture<?> withdrawn;
   private volatile ToAgent.@Nullable Partner partner;
 
@@ -87,7 +86,6 @@ public final class RegionGuard implements Mirroring {
     hosts = new HostWatch(parts, worker);
     regions = parts.regions;
     desk = new HandoverDesk(parts, orders, nodes, news, worker);
-    logs = new AwaitedLogs(control::current, parts.squads);
     withdrawn =
         watch
             .superseded()
@@ -126,11 +124,6 @@ public final class RegionGuard implements Mirroring {
 
   public TakeOverPlanner planner() {
     return planner;
-  }
-
-  /** See {@link AwaitedLogs}. */
-  public CompletableFuture<Boolean> holdsAll(int agent, long fromSeq, long toSeq, long toMs) {
-    return logs.holdsAll(agent, fromSeq, toSeq, toMs);
   }
 
   /** Completes once the node's region has been taken over without it, and its readers should go. */

@@ -86,6 +86,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         this::evidence,
         this::eventsOutside,
         (_, _, _) -> CompletableFuture.completedFuture(List.of()),
+        (_, _, _, _, _) -> CompletableFuture.completedFuture(true),
         _ -> CompletableFuture.completedFuture(Optional.empty()),
         OptionalLong::empty,
         () -> 0,

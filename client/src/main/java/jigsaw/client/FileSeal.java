@@ -43,12 +43,15 @@ enum FileSeal {
   }
 
   byte[] seal(String name, byte[] content) {
-    byte[] closed = withEveryOptionalPart(name, content);
+    byte[] closed = SealNotice.putOn(name, withEveryOptionalPart(name, content));
     return new ByteWriter().raw(closed).raw(mark).raw(checksumOf(closed)).toBytes();
   }
 
-  /** Whether it ends in a seal, or in what is left of one. */
+  /** Whether it ends in a seal, or in what is left of one, or says that it should. */
   boolean isOn(String name, byte[] file) {
+    if (SealNotice.isOn(name, file)) {
+      return true;
+    }
     int end = file.length - bytes();
     if (end < 0) {
       return false;

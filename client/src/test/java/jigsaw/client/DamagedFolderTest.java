@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
@@ -29,6 +30,8 @@ import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages each file of a cluster's, a node's and a robot's folder in turn. */
 class DamagedFolderTest {
@@ -121,6 +124,20 @@ class DamagedFolderTest {
     assertThat(seen).containsAll(READERS.keySet());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"atlas.bin", "regions/west/mission.bin", "regions/west/placement.bin"})
+  void norACutWhereAnOptionalPartBegins(String name) throws IOException {
+    Path file = cluster.resolve(name);
+    Function<SettingsFolder, Object> reader =
+        Objects.requireNonNull(READERS.get(file.getFileName().toString()));
+    Object right = reader.apply(folderOf(file));
+    byte[] whole = Files.readAllBytes(file);
+
+    for (int length = 0; length < whole.length; length++) {
+      assertRightOrRefused(file, Arrays.copyOf(whole, length), reader, right);
+    }
+  }
+
   @Test
   void norInAnyBitOfThePartnersAddresses() throws IOException {
     byte[] whole = Files.readAllBytes(partnerFile());
@@ -167,18 +184,25 @@ class DamagedFolderTest {
       flipped[at] ^= (byte) (1 << (at % 8));
       byte[] cut = Arrays.copyOf(whole, at);
       byte[] zeroed = Arrays.copyOf(cut, whole.length);
-      for (byte[] damaged :
-          file.startsWith(node) ? List.of(flipped, zeroed, cut) : List.of(flipped, zeroed)) {
-        Files.write(file, damaged);
-        try {
-          assertThat(reader.apply(folderOf(file))).as("%s at %d", file, at).isEqualTo(right);
-        } catch (InputException refusal) {
-          assertThat(refusal).hasMessageContaining(file.toString());
-          assertThat(file.startsWith(node)).as("%s is refused", file).isFalse();
-        }
+      for (byte[] damaged : List.of(flipped, zeroed, cut)) {
+        assertRightOrRefused(file, damaged, reader, right);
       }
     }
     Files.write(file, whole);
+  }
+
+  private void assertRightOrRefused(
+      Path file, byte[] damaged, Function<SettingsFolder, Object> reader, Object right)
+      throws IOException {
+    Files.write(file, damaged);
+    try {
+      assertThat(reader.apply(folderOf(file)))
+          .as("%s of %d bytes", file, damaged.length)
+          .isEqualTo(right);
+    } catch (InputException refusal) {
+      assertThat(refusal).hasMessageContaining(file.toString());
+      assertThat(file.startsWith(node)).as("%s is refused", file).isFalse();
+    }
   }
 
   private SettingsFolder folderOf(Path file) {

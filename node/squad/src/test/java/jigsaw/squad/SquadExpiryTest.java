@@ -1,7 +1,6 @@
 package jigsaw.squad;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -38,13 +37,15 @@ import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Agent 0 emits 60 of the budget's 100 in the first window, and has a fix in the second. */
 class SquadExpiryTest {
   private static final long KEEP_MS = 20_000;
+
+  /** A round for which a peer withholds its consent asks for 5 s. */
+  private static final int UNANSWERED_MS = 6000;
 
   private final TestCluster cluster = new TestCluster(3);
   private final World world = cluster.world;
@@ -252,17 +253,22 @@ class SquadExpiryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anAddedZonesViolationNamesNoEventsThatARoundUnderWayLetsExpire(boolean counterRestarts) {
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void anAddedZonesViolationNamesNoEventsThatARoundUnderWayLetsExpire(
+      boolean counterRestarts, boolean alone) {
     round(new NeededEvidence());
     world.runFor(KEEP_MS);
     Rulebook changed = cluster.addHourlyBudget(50, world.wallMs());
     world.network().cut(0, 1);
     world.network().cut(1, 0);
+    if (alone) {
+      world.network().cut(2, 1);
+      world.network().cut(1, 2);
+    }
     cluster.tier(1).apply(changed, cluster.placement);
     world.runFor(2 * TestCluster.WINDOW_MS);
 
-    round(new NeededEvidence());
+    round(new NeededEvidence(), alone ? 1000 : UNANSWERED_MS);
     if (counterRestarts) {
       cluster.restartKnowing(1, changed);
     }
@@ -285,7 +291,7 @@ class SquadExpiryTest {
     world.network().cut(1, 0);
     cluster.tier(1).apply(changed, cluster.placement);
     world.runFor(2 * TestCluster.WINDOW_MS);
-    round(new NeededEvidence());
+    round(new NeededEvidence(), UNANSWERED_MS);
 
     assertThat(cluster.shard.hasViolation(1)).isTrue();
     List<CompletableFuture<Optional<LogBase>>> bases =
@@ -380,9 +386,13 @@ class SquadExpiryTest {
   }
 
   private void round(NeededEvidence needs) {
+    round(needs, 1000);
+  }
+
+  private void round(NeededEvidence needs, int withinMs) {
     CompletableFuture<?> done =
         cluster.tier(0).expire(new ExpiryTerms(world.wallMs(), KEEP_MS, needs, Set.of(0, 1)));
-    cluster.await(done::isDone, 1000);
+    cluster.await(done::isDone, withinMs);
     world.runFor(2500);
   }
 }

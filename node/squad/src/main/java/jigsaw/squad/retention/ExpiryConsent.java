@@ -92,7 +92,9 @@ public final class ExpiryConsent {
     stripe.loop().schedule(ASK_AGAIN_MICROS, () -> ask(id, attemptsLeft - 1));
   }
 
-  /** The asker may be cut off from the replica that knows of a change, so this one speaks for it. */
+  /**
+   * The asker may be cut off from the replica that knows of a change, so this one speaks for it.
+   */
   public void onQuestion(Peer peer, ExpiryQuestion question) {
     if (question.getCutsList().stream().anyMatch(cut -> hasPeerAhead(cut.getAgent()))) {
       return;

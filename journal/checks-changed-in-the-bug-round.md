@@ -109,3 +109,6 @@ The regional black box's `orders` check [also changed](bugs/order-outlasted-the-
 `RouteCheck` [expects no end](bugs/route-check-took-a-marked-clear-for-an-end.md) of a breach whose last window has both a Violation and a contradicted Clear. It is looser in that one case.
 
 `Oracle.hiddenLagMs` is **looser** at zones. It allowed a guest's emission no move, which held the product to a false Clear. It now allows the whole seconds by which the link's delay exceeds the rounding's spare. What a monitor must doubt is as before.
+
+Two tests of `SquadExpiryTest` that cut one link now give their round 6 s and not 1 s, since it is [stopped by silence](bugs/expiry-overtakes-added-zone.md). What they assert is the same.
+`anAddedZonesViolationNamesNoEvents...` also runs with both links cut and the old limit, so that events are still spared and fetched back.

@@ -23,7 +23,13 @@ the stale replica fetches those events back. `SquadExpiryTest.anAddedZonesViolat
 folds by itself, and counts what its peer is deleting. `ExpiryRaceTest` had passed only because none of its twenty schedules met it; of 400 such schedules 8 failed before this fix, and none after. Now a replica asks its peers before it adopts a base (`ExpiryConsent`). A peer with a later mission stops the round.
 One that agrees, and then learns of a change, withholds those events from its folds until the base comes or 2 s pass (`PromisedExpiry`). `SquadExpiryTest.whatAnAddedZoneCountsNeverExpiresOnAReplicaThatIsInTouch` steps through the cases.
 
-**Cost.** Each change of the mission can cost a round. The race remains for a replica that is down or cut off. There, one round's events of a squad stay for good, named or not. Until repair has run they have one copy,
+**The fourth cause.** With only one link cut, the asker took the replica that knew of the change for dead, although the third heard it. The third now withholds its consent while any peer has a later mission.
+It stays silent, since 0.6.0 would read any answer as consent, so such a round takes 5 s. `SquadExpiryTest.whatAnAddedZoneCountsKeepsTwoCopiesDuringACut` had been expected to fail.
+
+**What has no fix.** A replica may hear of the change when no peer hears it, or after they have agreed and before their base has come round the cut. Its peers see just what they would if it were dead, and must let events expire.
+It sees just what it would if they had not, and must show the Violation.
+
+**Cost.** Each change of the mission can cost a round. Where the race remains, one round's events of a squad stay for good, named or not. Until repair has run they have one copy,
 and the stale replica calls them expired.
 
 **Options and wrong guesses.**

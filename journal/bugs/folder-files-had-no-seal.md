@@ -19,4 +19,4 @@ A node's start, and `cluster ready`, seal older files. Damage that is older than
 | Just append it | A mission's last parts are optional, so 0.6.0 would read the seal as a tolerance. They are now written in full. For the same reader, the seal of an atlas is an unknown field, and that of a text is white space |
 
 **Not covered.** `partner.bin` has [a seal of its own](partner-file-had-no-seal.md). `key-logs.txt` and the keys have no seal.
-Outside a node's folder, a file that is cut short loses its seal. It is then refused only if it does not parse.
+A file that was [cut short](cut-file-passed-for-an-old-one.md) lost its seal, and was at first refused only if it did not parse.

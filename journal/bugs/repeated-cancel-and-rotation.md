@@ -6,4 +6,4 @@
 
 **Fix.** The printed commands give the plan's time (`--same-as`) and the grace's end (`--until`). **Test.** `RepeatCommandTest`.
 
-**Still open.** A lost plan whose time has passed applies as soon as it is repeated, and can then not be cancelled. The manual says to leave it out.
+A plan whose time has passed is [a case of its own](cancelled-plan-applies-when-repeated.md).

@@ -10,6 +10,11 @@
   <artifactId>jigsaw-core</artifactId>
   <description>Events, places, rules and verdicts, with no I/O</description>
 
+  <properties>
+    <!-- Nearly all other modules wait for this one. -->
+    <forkCount>0.5C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.locationtech.jts</groupId>

@@ -13,7 +13,9 @@
   <properties>
     <!-- These tests run long enough for the optimising compiler. -->
     <test.jit/>
-    <forkCount>3</forkCount>
+    <!-- Nothing runs beside this module, and its longest classes are late in the alphabet. -->
+    <forkCount>0.75C</forkCount>
+    <surefire.runOrder>reversealphabetical</surefire.runOrder>
   </properties>
 
   <dependencies>

@@ -42,6 +42,7 @@ import tools.jackson.databind.JsonNode;
  * One finished mission as an operator and an auditor meet it. Its names try to be markup and
  * formulas.
  */
+@Tag("slow")
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OperatorTest {
   private static final long STARTS_MS = 1_700_000_000_000L;
@@ -207,7 +208,6 @@ class OperatorTest {
   /** The row "Duplicate pages" of the field faults. */
   @Test
   @Order(4)
-  @Tag("slow")
   void duplicatePagesAreDeliveredAtLeastOnceWithOneId() throws Exception {
     await(
         () ->

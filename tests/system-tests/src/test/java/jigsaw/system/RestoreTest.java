@@ -34,6 +34,7 @@ import jigsaw.wire.Cursor;
 import jigsaw.wire.Histories;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.keys.RevokedKeys;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Whole nodes that start from backups, in virtual time. No agent of the first roster can reach the
  * far post, so only the order that adds its crew keeps that from being Clear.
  */
+@Tag("slow")
 @ParameterizedClass
 @CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false", "3, false"})
 class RestoreTest {

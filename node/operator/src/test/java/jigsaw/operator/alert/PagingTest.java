@@ -31,6 +31,7 @@ import jigsaw.files.mission.Names;
 import jigsaw.operator.ScriptedShift;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.NewsId;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -301,6 +302,7 @@ class PagingTest {
 
   /** Some windows settle only after later ones, as a lost agent's spool makes them. */
   @Test
+  @Tag("slow")
   void anyFeedWithAnyNotesEditsAndSendersPagesEachNewStretchAndEndsAll() {
     for (int seed = 0; seed < 250; seed++) {
       Random random = new Random(seed);

@@ -3,6 +3,7 @@ package jigsaw.agent;
 import static jigsaw.agent.LineRig.LAT;
 import static jigsaw.agent.LineRig.LON;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.assertj.core.data.Offset.offset;
 
 import jigsaw.core.log.Concerns;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A time is an interval. A wide one is doubt, and proves nothing. */
 class DatingTest {
@@ -126,6 +129,30 @@ class DatingTest {
 
     assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
     robot.assertAllClear();
+  }
+
+  /** A slow clock reads as a pause, if no other clock denies that. */
+  @Test
+  void withASlowClockAloneItLosesOnlyTheTimeBeforeItsFirstPong() {
+    robot.rig.virtual = true;
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, -30_000);
+    robot.work(5, robot::numbered);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.restart(700, true);
+    robot.work(5, robot::numbered);
+    robot.rig.robot.radio().up();
+    long linkedMs = robot.world.wallMs();
+    robot.work(20, robot::numbered);
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.work(5, robot::numbered);
+
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
+    assertThat(robot.squad.blinds()).anyMatch(blind -> blind.extra().contains("\"imagery\""));
+    assertThat(robot.squad.blinds()).allMatch(blind -> blind.value() < linkedMs + 2000);
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    robot.assertNoViolation();
   }
 
   @Test
@@ -336,9 +363,22 @@ class DatingTest {
   void aPauseThatNoClockShowsLeavesThePictureAtItsTimeOrInDoubt(
       long pauseMs, boolean showsHostsClock) {
     robot.rig.showsHostsClock = showsHostsClock;
+    assertThat(countsOrDoubtsAPictureBeforeAPause(pauseMs, 0)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a fast clock that loses the pause looks less fast",
+      withExceptions = MultipleFailuresError.class)
+  void alsoIfTheClockWasFastByMoreThanThePause() {
+    boolean shown = countsOrDoubtsAPictureBeforeAPause(20_000, 30_000);
+    assertSoftly(bug -> bug.assertThat(shown).isTrue());
+  }
+
+  private boolean countsOrDoubtsAPictureBeforeAPause(long pauseMs, long errorMs) {
     robot.rig.virtual = true;
     robot.rig.robot.radio().jam();
-    robot.reboot(0, 0);
+    robot.reboot(0, errorMs);
     robot.work(60, robot::numbered);
     long actedMs = robot.world.wallMs();
     robot.tell(robot.numbered(robot.picture(0)));
@@ -352,7 +392,6 @@ class DatingTest {
     boolean counted =
         robot.stored(EventType.COLLECT).stream()
             .anyMatch(picture -> Math.abs(picture.timeMs() - actedMs) <= 250);
-    boolean doubted = robot.doubtsPictureAt(actedMs);
-    assertThat(counted || doubted).isTrue();
+    return counted || robot.doubtsPictureAt(actedMs);
   }
 }

@@ -1,6 +1,7 @@
 package jigsaw.robot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A line that is refused, or taken for a repeat, must not leave its source vouching for more. */
 class SocketLinesTest {
@@ -155,6 +158,24 @@ class SocketLinesTest {
     say("camera", ++pictures, leftMs - 2000, "'type':'recovered'," + span);
     watchOn("");
     assertThat(isRecovered(leftMs + 6000)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new run of the agent does not know that the program had left",
+      withExceptions = MultipleFailuresError.class)
+  void soDoesOneThatReturnsToANewRunOfTheAgent() {
+    watch("");
+    long leftMs = agent.systemMs();
+    agent.machine().kill();
+    agent.world().runFor(11_000);
+    agent.machine().restart();
+    start();
+    watch("");
+    watchOn("");
+
+    assertThat(agent.log()).anyMatch(event -> event.timeMs() > leftMs + 20_000);
+    assertSoftly(bug -> bug.assertThat(doubtsPictureAt(leftMs + 6000)).isTrue());
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package jigsaw.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,8 @@ import jigsaw.mission.control.Order;
 import jigsaw.server.RevocationGuard;
 import jigsaw.squad.query.EvidencePage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @BeforeAndAfterFinalize
 class RevokedNodeTest {
@@ -82,11 +85,27 @@ class RevokedNodeTest {
     cluster.world.machine(2).restart();
     cluster.world.runFor(3000);
     cluster.world.machine(2).crash();
+
+    assertThat(evidenceOnceTheSecondIsBack()).isInstanceOf(EvidencePage.Events.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "replicas that have not reconciled since their first start never become a pair",
+      withExceptions = MultipleFailuresError.class)
+  void andThoughTheThirdDiedInTheClustersFirstSecond() {
+    cluster.world.machine(2).crash();
+    cluster.world.runFor(20_000);
+    cluster.world.machine(1).crash();
+
+    EvidencePage page = evidenceOnceTheSecondIsBack();
+    assertSoftly(bug -> bug.assertThat(page).isInstanceOf(EvidencePage.Events.class));
+  }
+
+  private EvidencePage evidenceOnceTheSecondIsBack() {
     cluster.world.machine(1).restart();
     cluster.world.runFor(30_000);
-
-    EvidencePage page = cluster.await(cluster.node(1).squads().evidence(0, 1));
-    assertThat(page).isInstanceOf(EvidencePage.Events.class);
+    return cluster.await(cluster.node(1).squads().evidence(0, 1));
   }
 
   @Test
@@ -121,7 +140,6 @@ class RevokedNodeTest {
     assertThat(atRevoked).isCompletedExceptionally();
   }
 
-  /** Replicas that have not reconciled since their first start never become a pair. */
   private void pairWithoutTheThird() {
     cluster.world.runFor(2000);
     cluster.world.machine(2).crash();

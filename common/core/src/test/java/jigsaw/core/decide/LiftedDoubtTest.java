@@ -102,6 +102,23 @@ class LiftedDoubtTest {
     assertThat(answers()).isEqualTo("???");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "such a record is taken to be of any time, though its own can be read",
+      withExceptions = MultipleFailuresError.class)
+  void unlessThatRecordIsOfALaterTime() {
+    goBlind(30);
+    shard.record(
+        0,
+        other(31, "late", "{'record':{'t':%d,'type':'emit','amount':'lots'}}".formatted(at(28))));
+    handIn(31, 11, 14, Concerns.ALL);
+    shard.run(40, 40, 0, 1);
+
+    String answers = answers();
+    assertThat(answers).isIn("???", "CC?");
+    assertSoftly(bug -> bug.assertThat(answers).isEqualTo("CC?"));
+  }
+
   /** The 30 that b emitted in the same second may have expired, and then only a bound is known. */
   @ParameterizedTest
   @CsvSource({"69, false, CC", "70, false, CV", "49, true, CC", "70, true, C?", "100, true, CV"})

@@ -142,6 +142,15 @@ public final class ScriptedShift {
     return Verdict.unknown(window(CELLS, 0, window), Evidence.LOST, edge, true);
   }
 
+  /** For want of a northern agent's evidence. */
+  public static Verdict lacking(long window, Missing.Cause cause) {
+    return Verdict.unknown(
+        window(CELLS, 0, window),
+        cause == Missing.Cause.SILENT ? Evidence.INCOMPLETE : Evidence.LOST,
+        List.of(new Missing(0, 1, 1, MISSION.startOf(window), cause)),
+        true);
+  }
+
   public static Verdict clear(long window) {
     return Verdict.clear(window(CELLS, 0, window), false);
   }

@@ -97,13 +97,25 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
 
   /** Tells a webhook which of the sender's alerts from before a restore still fire. */
   static Alert reset(
-      String id, long restoredMs, List<String> regions, Collection<String> firing, long nowMs) {
-    ObjectNode content = Json.MAPPER.createObjectNode().put("id", id).put("kind", "reset");
+      String id,
+      ResetPause.Scope scope,
+      long restoredMs,
+      List<String> regions,
+      Collection<String> firing,
+      long nowMs) {
+    boolean whole = scope == ResetPause.Scope.ALL;
+    ObjectNode content =
+        Json.MAPPER.createObjectNode().put("id", id).put("kind", whole ? "reset" : "partial_reset");
+    if (!whole) {
+      MonitorFault.KINDS.forEach(content.putArray("kinds")::add);
+    }
     content.put("restored", Times.format(restoredMs)).put("resolved", Times.format(nowMs));
     content.put(
         "summary",
         (regions.isEmpty() ? "The cluster" : "The region of this message's sent_by")
-            + " was restored. Close its alerts from before then, except those that are still firing");
+            + " was restored. Close its alerts "
+            + (whole ? "" : "of these kinds ")
+            + "from before then, except those that are still firing");
     regions.forEach(region -> content.withArrayProperty("regions").add(region));
     firing.forEach(content.putArray("still_firing")::add);
     return new Alert(content, false, restoredMs, nowMs);

@@ -38,16 +38,4 @@ record AlertInputs(
   boolean judgesAll() {
     return judging && unheardShards.isEmpty();
   }
-
-  /** Whether no evidence is awaited that could show a forgotten incident again. */
-  boolean hasJudgedTheLostTime() {
-    return judgesAll()
-        && incidents.stream()
-            .noneMatch(
-                one ->
-                    one.kind() == Incident.Kind.BLOCKED
-                        && one.resolvedMs() == 0
-                        && !one.isMerged()
-                        && one.fromMs() <= history.forgottenMs());
-  }
 }

@@ -6,6 +6,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import org.slf4j.Logger;
@@ -19,8 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
  * again. Only Alertmanager still knows of them, so it is asked. One thread at a time starts it.
  */
 final class ForgottenAlerts {
-  /** Between tries, and before the first, so that agents can send their lost events again. */
-  static final long PAUSE_MS = 30_000;
+  private static final long RETRY_MS = 30_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(ForgottenAlerts.class);
   private static final String SUMMARY =
@@ -31,11 +31,11 @@ final class ForgottenAlerts {
   private final Deliveries deliveries;
   private final AlertOrigin origin;
 
-  /** 0 while the cluster does not judge. */
-  private long dueMs;
+  private final ResetPause pause = new ResetPause();
+  private long nextTryMs;
 
-  /** The restore whose alerts have been ended. */
-  private volatile long endedForMs;
+  /** For each scope, the restore whose alerts have been ended. */
+  private final Map<ResetPause.Scope, Long> endedForMs = new ConcurrentHashMap<>();
 
   ForgottenAlerts(
       AlertRoute route, Receiver alertmanager, Deliveries deliveries, AlertOrigin origin) {
@@ -47,23 +47,31 @@ final class ForgottenAlerts {
 
   /** Returns the thread that it has started, if a try is due. */
   Optional<Thread> start(AlertInputs news) {
-    if (news.history().forgottenMs() <= endedForMs || !news.hasJudgedTheLostTime()) {
-      dueMs = 0;
-    } else if (dueMs == 0) {
-      dueMs = Math.max(news.nowMs() + PAUSE_MS, news.history().forgottenMs() + route.holdMs());
-    } else if (news.nowMs() >= dueMs) {
-      dueMs = news.nowMs() + PAUSE_MS;
-      return Optional.of(
-          Thread.startVirtualThread(() -> end(news.history().forgottenMs(), news.nowMs())));
+    long forgottenMs = news.history().forgottenMs();
+    if (hasEnded(ResetPause.Scope.ALL, forgottenMs)) {
+      pause.rest();
+      return Optional.empty();
     }
-    return Optional.empty();
+    ResetPause.Scope scope = pause.passed(news).orElse(null);
+    if (scope == null
+        || hasEnded(scope, forgottenMs)
+        || news.nowMs() < Math.max(nextTryMs, forgottenMs + route.holdMs())) {
+      return Optional.empty();
+    }
+    nextTryMs = news.nowMs() + RETRY_MS;
+    return Optional.of(Thread.startVirtualThread(() -> end(scope, forgottenMs, news.nowMs())));
   }
 
-  private void end(long restoredMs, long nowMs) {
+  private boolean hasEnded(ResetPause.Scope scope, long restoredMs) {
+    return restoredMs <= endedForMs.getOrDefault(scope, 0L);
+  }
+
+  private void end(ResetPause.Scope scope, long restoredMs, long nowMs) {
     try {
       ArrayNode ends = Json.MAPPER.createArrayNode();
       for (JsonNode alert : alertmanager.get()) {
-        if (isForgotten(alert, restoredMs)) {
+        if (isForgotten(alert, restoredMs)
+            && (scope == ResetPause.Scope.ALL || isOfAFault(alert))) {
           ObjectNode end = ends.addObject().set("labels", alert.get("labels"));
           end.putObject("annotations").put("summary", SUMMARY);
           end.put("startsAt", Times.format(startsMs(alert)))
@@ -74,7 +82,7 @@ final class ForgottenAlerts {
       if (status / 100 != 2) {
         throw new IOException("it answered with status " + status);
       }
-      endedForMs = restoredMs;
+      endedForMs.put(scope, restoredMs);
     } catch (IOException | DateTimeParseException e) {
       LOG.warn(
           "Alerts at {} from before the restore cannot be ended yet: {}",
@@ -92,6 +100,11 @@ final class ForgottenAlerts {
         && labels.has("id")
         && startsMs(alert) < restoredMs
         && !deliveries.hasFired(labels.get("id").asString());
+  }
+
+  private static boolean isOfAFault(JsonNode alert) {
+    String name = alert.at("/labels/alertname").asString("");
+    return MonitorFault.KINDS.stream().anyMatch(kind -> name.equals("jigsaw_" + kind));
   }
 
   private static long startsMs(JsonNode alert) {

@@ -2,12 +2,15 @@ package jigsaw.operator.alert;
 
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A fault of the monitor itself, which can end and come back. */
 sealed interface MonitorFault {
+  List<String> KINDS = List.of("node", "shard", "region", "restore");
+
   /** What the ids of its alerts begin with. */
   String name();
 
@@ -28,6 +31,9 @@ sealed interface MonitorFault {
   }
 
   private static ObjectNode about(String id, String kind, String severity) {
+    if (!KINDS.contains(kind)) {
+      throw new IllegalArgumentException(kind);
+    }
     return Json.MAPPER.createObjectNode().put("id", id).put("kind", kind).put("severity", severity);
   }
 

@@ -44,8 +44,7 @@ final class PendingAlerts {
 
   private @Nullable IncidentAcknowledgements toldNotes;
 
-  /** Since when a reset has been owed, with the lost time judged; or 0. */
-  private long judgingSinceMs;
+  private final ResetPause resetPause = new ResetPause();
 
   PendingAlerts(AlertRoute route, SendingRegion sender, Deliveries deliveries) {
     this.route = route;
@@ -259,24 +258,29 @@ final class PendingAlerts {
    */
   private void addReset(AlertInputs news, List<Alert> due) {
     long forgottenMs = news.history().forgottenMs();
-    String id = "reset-" + route.serial() + AFTER_RESTORE + forgottenMs;
-    boolean isOwed = forgottenMs != 0 && !sent.isAlertmanager() && !sent.hasEnded(id);
-    judgingSinceMs =
-        !(isOwed && news.hasJudgedTheLostTime())
-            ? 0
-            : judgingSinceMs == 0 ? news.nowMs() : judgingSinceMs;
-    if (judgingSinceMs != 0
-        && news.nowMs() - Math.max(judgingSinceMs, forgottenMs) >= ForgottenAlerts.PAUSE_MS) {
-      Set<String> standing = new TreeSet<>();
-      firing.forEach(one -> standing.add(sent.sentAs(one)));
-      due.stream().filter(Alert::firing).forEach(one -> standing.add(sent.sentAs(one.id())));
-      // The receiver cannot tell by which route an alert came.
-      news.routes().stream()
-          .filter(other -> other.url().equals(route.url()))
-          .flatMap(other -> new RouteDeliveries(other, sent.sender(), deliveries).firingAsSent())
-          .forEach(standing::add);
-      due.add(Alert.reset(id, forgottenMs, sent.sender().rosterRegions(), standing, news.nowMs()));
+    String whole = "reset-" + route.serial() + AFTER_RESTORE + forgottenMs;
+    if (forgottenMs == 0 || sent.isAlertmanager() || sent.hasEnded(whole)) {
+      resetPause.rest();
+      return;
     }
+    ResetPause.Scope scope = resetPause.passed(news).orElse(null);
+    String id = scope == ResetPause.Scope.FAULTS ? "partial-" + whole : whole;
+    if (scope != null && !sent.hasEnded(id)) {
+      List<String> regions = sent.sender().rosterRegions();
+      due.add(Alert.reset(id, scope, forgottenMs, regions, standing(news, due), news.nowMs()));
+    }
+  }
+
+  private Set<String> standing(AlertInputs news, List<Alert> due) {
+    Set<String> standing = new TreeSet<>();
+    firing.forEach(one -> standing.add(sent.sentAs(one)));
+    due.stream().filter(Alert::firing).forEach(one -> standing.add(sent.sentAs(one.id())));
+    // The receiver cannot tell by which route an alert came.
+    news.routes().stream()
+        .filter(other -> other.url().equals(route.url()))
+        .flatMap(other -> new RouteDeliveries(other, sent.sender(), deliveries).firingAsSent())
+        .forEach(standing::add);
+    return standing;
   }
 
   /** The restore that one of a fault's ids follows. For any other id, one that is yet to come. */

@@ -3,6 +3,7 @@ package jigsaw.operator.alert;
 import static jigsaw.operator.ScriptedShift.clear;
 import static jigsaw.operator.ScriptedShift.collected;
 import static jigsaw.operator.ScriptedShift.crowded;
+import static jigsaw.operator.ScriptedShift.lacking;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
@@ -351,8 +353,8 @@ class AlertSenderTest {
     round(alertSender, 1000);
     assertThat(told()).noneMatch(one -> one.startsWith("reset"));
 
-    round(alertSender, ForgottenAlerts.PAUSE_MS);
-    round(alertSender, ForgottenAlerts.PAUSE_MS);
+    round(alertSender, ResetPause.PAUSE_MS);
+    round(alertSender, ResetPause.PAUSE_MS);
     assertThat(accepted.stream().filter(one -> one.path("kind").asString().equals("reset")))
         .map(one -> one.path("still_firing").toString())
         .containsExactly("[\"" + shift.only().id() + "\"]");
@@ -404,11 +406,30 @@ class AlertSenderTest {
     assertThat(accepted).noneMatch(alert -> alert.get("labels").equals(forgotten.get("labels")));
 
     accepted.clear();
-    round(alertSender, ForgottenAlerts.PAUSE_MS);
-    round(alertSender, ForgottenAlerts.PAUSE_MS);
+    round(alertSender, ResetPause.PAUSE_MS);
+    round(alertSender, ResetPause.PAUSE_MS);
     assertThat(accepted.stream().filter(alert -> endOf(alert) < shift.nowMs - 60_000))
         .map(alert -> alert.get("labels"))
         .containsExactly(forgotten.get("labels"), ofEarlierRelease.get("labels"));
+  }
+
+  @Test
+  void aSilentAgentKeepsOnlyTheForgottenAlertsThatItCouldBearOn() {
+    AlertSender alertSender = route("alertmanager", url(""));
+    shift.hear(crowded(0, 1), lacking(2, Missing.Cause.SILENT));
+    round(alertSender, 0);
+    ObjectNode breach = relabelled((ObjectNode) accepted.getFirst(), "id", "0123456789ab");
+    ObjectNode outage = relabelled(relabelled(breach, "id", "node-n3"), "alertname", "jigsaw_node");
+    restoredMs = shift.nowMs + 1000;
+    listed = List.of(breach, outage).toString();
+    accepted.clear();
+    for (int pause = 0; pause < 5; pause++) {
+      round(alertSender, 600_000);
+    }
+    assertThat(accepted)
+        .map(alert -> alert.get("labels"))
+        .containsOnlyOnce(outage.get("labels"))
+        .doesNotContain(breach.get("labels"));
   }
 
   static AlertOrigin origin(String node) {

@@ -2,6 +2,7 @@ package jigsaw.operator.alert;
 
 import static jigsaw.operator.ScriptedShift.clear;
 import static jigsaw.operator.ScriptedShift.crowded;
+import static jigsaw.operator.ScriptedShift.lacking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.security.SecureRandom;
@@ -15,7 +16,6 @@ import jigsaw.core.change.Amendment;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
@@ -113,9 +113,10 @@ class RegionalPagingTest {
     north.judging = true;
     north.restoredMs = north.shift.nowMs;
     hear(north, crowded(0, 1));
-    north.shift.nowMs += ForgottenAlerts.PAUSE_MS;
+    north.shift.nowMs += ResetPause.PAUSE_MS;
     north.round();
     JsonNode reset = north.messages.get(field(north, "kind").indexOf("reset"));
+    assertThat(ofKind(north, "partial_reset")).isEmpty();
     assertThat(reset.path("sent_by").asString()).isEqualTo("north");
     assertThat(reset.path("still_firing")).containsExactly(north.messages.getFirst().path("id"));
 
@@ -130,12 +131,15 @@ class RegionalPagingTest {
     north.judging = true;
     north.restoredMs = north.shift.nowMs;
     hear(north, lacking(2, SILENT));
-    north.shift.nowMs += 10 * ForgottenAlerts.PAUSE_MS;
+    north.shift.nowMs += 10 * ResetPause.PAUSE_MS;
     north.round();
     assertThat(ofKind(north, "reset")).isEmpty();
+    assertThat(ofKind(north, "partial_reset"))
+        .map(message -> message.path("kinds").toString())
+        .containsExactly("[\"node\",\"shard\",\"region\",\"restore\"]");
 
     hear(north, clear(2));
-    north.shift.nowMs += ForgottenAlerts.PAUSE_MS;
+    north.shift.nowMs += ResetPause.PAUSE_MS;
     north.round();
     assertThat(ofKind(north, "reset")).hasSize(1);
   }
@@ -243,7 +247,7 @@ class RegionalPagingTest {
     south.judging = true;
     south.restoredMs = south.shift.nowMs;
     hear(south, crowded(0, 1));
-    south.shift.nowMs += ForgottenAlerts.PAUSE_MS;
+    south.shift.nowMs += ResetPause.PAUSE_MS;
     south.round();
 
     JsonNode breach = ofKind(south, "breach").getFirst().path("id");
@@ -260,7 +264,7 @@ class RegionalPagingTest {
     for (int round = 0; round < 5; round++) {
       north.handedOverMs = round == 2 ? north.shift.nowMs : north.handedOverMs;
       north.round();
-      north.shift.nowMs += ForgottenAlerts.PAUSE_MS;
+      north.shift.nowMs += ResetPause.PAUSE_MS;
     }
 
     assertThat(ofKind(north, "reset"))
@@ -409,14 +413,5 @@ class RegionalPagingTest {
 
   private static List<String> field(ScriptedPager pager, String name) {
     return pager.messages.stream().map(message -> message.path(name).asString("")).toList();
-  }
-
-  /** For want of a northern agent's evidence. */
-  private static Verdict lacking(long window, Missing.Cause cause) {
-    return Verdict.unknown(
-        ScriptedShift.window(ScriptedShift.CELLS, 0, window),
-        cause == SILENT ? Evidence.INCOMPLETE : Evidence.LOST,
-        List.of(new Missing(0, 1, 1, ScriptedShift.MISSION.startOf(window), cause)),
-        true);
   }
 }

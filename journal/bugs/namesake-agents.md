@@ -12,4 +12,5 @@
 
 **Wrong guess.** That the router was enough. The command had already chosen a home and sent it as `region`, as the test showed.
 
-**What stays.** `agent show` takes the first. So does `key rotate`, when it chooses the folder for the new key. Both are known from the report and from reading.
+**The same mistake elsewhere.** `agent show`, `evidence --agent` and `agent run` took the first too, and `key rotate --region` counted the wrong one's logs. Reads now refuse in one place (`KnownRegions.ofOneAgent`), and with a region leave out the other's.
+A folder refuses only if the two rows have different keys, since its copy from before a split has the same agent twice. The same test has these.

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import jigsaw.core.change.MissionItem;
+import jigsaw.core.region.MissionParts;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.Unicode;
@@ -23,8 +25,25 @@ import jigsaw.wire.Placement;
 public final class HomeFinder {
   private HomeFinder() {}
 
+  /** It is refused if two agents that still serve have the name. */
   public static ClusterFolder ofAgent(ClusterFolder folder, String name) {
-    return ofAgents(folder, List.of(name)).firstEntry().getKey();
+    ClusterFolder home = ofAgents(folder, List.of(name)).firstEntry().getKey();
+    // A part that is older than a split has the same agent, and so the same key.
+    SequencedMap<String, ClusterFolder> byKey = new LinkedHashMap<>();
+    for (ClusterFolder part : folder.spansRegions() ? folder.parts() : List.<ClusterFolder>of()) {
+      Mission slice = part.latestMission();
+      int agent = new Roster(slice).agentNamed(name);
+      if (agent >= 0 && !slice.isGuest(agent) && !slice.service(agent).leaves()) {
+        byKey.putIfAbsent(slice.agents().get(agent).key(), part);
+      }
+    }
+    if (byKey.size() > 1) {
+      throw new RefusedException(
+          MissionParts.wayOutOfNamesakes(
+              MissionItem.ofAgent(name),
+              byKey.values().stream().map(ClusterFolder::region).toList()));
+    }
+    return byKey.isEmpty() ? home : byKey.firstEntry().getValue();
   }
 
   /** The same, but one region's part is looked at before any other is read. */
@@ -32,6 +51,19 @@ public final class HomeFinder {
     return !region.region().isEmpty() && homes(region.latestMission()).test(name)
         ? region
         : ofAgent(region.whole(), name);
+  }
+
+  /** As {@link #ofAgents} of the whole cluster, but that region's own come before namesakes. */
+  public static SequencedMap<ClusterFolder, List<String>> ofAgentsLikelyIn(
+      ClusterFolder region, Collection<String> names) {
+    Predicate<String> isOwn =
+        region.region().isEmpty() ? _ -> false : homes(region.latestMission());
+    SequencedMap<ClusterFolder, List<String>> found =
+        ofAgents(region.whole(), names.stream().filter(isOwn.negate()).toList());
+    names.stream()
+        .filter(isOwn)
+        .forEach(name -> found.computeIfAbsent(region, _ -> new ArrayList<>()).add(name));
+    return found;
   }
 
   /** The names, grouped by their homes. */

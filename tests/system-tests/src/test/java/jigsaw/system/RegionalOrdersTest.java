@@ -124,6 +124,12 @@ class RegionalOrdersTest {
         unaddressed = Jigsaw.run(retire);
       }
       assertThat(unaddressed.err()).contains("west and far", "--region");
+      for (String command :
+          List.of("agent show", "evidence --agent", "agent run", "key rotate --reason x")) {
+        assertThat(about(command, regions.dir()).err()).as(command).contains("west and far");
+      }
+      assertThat(about("agent show --region far", regions.dir()).out()).contains("far-squad");
+      assertThat(order("key", "rotate", "spare", "--region", "far").status()).isZero();
       assertThat(order("agent", "retire", "spare", "--region", "far").status()).isZero();
       Jigsaw.succeed(export);
       assertThat(Files.readAllLines(scratch.resolve("all/roster.csv")))
@@ -137,6 +143,12 @@ class RegionalOrdersTest {
                   .out())
           .contains("reserve");
     }
+  }
+
+  private static Jigsaw.Outcome about(String command, Path cluster) throws Exception {
+    return Jigsaw.run(
+        Stream.concat(Stream.of(command.split(" ")), Stream.of("spare", "--cluster", cluster))
+            .toArray());
   }
 
   private void addSpare(String region, String like) throws IOException, InterruptedException {

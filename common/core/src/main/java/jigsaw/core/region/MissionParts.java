@@ -243,7 +243,7 @@ public final class MissionParts {
   public static String wayOutOfNamesakes(MissionItem item, List<String> owners) {
     String wayOut =
         item.kind() == MissionItem.Kind.AGENT
-            ? "Retire one, and add it again by another name. An order for either needs its region, as in"
+            ? "Retire one, and add it again by another name. To name either, give its region, as in"
             : "Give one another name: 'jigsaw mission export' and 'mission apply' it with";
     return "%s each have their own %s, added while they were cut apart. %s --region %s"
         .formatted(String.join(" and ", owners), item, wayOut, owners.getLast());

@@ -111,7 +111,7 @@ final class AgentEndpoints {
     reply.document(
         reply.awaitDocument(
             gateway.merged(
-                gateway.toPlace(gateway.scope(parameters), name),
+                gateway.toPlace(gateway.known().ofOneAgent(gateway.scope(parameters), name), name),
                 AGENT,
                 parameters,
                 parts ->

@@ -16,7 +16,9 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.change.MissionItem;
 import jigsaw.core.region.MissionFork;
+import jigsaw.core.region.MissionParts;
 import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
@@ -27,6 +29,7 @@ import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.RegionAwayException;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.PlacementPlanner;
+import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.ShelvedSlices;
 import jigsaw.operator.incident.NamedHomes;
 import jigsaw.operator.status.Regions;
@@ -216,7 +219,8 @@ final class KnownRegions {
   }
 
   /** The region that keeps the agent's evidence; this one if none does. It may block. */
-  String homeOfAgent(ReaderScope scope, String name) {
+  String homeOfAgent(ReaderScope asked, String name) {
+    ReaderScope scope = ofOneAgent(asked, name);
     Supplier<Optional<String>> find =
         () ->
             scope.regions().stream()
@@ -228,6 +232,26 @@ final class KnownRegions {
               List<String> away = lookAt(scope.regions());
               return find.get().or(() -> away.stream().findFirst()).orElse(own());
             });
+  }
+
+  /**
+   * Without the homes of other agents of that name.
+   *
+   * @throws RefusedChangeException if the scope does not say which is meant
+   */
+  ReaderScope ofOneAgent(ReaderScope scope, String name) {
+    List<String> owners = scope.isRegional() ? ownersOfAgent(name) : List.of();
+    List<String> meant =
+        owners.stream()
+            .filter(owner -> scope.named().isEmpty() || scope.provers().contains(owner))
+            .toList();
+    if (meant.size() > 1) {
+      throw new RefusedChangeException(
+          MissionParts.wayOutOfNamesakes(MissionItem.ofAgent(name), meant));
+    }
+    return meant.isEmpty()
+        ? scope
+        : scope.narrowed(region -> meant.contains(region) || !owners.contains(region));
   }
 
   /** The regions that have an agent of that name. Both sides of a cut may have added one. */

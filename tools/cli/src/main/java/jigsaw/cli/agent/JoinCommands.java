@@ -62,7 +62,7 @@ final class JoinCommands {
       List<String> names = named(WholeMission.bestKnown(order.folder()));
       JoinToken token =
           JoinToken.create(
-              order.folder(), HomeFinder.ofAgents(order.folder().whole(), names).keySet());
+              order.folder(), HomeFinder.ofAgentsLikelyIn(order.folder(), names).keySet());
       ObjectNode fields =
           Json.MAPPER
               .createObjectNode()

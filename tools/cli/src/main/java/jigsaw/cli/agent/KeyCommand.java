@@ -88,7 +88,7 @@ public final class KeyCommand {
         }
       }
       ClusterFolder addressed = order.folder();
-      HomeFinder.ofAgents(addressed.whole(), agents)
+      HomeFinder.ofAgentsLikelyIn(addressed, agents)
           .forEach(
               (home, own) -> {
                 order.in(home);

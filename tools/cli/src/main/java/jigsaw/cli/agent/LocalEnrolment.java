@@ -80,7 +80,7 @@ record LocalEnrolment(String name, @Nullable Path keyFile, @Nullable InetSocketA
       return Optional.of(
           folder.regions().isEmpty()
               ? first
-              : ClusterClient.connect(HomeFinder.ofAgent(folder.whole(), name)));
+              : ClusterClient.connect(HomeFinder.ofAgentLikelyIn(folder, name)));
     } catch (UnreachableException | RefusedException | InputException _) {
       System.err.println(Output.printable("Using the mission as " + folder.path() + " holds it."));
       return Optional.empty();

@@ -74,6 +74,7 @@ final class RaftMember {
   private final MemberReadiness readiness;
   private final StepDownNotices resignations;
   private final InwardQueues queues;
+  private final LeadOffer offer;
   private final DoublingPause stepDowns = new DoublingPause(FIRST_STEP_DOWN_PAUSE_NANOS);
   private final RandomGenerator random;
   private final IntPredicate revoked;
@@ -116,6 +117,7 @@ final class RaftMember {
                 .build();
     syncs = new LogSyncs(node, parts.store, tasks);
     resignations = new StepDownNotices(node.state(), parts.channel, clock);
+    offer = new LeadOffer(node, tasks, parts.loop, clock);
     queues = new InwardQueues(parts.channel);
     readiness = new MemberReadiness(parts.channel, parts.loop, heartbeatMs);
     reads = new Reads(node, parts.channel, tasks, random);
@@ -194,8 +196,7 @@ final class RaftMember {
   /** No change of members may begin meanwhile: MicroRaft fails if it removes the successor. */
   private void transferTo(Endpoint successor) {
     changing = true;
-    Runnable done = () -> changing = false;
-    whenDone(node.transferLeadership(successor), tasks, _ -> done.run(), done);
+    offer.make(successor, () -> changing = false);
   }
 
   void stepDown() {

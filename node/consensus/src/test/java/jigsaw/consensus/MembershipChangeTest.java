@@ -153,7 +153,7 @@ class MembershipChangeTest {
     return topic.equals("raft-g") && kindOf(in) == Channel.Kind.READY;
   }
 
-  private static Channel.Kind kindOf(ByteReader in) {
+  static Channel.Kind kindOf(ByteReader in) {
     in.raw(1 + 2 * Long.BYTES);
     return in.choice(Channel.Kind.values());
   }

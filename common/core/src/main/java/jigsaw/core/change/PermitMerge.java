@@ -24,10 +24,10 @@ record PermitMerge(long fromMs) {
   List<Permit> of(Versions<List<Permit>> permits) {
     Map<Permit, List<String>> holdersByTimes = new LinkedHashMap<>();
     for (Versions<List<Permit>> named : apart(permits, one -> List.of(one.name())).values()) {
-      if (isEndedIn(named.present(), named.found())) {
+      if (isTakenOff(named)) {
         continue;
       }
-      Versions<List<Permit>> others = named.of(rows -> leadingAmong(rows, named.found()));
+      List<Versions<List<Permit>>> others = firstHoldersOf(named);
       apart(named, Permit::agents)
           .forEach(
               (holder, held) -> {
@@ -41,12 +41,22 @@ record PermitMerge(long fromMs) {
         .toList();
   }
 
-  /** The rows that give the permit's own times: its first holders', or else their successors'. */
-  private List<Permit> leadingAmong(List<Permit> rows, List<Permit> found) {
-    Set<String> first = grouped(found, Permit::agents).keySet();
-    List<Permit> theirs =
-        rows.stream().filter(row -> !Collections.disjoint(first, row.agents())).toList();
-    return isEndedIn(theirs, found) ? rows : theirs;
+  /** Each one's rows. Where all of them are off, their successors' rows stand for theirs. */
+  private List<Versions<List<Permit>>> firstHoldersOf(Versions<List<Permit>> named) {
+    Set<String> first = grouped(named.found(), Permit::agents).keySet();
+    return first.stream()
+        .map(
+            holder ->
+                named.of(
+                    rows ->
+                        isEndedIn(rowsOf(first, rows), named.found())
+                            ? rows
+                            : rowsOf(Set.of(holder), rows)))
+        .toList();
+  }
+
+  private static List<Permit> rowsOf(Set<String> holders, List<Permit> rows) {
+    return rows.stream().filter(row -> !Collections.disjoint(holders, row.agents())).toList();
   }
 
   /** Whether these rows have been cut short, and are over by the plan's time. */
@@ -54,21 +64,33 @@ record PermitMerge(long fromMs) {
     return endOf(rows) < endOf(found) && endOf(rows) <= fromMs;
   }
 
-  /** A holder that either side has added for the same times as the others follows their edits. */
+  /**
+   * A holder that either side has added follows the edits of those who have the same times and
+   * stay, if they are all edited alike.
+   */
   private Versions<List<Permit>> withOthersPast(
-      Versions<List<Permit>> own, Versions<List<Permit>> others) {
-    if (!own.found().isEmpty() || others.found().isEmpty()) {
+      Versions<List<Permit>> own, List<Versions<List<Permit>>> others) {
+    if (!own.found().isEmpty()) {
       return own;
     }
     boolean isPlanned = !own.planned().isEmpty();
     List<Permit> given = isPlanned ? own.planned() : own.present();
-    if (others
-        .all()
-        .noneMatch(rows -> endOf(rows) == endOf(given) && timesOf(rows).equals(timesOf(given)))) {
-      return own;
-    }
-    return new Versions<>(
-        others.found(), isPlanned ? given : others.planned(), isPlanned ? others.present() : given);
+    List<Versions<List<Permit>>> alike =
+        others.stream()
+            .filter(other -> !isTakenOff(other))
+            .filter(other -> other.all().anyMatch(rows -> haveSameTimes(rows, given)))
+            .map(
+                other ->
+                    new Versions<>(
+                        other.found(),
+                        isPlanned ? given : other.planned(),
+                        isPlanned ? other.present() : given))
+            .toList();
+    return alike.stream().map(this::ofHolder).distinct().count() == 1 ? alike.getFirst() : own;
+  }
+
+  private boolean haveSameTimes(List<Permit> some, List<Permit> others) {
+    return endOf(some) == endOf(others) && timesOf(some).equals(timesOf(others));
   }
 
   private static long endOf(List<Permit> rows) {

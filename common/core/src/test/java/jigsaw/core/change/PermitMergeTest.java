@@ -33,6 +33,12 @@ class PermitMergeTest {
       a shift is longer and moved away,          a06,  a07,     a02 a89, a89
       the plan swaps holders and one joins,      a08,  b08,     a08 x28, bx58
       the plan adds a holder to swapped ones,    a08,  ax08,    a02 b28, bx58
+      one joins and only one other is longer,    ab06, a09 b06, abx06,   a59 bx56
+      the plan adds one and one other is longer, ab06, abx06,   a09 b06, a59 bx56
+      the plan adds one and one has a new shift, ab06, abx06,   ab06 a79, abx56 a79
+      one joins the longer one that leaves,      a09 b06, b06,  ax09 b06, x59 b56
+      the plan adds one and the longer leaves,   a09 b06, ax09 b06, a02 b06, x59 b56
+      one joins the longer one that is cut,      a09 b06, ax09 b06, a07 b06, ax57 b56
       """)
   void eachSideChangesOnlyWhatItHasEdited(
       String story, String found, String planned, String present, String expected) {

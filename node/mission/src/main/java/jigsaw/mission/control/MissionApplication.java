@@ -74,8 +74,8 @@ public record MissionApplication(
     List<String> changes = new ArrayList<>(outcome.changes());
     changes.addAll(1, notes);
     changes.addAll(0, then.changes());
-    return Plans.keepingPlansSound(
-        current, new Outcome(withRulesOfPlans(outcome.next(), stated), changes));
+    Outcome whole = new Outcome(withRulesOfPlans(outcome.next(), stated), changes);
+    return Plans.keepingPlansSound(current, EndedPermits.leftOutOfPlans(mission, whole, edgeMs));
   }
 
   /**
@@ -100,13 +100,7 @@ public record MissionApplication(
           items.add(MissionItem.ofRule(rule.name()));
         }
       }
-      plans.add(
-          new Plan(
-              plan.id(),
-              plan.fromMs(),
-              new MissionEdit(List.copyOf(items), plan.edit().values()),
-              plan.joining(),
-              plan.base()));
+      plans.add(plan.withEdit(new MissionEdit(List.copyOf(items), plan.edit().values())));
     }
     return next.withPlans(plans.stream());
   }

@@ -27,6 +27,10 @@ public record Plan(
         .statedAfter(current);
   }
 
+  Plan withEdit(MissionEdit other) {
+    return new Plan(id, fromMs, other, joining, base);
+  }
+
   StoredPlan toStored() {
     return StoredPlan.newBuilder()
         .setId(id)

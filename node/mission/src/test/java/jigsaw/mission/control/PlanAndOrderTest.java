@@ -153,6 +153,27 @@ class PlanAndOrderTest {
         });
   }
 
+  @Test
+  void aPermitThatIsEndedAtItsLastPlaceIsGivenAtNoOtherByAPlan() {
+    Permit job = new Permit("job", List.of("a0"), 0, 8 * DAY_MS);
+    Mission ended = filesWith(edits(Edit.PERMIT_ENDED));
+    Mission wider = filesWith(edits(Edit.PLACE_ADDED));
+    UnaryOperator<PlaceSpec> further =
+        place -> place.name().equals("yard") ? place : place.withPermits(List.of(job));
+    Mission planned = wider.withRules(List.of(wider.rules().getFirst().withEachPlace(further)));
+    finalized(
+        () -> {
+          apply(_ -> planned, PLANNED_MS);
+          apply(_ -> permitting(job), MissionChanges.SOON);
+          assertThat(Plans.eventual(known).rules().getFirst().places().getLast().terms().permits())
+              .isNotEmpty();
+
+          apply(_ -> ended, MissionChanges.SOON);
+          Mission expected = filesWith(edits(Edit.PERMIT_ENDED, Edit.PLACE_ADDED));
+          assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(expected))).isEmpty();
+        });
+  }
+
   private Mission permitting(Permit... permits) {
     UnaryOperator<PlaceSpec> atYard =
         place -> place.name().equals("yard") ? place.withPermits(List.of(permits)) : place;

@@ -1,0 +1,76 @@
+package jigsaw.mission.control;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import jigsaw.core.change.MissionEdit;
+import jigsaw.core.change.MissionItem;
+import jigsaw.core.change.MissionItems;
+import jigsaw.core.change.StatedMission;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Permit;
+import jigsaw.core.spec.PlaceSpec;
+
+/** Takes the permits that an order ends at their last place out of the plans that are waiting. */
+final class EndedPermits {
+  private EndedPermits() {}
+
+  /** For an order that applies from that time, to a mission that was {@code before}. */
+  static Outcome leftOutOfPlans(Mission before, Outcome outcome, long fromMs) {
+    if (outcome.next().plans().isEmpty()) {
+      return outcome;
+    }
+    Set<String> ended = between(before, outcome.next().mission(), fromMs);
+    List<String> changes = new ArrayList<>(outcome.changes());
+    List<Plan> plans = new ArrayList<>();
+    for (Plan plan : outcome.next().plans()) {
+      Mission values = plan.edit().values();
+      SortedSet<String> dropped = new TreeSet<>(namesAt(placesOf(values), plan.fromMs()));
+      dropped.retainAll(ended);
+      dropped.forEach(
+          name -> changes.add("~ plan %d: without permit %s".formatted(plan.id(), name)));
+      MissionEdit edit = new MissionEdit(plan.edit().items(), without(dropped, values));
+      plans.add(dropped.isEmpty() ? plan : plan.withEdit(edit));
+    }
+    return new Outcome(outcome.next().withPlans(plans.stream()), changes);
+  }
+
+  /** To remove a place is not to end its permits elsewhere. */
+  private static Set<String> between(Mission before, Mission after, long fromMs) {
+    Mission left = StatedMission.latest(after);
+    Mission had = StatedMission.latest(before);
+    List<MissionItem> remaining = List.copyOf(MissionItems.of(left).items());
+    Mission kept = MissionItems.of(had).only(remaining).toMission(had);
+    Set<String> ended = new TreeSet<>(namesAt(placesOf(kept), fromMs));
+    ended.removeAll(namesAt(placesOf(left), fromMs));
+    return ended;
+  }
+
+  private static Stream<PlaceSpec> placesOf(Mission mission) {
+    return mission.rules().stream().flatMap(rule -> rule.places().stream());
+  }
+
+  private static Set<String> namesAt(Stream<PlaceSpec> places, long fromMs) {
+    return places
+        .flatMap(place -> place.terms().permits().stream())
+        .filter(permit -> permit.toMs() > fromMs)
+        .map(Permit::name)
+        .collect(Collectors.toSet());
+  }
+
+  private static Mission without(Set<String> names, Mission values) {
+    return values.withRules(
+        values.rules().stream()
+            .map(rule -> rule.withEachPlace(place -> without(names, place)))
+            .toList());
+  }
+
+  private static PlaceSpec without(Set<String> names, PlaceSpec place) {
+    return place.withPermits(
+        place.terms().permits().stream().filter(one -> !names.contains(one.name())).toList());
+  }
+}

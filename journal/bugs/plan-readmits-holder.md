@@ -14,3 +14,6 @@
 
 **Found in the fix** by another independent tester (a model). Giving every added holder that past was wrong too: one with a short row of its own got the others' extension (`plan_extends_other_holders_permit`).
 And a former holder could not be put back by a plan, as its forgotten row passed for an end (`plan_cannot_readmit_former_holder`). `PermitMergeTest` has a table of such cases.
+
+**Found in that fix** by a third. An added holder followed the union of all first holders' times, so it got an extension or a shift that was given to just one, or was cut to a shorter one's end. It now follows only holders that have its times and stay,
+and only if they are all edited alike. Five new rows of the table failed before.

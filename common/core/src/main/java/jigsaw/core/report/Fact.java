@@ -72,8 +72,10 @@ public interface Fact {
   /**
    * What its agent's roster rows let count of it, or null. Another region's copy of a row may be
    * that of an order which was then abandoned.
+   *
+   * @param exportedMs the last instant of which that region may have been told
    */
-  default @Nullable Fact countedByRoster(Narrowing narrowing) {
+  default @Nullable Fact countedByRoster(Narrowing narrowing, long exportedMs) {
     return this;
   }
 

@@ -51,6 +51,7 @@ final class CargoPacker implements Renumbering {
 
   private final Rulebook rules;
   private final Mission mission;
+  private final long exportedMs;
   private final Map<Address, Parcel> parcels = new LinkedHashMap<>();
   private final Map<Integer, Integer> agents = new LinkedHashMap<>();
   private final Map<Integer, Integer> squads = new LinkedHashMap<>();
@@ -58,7 +59,14 @@ final class CargoPacker implements Renumbering {
   /** Whether the parcel that is being renumbered is of a summed zone. */
   private boolean summing;
 
+  /** For a cargo with no facts. */
   CargoPacker(Rulebook rules) {
+    this(rules, 0);
+  }
+
+  /** See {@link Fact#countedByRoster}. */
+  CargoPacker(Rulebook rules, long exportedMs) {
+    this.exportedMs = exportedMs;
     this.rules = rules;
     mission = rules.mission();
   }
@@ -93,7 +101,7 @@ final class CargoPacker implements Renumbering {
   }
 
   void add(Fact fact) {
-    Fact counted = fact.countedByRoster(rules.rules().get(fact.rule()).narrowing());
+    Fact counted = fact.countedByRoster(rules.rules().get(fact.rule()).narrowing(), exportedMs);
     if (counted != null) {
       parcelOf(fact.rule(), fact.place()).report.fact(counted);
     }

@@ -173,6 +173,14 @@ final class BorderScene {
       return record(Event.off(home.timeMs(), Field.lat(0), lonE7, offUntilMs));
     }
 
+    /** It ends its off early. */
+    Flyer comeBack() {
+      offUntilMs = 0;
+      nextFixMs = home.timeMs() + 1000;
+      window = Math.min(window, world.whole.windowOf(home.timeMs()));
+      return this;
+    }
+
     Flyer recordLate(Event held) {
       return record(Objects.requireNonNull(LateRecord.holding(held, here())));
     }

@@ -21,6 +21,7 @@ import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
@@ -556,6 +557,27 @@ class BorderSchedulesTest {
     }
     scene.runTo(58);
     assertThat(scene.owners(CELL, "border", 45)).isEqualTo(expected);
+  }
+
+  /** Its permit ends at 18 s, and w-2 comes just before. */
+  @ParameterizedTest
+  @CsvSource({"true, clear complete", "false, violation complete w-2 e-2"})
+  void aParkedGuestThatLeavesEarlyUnderItsPermitMakesNoCrowd(boolean leaves, String expected) {
+    Mission mission = BorderScene.mission();
+    List<Permit> permits = List.of(new Permit("work", List.of("e-2"), at(0), at(18)));
+    List<RuleSpec> rules = new ArrayList<>(mission.rules());
+    rules.set(CELL, rules.get(CELL).withEachPlace(place -> place.withPermits(permits)));
+    scene = new BorderScene(mission.withRules(rules), UnaryOperator.identity());
+    fly("e-2", 1, 1);
+    scene.robot("e-2").offUntil(3600);
+    scene.runTo(11);
+    for (int step = 0; leaves && step < 4; step++) {
+      scene.robot("e-2").comeBack().moveTo(BORDER_M + 3 + 9 * step);
+      scene.runTo(12 + step);
+    }
+    fly("w-2", -1, 15);
+    scene.runTo(35);
+    assertThat(scene.owners(CELL, "border", 18)).isEqualTo(expected);
   }
 
   @Test

@@ -121,10 +121,18 @@ record Presence(int rule, int place, int agent, List<Stay> stays, int changeNumb
   }
 
   @Override
-  public @Nullable Fact countedByRoster(Narrowing narrowing) {
+  public @Nullable Fact countedByRoster(Narrowing narrowing, long exportedMs) {
     List<Stay> counted = new ArrayList<>();
     for (Stay stay : stays) {
-      RangeSet times = narrowing.timesByRoster(agent, place, stay.fromMs(), stay.toMs() - 1);
+      long lastMs = stay.toMs() - 1;
+      RangeSet times =
+          narrowing.timesByRoster(agent, place, stay.fromMs(), Math.max(lastMs, exportedMs));
+      // An off may be promised into time that counts again. An early return must find that stay.
+      if (times.nextPresent(times.nextAbsent(stay.fromMs())) != Long.MAX_VALUE) {
+        Stay.addTo(counted, stay);
+        continue;
+      }
+      times = times.within(0, lastMs);
       for (int i = 0; i < times.rangeCount(); i++) {
         Stay.addTo(counted, stay.cutTo(times.first(i), times.last(i) + 1));
       }

@@ -1,0 +1,13 @@
+# A plan gave an ended permit at a further place
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** A plan gave a permit at a second zone, or at a new one. `permit end` exited 0. From the plan's time the permit was in force there, and a breach read Clear.
+
+**Cause.** An end was seen only place by place, and the plan's base has none of the permit's other places.
+
+**Fix.** An order that ends a permit at its last place takes it out of the waiting plans, and says so (`EndedPermits`). To remove a place is not to end its permit.
+
+**Test.** `PlanAndOrderTest.aPermitThatIsEndedAtItsLastPlaceIsGivenAtNoOtherByAPlan`. The tester's script now gets a Violation at all four zones.
+
+**What stays.** Each region does this for its own plans. One that has the permit only in a plan is not sent the order.

@@ -112,3 +112,32 @@ The regional black box's `orders` check [also changed](bugs/order-outlasted-the-
 
 Two tests of `SquadExpiryTest` that cut one link now give their round 6 s and not 1 s, since it is [stopped by silence](bugs/expiry-overtakes-added-zone.md). What they assert is the same.
 `anAddedZonesViolationNamesNoEvents...` also runs with both links cut and the old limit, so that events are still spared and fetched back.
+
+## A fifth reading, and what it mended
+
+A model that had written none of these changes read them. Its own changes, in the first table, have had no second reader.
+
+| looser check | now |
+|---|---|
+| Hidden lag in the simulations | `HiddenLag` allows twice the slowest trip that a letter took in that run, which is the shard's own cap. That is about 85 ms between calm regions. It reaches 1.2 s only if letters were that slow, or a node's clock was wrong. So zones get no allowance either, until a trip exceeds their rounding's spare |
+| `DatingTest`'s slow virtual machine | The old case was wrong: it demanded Clear of the very readings that a pause gives. Its steps are back in `withASlowClockAloneItLosesOnlyTheTimeBeforeItsFirstPong`, which demands that the doubt quotes the picture and ends at the link, and that a later picture counts |
+| Marks in `TwinClusters` | A mark stands only for an answer that names an agent which broke its limits within the lookback. A contradiction stands only for a Violation, and a question only for an Unknown, and must name such an agent too. In 0.6.0 any mark stood for any Violation |
+| Marks in `RecordCheck` | An offender's close call may mark a Clear only once the event that broke its limits has arrived. Demanding a late record too was wrong, as it [left a Clear unmarked](bugs/offenders-close-call-left-clear-unmarked.md) |
+| The black box's `orders` | As in 0.6.0: an order that owes exit 4 fails the run with any other. The later start of a slow set-up stays, and so does the look at the audit log |
+| The refill's sabotage | No seed ever caught it, so nothing had become looser. A peer ships only blocks that have two copies already, so a loss needs two more faults within one sync. It is now a patch of the set, `count-blocks-before-sync`, which `BlockShippingTest` catches. The simulation still does not |
+
+| read | as strict? |
+|---|---|
+| The fort, in `OneChangeOfMissionTest` | It demands a refusal where it expected none. That is right: `Ft` is ambiguous there, nothing is lost, and the test demands the way on. 0.6.0 had no such test |
+| The load rig's sessions | Yes. No limit, load or fault changed, and nodes now run as under `cluster up`. Waits from before `7702eaac` cannot be compared with later ones |
+| `SensorRecordTest` and the cards | Yes. Two inputs that were accepted must now be refused, and the first must still give its four pictures with `--true-times`. The second, a row beside a logged picture at the span's edge, is ambiguous |
+| The removed way-back script | **Weaker**, and mended. The loss was still there. It is back as `sources/way_back_strands_upgraded_robot`, without its excuse for a note in the changelog |
+| `SimRobot` | Stricter. An `off` excuses no action any more, and acknowledgements are timed. A `blind` within a late record now counts, as it does for the product |
+| `StoryCheck`, `Story` | Stricter. No misdated line or fix is excused, nor any Violation that names one. Old seeds draw the same faults, and a power cut now hits the software too |
+| `DoubtReasons` | Stricter. The stays of an agent that has left must now be doubted, and its nearness excuses no difference |
+| `RecordCheck` | Its other change allows `history_lost`, only where a region may be lost and for an agent that was excused. The second judgement of a regional run lacked that, and wrongly failed seed 21007060014 of `--region-losses`. It now uses the same judge |
+| `ThreeRegions` | Yes. It asserts nothing, and only gained constructors and actions |
+| `AddedRegionTest` | Yes. It lost no assertion, and now also shows that the neighbour had not heard. The partner's whole cut has its own test, in which the split must wait |
+| `RouteCheck` | Yes. The old demand was wrong: a last window with a Violation and a contradicted Clear has no end to page |
+| `Oracle.hiddenLagMs` at zones | It was looser in every regional seed, by a second. `HiddenLag` confines that to runs with such slow letters |
+| `SquadExpiryTest` | **Looser** in time: beside one cut link a round may take 6 s, and not 1 s. That is the fix's recorded cost, and no promise bounds it |

@@ -4,9 +4,9 @@
 
 **Cause.** The check's. The mission's times are fixed before the cluster starts, so a slow start moves the cut towards the end. The order is tried for up to half a minute, and was then rightly told that the mission had ended.
 
-**Fix.** A set-up that is over 15 s late begins again once, with a longer lead. The order comes first in the cut. Its refusal for the mission's end counts only if that end had come, and the order was given 15 s before it.
-It must now also be missing from the audit log.
+**Fix.** A set-up that is over 15 s late begins again once, with a longer lead. The order comes first in the cut. It must now also be missing from the audit log.
+For a while its refusal for the mission's end was accepted. Such a run has not shown exit 4, so it fails again.
 
 **Wrong guess.** That giving it first would do. It took 26 s, and met the end again.
 
-**Test.** Four real runs showed it. The last one's history now passes.
+**Test.** Four real runs showed it.

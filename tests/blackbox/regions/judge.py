@@ -123,19 +123,10 @@ class RegionsJudge(Tally):
                 self.expect("right", is_right, "no such place, or an honest agent:", subject)
 
     def _check_orders(self) -> None:
-        fleet = self._truth.fleet
-        regions = {agent.region for agent in fleet.agents.values()}
+        regions = {agent.region for agent in self._truth.fleet.agents.values()}
         audit = Counter((entry["side"], entry["reason"]) for entry in self._history.read("audit"))
         for order in self._history.read("orders"):
-            # An order that waits for a neighbour is tried until the mission ends, and then refused.
-            outlasted = (
-                "has ended by" in order["said"] and order["shown"] + DEADLINE_MS > fleet.ends
-            )
-            if outlasted:
-                had_time = order["began"] + 3 * DEADLINE_MS < fleet.ends
-                self.expect("run", had_time, "given too late to show anything:", order)
-            owed = 2 if outlasted and order["owed"] == 4 else order["owed"]
-            self.expect("orders", owed in (None, order["exit"]), order)
+            self.expect("orders", order["owed"] in (None, order["exit"]), order)
             for region in [order["region"]] if order["region"] else regions:
                 entries = audit[region, order["reason"]]
                 if order["exit"] == 0 and not self._truth.weather.loses(region, order["shown"]):

@@ -138,7 +138,7 @@ final class RecordCheck {
     List<Integer> close = closeness.suspects(subject.place(), window).boxed().toList();
     // The Clear did not wait for a late record, nor for what an offender had ruled out.
     if (closeness.hasLatePiece(subject.place(), window, held)
-        || close.stream().anyMatch(agent -> !oracle.breaches(agent).isEmpty())) {
+        || close.stream().anyMatch(agent -> isKnownOffender(agent, held))) {
       may.addAll(close);
     }
     clear.missing().stream()
@@ -156,6 +156,11 @@ final class RecordCheck {
                     may)))) {
       subject.report(Fault.WRONG_BLOCKERS, window, "only " + may + " may mark " + clear);
     }
+  }
+
+  private boolean isKnownOffender(int agent, Held held) {
+    return oracle.breaches(agent).stream()
+        .anyMatch(breach -> held.event(agent, (int) breach.seq()));
   }
 
   private BitSet proves(long fromWindow, long throughWindow, Held held) {

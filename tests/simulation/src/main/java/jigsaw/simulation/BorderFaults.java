@@ -6,9 +6,6 @@ import java.util.random.RandomGenerator;
 
 /** The links between regions, and what goes wrong with them. */
 final class BorderFaults {
-  /** A narrow link holds letters up for longer, but a shard allows for no more. */
-  static final long HIDDEN_LAG_MS = 1200;
-
   private final Stage stage;
   private final List<SimRegion> regions;
   private final RandomGenerator random;

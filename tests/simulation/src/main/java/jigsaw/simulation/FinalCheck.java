@@ -2,6 +2,7 @@ package jigsaw.simulation;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import jigsaw.core.log.Event;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.Fault;
@@ -52,7 +53,12 @@ final class FinalCheck {
     Oracle oracle = new Oracle(truth());
     report(stage, Judge.judgeVerdicts(oracle, run), finals);
     judgeAcknowledgements(stage, promptFromMs);
-    judgeWholeWaits(stage, oracle, run, stage.copies().offers(promptFromMs, slackMs, stage.logs()));
+    judgeWholeWaits(
+        stage,
+        oracle,
+        run,
+        stage.copies().offers(promptFromMs, slackMs, stage.logs()),
+        Judge::judgeVerdicts);
     seals.check(oracle, readers.getFirst().seen());
   }
 
@@ -61,7 +67,12 @@ final class FinalCheck {
   }
 
   /** A piece's wait to be stored and its Violation's wait after that have 5 s together. */
-  static void judgeWholeWaits(Stage stage, Oracle oracle, Run run, Arrivals offers) {
+  static void judgeWholeWaits(
+      Stage stage,
+      Oracle oracle,
+      Run run,
+      Arrivals offers,
+      BiFunction<Oracle, Run, Judgement> judge) {
     Run whole =
         new Run(
             run.earliest(),
@@ -73,7 +84,7 @@ final class FinalCheck {
             run.finalVerdicts(),
             run.lapses(),
             run.heard());
-    report(stage, Judge.judgeVerdicts(oracle, whole), List.of());
+    report(stage, judge.apply(oracle, whole), List.of());
   }
 
   static void report(Stage stage, Judgement judgement, List<Verdict> finals) {

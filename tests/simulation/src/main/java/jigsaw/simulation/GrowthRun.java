@@ -51,6 +51,7 @@ final class GrowthRun {
   private final List<Trio> trios;
   private final List<SimRobot> robots;
   private final GrowthFaults faults;
+  private final HiddenLag hiddenLag;
 
   /** By new region, the last position of the first nodes' feed at which they were its home. */
   private final Map<String, Long> splits = new TreeMap<>();
@@ -58,6 +59,7 @@ final class GrowthRun {
   private GrowthRun(long seed, int count) {
     world = new World(seed);
     random = world.random();
+    hiddenLag = new HiddenLag(world.network());
     Setup drawn =
         ChangeRun.lengthened(
             withAgents(Setup.draw(new Random(random.nextLong())).forSeed(seed), count),
@@ -275,9 +277,13 @@ final class GrowthRun {
             List.of(feed),
             List.of(),
             finals);
-    Oracle oracle = new Oracle(truth, BorderFaults.HIDDEN_LAG_MS);
+    Oracle oracle = new Oracle(truth, hiddenLag.allowedMs(false));
     FinalCheck.report(stage, Judge.judgeVerdicts(oracle, run), finals);
     FinalCheck.judgeWholeWaits(
-        stage, oracle, run, stage.copies().offers(promptFromMs, 0, stage.logs()));
+        stage,
+        oracle,
+        run,
+        stage.copies().offers(promptFromMs, 0, stage.logs()),
+        Judge::judgeVerdicts);
   }
 }

@@ -46,6 +46,7 @@ final class RegionRun {
   private final RandomGenerator random;
   private final List<SimRegion> regions;
   private final BorderFaults borders;
+  private final HiddenLag hiddenLag;
   private final @Nullable RegionOrders orders;
 
   private final boolean losesOne;
@@ -88,6 +89,7 @@ final class RegionRun {
     regions.forEach(region -> region.nodes().tapStandInsBy(this::tapStandIn));
     orders = changes ? new RegionOrders(stage, regions, stints) : null;
     borders = new BorderFaults(stage, regions);
+    hiddenLag = new HiddenLag(world.network());
     world
         .network()
         .dropIf(
@@ -181,7 +183,7 @@ final class RegionRun {
       await(
           Invariant.HOME_IS_ENOUGH,
           Math.max(0, followedByMs - world.wallMs()) + Run.PROMISED_WAIT_MS,
-          new RegionsCheck(stage, regions)::unproved);
+          new RegionsCheck(stage, regions, hiddenLag)::unproved);
     }
 
     regions.forEach(region -> region.faults().mend());
@@ -197,7 +199,7 @@ final class RegionRun {
     await(Invariant.FEED_IS_WRITTEN_ONCE, region -> region.reader().awaitedEnd());
     regions.forEach(region -> region.robots().forEach(SimRobot::checkActions));
     if (orders == null) {
-      new RegionsCheck(stage, regions).judge(promptFromMs, unhindered, finals);
+      new RegionsCheck(stage, regions, hiddenLag).judge(promptFromMs, unhindered, finals);
     } else {
       orders.judge(finals);
     }

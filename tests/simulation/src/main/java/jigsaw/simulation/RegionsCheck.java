@@ -36,7 +36,7 @@ final class RegionsCheck {
   private final Oracle oracle;
 
   /** Once every robot has finished. */
-  RegionsCheck(Stage whole, List<SimRegion> regions) {
+  RegionsCheck(Stage whole, List<SimRegion> regions, HiddenLag hiddenLag) {
     this.whole = whole;
     this.regions = regions;
     Trace truth = new Trace(whole.mission());
@@ -50,7 +50,7 @@ final class RegionsCheck {
         }
       }
     }
-    oracle = new Oracle(truth, BorderFaults.HIDDEN_LAG_MS);
+    oracle = new Oracle(truth, hiddenLag.allowedMs(clocksWereWrong()));
   }
 
   /** A breach that the region's own agents made within their limits, and that it has not shown. */
@@ -90,8 +90,7 @@ final class RegionsCheck {
    * @param promptFromMs from when nothing was faulty but robots
    */
   void judge(long promptFromMs, boolean unhindered, List<Verdict> finals) {
-    long slackMs =
-        regions.stream().anyMatch(one -> one.faults().nodeClocksWereWrong()) ? CLOCK_SLACK_MS : 0;
+    long slackMs = clocksWereWrong() ? CLOCK_SLACK_MS : 0;
     List<Run.Seen> feed = new ArrayList<>();
     List<Run.Poll> proofs = new ArrayList<>();
     for (SimRegion region : regions) {
@@ -121,7 +120,8 @@ final class RegionsCheck {
         whole,
         oracle,
         run,
-        arrivals(home -> home.copies().offers(promptFromMs, slackMs, home.logs())));
+        arrivals(home -> home.copies().offers(promptFromMs, slackMs, home.logs())),
+        Judge::judgeRegions);
   }
 
   /** A proxy's record by window, but for those where it could only mark the owner's Clear. */
@@ -162,6 +162,10 @@ final class RegionsCheck {
         return atHome.apply(homeOf(agent).region().stage());
       }
     };
+  }
+
+  private boolean clocksWereWrong() {
+    return regions.stream().anyMatch(one -> one.faults().nodeClocksWereWrong());
   }
 
   private AtHome homeOf(int agent) {

@@ -3,6 +3,7 @@ package jigsaw.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.MissionItems;
@@ -21,6 +23,8 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SummedZone;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
 import jigsaw.host.sim.World;
@@ -55,14 +59,11 @@ final class TwinClusters {
     UNKNOWN,
     NOTHING;
 
-    boolean mayStandFor(Shown other) {
-      return this == MARKED && (other == VIOLATION || other == UNKNOWN);
-    }
-
-    static Shown of(@Nullable Verdict verdict) {
-      if (verdict == null) {
+    static Shown of(@Nullable Said said) {
+      if (said == null) {
         return NOTHING;
       }
+      Verdict verdict = said.verdict;
       return switch (verdict.answer()) {
         case CLEAR -> verdict.isAllClear() ? CLEAR : MARKED;
         case VIOLATION -> VIOLATION;
@@ -72,6 +73,9 @@ final class TwinClusters {
   }
 
   private record Window(String rule, String place, long second) {}
+
+  /** With the names of the agents whose events it holds or doubts. */
+  private record Said(Verdict verdict, Set<String> agents) {}
 
   final ThreeRegions regional;
   private final ThreeRegions plain;
@@ -228,14 +232,14 @@ final class TwinClusters {
    *
    * @param marksMayStand whether a place's home may not have heard in time that an agent broke its
    *     limits. For a lookback after such a breach, a marked Clear may then stand for another
-   *     answer
+   *     answer that names that agent
    */
   void assertAlike(boolean marksMayStand) {
     regional.world.network().heal();
     runFor(4 * WINDOW_MS - nowMs() % WINDOW_MS + WINDOW_MS / 2);
-    Map<Window, Verdict> expected = shownBy(plain, plain.node("n1"), false);
-    Map<Window, Verdict> owners = new LinkedHashMap<>();
-    Map<Window, Verdict> proofs = new LinkedHashMap<>();
+    Map<Window, Said> expected = shownBy(plain, plain.node("n1"), false);
+    Map<Window, Said> owners = new LinkedHashMap<>();
+    Map<Window, Said> proofs = new LinkedHashMap<>();
     for (String region : Borderland.REGIONS) {
       owners.putAll(shownBy(regional, regional.any(region), false));
       proofs.putAll(shownBy(regional, regional.any(region), true));
@@ -248,9 +252,10 @@ final class TwinClusters {
             window -> {
               Shown owner = Shown.of(owners.get(window));
               Shown right = Shown.of(expected.get(window));
+              Set<String> offenders = offendersBefore(window, expected.keySet());
               if (marksMayStand
-                  && followsAnOffence(window, expected.keySet())
-                  && (owner.mayStandFor(right) || right.mayStandFor(owner))) {
+                  && (standsFor(owners.get(window), expected.get(window), offenders)
+                      || standsFor(expected.get(window), owners.get(window), offenders))) {
                 return;
               }
               if (owner != right) {
@@ -269,21 +274,39 @@ final class TwinClusters {
     assertThat(differences).isEmpty();
   }
 
-  private static boolean followsAnOffence(Window window, Set<Window> shown) {
-    return shown.stream()
-        .filter(other -> other.rule.equals("limits"))
-        .map(offence -> 1000 * (window.second - offence.second))
-        .anyMatch(afterMs -> afterMs >= 0 && afterMs <= LONGEST_LOOKBACK_MS);
+  /**
+   * Whether it is a Clear with the mark that an offender's part in the other answer leaves: a
+   * contradiction for a Violation, and a question for a close call.
+   */
+  private static boolean standsFor(
+      @Nullable Said marked, @Nullable Said other, Set<String> offenders) {
+    if (marked == null
+        || other == null
+        || Shown.of(marked) != Shown.MARKED
+        || Collections.disjoint(other.agents, offenders)) {
+      return false;
+    }
+    return marked.verdict.contradicted()
+        ? Shown.of(other) == Shown.VIOLATION
+        : Shown.of(other) == Shown.UNKNOWN && !Collections.disjoint(marked.agents, offenders);
   }
 
-  private static String describe(@Nullable Verdict verdict) {
-    return Shown.of(verdict) + (verdict == null ? "" : " " + verdict.missing());
+  private static Set<String> offendersBefore(Window window, Set<Window> shown) {
+    return shown.stream()
+        .filter(other -> other.rule.equals("limits") && other.second <= window.second)
+        .filter(offence -> 1000 * (window.second - offence.second) <= LONGEST_LOOKBACK_MS)
+        .map(Window::place)
+        .collect(Collectors.toSet());
+  }
+
+  private static String describe(@Nullable Said said) {
+    return Shown.of(said) + (said == null ? "" : " " + said.agents + " " + said.verdict.missing());
   }
 
   /** Of limits it gives only the Violations. */
-  private Map<Window, Verdict> shownBy(ThreeRegions cluster, Node node, boolean foreign) {
+  private Map<Window, Said> shownBy(ThreeRegions cluster, Node node, boolean foreign) {
     long toMs = nowMs() / WINDOW_MS * WINDOW_MS - WINDOW_MS;
-    Map<Window, Verdict> shown = new LinkedHashMap<>();
+    Map<Window, Said> shown = new LinkedHashMap<>();
     List<Verdict> runs = cluster.scan(node, new Selection(Selection.EVERY_RULE, "", 0, toMs));
     Mission mission = node.control().current().mission();
     Names names = new Names(mission);
@@ -294,13 +317,19 @@ final class TwinClusters {
             foreign
                 ? Selector.provedPart(mission, run).map(Verdict::fromMs).orElse(run.toMs())
                 : run.fromMs();
+        Set<String> agents =
+            Stream.concat(
+                    run.events().stream().map(EventRange::agent),
+                    run.missing().stream().map(Missing::agent))
+                .map(names::agent)
+                .collect(Collectors.toSet());
         for (long atMs = fromMs; atMs < run.toMs(); atMs += WINDOW_MS) {
           shown.put(
               new Window(
                   names.rule(run.rule()),
                   names.place(run.rule(), run.place()),
                   (atMs - World.START_MS) / 1000),
-              run);
+              new Said(run, agents));
         }
       }
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.ObjLongConsumer;
 import jigsaw.core.bytes.MalformedException;
 
 /** Carries messages between nodes, and agents' links. Without faults it is fast and in order. */
@@ -48,6 +49,7 @@ public final class Network {
   private final Map<Integer, Long> rates = new HashMap<>();
   private Weather weather = Weather.CALM;
   private Filter dropped = (from, to, topic, message) -> false;
+  private ObjLongConsumer<String> transits = (topic, micros) -> {};
 
   Network(World world, SplittableRandom random) {
     this.world = world;
@@ -61,6 +63,11 @@ public final class Network {
   /** Drops the messages that match, in place of any earlier filter. */
   public void dropIf(Filter filter) {
     dropped = filter;
+  }
+
+  /** Tells of each message's topic, and the microseconds from its sending until it is handled. */
+  public void onTransit(ObjLongConsumer<String> listener) {
+    transits = listener;
   }
 
   /** Each topic from any machine to this one carries so much, in order. 0 lifts the limit. */
@@ -142,7 +149,11 @@ public final class Network {
     Runnable arrive =
         () -> {
           if (sender.reached(sentMicros) && !route.cut) {
-            world.machine(to).host().simPeers().deliver(sender.simPeers(), topic, message);
+            world
+                .machine(to)
+                .host()
+                .simPeers()
+                .deliver(sender.simPeers(), topic, message, sentMicros);
           }
         };
     long rate = from == to ? 0 : rates.getOrDefault(to, route.bytesPerSecond);
@@ -178,6 +189,10 @@ public final class Network {
             + random.nextInt(now.jitterMicros + 1);
     route.lastArrivalMicros = Math.max(dueMicros, route.lastArrivalMicros);
     world.at(route.lastArrivalMicros, arrive);
+  }
+
+  void handles(String topic, long sentMicros) {
+    transits.accept(topic, world.nowMicros() - sentMicros);
   }
 
   boolean isCut(int from, int to) {

@@ -44,13 +44,14 @@ final class SimPeers implements Peers {
     listeners.put(topic, new Listener(loop, receiver));
   }
 
-  void deliver(SimPeers sender, String topic, byte[] message) {
+  void deliver(SimPeers sender, String topic, byte[] message, long sentMicros) {
     Listener listener = listeners.get(topic);
     if (listener == null) {
       return;
     }
     listener.loop.execute(
         () -> {
+          network.handles(topic, sentMicros);
           try {
             listener.receiver.receive(sender.self(), sender.incarnation, message);
           } catch (MalformedException malformed) {

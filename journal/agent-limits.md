@@ -6,9 +6,7 @@
 | So are those of an agent of 0.4.0 | It deleted them at their acknowledgement, so no copy exists |
 | K48: nothing answers at any address that the agent knows | It has nobody to ask. It tries every node that it has heard of, by name, and a drain keeps the last of them. A new node at any old name or address is enough |
 | K51: a silent numbered source holds the robot's other events for up to 30 s | The log is in time order, and an event of the next window follows a marker. Going on sooner either signs for the silent source, which can give a false Clear, or turns each shorter pause into doubt for a whole lookback. The 5 s run from when the cluster has the pieces |
-| A virtual machine's clock is fast, and a pause that no clock shows takes some of that away before the first pong | It reads as a clock that was right, or less fast, all along. Doubt for that would be doubt for every start. [A slow clock](bugs/paused-virtual-machine.md) is doubted |
 | On a link whose every round trip takes over twice the tolerance, a robot's clock is wrong by just the link's asymmetry. Its stamps can prove a false Violation | Every packet is as with a right clock on an even link. Holding those back too would mean that no breach pages over a satellite link. Such stamps never give a Clear |
 | A robot with no numbers acts after its agent was stopped cleanly in an `off` | Nothing on the robot writes it anywhere. Doubt for that would be doubt for every night |
-| A client of one's own dies unseen by the run of the agent to which it returns, and has the same number and no `blind` | Its lines are those of a client of 0.6.0 whose agent has restarted, which must lose nothing. [A return to the same run](bugs/return-with-the-same-number.md) is doubted |
 | A camera streams, or records with no change of its card's room or its recording's length, only between two answers | MAVLink keeps no count of recordings or streams. Asking more often only shortens the second. Doubt between all answers is doubt always |
 | A router loses every packet of PX4's last picture, and renumbers the rest | PX4 gives no total, and sends a report only as it is made. Each trigger is several packets, of which any one counts, and the next picture's number marks the Clears. Doubt after each last picture would be doubt always |

@@ -61,6 +61,5 @@ These come from reasoning, and no fix was built.
 | limit | why no fix is possible |
 |---|---|
 | A key can store all that its quota allows (K35) | An honest agent that was dark since the start sends the same frames. Refusing them holds back evidence. `key revoke` ends it |
-| A revoked node can pose to an agent that has not heard of the revocation, and to a browser (K31) | Such a caller sees the same certificate and answers as before the revocation. Short-lived certificates need the CA's key on a running machine, and stop the cluster when renewal fails |
 | Under retention, a Clear's proof takes a node's word for each agent's base (K38) | The signed events that would show it are what retention deletes. `verify` says how many bases it took |
 | A replica that restarted while a peer is down refuses evidence queries (K53) | Its disk may be an old copy, and the absent peer may hold the only other copy of an acknowledged event. The third replica answers if it has not restarted, and if a control leader can tell it that it missed no move |

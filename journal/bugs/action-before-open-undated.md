@@ -13,3 +13,6 @@
 **Cost.** None. An action from before the client was loaded is still doubt if its source is new and the agent began later.
 
 **Options.** A second of grace would be a guess, and vouching for every past time brings back the misdated recovery. The kernel can show that this boot's clock was never set, but a robot with no hardware clock begins each boot at one time, so a line of an earlier boot looks just the same. No fix is possible for that remainder.
+
+**The two histories.** In one the picture was taken at its stamp. In the other it was taken 20 s earlier, in an earlier boot whose clock was 20 s fast. The client and the agent begin after both, and read the same line, clocks and kernel.
+Believing the stamp gives the second a false Clear, so doubt is the right answer to both.

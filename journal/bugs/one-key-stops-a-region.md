@@ -13,7 +13,7 @@ whose atlas is old still finds out. This stops a revoked key that the region has
 But a node can commit anything in its own region, whose two honest nodes are then the witnesses: `TakeOverTest.norThroughItsOwn` still stopped west.
 A first version seemed to stop that too, only because each of the three tellers happened on another node, which answered as if it had learnt.
 
-So no count of witnesses helps. An admin's signature would not either, while a running node sees admins' tokens and could revoke west's nodes with one. This is the limit that nodes trust each other until one is revoked.
+So no count of witnesses helps. An admin's signature would not either, while a running node sees admins' tokens and could revoke west's nodes with one. It stays an open bug, since a signature by a key that no node holds was not tried.
 
 **Test.** `TakeOverTest.oneNodeOfAnotherRegionCannotAnnounceIt`, which failed first. `oneNodeCannotAnnounceItThroughAThirdRegion` is expected to fail.
 

@@ -15,3 +15,5 @@
 **A pause that no clock shows** leaves only a slow clock. So if the first pong finds a virtual machine slow, and its hardware clock is missing or too coarse to deny a pause, each earlier line gets all that span.
 That is not so if an earlier run found it as slow, and it never reaches before the log's end. The test is `aPauseThatNoClockShowsLeavesThePictureAtItsTimeOrInDoubt`, which was an expected failure.
 It costs such a machine, when its clock is truly slow, the actions before that one pong: they are doubt, and prove no Violation.
+
+**Open.** A clock that was fast by more than the pause hides it (`alsoIfTheClockWasFastByMoreThanThePause`). Doubting what any virtual machine without a hardware clock does before its first pong would cover that, and was not tried.

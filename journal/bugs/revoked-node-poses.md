@@ -1,4 +1,4 @@
-# A revoked node poses to an agent or a browser (K136, no fix)
+# A revoked node poses to an agent or a browser (K136, open)
 
 **Found by** a reading of the code.
 
@@ -10,4 +10,6 @@ In four of them the spool filled and refused new events. An agent that reaches o
 **What holds instead.** The agent keeps its last 64 MiB of acknowledged events, and asks at each new link what the cluster has. So it sends them again once it reaches a true node, and its places are Unknown until then.
 `RedeliveryTest.soItDoesOnceItReachesMoreThanANodeThatAcknowledgedAndKeptNothing` shows that.
 
-A browser has [nobody else to ask](../limits-with-no-fix.md#smaller-limits).
+A browser has nobody else to ask. Short-lived certificates need the CA's key on a running machine, and stop the cluster when renewal fails.
+
+**Why it is open.** One failed attempt shows no impossibility. Not tried: keeping what only one node has acknowledged for as long as the spool has room, and short-lived certificates for browsers.

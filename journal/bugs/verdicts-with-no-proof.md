@@ -11,4 +11,4 @@
 **Fix.** None to the proof. The fix that was proposed, that two nodes sign the claim, is what `report --signed` does. `prove` now names it in each of these refusals.
 Calling such a file a proof would let two nodes convict a fleet under the word that auditors take for agents' signatures.
 
-**Test.** `BackDatedWeekTest` has the refusal for expired evidence.
+**Test.** `BackDatedWeekTest` has the refusal for expired evidence. The summed zone's proof is possible and was not tried, so it is an open bug, and its script is `sources/summed_zone_has_no_proof`.

@@ -392,6 +392,8 @@ final class AgentFold {
     tracks.fold(run, before, after);
     if (run.late() != null) {
       late.fold(run.late(), run.first().timeMs());
+    } else if (LatePieces.isEarly(rulebook, agent, run.first())) {
+      late.foldEarly(run.first().toEvent());
     }
     log.add(run);
     if (!waitingMarkers.isEmpty()) {

@@ -24,7 +24,6 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Track;
 import jigsaw.core.spec.Fix;
-import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
@@ -89,9 +88,8 @@ final class LatePieces {
 
   /** Folds what a late record with that stamp holds. */
   void fold(Event held, long stampMs) {
-    Mission mission = rulebook.mission();
-
-    if (held.timeMs() < mission.countsFromMs(agent)) {
+    if (isEarly(rulebook, agent, held)) {
+      foldEarly(held);
       return;
     }
 
@@ -106,6 +104,19 @@ final class LatePieces {
     noteRuledOut(held, held.timeMs());
     noteUncounted(held, run);
     announce(rulebook, agent, held, stampMs, tracks, sink);
+  }
+
+  /** Folds an event from before the log counts, which no Clear has waited for. */
+  void foldEarly(Event early) {
+    List<Rule> rules = rulesCounting(rulebook, agent, early);
+    if (!rules.isEmpty()) {
+      rules.forEach(rule -> tracks[rule.index()].foldLate(DecodedRun.of(agent, early)));
+      noteUnawaited(early);
+    }
+  }
+
+  static boolean isEarly(Rulebook rulebook, int agent, EventView event) {
+    return event.timeMs() < rulebook.mission().countsFromMs(agent);
   }
 
   /** Tells each place for which a late event is a piece, or nearly one. */
@@ -174,6 +185,9 @@ final class LatePieces {
   }
 
   private static List<Rule> rulesCounting(Rulebook rulebook, int agent, EventView event) {
+    if (isEarly(rulebook, agent, event)) {
+      return InheritedCollects.rulesCounting(rulebook, agent, event);
+    }
     return rulebook.mission().service(agent).standDowns().holds(event.timeMs())
         ? rulebook.rules().stream().filter(rule -> !rule.filter().reads().position()).toList()
         : rulebook.rules();

@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model).
 - **Showed.** `sources/reenrol_ignores_kept_collects`.
 - **Cause.** A log's events count only from its joining.
-- **Fix.** An earlier action of a later log is late doubt, which marks the Clears within its reach. The script also wants them contradicted, and still fails.
-- **Test.** `ReplacedLogTest`.
+- **Fix.** An earlier action of a later log is late doubt, which marks the Clears within its reach. A collect from after the old log's end also counts for `collection` rules (`InheritedCollects`), where a repeat changes nothing.
+- **Test.** `ReplacedLogTest`. The script then gave a contradicted Clear on real processes.
 - **Cost.** None.
-- **Options.** Counting it could give a false Violation: the old agent may have stored it and died before its answer, and that log may be in another squad or come later.
+- **Left as doubt.** An action for a budget: the old agent may have stored it and died before its answer, and that log may come later, so counting it could give a false Violation. Also a collect whose squad, tags or sensor range differ between the two logs' rows, or at a place that is added afterwards.

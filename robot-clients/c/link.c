@@ -50,7 +50,7 @@ static void sign(jr_link *link, const char *type, const jr_line *before, bool gr
   jr_text_format(out, ",\"source_seq\":%" PRId64 ",\"t\":%" PRId64 "%s", number,
                  before ? before->time.ms : jr_now().ms, promises ? ",\"records_first\":true" : "");
   if (strcmp(type, "alive") == 0 && !link->has_fix) jr_text_format(out, ",\"still\":false");
-  if (greets) jr_text_format(out, ",\"shows_crashes\":true");
+  if (greets) jr_text_format(out, ",\"shows_crashes\":%s", link->outbox->is_new ? "false" : "true");
   /* Or the agent may take this time for a kept line's. */
   if (greets && !before) jr_text_format(out, ",\"clock_set\":0");
   finish(link, before, (jr_sent){.number = number, .promises = promises});
@@ -113,6 +113,7 @@ static bool take_reply(jr_link *link, const char *reply, int64_t *answered) {
   link->oldest = (link->oldest + 1) % JR_WINDOW;
   link->awaited_count--;
   link->accepted = accepted;
+  link->outbox->is_new &= !accepted;
   link->promised |= accepted && sent.promises;
   if ((accepted || sent.kept) && sent.number > *answered) *answered = sent.number;
   if (!accepted) {

@@ -51,6 +51,7 @@ static void frame_recovery(jr_text *out, const jr_recovery *recovery) {
   jr_text body = {0};
   jr_text_format(&body, "R %" PRId64 " %" PRId64 " %" PRId64 " %" PRId64 " %d", recovery->since_ms,
                  recovery->after_ms, recovery->older, recovery->blind_ms, recovery->owed);
+  jr_text_format(&body, " %" PRId64 " %" PRIu64, recovery->acted_ms, recovery->blind_ends);
   for (int i = 0; i < recovery->count; i++) {
     jr_text_format(&body, " %" PRId64 " %" PRIu64, recovery->keys[i].t_ms,
                    recovery->keys[i].digest);
@@ -65,6 +66,8 @@ static void load_recovery(jr_recovery *recovery, const char *numbers) {
   recovery->older = strtoll(rest, &rest, 10);
   recovery->blind_ms = strtoll(rest, &rest, 10);
   recovery->owed = strtoll(rest, &rest, 10);
+  recovery->acted_ms = strtoll(rest, &rest, 10);
+  recovery->blind_ends = strtoull(rest, &rest, 10);
   for (int64_t t_ms; (t_ms = strtoll(rest, &rest, 10)) > 0;) {
     jr_recovery_remember(recovery, (jr_key){t_ms, strtoull(rest, &rest, 10)});
   }
@@ -140,7 +143,7 @@ static void hold(jr_outbox *box, jr_line *line, bool dated) {
   int64_t bound_ms = bounds_recovery_ms(line);
   if (bound_ms > box->latest_ms) box->latest_ms = bound_ms;
   if (has_type(line, "blind")) {
-    if (bound_ms > box->recovery.blind_ms) box->recovery.blind_ms = bound_ms;
+    jr_recovery_remember_blind(&box->recovery, bound_ms);
   } else if (has_type(line, "recovered")) {
     box->recovery.owed = false;
   } else if (bound_ms) {
@@ -188,6 +191,7 @@ static int load_record(jr_outbox *box, const char *body, size_t size, int64_t da
 /* Leaves out damaged records. The numbers that are then missing tell the agent. */
 static int load(jr_outbox *box) {
   int file = openat(box->folder, box->path, O_RDONLY | O_CLOEXEC);
+  box->is_new = file < 0;
   if (file < 0) return errno == ENOENT ? 0 : -errno;
   FILE *in = fdopen(file, "r");
   if (!in) {
@@ -260,6 +264,22 @@ int jr_outbox_open(jr_outbox *box, const char *folder, const char *name, size_t 
   int result = sync_parent(box->folder);
   if (!result) result = read_boot(box->boot);
   return result ? result : load(box);
+}
+
+void jr_outbox_begin_run(jr_outbox *box, int64_t now_ms) {
+  jr_recovery *recovery = &box->recovery;
+  if (!box->exposed && !recovery->owed) {
+    jr_recovery_start_clean(recovery, now_ms);
+    box->latest_ms = recovery->after_ms;
+    if (recovery->blind_ms > box->latest_ms) box->latest_ms = recovery->blind_ms;
+  } else if (!box->exposed || !box->latest_ms) {
+    if (now_ms > box->latest_ms) box->latest_ms = now_ms;
+    if (!recovery->owed) jr_recovery_begin_after(recovery, box->latest_ms);
+  }
+  if (box->exposed) {
+    box->lost = ++box->last;
+    recovery->owed = true;
+  }
 }
 
 int jr_outbox_rewrite(jr_outbox *box) {

@@ -29,6 +29,7 @@ typedef struct {
   bool exposed;      /* Whether a crash now could hide an action. */
   int64_t latest_ms; /* Of the latest action or blind. */
   jr_recovery recovery;
+  bool is_new; /* It cannot know how a last run ended, and the agent has not heard that. */
   bool last_is_unstored;
   size_t max_bytes, kept_bytes, file_bytes, unsynced_answers;
   int folder, lock, file;
@@ -37,6 +38,7 @@ typedef struct {
 
 /* Locks and reads it. It must be rewritten before use, and closed also after a failure. */
 int jr_outbox_open(jr_outbox *box, const char *folder, const char *name, size_t max_bytes);
+void jr_outbox_begin_run(jr_outbox *box, int64_t now_ms);
 int jr_outbox_rewrite(jr_outbox *box);
 /* The line has the next number, and is synced on return. `dated`: the program gave its time. */
 int jr_outbox_keep(jr_outbox *box, jr_time time, bool of_this_boot, bool dated,

@@ -2,11 +2,12 @@
 #ifndef JIGSAW_RECOVERY_H
 #define JIGSAW_RECOVERY_H
 
+#include <ctype.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <string.h>
 
-enum { JR_MOST_KEYS = 256 };
+enum { JR_MOST_KEYS = 256, JR_MOST_AHEAD_MS = 100 };
 
 typedef struct {
   int64_t t_ms;
@@ -15,12 +16,27 @@ typedef struct {
 
 typedef struct {
   int64_t since_ms, after_ms;
-  int64_t older;    /* So many actions lie between those times. The keys have each one since. */
-  bool owed;        /* A crash has had no `recovered`. */
-  int64_t blind_ms; /* The end of the program's own latest blind. */
+  int64_t older;       /* So many actions lie between those times. The keys have each one since. */
+  bool owed;           /* A crash has had no `recovered`. */
+  int64_t blind_ms;    /* The end of the program's own latest blind. */
+  int64_t acted_ms;    /* No kept action is later. */
+  uint64_t blind_ends; /* Their sum, which tells whether a log has just the same. */
   int count;
   jr_key keys[JR_MOST_KEYS + 1];
 } jr_recovery;
+
+/* The two clients end a fraction differently, so its last zeros are left out. */
+static inline const char *jr_recovery_field_end(const char *field, const char *end) {
+  const char *point = end, *whole;
+  while (point > field && isdigit((unsigned char)point[-1])) point--;
+  if (point == field || *--point != '.') return end;
+  for (whole = point; whole > field && isdigit((unsigned char)whole[-1]);) whole--;
+  if (whole == point) return end;
+  if (whole > field && whole[-1] == '-') whole--;
+  if (whole == field || whole[-1] != ':') return end;
+  while (end[-1] == '0') end--;
+  return end - 1 == point ? point : end;
+}
 
 static inline jr_key jr_recovery_key(int64_t t_ms, const char *text) {
   static const char number[] = "\"source_seq\":";
@@ -28,7 +44,11 @@ static inline jr_key jr_recovery_key(int64_t t_ms, const char *text) {
   for (const char *end = text + strlen(text) - 1; text <= end; text++) {
     bool counts = strncmp(text, number, strlen(number)) != 0;
     uint32_t fnv = 2166136261U;
-    for (; text < end && *text != ','; text++) fnv = (fnv ^ (unsigned char)*text) * 16777619U;
+    const char *field = text;
+    while (text < end && *text != ',') text++;
+    for (const char *last = jr_recovery_field_end(field, text); field < last; field++) {
+      fnv = (fnv ^ (unsigned char)*field) * 16777619U;
+    }
     /* In a plain sum, changes to two fields could cancel. */
     if (counts) digest += (uint64_t)fnv * fnv;
   }
@@ -50,9 +70,24 @@ static inline void jr_recovery_begin_after(jr_recovery *recovery, int64_t t_ms) 
   jr_recovery_count_through(recovery, t_ms);
   recovery->since_ms = recovery->after_ms;
   recovery->older = 0;
+  if (t_ms > recovery->acted_ms) recovery->acted_ms = t_ms;
+}
+
+/* If the clock has gone back, new actions may lie among old ones, and are only counted. */
+static inline void jr_recovery_start_clean(jr_recovery *recovery, int64_t now_ms) {
+  recovery->after_ms = recovery->acted_ms > now_ms ? recovery->acted_ms : now_ms;
+  recovery->since_ms = recovery->after_ms > now_ms + JR_MOST_AHEAD_MS ? now_ms : recovery->after_ms;
+  recovery->older = recovery->count = 0;
+  recovery->blind_ends = 0;
+}
+
+static inline void jr_recovery_remember_blind(jr_recovery *recovery, int64_t until_ms) {
+  if (until_ms > recovery->blind_ms) recovery->blind_ms = until_ms;
+  if (until_ms > recovery->since_ms) recovery->blind_ends += (uint64_t)until_ms;
 }
 
 static inline void jr_recovery_remember(jr_recovery *recovery, jr_key key) {
+  if (key.t_ms > recovery->acted_ms) recovery->acted_ms = key.t_ms;
   if (key.t_ms > recovery->after_ms) {
     recovery->keys[recovery->count++] = key;
   } else if (key.t_ms > recovery->since_ms) {

@@ -12,7 +12,7 @@
 #include "link.h"
 
 /* The agent takes lines of 64 KiB. The client's own fields need the rest. */
-enum { MAX_FIELD_BYTES = 64800, MAX_TYPE_BYTES = 64, ALIVE_MS = 250, MOST_AHEAD_MS = 100 };
+enum { MAX_FIELD_BYTES = 64800, MAX_TYPE_BYTES = 64, ALIVE_MS = 250 };
 
 /* The agent widens a span a little, which must not reach a blind before it. */
 enum { CLEARANCE_MS = 300 };
@@ -103,16 +103,8 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
   source->tolerance_ms = options->tolerance_ms ? options->tolerance_ms : 250;
   size_t max_bytes = options->max_bytes ? options->max_bytes : 16 << 20;
   int result = jr_outbox_open(box, options->folder, options->name, max_bytes);
-  int64_t now_ms = jr_now().ms;
-  if (!box->exposed || !box->latest_ms) {
-    if (now_ms > box->latest_ms) box->latest_ms = now_ms;
-    if (!box->recovery.owed) jr_recovery_begin_after(&box->recovery, box->latest_ms);
-  }
-  if (box->exposed) {
-    source->crashed_after_ms = box->latest_ms;
-    box->lost = ++box->last;
-    box->recovery.owed = true;
-  }
+  jr_outbox_begin_run(box, jr_now().ms);
+  if (box->recovery.owed) source->crashed_after_ms = box->latest_ms;
   box->exposed = !options->records_first;
   source->opened_at_ms = jr_uptime_ms();
   if (!result) {
@@ -183,7 +175,7 @@ static bool is_action(const char *type) {
 
 static int keep(jigsaw_source *source, const char *type, int64_t t_ms, const jr_text *fields) {
   jr_time time = jr_now();
-  if (t_ms < 0 || t_ms > time.ms + MOST_AHEAD_MS) return -EINVAL;
+  if (t_ms < 0 || t_ms > time.ms + JR_MOST_AHEAD_MS) return -EINVAL;
   if (t_ms) time.ms = t_ms;
   jr_text line = {0};
   int result = write_line(&line, source, type, source->outbox.last + 1, time.ms, fields);
@@ -222,7 +214,8 @@ int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms) {
   if (from_ms > until_ms && from_ms == source->crashed_after_ms) return 0;
   if (from_ms <= 0 || from_ms > until_ms) return -EINVAL;
   int64_t blind_ms = source->outbox.recovery.blind_ms;
-  if (blind_ms && from_ms >= blind_ms && from_ms < blind_ms + CLEARANCE_MS) {
+  bool spares_blind = from_ms >= blind_ms || from_ms == source->crashed_after_ms;
+  if (blind_ms && spares_blind && from_ms < blind_ms + CLEARANCE_MS) {
     from_ms = blind_ms + CLEARANCE_MS;
   }
   if (from_ms > until_ms) return 0;
@@ -249,6 +242,18 @@ static int doubt_older(jigsaw_source *source, const jigsaw_event *own_log, size_
     if (own_log[i].t_ms > last_ms) last_ms = own_log[i].t_ms;
   }
   return keep_blind(source, first_ms, last_ms + 1);
+}
+
+/* Whether the log's blinds up to the latest kept one are just those that were kept. */
+static bool has_kept_blinds(const jr_recovery *kept, const jigsaw_event *own_log, size_t count) {
+  uint64_t ends = 0;
+  for (const jigsaw_event *one = own_log; count--; one++) {
+    bool is_blind = one->type && strcmp(one->type, "blind") == 0;
+    if (is_blind && kept->since_ms < one->until_ms && one->until_ms <= kept->blind_ms) {
+      ends += (uint64_t)one->until_ms;
+    }
+  }
+  return ends == kept->blind_ends;
 }
 
 /* Takes the action out of `kept`. Returns 1 if that lacks it, 0, or a negated errno. */
@@ -278,22 +283,24 @@ static int by_time(const void *left, const void *right) {
 
 int jigsaw_recover(jigsaw_source *source, const jigsaw_event *own_log, size_t count) {
   if (!is_own(source)) return -ECHILD;
-  if (!source->outbox.recovery.owed && !source->crashed_after_ms) return 0;
+  if (!source->crashed_after_ms) return 0;
   const jigsaw_event **missing = (const jigsaw_event **)calloc(count + 1, sizeof(jigsaw_event *));
   if (!missing) return -ENOMEM;
   jr_recovery kept = source->outbox.recovery;
   jr_time now = jr_now();
+  if (!has_kept_blinds(&kept, own_log, count)) kept.blind_ms = 0; /* All are then recorded. */
+  bool is_pending = false; /* One of this run may be on its way to jigsaw_record. */
   size_t found = 0;
   int result = 0;
   for (size_t i = 0; i < count && !result; i++) {
     int lacks = is_missing(source, &kept, &own_log[i]);
     if (lacks > 0) missing[found++] = &own_log[i];
     if (lacks < 0) result = lacks;
+    is_pending |= lacks > 0 && is_action(own_log[i].type) &&
+                  own_log[i].t_ms - now.lead_ms > source->opened_at_ms;
   }
   qsort((void *)missing, found, sizeof(jigsaw_event *), by_time);
   if (!result && kept.older < 0) result = doubt_older(source, own_log, count);
-  /* One of this run may be on its way to jigsaw_record. */
-  bool is_pending = found && missing[found - 1]->t_ms - now.lead_ms > source->opened_at_ms;
   if (!result && (kept.count || kept.older || is_pending)) {
     source->link.on_trouble(source->link.context,
                             "the log cannot be matched with what was kept, so the doubt stays:"

@@ -116,7 +116,9 @@ class Cases(unittest.TestCase):
         self.listen()
         program = self.start(concerns="emit collect:imagery")
         agent = self.accept()
-        self.assertEqual(agent.take()["concerns"], ["emit", "collect:imagery"])
+        first = agent.take()
+        self.assertEqual(first["concerns"], ["emit", "collect:imagery"])
+        self.assertIs(first["shows_crashes"], False)  # Its file is new.
         program.record("emit", "a", "b", "c")
         sent = [agent.take(reply) for reply in (RECORDED, b"", RECORDED[:5])]
         agent.close()
@@ -403,6 +405,57 @@ class Cases(unittest.TestCase):
         _, blind, span, _ = self.drain(program, 2)
         self.assertEqual((blind["until"], span["from"]), (t_ms + 5, t_ms + 305))
 
+    def logged_blinds(self, is_first_kept: bool) -> list[int]:
+        """The ends of the blinds that are sent, where the log has two and the later was kept."""
+        program = self.start()
+        time.sleep(0.05)
+        t_ms = now_ms() - 20
+        for until_ms in [t_ms + 1] * is_first_kept + [t_ms + 9]:
+            program.report("record", "blind", "b", t=t_ms, until=until_ms)
+        program.kill()
+        for language in DRIVERS:
+            self.start(language).kill()
+        program = self.start()
+        for until_ms in t_ms + 1, t_ms + 9:
+            program.report("note", "blind", "b", t=t_ms, until=until_ms)
+        program.do("recover")
+        self.listen()
+        program.do("idle", 300)
+        program.close()
+        return [line["until"] - t_ms for line in self.accept().rest() if line["type"] == "blind"]
+
+    def test_a_recovery_records_a_logged_blind_that_a_kept_one_outlasts(self) -> None:
+        self.assertIn(1, self.logged_blinds(is_first_kept=False))
+
+    def test_a_recovery_repeats_no_blind_if_all_were_kept(self) -> None:
+        self.assertEqual(self.logged_blinds(is_first_kept=True), [1, 9])
+
+    def test_the_span_since_the_crash_leaves_a_blind_of_the_new_run(self) -> None:
+        program, _ = self.crash_after(lambda _: None)
+        until_ms = now_ms() + 5
+        program.report("record", "blind", "b", until=until_ms)
+        time.sleep(0.35)
+        program.do("recovered", program.ask("crashed"), now_ms())
+        self.assertEqual(self.drain(program, 2)[2]["from"], until_ms + 300)
+
+    @unittest.expectedFailure  # The agent's doubt may begin at the clean run's last word.
+    def test_a_recovery_reaches_back_to_a_clean_stop(self) -> None:
+        self.start().close()
+        closed_ms = now_ms()
+        time.sleep(0.05)
+        program, _ = self.crash_after(lambda _: None)
+        program.do("recover")
+        self.assertLessEqual(self.drain(program, 1)[1]["from"], closed_ms)
+
+    @unittest.expectedFailure  # Only the last 256 have a hash.
+    def test_a_recovery_may_follow_any_number_of_new_actions(self) -> None:
+        program, t_ms = self.crash_after(lambda _: None)
+        program.report("note", "emit", "missed", t=t_ms)
+        for t_ms in (now_ms() for _ in range(300)):
+            for call in "note", "record":
+                program.report(call, "emit", "new", t=t_ms)
+        self.assertEqual(program.ask("recover"), "ok")
+
     def test_a_recovery_waits_for_the_record_of_this_runs_action(self) -> None:
         program, _ = self.crash_after(lambda _: None)
         time.sleep(0.02)
@@ -420,6 +473,53 @@ class Cases(unittest.TestCase):
         program.report("note", "emit", "missed", t=t_ms)
         program.do("recover")
         self.assertEqual(self.types(program, 2), ["emit", "recovered", "alive"])
+
+    def test_no_start_is_clean_until_a_crash_has_been_recovered(self) -> None:
+        self.start().kill()
+        self.start().close()
+        program = self.start()
+        self.assertNotEqual(program.ask("crashed"), "0")
+        program.do("recover")
+        program.close()
+        self.assertEqual(self.start().ask("crashed"), "0")
+
+    def test_a_file_that_is_not_new_shows_crashes(self) -> None:
+        self.start().close()
+        self.assertTrue(self.drain(self.start(), 0)[0]["shows_crashes"])
+
+    def leave_a_fast_clocks_file(self, acted: bool) -> None:
+        """As after a clean run under a clock that was an hour fast."""
+        fast_ms = now_ms() + 3_600_000
+        self.file.parent.mkdir()
+        bodies = (
+            b"R %d %d 0 0 0 %d 0" % (fast_ms, fast_ms, fast_ms * acted),
+            b"S 0 0 0 0 %d" % fast_ms,
+        )
+        self.file.write_bytes(b"".join(b"\n%08x %s" % (zlib.crc32(one), one) for one in bodies))
+
+    def test_a_fast_clock_of_an_earlier_run_holds_up_no_recovery(self) -> None:
+        self.leave_a_fast_clocks_file(acted=False)
+        program, t_ms = self.crash_after(lambda _: None)
+        self.assertLess(int(program.ask("crashed")), t_ms)
+        program.report("note", "emit", "missed", t=t_ms)
+        program.do("recover")
+        self.assertEqual(self.types(program, 2), ["emit", "recovered", "alive"])
+
+    def test_a_missing_action_behind_those_of_a_fast_clock_is_doubt(self) -> None:
+        self.leave_a_fast_clocks_file(acted=True)
+        program, t_ms = self.crash_after(lambda _: None)
+        program.report("note", "emit", "missed", t=t_ms)
+        self.assertEqual(program.ask("recover"), "error")
+        self.assertEqual(self.types(program, 1), ["blind", "alive"])
+
+    def test_a_blind_of_an_earlier_run_hides_no_action_from_a_recovery(self) -> None:
+        program = self.start()
+        program.report("record", "blind", "b", until=now_ms() + 60_000)
+        program.close()
+        program, t_ms = self.crash_after(lambda _: None)
+        program.report("note", "emit", "missed", t=t_ms)
+        program.do("recover")
+        self.assertEqual(self.types(program, 2), ["blind", "emit", "alive"])
 
     def test_a_forks_refused_record_is_doubt_from_its_own_time(self) -> None:
         program = self.start()

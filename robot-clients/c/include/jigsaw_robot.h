@@ -77,8 +77,8 @@ JIGSAW_API JIGSAW_CHECK int jigsaw_act(jigsaw_source *source, const jigsaw_event
  * gives its actions to jigsaw_act. */
 JIGSAW_API int jigsaw_record(jigsaw_source *source, const jigsaw_event *event);
 
-/* 0 unless the last run crashed and did not record first. Then no action after this time was kept,
- * and doubt lasts until jigsaw_recover or jigsaw_recovered. */
+/* 0 at a clean start. After a crash of a run that did not record first, and until jigsaw_recover or
+ * jigsaw_recovered ends its doubt, no action after this time was kept. */
 JIGSAW_API int64_t jigsaw_crashed_after_ms(const jigsaw_source *source);
 
 /* After a crash, records what was not kept of the program's whole log, and ends the doubt. Each

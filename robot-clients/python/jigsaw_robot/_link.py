@@ -128,7 +128,7 @@ class Link:
         if type == "alive" and not self.has_fix:
             fields["still"] = False
         if not self._greeted:
-            fields["shows_crashes"] = True
+            fields["shows_crashes"] = not self._outbox.is_new
         if not dated_by and not self._greeted:
             fields["clock_set"] = 0  # Or the agent may take this time for a kept line's.
         self._greeted = True
@@ -171,6 +171,7 @@ class Link:
                 self._lines_in_flight -= sent.kept
                 self.accepted = reply["recorded"] is True
                 if self.accepted:
+                    self._outbox.is_new = False
                     self.promised |= sent.promises
                 else:
                     refusals.append(f"the agent refused line {sent.number}: {reply.get('error')}")

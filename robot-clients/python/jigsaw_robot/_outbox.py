@@ -66,6 +66,9 @@ class Outbox:
         self.exposed = False  # Whether a crash now could hide an action.
         self.latest_ms = 0  # Of the latest action or `blind`.
         self.recovery = Recovery()
+        self.is_new = (
+            False  # It cannot know how a last run ended, and the agent has not heard that.
+        )
         self._last_is_stored = True
         self._max_bytes = max_bytes
         self._kept_bytes = self._file_bytes = self._unsynced_answers = 0
@@ -86,6 +89,7 @@ class Outbox:
     def _load(self) -> None:
         """Leaves out damaged records. The numbers that are then missing tell the agent."""
         if not self._path.exists():
+            self.is_new = True
             return
         lines = []
         dated_number, has_recovery = 0, False
@@ -122,6 +126,19 @@ class Outbox:
         self.lines.extend(line for line in lines if line.number > self.answered)
         self._kept_bytes = sum(len(line.text) for line in self.lines)
 
+    def begin_run(self, now_ms: int) -> None:
+        recovery = self.recovery
+        if not self.exposed and not recovery.owed:
+            recovery.start_clean(now_ms)
+            self.latest_ms = max(recovery.after_ms, recovery.blind_ms)
+        elif not self.exposed or not self.latest_ms:
+            self.latest_ms = max(self.latest_ms, now_ms)
+            if not recovery.owed:
+                recovery.begin_after(self.latest_ms)
+        if self.exposed:
+            self.last = self.lost = self.last + 1
+            recovery.owed = 1
+
     def keep(self, line: Line, dated: bool) -> None:
         """It has the next number, and is synced on return. `dated`: the program gave its `t`."""
         if self._kept_bytes + len(line.text) > self._max_bytes:
@@ -137,7 +154,7 @@ class Outbox:
         bound_ms = line.bounds_recovery_ms()
         self.latest_ms = max(self.latest_ms, bound_ms)
         if line.has_type("blind"):
-            self.recovery.blind_ms = max(self.recovery.blind_ms, bound_ms)
+            self.recovery.remember_blind(bound_ms)
         elif line.has_type("recovered"):
             self.recovery.owed = 0
         elif bound_ms:

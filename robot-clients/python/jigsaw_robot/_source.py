@@ -18,13 +18,12 @@ from ._clock import now_and_lead_ms, uptime_ms
 from ._forks import LOSS, map_loss_flag
 from ._link import JITTER_MS, Link, encode
 from ._outbox import Line, Outbox
-from ._recovery import key_of
+from ._recovery import MOST_AHEAD_MS, key_of
 
 _T = TypeVar("_T")
 _ALIVE_MS = 250
 _MAX_LINE_BYTES = 65_000  # The agent takes 64 KiB, and `clock_set` may be added.
 _MAX_PATH_BYTES = 107
-_MOST_AHEAD_MS = 100
 _CLEARANCE_MS = 300  # The agent widens a span a little, which must not reach a `blind` before it.
 _NOT_ACTIONS = ("position", "off", "blind")
 _OWN_TYPES = ("alive", "end", "recovered")
@@ -50,8 +49,8 @@ class Source:
     `recovered` and `close` then take effect as that call ends, and it cannot wait for the agent.
     """
 
-    #: None unless the last run crashed and did not record first. Then no action after this time
-    #: was kept, and doubt lasts until `recover` or `recovered`.
+    #: None at a clean start. After a crash of a run that did not record first, and until `recover`
+    #: or `recovered` ends its doubt, no action after this time was kept.
     crashed_after_ms: int | None
 
     def __init__(
@@ -98,14 +97,8 @@ class Source:
         self._opened_at_ms = uptime_ms()
         self._outbox = outbox = Outbox(Path(folder), name, max_bytes)
         try:
-            if not outbox.exposed or not outbox.latest_ms:
-                outbox.latest_ms = max(outbox.latest_ms, now_and_lead_ms()[0])
-                if not outbox.recovery.owed:
-                    outbox.recovery.begin_after(outbox.latest_ms)
-            self.crashed_after_ms = outbox.latest_ms if outbox.exposed else None
-            if outbox.exposed:
-                outbox.last = outbox.lost = outbox.last + 1
-                outbox.recovery.owed = 1
+            outbox.begin_run(now_and_lead_ms()[0])
+            self.crashed_after_ms = outbox.latest_ms if outbox.recovery.owed else None
             outbox.exposed = not records_first
             self._lost_in_fork = map_loss_flag(Path(folder) / f"{name}.lost")
             outbox.rewrite()
@@ -209,7 +202,7 @@ class Source:
         with self._turn() as free:
             self._require_open()
             known = self._outbox.recovery
-            if not free or not (known.owed or self.crashed_after_ms):
+            if not free or not self.crashed_after_ms:
                 return free
             now = now_and_lead_ms()
             missing = self._missing_from(own_log, now)
@@ -230,8 +223,9 @@ class Source:
             return  # The crash came within a `blind` of the program's own, which still lasts.
         if not 0 < from_ms <= until_ms:
             raise ValueError("from_ms must be a time, and not after until_ms")
-        if from_ms >= self._outbox.recovery.blind_ms > 0:
-            from_ms = max(from_ms, self._outbox.recovery.blind_ms + _CLEARANCE_MS)
+        blind_ms = self._outbox.recovery.blind_ms
+        if blind_ms and (from_ms >= blind_ms or from_ms == self.crashed_after_ms):
+            from_ms = max(from_ms, blind_ms + _CLEARANCE_MS)
         if from_ms > until_ms:
             return
 
@@ -380,7 +374,7 @@ class Source:
         now_ms, lead_ms = called
         dated = t_ms is not None
         t_ms = now_ms if t_ms is None else t_ms
-        if not isinstance(t_ms, int) or not 0 < t_ms <= now_ms + _MOST_AHEAD_MS:
+        if not isinstance(t_ms, int) or not 0 < t_ms <= now_ms + MOST_AHEAD_MS:
             raise ValueError("t is whole epoch milliseconds, and not in the future")
         number = self._outbox.last + 1
         text = self._text(type, number, t_ms, fields)
@@ -396,10 +390,12 @@ class Source:
     ) -> list[tuple[str, int, dict[str, object]]] | None:
         known = self._outbox.recovery
         kept, older_ms, missing = list(known.keys), [], []
-        for fields in sorted(map(dict, own_log), key=lambda event: event["t"]):
+        events = sorted(map(dict, own_log), key=lambda event: event["t"])
+        blinds_ms = known.blinds_kept_through_ms(e["until"] for e in events if e["type"] == "blind")
+        for fields in events:
             type, t_ms = fields.pop("type"), fields.pop("t")
             self._check(type, fields)
-            if type == "blind" and fields["until"] > max(known.blind_ms, known.since_ms):
+            if type == "blind" and fields["until"] > blinds_ms:
                 missing.append((type, t_ms, {"concerns": self._concerns, **fields}))
             elif type in _NOT_ACTIONS or t_ms <= known.since_ms:
                 continue
@@ -413,7 +409,9 @@ class Source:
             span = {"until": older_ms[-1] + 1, "concerns": self._concerns}
             self._keep("blind", older_ms[0], span, now)
         # One of this run may be on its way to `record`.
-        is_pending = any(t_ms - now[1] > self._opened_at_ms for _, t_ms, _ in missing)
+        is_pending = any(
+            type != "blind" and t_ms - now[1] > self._opened_at_ms for type, t_ms, _ in missing
+        )
         return None if kept or is_pending or len(older_ms) != known.older else missing
 
     def _record_first(self, type: str, fields: dict[str, object]) -> tuple[int, int]:

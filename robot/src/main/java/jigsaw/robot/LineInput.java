@@ -166,9 +166,10 @@ public final class LineInput {
       if (!lacking.isEmpty()) {
         throw new IllegalArgumentException("on a socket, add " + String.join("; ", lacking));
       }
+      boolean saysWhether = place == Place.GREETING && fields.hasNonNull("shows_crashes");
       boolean showsCrashes = takeFlag(fields, "shows_crashes", false);
       Line line = line(fields, timed, reply);
-      if (onSocket && returns.isReturn(line, this) && !showsCrashes) {
+      if (onSocket && (returns.isReturn(line, this) || saysWhether) && !showsCrashes) {
         var _ = agent.apply(line.absenceBefore().writtenBetween(timed.untilMs(), timed.untilMs()));
       }
       line =

@@ -1,0 +1,23 @@
+# More ways in which the clients' recovery cleared or dropped too much
+
+**Found by** an independent tester (a model), on real processes. Each is in the Python and the C client, and has its test in `robot-clients/tests/wire.py`. Only the last was in 0.6.0.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A false Clear: `recover` lifted an earlier crash, of which it got no log | A start after a clean run looked clean, while the client still wanted the log since the crash | `crashed_after_ms` stays set until a recovery. The log is that since the last start without it |
+| A false Clear: a source lost its folder before its first event, and crashed | A new file promised to show crashes | It greets with `"shows_crashes":false`, and the agent doubts the absence of a source that it knows (`LostNumbersTest`) |
+| `recover` dropped its log, after one start under a fast clock or after a long `blind` | The log's start could only rise | A clean start sets it. Only a kept action's time lasts, and actions behind that are counted |
+| A false Clear: a logged `blind` was passed over | Any that ended before a kept one was taken as kept | The file has the sum of the kept ends. If the log's differs, all are recorded |
+| One client refused a log that the other had kept | The hash was of each one's spelling of a fraction | It leaves out final zeros. `recoveries.py` found this too |
+| A false Clear: `recovered` from `crashed_after_ms` lifted the new run's own `blind` | Only a later start was moved past it | That start is too |
+
+**Cost.** A program that never recovers sees `crashed_after_ms` at every start. A `blind` may be recorded twice.
+
+**Not fixed.** None was tried in code.
+
+| case | why |
+|---|---|
+| A run dies within a fix of its clean start, or before the agent hears it. The doubt begins before that start, and stays | To vouch from the earlier run's last word could lift that run's refused or lost lines, which no log covers |
+| Over 256 actions are recorded before `recover`. It is refused, and adds doubt | The file keeps no more hashes. Nothing is cleared, and the refusal names the way on |
+| The crashed run's client was 0.6.0's. An action no later than its last kept one is left out | Its file does not say which actions it kept |
+| A function given to `act` overruns, and the program is killed before it returns | The file and the agent hold the same as after a kill in the function's first millisecond, for which no doubt is promised |

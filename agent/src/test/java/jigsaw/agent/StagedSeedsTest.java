@@ -1,7 +1,6 @@
 package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.Map;
@@ -12,8 +11,6 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What seeds of the simulation found in the agent. Their schedules shift with each change. */
 class StagedSeedsTest {
@@ -34,9 +31,6 @@ class StagedSeedsTest {
 
   /** Seed 22000000083. */
   @Test
-  @ExpectedToFail(
-      value = "after an outage the home's handshake has ten seconds to itself",
-      withExceptions = MultipleFailuresError.class)
   void aHomeThatHangsJustAfterAnOutageHoldsUpNoAcknowledgement() {
     Rig rig = new Rig(1);
     rig.squad.refusing.addAll(List.of(0, 1, 2));
@@ -51,7 +45,7 @@ class StagedSeedsTest {
     long servingMs = rig.world.wallMs();
     assertThat(rig.world.runUntil(() -> rig.acknowledged.contains(seq), 20_000)).isTrue();
 
-    assertSoftly(bug -> bug.assertThat(rig.world.wallMs() - servingMs).isLessThan(5000));
+    assertThat(rig.world.wallMs() - servingMs).isLessThan(5000);
   }
 
   /** Seed 21000000158, with retention. */

@@ -63,6 +63,11 @@ final class Redialer {
   /** When it last refused a call, if it is home. */
   private long homeRefusedMs = FailureDetector.NEVER;
 
+  /** A node that refuses each call in words keeps up with its handshakes, and so has no queue. */
+  private boolean mayHaveRestarted;
+
+  private boolean refusedInWords;
+
   private boolean alone;
   private boolean lingering;
   private long roundTripMs;
@@ -95,7 +100,7 @@ final class Redialer {
           callingSinceMs + Timings.NEXT_CALL_MS,
           bothDown ? call.dialledMs + REST_MS : Long.MIN_VALUE);
     }
-    boolean queued = alone && bothDown;
+    boolean queued = alone && bothDown && other.mayHaveRestarted;
     return Math.min(call.dialledMs, hangingSinceMs)
         + (queued ? Timings.QUEUED_HANDSHAKE_MS : Timings.NEXT_HANDSHAKE_MS);
   }
@@ -121,6 +126,7 @@ final class Redialer {
   void dial(
       ReplicaLink link, Dialer dialer, boolean besideHandshake, boolean spare, boolean mayLinger) {
     call = link;
+    refusedInWords = false;
     alone = !besideHandshake;
     handshakeMs = spare || hangingSinceMs != Long.MAX_VALUE ? PATIENT_HANDSHAKE_MS : HANDSHAKE_MS;
     lastChanceMs = Long.MIN_VALUE;
@@ -159,14 +165,20 @@ final class Redialer {
     roundTripMs = Math.max(1, Objects.requireNonNull(call).detector.roundTripMs());
     call = null;
     calls = 0;
+    mayHaveRestarted = false;
     hangingSinceMs = Long.MAX_VALUE;
     restMs = REST_MS;
     spareRestUntilMs = Long.MIN_VALUE;
   }
 
+  void refused() {
+    refusedInWords = true;
+  }
+
   void hangUp() {
     if (call != null) {
       hangingSinceMs = call.reached() ? Math.min(hangingSinceMs, call.dialledMs) : Long.MAX_VALUE;
+      mayHaveRestarted |= !refusedInWords;
       call.close();
       call = null;
     }

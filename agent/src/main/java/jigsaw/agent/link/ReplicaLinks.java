@@ -197,6 +197,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
       link.ping();
     }
     if (message instanceof ToAgent.Refused refused) {
+      redialerOf(link).refused();
       end(link, refused.cause() != ToAgent.Refused.Cause.BUSY && !refused.isOfVersion());
     }
   }

@@ -14,6 +14,8 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.SettingValue;
+import jigsaw.core.spec.Settings;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.host.sim.World;
 import org.locationtech.jts.geom.Coordinate;
@@ -121,6 +123,16 @@ final class RobotTruth {
                 new RuleSpec("quiet", "budget", reach, zone, WINDOW_MS, List.of()),
                 new RuleSpec("crowding", "occupancy", reach, cell, 0, List.of())))
         .withTolerance(Tolerance.DEFAULT);
+  }
+
+  /** The mission with a last rule, which forbids spraying in the zone. No source reports that. */
+  static Mission withSprayRule(Mission mission) {
+    List<RuleSpec> rules = new ArrayList<>(mission.rules());
+    List<PlaceSpec> zone = rules.get(DEEDS.indexOf(EMIT)).places();
+    rules.add(
+        new RuleSpec("herbicide", "budget", RuleSpec.Scope.REACH, zone, WINDOW_MS, List.of())
+            .with(Settings.OF, new SettingValue.Word("spray")));
+    return mission.withRules(rules);
   }
 
   /** The number of the action that a collect or an emit tells of, from 1, or 0 for a film. */

@@ -10,6 +10,7 @@ import jigsaw.agent.Trouble;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.sim.Machine;
@@ -63,6 +64,10 @@ final class Story {
   final SimAgent agent;
   final RandomGenerator random;
   final Way way;
+
+  /** The times at which the robot could do nothing. */
+  final RangeSet rests = new RangeSet();
+
   private final World world;
   private final Machine machine;
   private final List<Fault> faults = new ArrayList<>();
@@ -76,6 +81,8 @@ final class Story {
   private long untilMs;
   private long jammedUntilMs;
   private long radioFromMs = Long.MAX_VALUE;
+  private long addsRuleMs = Long.MAX_VALUE;
+  private long sprayFromMs = Long.MAX_VALUE;
 
   Story(long seed) {
     this(seed, false);
@@ -95,6 +102,15 @@ final class Story {
   static Story ofCards(long seed) {
     Story story = ofRecoveries(seed);
     story.importsCards = true;
+    return story;
+  }
+
+  /** A story in which a rule on spraying is added at some time, whatever else goes on then. */
+  static Story ofAddedRule(long seed) {
+    // The other ways may name no concerns, and so promise to report every action.
+    boolean flies = Math.floorMod(seed, Way.values().length) == Way.MAVLINK.ordinal();
+    Story story = flies ? new Story(seed) : ofCards(seed);
+    story.addsRuleMs = story.random.nextLong(RobotTruth.STARTS_MS, CALM_FROM_MS);
     return story;
   }
 
@@ -144,6 +160,12 @@ final class Story {
       truth.advanceTo(world.wallMs());
       recover();
       software.step();
+      if (software.isResting() || isAsleep()) {
+        rests.add(world.wallMs(), world.wallMs() + STEP_MS);
+      }
+      if (world.wallMs() >= addsRuleMs) {
+        addRule();
+      }
       if (importsCards
           && isAwake()
           && world.wallMs() < CALM_FROM_MS + 20_000
@@ -167,6 +189,11 @@ final class Story {
   /** The mission as the cluster has it. */
   Mission mission() {
     return mission;
+  }
+
+  /** From when the robot may spray where a rule forbids it. */
+  long sprayFromMs() {
+    return sprayFromMs;
   }
 
   boolean isFaulty() {
@@ -313,12 +340,26 @@ final class Story {
   private void addKind() {
     if (!carried.contains(RobotTruth.RADIO)) {
       carried.add(RobotTruth.RADIO);
-      radioFromMs = Math.ceilDiv(world.wallMs() + 1, RobotTruth.WINDOW_MS) * RobotTruth.WINDOW_MS;
-      mission = Amendment.apply(mission, RobotTruth.mission(carried), radioFromMs).mission();
+      radioFromMs = amend(sprayFromMs != Long.MAX_VALUE);
       note("it may collect radio from %d", radioFromMs - World.START_MS);
       radioFromMs += 1000;
-      agent.announce(mission);
     }
+  }
+
+  private void addRule() {
+    addsRuleMs = Long.MAX_VALUE;
+    sprayFromMs = amend(true);
+    note("it may not spray from %d", sprayFromMs - World.START_MS);
+  }
+
+  /** Returns the time from which the change holds. */
+  private long amend(boolean forbidsSpraying) {
+    long fromMs = Math.ceilDiv(world.wallMs() + 1, RobotTruth.WINDOW_MS) * RobotTruth.WINDOW_MS;
+    Mission stated = RobotTruth.mission(carried);
+    stated = forbidsSpraying ? RobotTruth.withSprayRule(stated) : stated;
+    mission = Amendment.apply(mission, stated, fromMs).mission();
+    agent.announce(mission);
+    return fromMs;
   }
 
   private void goDown(boolean cleanly, long forMs) {

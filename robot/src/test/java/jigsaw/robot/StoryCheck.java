@@ -55,6 +55,7 @@ final class StoryCheck {
     story.agent.log().forEach(event -> checker.accept(0, event));
     checker.finish();
     check.noBreachIsClear();
+    check.noUnreportedActionIsClear();
     check.eachActionCountsOnce();
     check.nothingIsMadeUp();
     check.noViolationIsFalse();
@@ -81,6 +82,17 @@ final class StoryCheck {
             !filmed || !isClear(0, timeMs + CLOCK_MS + Story.STEP_MS),
             "FALSE_CLEAR",
             "filmed at " + since(timeMs));
+      }
+    }
+  }
+
+  /** It may have sprayed whenever it was in the zone and at work. */
+  private void noUnreportedActionIsClear() {
+    for (long timeMs : steps(story.sprayFromMs(), JUDGED_MS).toArray()) {
+      if (isNear(truth.eastM(timeMs), -1)
+          && !story.rests.intersects(timeMs - CLOCK_MS, timeMs + CLOCK_MS)) {
+        require(
+            !isClear(CROWDING + 1, timeMs + CLOCK_MS), "FALSE_CLEAR", "spray at " + since(timeMs));
       }
     }
   }

@@ -36,6 +36,11 @@ class WholeAgentPropertyTest {
     assertThat(brokenBy(1379, Story::ofCards)).isEmpty();
   }
 
+  @Test
+  void andOfOneThatReportsNothingForARuleThatIsAdded() {
+    assertTrueOfEach(Story::ofAddedRule);
+  }
+
   private static void assertTrueOfEach(LongFunction<Story> stories) {
     long first = Long.getLong("firstSeed", 0);
     List<String> broken =

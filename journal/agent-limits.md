@@ -10,3 +10,11 @@
 | A robot with no numbers acts after its agent was stopped cleanly in an `off` | Nothing on the robot writes it anywhere. Doubt for that would be doubt for every night |
 | A camera streams, or records with no change of its card's room or its recording's length, only between two answers | MAVLink keeps no count of recordings or streams. Asking more often only shortens the second. Doubt between all answers is doubt always |
 | A router loses every packet of PX4's last picture, and renumbers the rest | PX4 gives no total, and sends a report only as it is made. Each trigger is several packets, of which any one counts, and the next picture's number marks the Clears. Doubt after each last picture would be doubt always |
+
+## A clock that is wrong by a slow link's asymmetry (K107)
+
+A packet shows only its delay plus or minus the clock's error. Take a robot with a right clock and 1 s each way, and one whose clock is 1 s fast, with 2 s up and none down, that does everything 1 s sooner.
+Both stamp each event and ping alike, each arrives at the same time of the cluster's, and each answer at the same time of the robot's. So the agent and the nodes have the same input in both.
+
+Let a picture of the first lie just within a lookback of another robot's. That is a true breach within every assumption, so promise 4 demands a Violation. The second's picture lies outside, and gets the same record.
+To doubt stamps by half a round trip would only trade the false Violation for a broken promise 4, and the second robot is outside the promises, since its clock is beyond the tolerance. Neither gets a Clear.

@@ -21,3 +21,7 @@
 | Over 256 actions are recorded before `recover`. It is refused, and adds doubt | The file keeps no more hashes. Nothing is cleared, and the refusal names the way on |
 | The crashed run's client was 0.6.0's. An action no later than its last kept one is left out | Its file does not say which actions it kept |
 | A function given to `act` overruns, and the program is killed before it returns | The file and the agent hold the same as after a kill in the function's first millisecond, for which no doubt is promised |
+| A source that the agent has never heard crashes, and loses its folder | Nothing is left that a first start would lack |
+| The same with its folder. `recover` lifts nothing | The agent has not seen that run's clock, which is the tester's reading of the code. It errs towards Unknown |
+
+The tester's scenarios were played again on real processes. That for the earlier crash was changed to ask `crashed_after_ms` which log to give. That for the lost folder still showed twice on busy cores, and passed with a longer lead. In one of those runs the log shows that the agent began only after the crash.

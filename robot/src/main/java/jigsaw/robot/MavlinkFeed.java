@@ -83,6 +83,7 @@ public final class MavlinkFeed {
   private Supplier<OptionalLong> clockErrorMs = () -> OptionalLong.of(0);
   private boolean mayBeReplayed;
   private @Nullable UnjudgedFrames unjudged;
+  private boolean judgesByOwnClock;
   private boolean begun;
   private boolean ended;
   private long latestMs;
@@ -256,7 +257,9 @@ public final class MavlinkFeed {
         firstHeardMs = nowMs;
         if (mayBeReplayed) {
           followed.requireFreshness();
-          followed.setClockError(clockErrorMs.get());
+          OptionalLong errorMs = clockErrorMs.get();
+          followed.setClockError(errorMs);
+          judgesByOwnClock = errorMs.isEmpty();
         }
       }
       followed.hear(frame, nowMs);
@@ -276,6 +279,19 @@ public final class MavlinkFeed {
     if (followed != null && !ended) {
       followed.carry(carried);
       record(followed, followed.release(nowMs));
+      doubtIfMisjudged(followed, nowMs);
+    }
+  }
+
+  private void doubtIfMisjudged(LiveVehicle vehicle, long nowMs) {
+    OptionalLong errorMs = judgesByOwnClock ? clockErrorMs.get() : OptionalLong.empty();
+    if (errorMs.isPresent()) {
+      judgesByOwnClock = false;
+      vehicle.setClockError(errorMs);
+      if (UnjudgedFrames.misjudges(errorMs.getAsLong())) {
+        long fromMs = firstHeardMs - link.delayMs().orElse(0);
+        record(Event.blind(fromMs, 0, 0, nowMs));
+      }
     }
   }
 

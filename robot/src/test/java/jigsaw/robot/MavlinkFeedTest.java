@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import jigsaw.agent.Receipt;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.robot.mavlink.Camera;
 import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.LiveVehicle;
@@ -40,11 +41,31 @@ import jigsaw.robot.mavlink.Signing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MavlinkFeedTest {
   @ParameterizedTest
   @CsvSource({"5000,0", "-9000000000,0", "0,5000"})
   void onlyTheClustersTimeTellsAWrongClockFromARecording(long clockErrorMs, long ageMs) {
+    assertThat(heardThroughAJam(clockErrorMs, ageMs))
+        .hasSizeGreaterThan(150)
+        .allMatch(event -> event.hasFix() == (ageMs == 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1500, 5000, 9_000_000_000L})
+  void whatAgreedWithAClockThatProvesWrongIsInDoubt(long slowMs) {
+    List<Event> events = heardThroughAJam(-slowMs, slowMs);
+    long firstMs = events.getFirst().timeMs();
+
+    assertThat(events)
+        .filteredOn(event -> event.type() == EventType.BLIND)
+        .filteredOn(blind -> blind.timeMs() <= firstMs && firstMs + 29_000 < blind.value())
+        .hasSize(slowMs > 2000 ? 1 : 0);
+  }
+
+  /** A signed one-way link's events of 40 s. The cluster's time is known after 30. */
+  private static List<Event> heardThroughAJam(long clockErrorMs, long ageMs) {
     long startMs = 1_800_000_000_000L;
     AtomicLong utcMs = new AtomicLong(startMs);
     List<Event> events = new ArrayList<>();
@@ -71,8 +92,7 @@ class MavlinkFeedTest {
       feed.take(new Frame(1, 1, (2 * i + 1) % 256, position, i, signedMs), feed.nowMs());
       feed.release(feed.nowMs());
     }
-
-    assertThat(events).hasSizeGreaterThan(150).allMatch(event -> event.hasFix() == (ageMs == 0));
+    return events;
   }
 
   @Test

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplayCheck {
   /** ArduPilot sets its stamps to whole seconds, and a receiver's report lags. */
-  private static final long AGREES_MS = 2000;
+  static final long AGREES_MS = 2000;
 
   private static final long HOLDS_MS = 5000;
 

@@ -31,6 +31,11 @@ public final class UnjudgedFrames {
     return !agrees && frames.size() < MOST_FRAMES;
   }
 
+  /** Whether a clock with that error could have passed a recording for the present. */
+  public static boolean misjudges(long clockErrorMs) {
+    return Math.abs(clockErrorMs) > ReplayCheck.AGREES_MS;
+  }
+
   public void forEach(ObjLongConsumer<Frame> taker) {
     frames.forEach(heard -> taker.accept(heard.frame, heard.arrivalMs));
   }

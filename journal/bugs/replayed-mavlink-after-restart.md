@@ -15,4 +15,5 @@ By their sources, ArduPilot sets its signatures from GPS, and PX4 puts its recei
 
 - **Test.** `LinkTest.signedPacketsThatWereNeverHeardGiveNoFixLater`, which was an expected failure.
 - **Cost.** Such a link is blind while the vehicle gives none of the three. The agent says so.
-- **What failed.** At first a robot's wrong clock judged until the first pong, which left an honest start in a jam Unknown. Frames that disagree with it now wait in memory for the cluster's time, up to 60,000 (`MavlinkFeedTest`). A recording that is just as old as that clock is slow still passes until then.
+- **What failed.** At first a robot's wrong clock judged until the first pong, which left an honest start in a jam Unknown. Frames that disagree with it now wait in memory for the cluster's time, up to 60,000 (`MavlinkFeedTest`).
+- **A recording that is just as old as that clock is slow** still passed, as an independent tester (a model) showed. If the cluster's time finds the clock wrong by over 2 s, all that it has judged is now `blind` (`MavlinkFeedTest`). On real processes the replay was Unknown throughout, and two honest vehicles with wrong clocks Clear. That doubt can come just after the jam's markers, and then marks their Clears.

@@ -23,6 +23,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.region.BriefingUpdate;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.Urgency;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.wire.HistoryStamp;
@@ -148,7 +149,7 @@ public final class Agent {
         !group.robotClock().isTrusted()
             && !mission.agents().get(log.agent()).key().equals(member.key().publicBase64());
     batcher = new Batcher(group, uplink, monitor::sent);
-    recorder = new Recorder(group, log, monitor, batcher::add);
+    recorder = new Recorder(group, log, monitor, this::appended);
     Advice advice =
         new Advice(() -> known.rulebook(), words -> report(Trouble.Kind.LASTING_DOUBT, words));
     merge = new Merge(group, log, recorder, advice);
@@ -492,6 +493,17 @@ public final class Agent {
     log.endAt(endsMs);
   }
 
+  private void appended(Event event, Urgency urgency) {
+    batcher.add(event, urgency);
+    scheduleMarkerAfterEnd();
+  }
+
+  private void scheduleMarkerAfterEnd() {
+    if (log.owesMarkAfterEnd()) {
+      scheduleMarker();
+    }
+  }
+
   private void scheduleMarker() {
     Mission mission = group.mission();
     long nowMs = group.clockMs().getAsLong();
@@ -603,6 +615,8 @@ public final class Agent {
     @Override
     public void granted(int version) {
       recorder.off().allowRepeats(version >= FromAgent.REPEATING_VERSION);
+      log.allowMarksAfterEnd(version >= FromAgent.REPEATING_VERSION);
+      scheduleMarkerAfterEnd();
     }
 
     @Override

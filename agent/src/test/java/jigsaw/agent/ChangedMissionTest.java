@@ -130,9 +130,6 @@ class ChangedMissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the agent seals nothing after the mission's end",
-      withExceptions = MultipleFailuresError.class)
   void aRecoveryIsSealedAlsoAfterTheMissionsEnd() {
     work(5, ALL_BUT_SPRAY);
     long endMs = mission.endOf(mission.windowOf(robot.world.wallMs()) + 6);
@@ -140,8 +137,7 @@ class ChangedMissionTest {
     assertThat(sealsARecoveryThatComesAfter(5)).isTrue();
     assertThat(robot.world.wallMs()).isLessThan(endMs - 10_000);
 
-    boolean sealed = sealsARecoveryThatComesAfter((endMs - robot.world.wallMs()) / 1000 + 5);
-    assertSoftly(bug -> bug.assertThat(sealed).isTrue());
+    assertThat(sealsARecoveryThatComesAfter((endMs - robot.world.wallMs()) / 1000 + 5)).isTrue();
   }
 
   private boolean sealsARecoveryThatComesAfter(long seconds) {

@@ -17,6 +17,7 @@ import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Mission;
 import jigsaw.wire.keys.ResumableSha256;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,8 @@ public final class SpooledLog {
   private long markedThroughMs;
 
   private long completeMs;
+  private long recoveredSeq;
+  private boolean marksAfterEnd;
 
   /** About how much of the backlog is on the shelf, and not in memory. */
   private long shelvedBytes;
@@ -133,8 +136,21 @@ public final class SpooledLog {
     completeMs = Math.min(completeMs, timeMs);
   }
 
+  /** The last that it marks. */
   public long lastWindow() {
-    return mission.lastWindow();
+    return owesMarkAfterEnd() ? mission.windowOf(last().timeMs()) : mission.lastWindow();
+  }
+
+  /** A recovery lifts nothing unless it is sealed, also after the mission's end. */
+  public boolean owesMarkAfterEnd() {
+    return marksAfterEnd
+        && recoveredSeq > markedSeq()
+        && mission.windowOf(last().timeMs()) > mission.lastWindow();
+  }
+
+  /** Says whether the cluster takes a marker for a window after the mission's end. */
+  public void allowMarksAfterEnd(boolean allowed) {
+    marksAfterEnd = allowed;
   }
 
   public void endAt(long endsMs) {
@@ -331,7 +347,7 @@ public final class SpooledLog {
     held.add(event, record.array(), start, record.size() - start);
     chain.add(event, record.array(), start, record.size() - start);
     openBytes += record.size() - start;
-    last = event;
+    setLast(event);
     boolean hasUntil =
         event.type() == EventType.OFF
             || (event.type() == EventType.BLIND && Concerns.of(event).isAll());
@@ -379,7 +395,7 @@ public final class SpooledLog {
   void restore(ByteReader in, int version) {
     completeMs = in.varint();
     acknowledged = RangeSet.read(in);
-    in.list(from -> EventCodec.read(from.varint(), EventCodec.ORIGIN, from)).forEach(e -> last = e);
+    in.list(from -> EventCodec.read(from.varint(), EventCodec.ORIGIN, from)).forEach(this::setLast);
     for (Marker marker : in.list(this::readAccount)) {
       setLastMarker(marker);
       chain = chainFrom(marker.digest());
@@ -430,6 +446,11 @@ public final class SpooledLog {
   private void setLastMarker(Marker marker) {
     lastMarker = marker;
     markedThroughMs = mission.endOf(marker.window());
+  }
+
+  private void setLast(Event event) {
+    last = event;
+    recoveredSeq = RecoveredSpan.of(event) == null ? recoveredSeq : event.seq();
   }
 
   private long markedSeq() {

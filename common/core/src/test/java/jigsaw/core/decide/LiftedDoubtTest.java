@@ -51,6 +51,25 @@ class LiftedDoubtTest {
   }
 
   @Test
+  void soItDoesAfterTheMissionsEnd() {
+    ScriptedShard ended = new ScriptedShard(Field.mission(agent("a", 0)).endingAt(at(30)));
+    ended.record(0, Event.blind(at(11), lat(0), lon(0), at(14), Concerns.COLLECT));
+    ended.record(0, Event.position(at(15), lat(0), lon(0)));
+    ended.run(10, 30, 0);
+    ended.record(
+        0,
+        new RecoveredSpan(at(11), at(14), Concerns.ALL)
+            .at(Event.position(at(905), lat(0), lon(0))));
+    ended.decide(909);
+    assertThat(ended.verdict(SITES, 10).answer()).isEqualTo(Answer.UNKNOWN);
+
+    ended.run(910, 910, 0);
+
+    assertThat(ended.verdict(SITES, 10).isAllClear()).isTrue();
+    assertThat(ended.feed()).allMatch(record -> record.toMs() <= at(30));
+  }
+
+  @Test
   void severalAddUpAndEachSpeaksOnlyForItsConcernsAndSpan() {
     goBlind(30);
     handIn(31, 11, 14, Concerns.collect("a"));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EventReader;
 import jigsaw.core.log.LogBase;
@@ -288,7 +289,8 @@ final class Intake {
     List<Marker> due = new ArrayList<>();
     for (Marker marker : sent.markers()) {
       long window = marker.window();
-      if (window < mission.firstWindow() || window > mission.lastWindow()) {
+      if (window < mission.firstWindow()
+          || (window > mission.lastWindow() && !FormatChange.REPEATED_OFFS.isInUse())) {
         noteProblem(
             session, AgentProblem.Cause.MALFORMED, "it marked a window outside the mission");
         reject(session, ToAgent.Reject.Cause.OUTSIDE_MISSION, marker);

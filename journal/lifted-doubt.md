@@ -25,7 +25,7 @@ A lift counts only once one replica's coverage shows it sealed. For a budget tha
 
 ## What stays Unknown
 
-- A `recovered` stamped after the mission's end is never sealed, so it lifts nothing. Nor is doubt lifted that a release up to 0.5.0 stored.
+- Doubt that a release up to 0.5.0 stored.
 - Only the first fix after a `blind` narrows it, and not one that the agent was too slow to reach.
 - An unreadable late record voids that agent's later `recovered` events, for the time before it. If its time cannot be read, no fix is possible: it stands for a forbidden action within the blind in one history, and for a harmless one in another, and the log is the same. If its time can be read and is later, that is an open bug (`LiftedDoubtTest.unlessThatRecordIsOfALaterTime`).
 - A late emission in a second whose events have expired is counted as an upper bound.

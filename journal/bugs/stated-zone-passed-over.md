@@ -14,4 +14,7 @@ Two of them were regressions: 0.6.0 did not know those headings, and refused the
 
 **Wrong guess.** That `gps` in the time's heading is enough to ask about the epoch. A time of day takes its number from another column, and an earlier test showed the needless question.
 
-**What stays.** A heading's `CEST` is not compared with the option, since such letters name several zones.
+**What the tester found in the fix.** `+0200`, `2` and `CEST` were still passed over, and `time_utc` beside `utc_offset` was refused under every option. A zone that is not understood now counts as "not UTC", and a time's own heading settles its zone.
+Midnight was first told from the sorted track, which refused an honest file with its newest row first. It is now told from one row to the next.
+
+**What stays.** Letters such as `CEST` are held only against UTC, since they name several zones.

@@ -51,6 +51,12 @@ class SavedTracksTest {
         "Europe/Berlin|''|time,lat,lon,offset~2026-07-25 16:30:00,54,-1.5,+02:00",
         "Europe/London|''|time,lat,lon,offset~2026-07-25 15:30:00,54,-1.5,0",
         "UTC|''|time,lat,lon~2026-07-25 14:30:00 AM,54,-1.5",
+        "''|time=time_utc|time_utc,lat,lon,utc_offset~2026-07-25 14:30:00,54,-1.5,+01:00",
+        "Europe/Berlin|time=t|t,lat,lon,timezone~2026-07-25 16:30:00,54,-1.5,CEST",
+        "UTC|time=t|t,lat,lon,timezone~2026-07-25T14:30:00Z,54,-1.5,CEST",
+        "''|time=UTC (hh:mm:ss)|date,UTC (hh:mm:ss),lat,lon~2026-07-25,14:30:00,54,-1.5",
+        "UTC|''|date,time,lat,lon~2026-07-25,23:00:00,54,-1.5~2026-07-25,14:30:00,54,-1.5",
+        "UTC|''|time,lat,lon,agl~2026-07-25 14:30:00,54,-1.5,NA",
         "UTC|''|,rad,rad~time,lat,lon~2026-07-25T14:30:00Z,0.942477796,-0.026179939"
       })
   void itIsReadRightly(String zone, String chosen, String table) throws IOException {
@@ -81,6 +87,11 @@ class SavedTracksTest {
         "two zones|date=Date (local)|Date (local),Time (UTC),lat,lon~2026-07-26,23:30:00,54,-1.5",
         "--time-zone +02:00|''|time,lat,lon,offset~2026-07-25 16:30:00,54,-1.5,+02:00",
         "--time-zone Europe/Berlin|time=time|time,lat,lon,zone~2026-07-25 16:30:00,54,-1.5,Europe/Berlin",
+        "--time-zone +02:00|time=t|t,lat,lon,utc_offset~2026-07-25 16:30:00,54,-1.5,+0200",
+        "zone of 'utc_offset'|time=t|t,lat,lon,utc_offset~2026-07-25 16:30:00,54,-1.5,2",
+        "zone of 'timezone'|time=t|t,lat,lon,timezone~2026-07-25 16:30:00,54,-1.5,CEST",
+        "zone of 'Time (CEST)'|time=Time (CEST)|Time (CEST),lat,lon~2026-07-25 16:30:00,54,-1.5",
+        "midnight|''|date,time,lat,lon~2026-07-20,10:00:00,54,-1.5~2026-07-25,23:59:59,54,-1.5~2026-07-25,00:00:00,54,-1.5",
         "from when|time=gps_time|gps_time,lat,lon~1469025018,54,-1.5",
         "midnight|''|date,time,lat,lon~2026-07-25,23:59:59,54,-1.5~2026-07-25,00:00:00,54,-1.5",
         "minutes|''|time,lat,N/S,lon,E/W~2026-07-25T14:30:00Z,0030.5000,N,00130.0000,E",

@@ -20,7 +20,7 @@ final class UnlistedWords {
   private static final Pattern BREAK = Pattern.compile("[^\\p{L}\\p{M}\\p{N}_.-]+");
 
   /** Such a cell says that its heading holds of the row. */
-  private static final Pattern TICK = Pattern.compile("(?i)x|y|yes|true|1");
+  private static final Pattern TICK = Pattern.compile("(?i)[x✓✔]|y|yes|true|1");
 
   private record Place(long line, String column) {}
 

@@ -91,7 +91,7 @@ final class ForeignMembers {
       } else if (rule.hasLimit()
           && !properties.hasNonNull(rule.limitKey())
           && SAYS_LIMIT.matcher(Spelling.plain(key)).matches()
-          && value.asString("").matches("\\d+")) {
+          && value.asString("").matches("[\\d.]+")) {
         throw question(key, "Is it the place's '" + rule.limitKey() + "'? If so, name it that");
       } else if (!rule.settings().isEmpty()
           && (word.equals(Settings.AGENTS)

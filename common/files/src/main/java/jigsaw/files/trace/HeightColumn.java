@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
   /** What loggers write for no height. */
   private static final Pattern NONE =
-      Pattern.compile("(?i)|nan|(-999|-?(9{4,}|3276[78])|65535)([.,][09]*)?");
+      Pattern.compile("(?i)|nan|na|n/a|null|(-999|-?(9{4,}|3276[78])|65535)([.,][09]*)?");
 
   private static final Pattern UNIT_AT_END = Pattern.compile("(?<=[\\d\\s])\\p{L}+$");
 

@@ -2,6 +2,7 @@ package jigsaw.files.trace;
 
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,44 +21,74 @@ final class StatedZones {
   private static final Pattern IN_TEXT =
       Pattern.compile(
           "(?i)(?:^|[^a-z/]|time|date|stamp)(?:UTC|GMT|Zulu)(?: ?([-+]) ?(0?\\d|1[0-4])(?::?([0-5]\\d))?)?"
-              + "(?:[ _.]?(?:time|date|stamp))*[)\\]\\s,;|\"]*$");
+              + "(?:[ _.]?(?:time|date|stamp))*(?: ?[(\\[][ymdhs:./ -]+)?[)\\]\\s,;|\"]*$");
 
   private static final Pattern SURELY_ZONES =
       Pattern.compile("\\b((utc|gmt|tz) ?offset|time ?zone|tz)\\b");
   private static final Pattern PERHAPS_ZONES = Pattern.compile("\\b(offset|zone)\\b");
-  private static final Pattern OFFSET = Pattern.compile("[-+](0\\d|1[0-4]):[0-5]\\d");
+  private static final Pattern OFFSET = Pattern.compile("[-+](0\\d|1[0-4]):?[0-5]\\d");
+
+  /** Such letters name several zones, but never UTC. */
+  private static final Pattern LETTERS = Pattern.compile("[(\\[](?!GMT|WET)[A-Z]{2,3}T[)\\]]");
+
   private static final Pattern NO_OFFSET = Pattern.compile("Z|[-+]?0[0:.,]*");
   private static final Set<String> NAMES = ZoneId.getAvailableZoneIds();
 
   private final CsvTable table;
   private final Map<String, ZoneId> ofAllRows = new LinkedHashMap<>();
+  private final List<String> inLetters = new ArrayList<>();
   private final List<Integer> sure;
   private final List<Integer> columns;
 
-  /** {@code described} are the columns whose headings and units speak of the rows' times. */
-  StatedZones(CsvTable table, IntStream described) {
+  /**
+   * {@code described} are the columns whose headings and units speak of the rows' times, the time's
+   * first.
+   */
+  StatedZones(CsvTable table, List<Integer> described) {
     this.table = table;
     Stream.concat(
-            described.boxed().flatMap(i -> Stream.of(table.header().cell(i), table.unitOf(i))),
+            described.stream().flatMap(i -> Stream.of(table.header().cell(i), table.unitOf(i))),
             table.above().stream())
         .forEach(text -> in(text).ifPresent(zone -> ofAllRows.put(text, zone)));
-    sure = headed(SURELY_ZONES);
-    columns = Stream.concat(sure.stream(), headed(PERHAPS_ZONES).stream()).distinct().toList();
+    String heading = table.header().cell(described.getFirst());
+    if (LETTERS.matcher(heading).find()) {
+      inLetters.add(heading);
+    }
+    // Beside times whose own heading gives their zone, a column tells the local one.
+    boolean isSettled = ofAllRows.containsKey(heading);
+    sure = isSettled ? List.of() : headed(SURELY_ZONES);
+    columns =
+        isSettled
+            ? List.of()
+            : Stream.concat(sure.stream(), headed(PERHAPS_ZONES).stream()).distinct().toList();
   }
 
   /** Gives each zone that is stated for the row, with the words that state it. */
   void forEach(CsvTable.Row row, BiConsumer<String, ZoneId> action) {
     ofAllRows.forEach(action);
     for (int column : columns) {
-      String cell = row.cell(column);
-      if (OFFSET.matcher(cell).matches() || (cell.contains("/") && NAMES.contains(cell))) {
-        action.accept(table.header().cell(column), ZoneId.of(cell));
-      } else if (sure.contains(column) && NO_OFFSET.matcher(cell).matches()) {
-        action.accept(table.header().cell(column), ZoneOffset.UTC);
-      } else {
-        in(cell).ifPresent(zone -> action.accept(table.header().cell(column), zone));
-      }
+      zoneAt(row, column).ifPresent(zone -> action.accept(table.header().cell(column), zone));
     }
+  }
+
+  /** A heading under which the row has a zone that is not understood, and so is not UTC. */
+  Optional<String> unknown(CsvTable.Row row) {
+    return Stream.concat(
+            inLetters.stream(),
+            sure.stream()
+                .filter(column -> !row.cell(column).isEmpty() && zoneAt(row, column).isEmpty())
+                .map(table.header()::cell))
+        .findFirst();
+  }
+
+  private Optional<ZoneId> zoneAt(CsvTable.Row row, int column) {
+    String cell = row.cell(column);
+    if (OFFSET.matcher(cell).matches() || (cell.contains("/") && NAMES.contains(cell))) {
+      return Optional.of(ZoneId.of(cell));
+    }
+    return sure.contains(column) && NO_OFFSET.matcher(cell).matches()
+        ? Optional.of(ZoneOffset.UTC)
+        : in(cell);
   }
 
   /** That which a heading or a title names. */

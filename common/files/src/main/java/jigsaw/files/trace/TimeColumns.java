@@ -4,7 +4,10 @@ import static jigsaw.files.trace.TrackColumns.ABSENT;
 
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,12 +38,15 @@ final class TimeColumns {
     CLOCK
   }
 
+  private record Stamp(String day, long timeMs) {}
+
   private final CsvTable table;
   private final int time;
   private final int date;
   private final int half;
   private final Dates dates;
   private final StatedZones zones;
+  private final Map<String, Stamp> lastOfAgent = new HashMap<>();
 
   /** Whether the days are called local, and the times of day UTC. */
   private final boolean hasLocalDays;
@@ -71,7 +77,7 @@ final class TimeColumns {
               : Dates.MOMENT;
     }
     boolean hasDays = date != ABSENT && dates == Dates.DAYS;
-    zones = new StatedZones(table, hasDays ? IntStream.of(time, date) : IntStream.of(time));
+    zones = new StatedZones(table, hasDays ? List.of(time, date) : List.of(time));
     hasLocalDays =
         hasDays
             && Spelling.words(table.header().cell(date)).matches(".*\\blocal\\b.*")
@@ -103,6 +109,12 @@ final class TimeColumns {
       throw new IllegalArgumentException(
           "are %s of two zones? Give both in one, or remove the word 'local'".formatted(source()));
     }
+    Optional<String> unknown = times.isIn(ZoneOffset.UTC) ? zones.unknown(row) : Optional.empty();
+    if (unknown.isPresent() && timeMs != timeMs(row, times.in(ZoneOffset.MAX))) {
+      throw new IllegalArgumentException(
+          "are its times in the zone of '%s'? If so, give that as --time-zone; if not, remove that zone"
+              .formatted(unknown.get()));
+    }
     zones.forEach(
         row,
         (text, stated) -> {
@@ -114,18 +126,16 @@ final class TimeColumns {
         });
   }
 
-  /** Throws if a track of one stated day seems to run on past its midnight. */
-  void requireOneNight(List<RivalColumn.Numbered> inTimeOrder) {
-    for (int i = 1; date != ABSENT && dates == Dates.DAYS && i < inTimeOrder.size(); i++) {
-      RivalColumn.Numbered early = inTimeOrder.get(i - 1);
-      RivalColumn.Numbered late = inTimeOrder.get(i);
-      if (late.event().timeMs() - early.event().timeMs() > 12 * HOUR_MS
-          && late.row() < early.row()
-          && table.column(date).filter(cell -> !cell.isEmpty()).distinct().limit(2).count() == 1) {
-        throw new IllegalArgumentException(
-            "do the times pass midnight, though '%s' has one day? If so, correct the later rows' day; if not, put the rows in time order"
-                .formatted(table.header().cell(date)));
-      }
+  /** Takes each row in order. Throws if an agent's times pass midnight, and its day does not. */
+  void requireNextDay(String agent, CsvTable.Row row, long timeMs) {
+    if (date == ABSENT || dates != Dates.DAYS) {
+      return;
+    }
+    Stamp last = lastOfAgent.put(agent, new Stamp(row.cell(date), timeMs));
+    if (last != null && last.day.equals(row.cell(date)) && last.timeMs - timeMs > 23 * HOUR_MS) {
+      throw new IllegalArgumentException(
+          "has the time passed midnight, though '%s' stays? If so, correct the day; if not, put the rows in time order"
+              .formatted(table.header().cell(date)));
     }
   }
 

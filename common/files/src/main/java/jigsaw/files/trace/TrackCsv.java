@@ -127,11 +127,6 @@ public record TrackCsv(
       tracks
           .values()
           .forEach(track -> track.sort(Comparator.comparingLong(each -> each.event().timeMs())));
-      try {
-        tracks.values().forEach(columns.when()::requireOneNight);
-      } catch (IllegalArgumentException e) {
-        throw columns.question(String.valueOf(e.getMessage()));
-      }
       rivals.forEach(rival -> rival.askIfRival(tracks.values()));
       denials.forEach(
           (heading, count) ->
@@ -173,6 +168,7 @@ public record TrackCsv(
       long timeMs = columns.when().timeMs(row, times);
       if (!unfinished || rows == 0) {
         columns.when().requireOneZone(row, times, timeMs);
+        columns.when().requireNextDay(name, row, timeMs);
       }
       boolean mayBeCut =
           shorter && last <= lastUsed && (last > columns.lastOfWhoAndWhen() || last < lastUsed);

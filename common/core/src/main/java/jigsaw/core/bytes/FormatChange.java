@@ -66,6 +66,8 @@ public enum FormatChange {
   BROWSER_SIGN_OUTS(3),
   /** A lag that a link's delay hides moves totals by seconds, and pieces over a window's start. */
   HIDDEN_MOVES(3),
+  /** A split gives a renamed region's places to its heir. Both sides go by the halt's format. */
+  HEIRS_IN_SPLITS(3),
   ;
 
   private final int format;

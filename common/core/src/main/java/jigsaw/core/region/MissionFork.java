@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -17,7 +18,6 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
-import jigsaw.core.spec.Unicode;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
@@ -32,25 +32,33 @@ public final class MissionFork {
   private final String region;
   private final SequencedMap<String, Secession> sides = new LinkedHashMap<>();
 
-  /** {@code rest} is the name of the side that gets all but the region. */
-  public MissionFork(Mission before, Ground ground, String region, String rest) {
+  /**
+   * @param rest the name of the side that gets all but the region
+   * @param byHeirs whether a place stays with its region's {@link Heirs}
+   */
+  public MissionFork(Mission before, Ground ground, String region, String rest, boolean byHeirs) {
     this.region = region;
     Homes homes = before.homes();
     List<String> homed = regionsHomedIn(before);
     RosterPositions positions =
         new RosterPositions(ownAgents(before).mapToObj(before.agents()::get).toList());
+    Heirs heirs = new Heirs(before);
     UnaryOperator<PlaceSpec> inItsRegion =
         place -> {
-          int named = Unicode.indexOf(homed, place.region());
-          return homes.isForeign(place)
-              ? place
-              : place.inRegion(
-                  named >= 0
-                      ? homed.get(named)
-                      : positions
-                          .regionNearest(place.shape())
-                          .filter(homed::contains)
-                          .orElse(rest));
+          if (homes.isForeign(place)) {
+            return place;
+          }
+          RosterRegion stated = new RosterRegion(place.region());
+          Set<RosterRegion> named = byHeirs ? heirs.of(stated) : Set.of(stated);
+          List<String> owners =
+              homed.stream().filter(one -> named.contains(new RosterRegion(one))).toList();
+          return place.inRegion(
+              owners.size() == 1
+                  ? owners.getFirst()
+                  : positions
+                      .regionNearest(place.shape())
+                      .filter((owners.isEmpty() ? homed : owners)::contains)
+                      .orElse(owners.isEmpty() ? rest : owners.getFirst()));
         };
     mission =
         before.withRules(

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.region.MissionFork;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -163,7 +164,8 @@ public record Growth(String region, String rest, List<Integer> nodes, long halt,
   }
 
   MissionFork fork(Configuration current) {
-    return new MissionFork(current.mission(), current.atlas().ground(), region, rest);
+    boolean byHeirs = FormatSetting.of(current) >= FormatChange.HEIRS_IN_SPLITS.format();
+    return new MissionFork(current.mission(), current.atlas().ground(), region, rest, byHeirs);
   }
 
   /**

@@ -4,11 +4,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import jigsaw.core.region.RosterRegion;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.region.Owners;
-import jigsaw.operator.region.RosterRegion;
 
 /**
  * What the confined admin who gave a route may read. Routes err wide, but never beyond this.

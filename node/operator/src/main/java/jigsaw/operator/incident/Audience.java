@@ -4,13 +4,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import jigsaw.core.region.Heirs;
+import jigsaw.core.region.RosterRegion;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.operator.region.Heirs;
 import jigsaw.operator.region.Owners;
-import jigsaw.operator.region.RosterRegion;
 import org.jspecify.annotations.Nullable;
 
 /**

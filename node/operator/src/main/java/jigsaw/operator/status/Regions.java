@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.region.PlacesInBounds;
+import jigsaw.core.region.RosterRegion;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -15,7 +16,6 @@ import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.operator.region.Owners;
-import jigsaw.operator.region.RosterRegion;
 
 /**
  * What concerns a reader who asks about a region: its own places, and those that its agents' areas

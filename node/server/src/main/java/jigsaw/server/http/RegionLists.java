@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import jigsaw.core.region.RosterRegion;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.mission.control.Administration;
@@ -15,7 +16,6 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.RegionSplit;
 import jigsaw.operator.alert.Dispatcher;
 import jigsaw.operator.merge.RegionPart;
-import jigsaw.operator.region.RosterRegion;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

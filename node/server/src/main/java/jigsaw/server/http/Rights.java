@@ -9,12 +9,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.region.MissionFork;
+import jigsaw.core.region.RosterRegion;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.Unicode;
 import jigsaw.operator.access.Person;
 import jigsaw.operator.alert.AlertRoute;
-import jigsaw.operator.region.RosterRegion;
 import jigsaw.server.far.KnownSlice;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import jigsaw.core.region.RosterRegion;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
@@ -19,7 +20,6 @@ import jigsaw.mission.query.Selector;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.NamedHomes;
 import jigsaw.operator.region.Owners;
-import jigsaw.operator.region.RosterRegion;
 import jigsaw.operator.status.Regions;
 import jigsaw.server.far.KnownSlice;
 

@@ -29,7 +29,7 @@ enum ClusterShape {
       case HOSTING -> founded(mission, List.of("west", "far"));
       case SPLIT ->
           Stream.of("west", "far")
-              .map(new MissionFork(mission, Ground.NONE, "far", "west")::slice)
+              .map(new MissionFork(mission, Ground.NONE, "far", "west", true)::slice)
               .map(slice -> new Configuration(slice, nodes))
               .toList();
     };

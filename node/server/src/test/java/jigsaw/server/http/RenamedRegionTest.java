@@ -17,6 +17,10 @@ import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
 import jigsaw.core.change.StatedMission;
+import jigsaw.core.region.Ground;
+import jigsaw.core.region.Heirs;
+import jigsaw.core.region.MissionFork;
+import jigsaw.core.region.RosterRegion;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
@@ -30,9 +34,7 @@ import jigsaw.mission.neighbour.MissionDivision;
 import jigsaw.mission.neighbour.MissionSurvey;
 import jigsaw.mission.query.AbsentShards;
 import jigsaw.mission.query.Selector;
-import jigsaw.operator.region.Heirs;
 import jigsaw.operator.region.Owners;
-import jigsaw.operator.region.RosterRegion;
 import jigsaw.schema.orders.StoredShare;
 import jigsaw.schema.orders.SurveyAnswer;
 import jigsaw.server.far.KnownSlice;
@@ -78,6 +80,28 @@ class RenamedRegionTest {
       assertThat(owners.of(places.get(place)).equals(Set.of(UPLAND)))
           .isEqualTo(own.contains(places.get(place).name()));
     }
+  }
+
+  @Test
+  void itKeepsItsPlacesWhenItGetsNodesOfItsOwn() {
+    Mission stated =
+        first.withRules(
+            first.rules().stream()
+                .map(rule -> rule.withEachPlace(place -> place.inRegion("west")))
+                .toList());
+    Mission after =
+        Amendment.apply(stated, stated.withAgents(renamed.agents()), later(1)).mission();
+
+    assertThat(regionsAfterSplit(after, true)).containsOnly("upland");
+    assertThat(regionsAfterSplit(after, false)).as("as 0.6.0 divides them").contains("east");
+  }
+
+  private static List<String> regionsAfterSplit(Mission mission, boolean byHeirs) {
+    return new MissionFork(mission, Ground.NONE, "upland", "east", byHeirs)
+        .slice("upland").rules().stream()
+            .flatMap(rule -> rule.places().stream())
+            .map(PlaceSpec::region)
+            .toList();
   }
 
   @Test

@@ -1,4 +1,4 @@
-package jigsaw.operator.region;
+package jigsaw.core.region;
 
 import java.util.HashMap;
 import java.util.HashSet;

@@ -16,6 +16,18 @@ which keeps what the emptied node has fetched for 30 s. So the last reading now 
 **Not traced.** In the run that failed, the rest grew by about 5 MB, and had done so by the day on which the rule ended, when no node fetched a log. That run kept no histogram.
 The removed rule's totals take 2.9 MB, and were gone in every run that did. That run's last reading may have had the second copy in it. Its reading of day 5 is unexplained, and the README lists it. The test now prints the largest classes of each day.
 
+**The same excess on day 5,** of 5.3 to 5.9 MB, came in three of five later runs, and was gone on day 6. One of those was dumped, and its byte arrays were summed by what holds them:
+
+| more than on day 3 | MB | until |
+|---|---|---|
+| Entries from before the last snapshot. A follower keeps 200 in the heap, and the file that the check subtracts has none | 1.2 | the next snapshot |
+| Three copies of a state that still had the removed rule's totals: the capture, the snapshot, and the shard's last saved one | 1.0 | the next capture |
+| The buffer in which the largest place was encoded | 0.5 | **now freed at once** (`DeferredWriterTest`, which failed first) |
+| Buffers of the journal and of peers, at their high marks | about 1.2 | they are bounded |
+
+The rest is mostly loaded classes. None of it grows with age. So a week fails if no snapshot falls between the rule's end and the last reading, which fits the run that failed but is not proved of it.
+A snapshot whenever the kept entries are large would end that, but a busy shard would then take one every 200 entries. It was not built, and the check is unchanged.
+
 **A race in the test.** One run of ten failed since the node deleted a segment while the test listed its files. A file that has gone now counts for nothing.
 
 **Wrong guesses.** That the two parts of CI shared a port. That a capture for a snapshot held the 4 MB: forcing one in the middle of the recalls changed nothing.

@@ -22,7 +22,7 @@ public final class DeferredWriter {
     private static final byte[][] NOTHING = {};
 
     private final ObjIntConsumer<ByteWriter> write;
-    private final ByteWriter scratch = new ByteWriter();
+    private ByteWriter scratch = new ByteWriter();
     private byte[][] encoded;
     private int next;
 
@@ -50,8 +50,9 @@ public final class DeferredWriter {
 
     private boolean keepNext() {
       keep(next++);
-      if (next >= encoded.length) {
+      if (next >= encoded.length && encoded.length > 0) {
         encoded = NOTHING;
+        scratch = new ByteWriter();
       }
       return encoded.length > 0;
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import jigsaw.core.change.KeyTheft;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -24,14 +25,42 @@ public final class KeyChanges {
    * @param keys public keys, by agent name
    */
   public static Administration.Change rotate(Map<String, String> keys, long graceMs) {
+    return (current, nowMs) ->
+        rotateUntil(keys, nowMs + graceMs, _ -> false).applyTo(current, nowMs);
+  }
+
+  /**
+   * The same with the grace's end, which a repeat may date back into the lost time.
+   *
+   * @param sealedLater by log, whether the cluster has since taken an old key's word beyond that
+   *     end
+   */
+  public static Administration.Change rotateUntil(
+      Map<String, String> keys, long untilMs, IntPredicate sealedLater) {
     return (current, nowMs) -> {
-      long untilMs = nowMs + graceMs;
-      return replace(
-          current,
-          keys,
-          untilMs,
-          untilMs,
-          "the old one works until " + Instant.ofEpochMilli(untilMs));
+      if (untilMs < Backdating.earliestMs(current, nowMs)) {
+        throw Backdating.refusal("the end of a grace", untilMs, current);
+      }
+      Outcome replaced =
+          replace(
+              current,
+              keys,
+              untilMs,
+              untilMs,
+              "the old one works until " + Instant.ofEpochMilli(untilMs));
+      Roster roster = new Roster(current.mission());
+      Map<Integer, Long> overstayed = new TreeMap<>();
+      keys.keySet().stream()
+          .mapToInt(roster::agentNamed)
+          .filter(sealedLater)
+          .forEach(log -> overstayed.put(log, untilMs));
+      return overstayed.isEmpty()
+          ? replaced
+          : new Outcome(
+              MissionChanges.amending((known, _) -> new KeyTheft(overstayed).amend(known))
+                  .applyTo(replaced.next(), nowMs)
+                  .next(),
+              replaced.changes());
     };
   }
 

@@ -1,9 +1,13 @@
 package jigsaw.mission.control;
 
 import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import jigsaw.core.change.MissionEdit;
+import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.PlannedEdit;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
@@ -29,6 +33,17 @@ public record Plan(
 
   Plan withEdit(MissionEdit other) {
     return new Plan(id, fromMs, other, joining, base);
+  }
+
+  /** Tells it from other plans for its time, also once a restore has given it another number. */
+  public String digest(Mission current) {
+    MissionItems values = MissionItems.of(edit.values());
+    Stream<String> items = edit.items().stream().map(item -> item + " " + values.digest(item));
+    Stream<String> agents = joining.stream().map(log -> current.agents().get(log).name());
+    CRC32C sum = new CRC32C();
+    sum.update(
+        Stream.concat(items, agents).sorted().toList().toString().getBytes(StandardCharsets.UTF_8));
+    return Long.toHexString(sum.getValue());
   }
 
   StoredPlan toStored() {

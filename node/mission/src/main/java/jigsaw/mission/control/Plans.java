@@ -172,6 +172,7 @@ public final class Plans {
           Configuration next = without(plan, current);
           List<String> changes = new ArrayList<>();
           changes.add("- plan %d, from %s".formatted(id, Instant.ofEpochMilli(plan.fromMs())));
+          changes.add("= its digest was " + plan.digest(current.mission()));
           List<Integer> joining =
               plan.joining().stream()
                   .filter(log -> !current.mission().service(log).isOverBy(plan.fromMs()))

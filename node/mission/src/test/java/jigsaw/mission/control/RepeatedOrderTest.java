@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.change.MissionItems;
@@ -51,6 +52,33 @@ class RepeatedOrderTest {
     assertThatThrownBy(
             () -> Plans.takeIn(plan).applyTo(Restores.doubting(planned, FIRST_MS), AGAIN_MS))
         .isInstanceOf(RefusedChangeException.class);
+  }
+
+  @Test
+  void aPlansDigestOutlastsItsNumberAndIsNoOtherPlans() {
+    Configuration renumbered = restored.audited(0, new Order("", "", "note", ""), List.of());
+
+    assertThat(digestOfRetiring("a0", renumbered))
+        .isEqualTo(digestOfRetiring("a0", backedUp))
+        .isNotEqualTo(digestOfRetiring("a1", backedUp));
+  }
+
+  private static String digestOfRetiring(String agent, Configuration known) {
+    Configuration next = MissionChanges.retire(agent, 500_000).applyTo(known, FIRST_MS).next();
+    return next.plans().getFirst().digest(next.mission());
+  }
+
+  @Test
+  void aGraceEndsWhenItFirstDidAndWhatWasSealedSinceIsNotBelieved() {
+    Administration.Change rotation =
+        KeyChanges.rotateUntil(Map.of("a0", "k0", "a1", "k1"), FIRST_MS, log -> log == 1);
+
+    Configuration again = rotation.applyTo(restored, AGAIN_MS).next();
+
+    assertThat(again.keys().of(first, 0).getLast().markersUntilMs()).isEqualTo(FIRST_MS);
+    assertThat(again.mission().history().revocations()).containsOnlyKeys(1);
+    assertThatThrownBy(() -> rotation.applyTo(backedUp, AGAIN_MS))
+        .hasMessageContaining("has passed");
   }
 
   @Test

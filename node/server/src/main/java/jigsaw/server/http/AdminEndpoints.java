@@ -138,7 +138,7 @@ final class AdminEndpoints {
     ArrayNode plans = document.putArray("plans");
     for (Plan plan : current.plans()) {
       ObjectNode json = plans.addObject().put("plan", plan.id());
-      json.put("from", Times.format(plan.fromMs()));
+      json.put("from", Times.format(plan.fromMs())).put("digest", plan.digest(current.mission()));
       current.entryAt(plan.id()).ifPresent(entry -> json.setAll(toJson(entry)));
     }
     return document;

@@ -4,9 +4,12 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import jigsaw.client.OperatorTokens;
 import jigsaw.core.change.KeyTheft;
+import jigsaw.core.report.Coverage;
 import jigsaw.core.spec.Mission;
 import jigsaw.mission.Thefts;
 import jigsaw.mission.control.Administration;
@@ -23,7 +26,8 @@ final class SecretActions {
   private SecretActions() {}
 
   static void addTo(Map<String, AdminEndpoints.Action> actions, NodeServices services) {
-    actions.put("key-rotate", AdminActions.of(SecretActions::rotate, "keys", "grace_s"));
+    actions.put(
+        "key-rotate", AdminActions.of(body -> rotate(body, services), "keys", "grace_s", "until"));
     actions.put(
         "key-revoke", AdminActions.of(body -> revoke(body, services), "agent", "key", "stolen"));
     // The CA's key is on no node, so this only puts a renewal on record.
@@ -32,7 +36,7 @@ final class SecretActions {
     actions.put("tokens-renew", AdminActions.of(SecretActions::renew, "admin_sha256", "read"));
   }
 
-  private static Administration.Change rotate(JsonNode body) {
+  private static Administration.Change rotate(JsonNode body, NodeServices services) {
     Map<String, String> keys = new TreeMap<>();
     body.path("keys").propertyNames().forEach(name -> keys.put(name, key(body.path("keys"), name)));
     long graceS =
@@ -40,7 +44,23 @@ final class SecretActions {
     if (keys.isEmpty()) {
       throw new IllegalArgumentException("'keys' must give a public key for each agent's name");
     }
-    return KeyChanges.rotate(keys, graceS * 1000);
+    if (!body.has("until")) {
+      return KeyChanges.rotate(keys, graceS * 1000);
+    }
+    long untilMs = OrderFields.timeMs(body, "until");
+    long leftMs = untilMs - services.clock().nowMs();
+    if (leftMs > MAX_GRACE_S * 1000) {
+      throw new IllegalArgumentException("'until' must be within a year");
+    }
+    return KeyChanges.rotateUntil(
+        keys, untilMs, leftMs > 0 ? _ -> false : logsSealedAfter(untilMs, services)::contains);
+  }
+
+  private static Set<Integer> logsSealedAfter(long timeMs, NodeServices services) {
+    return Reply.awaitSilently(services.queries().situation()).agents().stream()
+        .filter(heard -> heard.markedEndMs() > timeMs)
+        .map(Coverage::agent)
+        .collect(Collectors.toSet());
   }
 
   private static Administration.Change noteCertificate(JsonNode body) {

@@ -99,9 +99,7 @@ public final class KeyCommand {
       }
       order.in(addressed);
       if (until != null) {
-        long leftMs =
-            Times.parse(order.time("--until", until)) - ClusterClient.connect(addressed).nowMs();
-        graceS = Math.max(0, leftMs / 1000);
+        fields.put("until", order.time("--until", until));
       }
       List<Map.Entry<String, JsonNode>> all = List.copyOf(keys.properties());
       for (int first = 0; first == 0 || first < all.size(); first += OrderOptions.MOST_ITEMS) {

@@ -39,6 +39,7 @@ final class RepeatCommand {
   private static final List<Echo> ECHOES =
       List.of(
           new Echo("cancel", "--same-as", Pattern.compile("- plan \\d+, from (\\S+)")),
+          new Echo("cancel", "--digest", Pattern.compile("= its digest was (\\S+)")),
           new Echo("rotate", "--until", Pattern.compile("(?m)the old one works until (\\S+)$")));
 
   private final Map<String, String> times = new HashMap<>();

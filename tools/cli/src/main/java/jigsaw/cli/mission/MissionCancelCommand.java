@@ -29,6 +29,9 @@ final class MissionCancelCommand implements Callable<Integer> {
           "For a repeat after a restore: the plan's time, since its number may have changed.")
   private @Nullable String sameAs;
 
+  @Option(names = "--digest", hidden = true)
+  private @Nullable String digest;
+
   @Override
   public Integer call() {
     long number = sameAs == null ? plan : numberAt(order.time("--same-as", sameAs));
@@ -45,11 +48,15 @@ final class MissionCancelCommand implements Callable<Integer> {
         order.folder().parts().stream()
             .flatMap(MissionCancelCommand::plansOf)
             .filter(one -> one.path("from").asString().equals(time))
+            .filter(one -> digest == null || one.path("digest").asString("").equals(digest))
             .map(one -> one.path("plan").asLong())
             .toList();
     if (numbers.isEmpty()) {
       throw new InputException(
-          "--same-as", 0, "no plan is for %s. If you skipped it, skip this too".formatted(time));
+          "--same-as",
+          0,
+          "that plan for %s is not found. If you skipped it, skip this too. If not, cancel it by its number in 'jigsaw mission plans'"
+              .formatted(time));
     }
     if (numbers.size() != 1 && !numbers.contains(plan)) {
       throw new InputException(

@@ -71,8 +71,8 @@ class RepeatCommandTest {
 
   @Test
   void aPlanIsNamedByItsTimeAndAGraceByItsEnd() {
-    assertThat(linesFor("- plan 12, from " + T, "mission cancel 12"))
-        .containsExactly("jigsaw mission cancel --cluster=c --same-as=" + T + " -- 12");
+    assertThat(linesFor("- plan 12, from " + T + "\n= its digest was ab", "mission cancel 12"))
+        .containsExactly("jigsaw mission cancel --cluster=c --same-as=" + T + " --digest=ab -- 12");
     assertThat(linesFor("~ agent a: the old one works until " + T, "key rotate a"))
         .containsExactly("jigsaw key rotate --cluster=c --until=" + T + " -- a");
   }

@@ -8,6 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
@@ -70,9 +71,23 @@ final class RunningRegions implements AutoCloseable {
 
   /** Nothing passes between this region and any other, and no connection is reset. */
   void cutOff(String region) {
-    cables.stream()
+    linksOf(region).forEach(link -> link.set(Conditions.JAM).join());
+  }
+
+  /** The same, and what is on its way is lost. */
+  void sever(String region) {
+    cutOff(region);
+    linksOf(region).forEach(link -> link.reset().join());
+  }
+
+  void delay(String region, int oneWayMs) {
+    linksOf(region).forEach(link -> link.set(Conditions.up(oneWayMs, 0, 0, 0)).join());
+  }
+
+  private Stream<ProxyLink> linksOf(String region) {
+    return cables.stream()
         .filter(cable -> cable.caller.equals(region) || cable.called.equals(region))
-        .forEach(cable -> cable.link.set(Conditions.JAM).join());
+        .map(Cable::link);
   }
 
   void heal(Set<String> among) {

@@ -17,3 +17,14 @@
 **Holding the markers was tried** in 7247d907, and undone. On real processes the jam then read Unknown throughout, but not for a robot that fell silent.
 Markers also waited over 20 s on a busy link, where nothing asked for a pong (seeds 21000000001 and 21000000003 of `SimulationTest.andWithEveryFormOfRule`).
 With a ping for that, the test failed at seed 21000000002 instead: `ALERTS_FOLLOW_VERDICTS`, a route never hears of a breach's end. That was [a fault of the check](route-check-took-a-marked-clear-for-an-end.md).
+
+**Letting the cluster decide was tried**, and not kept. While it had no link, the agent logged `blind` for `action:*`, less the types that its sources report, and `Concerns` read that as any type. The cluster knows when the rule began, so no marker has to wait.
+The expected failure in `ChangedMissionTest` then passed, as did 100 stories with an added rule. Of the agent's 463 tests three others failed, which expect no such `blind`.
+
+| why it was not kept | |
+|---|---|
+| Cost | Each robot that names its concerns logged 20 blinds in a jam of 60 s, whether or not any rule was ever added |
+| Gaps, by reading | A link returns up to 3 s before the agent asks for the change. 0.6.0's nodes and verifiers would read the word as nothing, and its agents never write it |
+| Not run | Proofs, retention and `status` with those blinds, and any real process |
+
+A log that states once what its sources report would do the same with no blinds. It needs new state in every fold and checkpoint, and was not built.

@@ -1,6 +1,7 @@
 package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What seeds of the simulation found in the agent. Their schedules shift with each change. */
 class StagedSeedsTest {
@@ -46,6 +49,27 @@ class StagedSeedsTest {
     assertThat(rig.world.runUntil(() -> rig.acknowledged.contains(seq), 20_000)).isTrue();
 
     assertThat(rig.world.wallMs() - servingMs).isLessThan(5000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after a restart of all, the home's handshake has ten seconds to itself",
+      withExceptions = MultipleFailuresError.class)
+  void norDoesOneThatHangsJustAfterAllHaveRestarted() {
+    Rig rig = new Rig(1);
+    rig.work(6000);
+    List.of(0, 1, 2).forEach(node -> rig.world.machine(node).kill());
+    long seq = rig.step().seq();
+    rig.idle(10_000);
+    rig.squad.hanging.add(0);
+    rig.world.machine(0).restart();
+    rig.idle(1600);
+
+    List.of(1, 2).forEach(node -> rig.world.machine(node).restart());
+    long servingMs = rig.world.wallMs();
+    assertThat(rig.world.runUntil(() -> rig.acknowledged.contains(seq), 20_000)).isTrue();
+
+    assertSoftly(bug -> bug.assertThat(rig.world.wallMs() - servingMs).isLessThan(5000));
   }
 
   /** Seed 21000000158, with retention. */

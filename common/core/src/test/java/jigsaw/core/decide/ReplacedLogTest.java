@@ -9,6 +9,7 @@ import static jigsaw.core.sample.Field.agent;
 import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import jigsaw.core.change.Amendment;
@@ -22,6 +23,8 @@ import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A robot's agent may run on for a while after the order that gives it a new log. */
 class ReplacedLogTest {
@@ -108,6 +111,20 @@ class ReplacedLogTest {
 
     assertThat(shard.feed())
         .noneMatch(record -> record.rule() == ZONES && record.answer() == Answer.VIOLATION);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the old log may have it too, so it is only doubt",
+      withExceptions = MultipleFailuresError.class)
+  void aKeptEmissionContradictsAClearThatItBreaks() {
+    replaceAfterAGap();
+    shard.run(10, 30, 1);
+    shard.record(2, Event.emit(at(21), lat(0), lon(0), 500));
+    shard.run(40, 40, 1, 2);
+    assertThat(shard.verdict(ZONES, 20).isAllClear()).isFalse();
+
+    assertSoftly(bug -> bug.assertThat(shard.verdict(ZONES, 20).contradicted()).isTrue());
   }
 
   private void replaceAfterAGap() {

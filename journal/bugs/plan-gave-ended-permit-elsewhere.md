@@ -11,3 +11,6 @@
 **Test.** `PlanAndOrderTest.aPermitThatIsEndedAtItsLastPlaceIsGivenAtNoOtherByAPlan`. The tester's script now gets a Violation at all four zones.
 
 **What stays.** Each region does this for its own plans. One that has the permit only in a plan is not sent the order.
+
+**Found in the fix** by another independent tester (a model): a false Violation. The permit stayed in the plan's base, so the plan seemed to end it, also once it had been given again under that name. It now leaves the base too
+(`aPlanLeavesAPermitThatWasEndedAndGivenAgain`, which failed before).

@@ -26,3 +26,6 @@ Bundles are stored only after `cluster finalize`. Before that only a backlog's b
 | Keep only blinds that cover the rest, and the others in reserve | If the reserve is lost, as in the old format, a lift gives a false Clear. A spell from first to last is safe by itself |
 | Keep bundles in memory before they can be stored | A restored member would decide otherwise than its leader, again and again |
 | Number the bundles | Archived spells come from any leader, so the id is a digest of the blinds |
+
+**Tried for the forgotten bundles, and undone.** Each place kept its blinds' exact times, and not just the first and the last. `ForgottenBlindsTest` then passed. But 2,000 blinds near 2,000 sites took 25.6 s in place of 3.0 s,
+and the saved state was 9.3 MB in place of 1.3 MB. That is blinds times places again, which stalled the shard. A fix must put forgotten bundles in the archive, and recall them for a lift.

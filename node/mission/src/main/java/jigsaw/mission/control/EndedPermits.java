@@ -2,6 +2,7 @@ package jigsaw.mission.control;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -34,7 +35,12 @@ final class EndedPermits {
       dropped.forEach(
           name -> changes.add("~ plan %d: without permit %s".formatted(plan.id(), name)));
       MissionEdit edit = new MissionEdit(plan.edit().items(), without(dropped, values));
-      plans.add(dropped.isEmpty() ? plan : plan.withEdit(edit));
+      // Left in the base, it would pass for one that the plan ends.
+      Optional<Mission> base = plan.base().map(found -> without(dropped, found));
+      plans.add(
+          dropped.isEmpty()
+              ? plan
+              : new Plan(plan.id(), plan.fromMs(), edit, plan.joining(), base));
     }
     return new Outcome(outcome.next().withPlans(plans.stream()), changes);
   }

@@ -174,6 +174,19 @@ class PlanAndOrderTest {
         });
   }
 
+  @Test
+  void aPlanLeavesAPermitThatWasEndedAndGivenAgain() {
+    finalized(
+        () -> {
+          apply(edits(Edit.OUTLINE), PLANNED_MS);
+          apply(edits(Edit.PERMIT_ENDED), MissionChanges.SOON);
+          apply(_ -> first, MissionChanges.SOON);
+
+          Mission expected = filesWith(edits(Edit.OUTLINE));
+          assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(expected))).isEmpty();
+        });
+  }
+
   private Mission permitting(Permit... permits) {
     UnaryOperator<PlaceSpec> atYard =
         place -> place.name().equals("yard") ? place.withPermits(List.of(permits)) : place;

@@ -1,17 +1,22 @@
 package jigsaw.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
+import jigsaw.client.Polling;
 import jigsaw.core.spec.Mission;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.swarm.proxy.Conditions;
@@ -67,6 +72,25 @@ final class RunningRegions implements AutoCloseable {
   /** Starts the nodes that are down, and returns when all serve. */
   void up() throws IOException, InterruptedException {
     Jigsaw.succeed("cluster", "up", dir());
+  }
+
+  /** Waits until its mirror has all that it has now. */
+  void awaitMirrored(String region) {
+    long nowMs = System.currentTimeMillis();
+    ClusterClient client = ClusterClient.connect(folder.region(region));
+    assertThat(
+            Polling.until(
+                Duration.ofSeconds(60),
+                () -> {
+                  long askedMs = System.currentTimeMillis();
+                  return client
+                          .document("node")
+                          .at("/mirror/lag_ms")
+                          .longValueOpt()
+                          .orElse(Long.MAX_VALUE)
+                      < askedMs - nowMs;
+                }))
+        .isTrue();
   }
 
   /** Nothing passes between this region and any other, and no connection is reset. */

@@ -10,7 +10,9 @@
 
 **Test.** `PlanAndOrderTest.aPermitThatIsEndedAtItsLastPlaceIsGivenAtNoOtherByAPlan`. The tester's script now gets a Violation at all four zones.
 
-**What stays.** Each region does this for its own plans. One that has the permit only in a plan is not sent the order.
+**What stays.** Each region does this for its own plans. One that has the permit only in a plan is not sent the order. And an end that is dated after the plan names only the places that have the permit when it is given. Both are by a reading of the code.
 
 **Found in the fix** by another independent tester (a model): a false Violation. The permit stayed in the plan's base, so the plan seemed to end it, also once it had been given again under that name. It now leaves the base too
 (`aPlanLeavesAPermitThatWasEndedAndGivenAgain`, which failed before).
+
+The same tester found that an end which is dated ahead, and so is a plan itself, was missed. It now does the same as it is taken in, to the plans that were made before it (`soIsOneWhoseEndIsPlannedUnlessThatWasKnown`, which failed before).

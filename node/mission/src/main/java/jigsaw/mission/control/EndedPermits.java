@@ -20,8 +20,12 @@ import jigsaw.core.spec.PlaceSpec;
 final class EndedPermits {
   private EndedPermits() {}
 
-  /** For an order that applies from that time, to a mission that was {@code before}. */
-  static Outcome leftOutOfPlans(Mission before, Outcome outcome, long fromMs) {
+  /**
+   * For a change that applies from that time, to a mission that was {@code before}.
+   *
+   * @param revision that of its order. The author of a later plan knew of it
+   */
+  static Outcome leftOutOfPlans(Mission before, Outcome outcome, long fromMs, long revision) {
     if (outcome.next().plans().isEmpty()) {
       return outcome;
     }
@@ -31,7 +35,7 @@ final class EndedPermits {
     for (Plan plan : outcome.next().plans()) {
       Mission values = plan.edit().values();
       SortedSet<String> dropped = new TreeSet<>(namesAt(placesOf(values), plan.fromMs()));
-      dropped.retainAll(ended);
+      dropped.retainAll(plan.id() < revision ? ended : Set.<String>of());
       dropped.forEach(
           name -> changes.add("~ plan %d: without permit %s".formatted(plan.id(), name)));
       MissionEdit edit = new MissionEdit(plan.edit().items(), without(dropped, values));

@@ -75,7 +75,8 @@ public record MissionApplication(
     changes.addAll(1, notes);
     changes.addAll(0, then.changes());
     Outcome whole = new Outcome(withRulesOfPlans(outcome.next(), stated), changes);
-    return Plans.keepingPlansSound(current, EndedPermits.leftOutOfPlans(mission, whole, edgeMs));
+    return Plans.keepingPlansSound(
+        current, EndedPermits.leftOutOfPlans(mission, whole, edgeMs, current.revision() + 1));
   }
 
   /**

@@ -68,8 +68,10 @@ public final class Plans {
   /** The mission now, under 0, and as it will be from each plan's time. */
   public static SequencedMap<Long, Mission> stages(Configuration current) {
     SequencedMap<Long, Mission> stages = new TreeMap<>(Map.of(0L, current.mission()));
+    Configuration next = current;
     for (Plan plan : current.plans()) {
-      stages.put(plan.fromMs(), after(plan, stages.lastEntry().getValue()));
+      next = takeInThrough(next, plan.fromMs()).next();
+      stages.put(plan.fromMs(), next.mission());
     }
     return stages;
   }
@@ -78,8 +80,9 @@ public final class Plans {
   static Outcome takeInThrough(Configuration current, long timeMs) {
     Configuration next = current;
     List<String> changes = new ArrayList<>();
-    for (Plan plan : current.plans()) {
-      if (plan.fromMs() <= timeMs) {
+    for (Plan waiting : current.plans()) {
+      if (waiting.fromMs() <= timeMs) {
+        Plan plan = find(next, waiting.id());
         Optional<Amendment> amendment = amendmentOf(plan, next.mission());
         next = without(plan, next);
         changes.add(
@@ -88,8 +91,14 @@ public final class Plans {
                 + " has come"
                 + (amendment.isEmpty() ? ", and changes nothing" : ""));
         if (amendment.isPresent()) {
-          next = MissionChanges.amended(next, amendment.get()).next();
-          changes.addAll(amendment.get().changes());
+          Outcome made =
+              EndedPermits.leftOutOfPlans(
+                  next.mission(),
+                  MissionChanges.amended(next, amendment.get()),
+                  plan.fromMs(),
+                  plan.id());
+          next = made.next();
+          changes.addAll(made.changes());
         }
       }
     }

@@ -25,6 +25,8 @@ import jigsaw.core.spec.PlaceTerms;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tether;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
@@ -171,6 +173,40 @@ class PlanAndOrderTest {
           apply(_ -> ended, MissionChanges.SOON);
           Mission expected = filesWith(edits(Edit.PERMIT_ENDED, Edit.PLACE_ADDED));
           assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(expected))).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soIsOneWhoseEndIsPlannedUnlessThatWasKnown(boolean endIsKnown) {
+    Permit job = new Permit("job", List.of("a0"), 0, 8 * DAY_MS);
+    Mission ended = filesWith(edits(Edit.PERMIT_ENDED));
+    UnaryOperator<Mission> further =
+        files ->
+            files.withRules(
+                List.of(
+                    files
+                        .rules()
+                        .getFirst()
+                        .withEachPlace(
+                            place ->
+                                place.name().equals("pier")
+                                    ? place.withPermits(List.of(job))
+                                    : place)));
+    finalized(
+        () -> {
+          if (!endIsKnown) {
+            apply(_ -> further.apply(first), PLANNED_MS);
+          }
+          apply(_ -> ended, PLANNED_MS - DAY_MS);
+          if (endIsKnown) {
+            apply(_ -> further.apply(ended), PLANNED_MS);
+          }
+
+          MissionItems expected = fromThen(endIsKnown ? further.apply(ended) : ended);
+          assertThat(fromThen(Plans.eventual(known)).differingFrom(expected)).isEmpty();
+          assertThat(fromThen(Plans.stages(known).lastEntry().getValue()).differingFrom(expected))
+              .isEmpty();
         });
   }
 

@@ -42,7 +42,7 @@ public enum FormatChange {
   /** Coverage, doubts and checkpoints say which of its limits an agent's log has disproved. */
   DISPROVED_LIMITS(3),
 
-  /** Agents are told that they may repeat an off, which an earlier node would call a breach. */
+  /** Agents may repeat an off, or mark a window after the end. An earlier node objects to both. */
   REPEATED_OFFS(3),
 
   /**

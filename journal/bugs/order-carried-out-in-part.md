@@ -7,3 +7,7 @@
 **Fix.** The rehearsal asks them (`Administration.reachRegionsConcerned`). **Test.** `PartialOrderTest`. **Cost.** One more round trip for a shared order.
 
 **Still open.** A cut that begins between the rehearsal and the commit. See [what the protocol gives up](../regions-orders.md#what-it-gives-up).
+
+**Why it cannot be all or nothing.** East has rehearsed, and is then cut off. It sees the same whether west went on to commit or gave up. So it either applies the order in a history where west has not, or lacks it in one where west has, or
+judges nothing that the order concerns until the link returns. The last breaks the promise that a cut-off region goes on. Storing the rest and giving it after the cut would only do what the operator is told to, and was not built:
+by then east has decided the order's windows, so it would apply from a time that nobody chose.

@@ -113,7 +113,7 @@ static bool take_reply(jr_link *link, const char *reply, int64_t *answered) {
   link->oldest = (link->oldest + 1) % JR_WINDOW;
   link->awaited_count--;
   link->accepted = accepted;
-  link->outbox->is_new &= !accepted;
+  if (accepted) jr_outbox_note_heard(link->outbox);
   link->promised |= accepted && sent.promises;
   if ((accepted || sent.kept) && sent.number > *answered) *answered = sent.number;
   if (!accepted) {

@@ -47,6 +47,12 @@ static void frame_state(jr_text *out, const jr_outbox *box) {
   frame(out, &body);
 }
 
+static void frame_newness(jr_text *out, const jr_outbox *box) {
+  jr_text body = {0};
+  jr_text_format(&body, "N %d", box->is_new);
+  frame(out, &body);
+}
+
 static void frame_recovery(jr_text *out, const jr_recovery *recovery) {
   jr_text body = {0};
   jr_text_format(&body, "R %" PRId64 " %" PRId64 " %" PRId64 " %" PRId64 " %d", recovery->since_ms,
@@ -218,6 +224,7 @@ static int load(jr_outbox *box) {
     const char *body = record + SUM_BYTES;
     result = load_record(box, body, body_size, dated_number);
     dated_number = body[0] == 'T' ? strtoll(body + 1, NULL, 10) : 0;
+    if (body[0] == 'N') box->is_new = strcmp(body, "N 1") == 0;
     if (body[0] == 'R') load_recovery(&box->recovery, body + 1);
     has_recovery |= body[0] == 'R';
   }
@@ -287,6 +294,7 @@ int jr_outbox_rewrite(jr_outbox *box) {
   if (file < 0) return -errno;
   jr_text content = {0};
   for (const jr_line *line = box->first; line; line = line->next) frame_line(&content, box, line);
+  if (box->is_new) frame_newness(&content, box);
   frame_recovery(&content, &box->recovery);
   frame_state(&content, box);
   int result = write_at(file, &content, 0);
@@ -327,6 +335,15 @@ int jr_outbox_keep(jr_outbox *box, jr_time time, bool of_this_boot, bool dated,
     hold(box, line, dated);
   }
   return result;
+}
+
+/* A failure costs only doubt at the next start. */
+void jr_outbox_note_heard(jr_outbox *box) {
+  if (!box->is_new) return;
+  box->is_new = false;
+  jr_text record = {0};
+  frame_newness(&record, box);
+  append(box, &record, false);
 }
 
 void jr_outbox_skip(jr_outbox *box) {

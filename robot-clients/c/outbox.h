@@ -43,6 +43,7 @@ int jr_outbox_rewrite(jr_outbox *box);
 /* The line has the next number, and is synced on return. `dated`: the program gave its time. */
 int jr_outbox_keep(jr_outbox *box, jr_time time, bool of_this_boot, bool dated,
                    const jr_text *text);
+void jr_outbox_note_heard(jr_outbox *box);
 /* Leaves a number out, for which the agent records doubt since the source's last word. */
 void jr_outbox_skip(jr_outbox *box);
 /* A crash skips the number after the stored one, which shows only if the agent lacks it. */

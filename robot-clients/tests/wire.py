@@ -483,9 +483,14 @@ class Cases(unittest.TestCase):
         program.close()
         self.assertEqual(self.start().ask("crashed"), "0")
 
-    def test_a_file_that_is_not_new_shows_crashes(self) -> None:
-        self.start().close()
-        self.assertTrue(self.drain(self.start(), 0)[0]["shows_crashes"])
+    def test_a_file_is_new_until_an_agent_has_answered(self) -> None:
+        for language in DRIVERS:
+            self.start(language).close()
+        self.assertIs(self.drain(self.start(), 0)[0]["shows_crashes"], False)
+        for language in DRIVERS:
+            program = self.start(language)
+            self.assertIs(self.accept().take()["shows_crashes"], True)
+            program.close()
 
     def leave_a_fast_clocks_file(self, acted: bool) -> None:
         """As after a clean run under a clock that was an hour fast."""

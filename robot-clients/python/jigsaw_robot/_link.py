@@ -171,7 +171,7 @@ class Link:
                 self._lines_in_flight -= sent.kept
                 self.accepted = reply["recorded"] is True
                 if self.accepted:
-                    self._outbox.is_new = False
+                    self._outbox.note_heard()
                     self.promised |= sent.promises
                 else:
                     refusals.append(f"the agent refused line {sent.number}: {reply.get('error')}")

@@ -109,6 +109,8 @@ class Outbox:
             elif kind == "T":
                 dated_number = int(words[0])
                 continue
+            elif kind == "N":
+                self.is_new = words == ["1"]
             elif kind == "R":
                 self.recovery, has_recovery = Recovery([*map(int, record[11:].split())]), True
             elif kind == "S":
@@ -162,6 +164,12 @@ class Outbox:
             if not dated:  # The program's log has another time for it.
                 self.recovery.count_through(line.t_ms)
 
+    def note_heard(self) -> None:
+        if self.is_new:
+            self.is_new = False
+            with contextlib.suppress(OSError):  # A failure costs only doubt at the next start.
+                self._append(_frame("N", 0), sync=False)
+
     def skip(self) -> None:
         """Leaves a number out, for which the agent records doubt since the source's last word."""
         self._last_is_stored = False
@@ -193,6 +201,7 @@ class Outbox:
 
     def rewrite(self) -> None:
         content = b"".join(line.encode() for line in self.lines)
+        content += _frame("N", 1) if self.is_new else b""
         content += _frame("R", *self.recovery.numbers()) + self._state()
         draft = self._path.with_suffix(".draft")
         file = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)

@@ -14,3 +14,7 @@
 
 **The same mistake elsewhere.** `agent show`, `evidence --agent` and `agent run` took the first too, and `key rotate --region` counted the wrong one's logs. Reads now refuse in one place (`KnownRegions.ofOneAgent`), and with a region leave out the other's.
 A folder refuses only if the two rows have different keys, since its copy from before a split has the same agent twice. The same test has these.
+
+**What a tester found in that fix.** The refusal also stopped the whole fleet's `evidence`, and `prove`, which know which agent they mean. They now ask again, and name its home. Naming it at once would refuse confined readers.
+
+**What stays.** The name needs `--region` even after one of the two is retired, since a retired agent's key and evidence can still be meant. A reconstruction with no region may draw the other one.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import jigsaw.core.region.WithheldMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Unicode;
@@ -23,6 +24,16 @@ record EvidenceDownload(
 
   boolean events(
       int agent, long fromSeq, long toSeq, ClusterClient.Period period, Consumer<String> lines) {
+    return events(agent, "", fromSeq, toSeq, period, lines);
+  }
+
+  private boolean events(
+      int agent,
+      String region,
+      long fromSeq,
+      long toSeq,
+      ClusterClient.Period period,
+      Consumer<String> lines) {
     String name = client.mission().agents().get(agent).name();
     String[] lastLine = {"{\"seq\":" + (fromSeq - 1) + "}"};
     return failover.ask(
@@ -37,6 +48,8 @@ record EvidenceDownload(
                   "evidence",
                   "agent",
                   name,
+                  "region",
+                  region,
                   "log",
                   Integer.toString(client.mission().logNumber(agent)),
                   "relay",
@@ -81,7 +94,10 @@ record EvidenceDownload(
             fetching.add(
                 new PrefetchedAnswer(
                     own -> {
-                      if (!events(agent, 1, Long.MAX_VALUE, period, own)) {
+                      if (!atItsHome(
+                          client.mission(),
+                          agent,
+                          region -> events(agent, region, 1, Long.MAX_VALUE, period, own))) {
                         awaited.add(client.mission().agents().get(agent).name());
                       }
                     }));
@@ -99,11 +115,42 @@ record EvidenceDownload(
 
   List<String> signedLog(
       Mission terms, int agent, long afterWindow, long window, int number, boolean unsealed) {
+    return atItsHome(
+        terms,
+        agent,
+        region -> signedLog(terms, agent, region, afterWindow, window, number, unsealed));
+  }
+
+  /**
+   * Names the agent's home only if its name is refused as that of two. A confined reader may not
+   * name a home that also serves others.
+   */
+  private static <T> T atItsHome(Mission mission, int agent, Function<String, T> inRegion) {
+    try {
+      return inRegion.apply("");
+    } catch (RefusedException e) {
+      if (!e.isConflict()) {
+        throw e;
+      }
+      return inRegion.apply(mission.homeOfAgent(agent));
+    }
+  }
+
+  private List<String> signedLog(
+      Mission terms,
+      int agent,
+      String region,
+      long afterWindow,
+      long window,
+      int number,
+      boolean unsealed) {
     String target =
         NodeRequests.target(
             "log",
             "agent",
             terms.agents().get(agent).name(),
+            "region",
+            region,
             "log",
             Integer.toString(terms.logNumber(agent)),
             "after",

@@ -19,6 +19,10 @@ public final class RefusedException extends RuntimeException {
     return status == HttpURLConnection.HTTP_UNAUTHORIZED;
   }
 
+  boolean isConflict() {
+    return status == HttpURLConnection.HTTP_CONFLICT;
+  }
+
   /** Whether the token is good, and lacks the right. */
   public boolean isOfRights() {
     return status == HttpURLConnection.HTTP_FORBIDDEN;

@@ -129,6 +129,7 @@ class RegionalOrdersTest {
         assertThat(about(command, regions.dir()).err()).as(command).contains("west and far");
       }
       assertThat(about("agent show --region far", regions.dir()).out()).contains("far-squad");
+      Jigsaw.succeed("evidence", "--cluster", regions.dir());
       assertThat(order("key", "rotate", "spare", "--region", "far").status()).isZero();
       assertThat(order("agent", "retire", "spare", "--region", "far").status()).isZero();
       Jigsaw.succeed(export);

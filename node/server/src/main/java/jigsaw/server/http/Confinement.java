@@ -12,6 +12,7 @@ import jigsaw.core.region.Heirs;
 import jigsaw.core.region.MissionFork;
 import jigsaw.core.region.RosterRegion;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Unicode;
 import jigsaw.mission.control.Administration;
@@ -51,6 +52,7 @@ record Confinement(Set<RosterRegion> regions) {
           || (order.equals("alerts-add") && giver.pagesForHome(current))) {
         giver.require(RosterRegion.named(MissionFork.regionsHomedIn(current.mission())));
       }
+      giver.requireNamed(current.mission(), Rights.agentsIn(body));
       Outcome outcome = change.applyTo(current, nowMs);
       giver.requireMission(current.mission(), outcome.next().mission());
       giver.requirePlans(current, outcome.next());
@@ -65,6 +67,16 @@ record Confinement(Set<RosterRegion> regions) {
   private boolean pagesForHome(Configuration home) {
     return regions.stream()
         .anyMatch(region -> Unicode.same(region.name(), home.mission().homes().own()));
+  }
+
+  /** Keys and join tokens are no part of the mission, so a change of those shows only here. */
+  private void requireNamed(Mission mission, List<String> names) {
+    if (!names.isEmpty()) {
+      names.stream()
+          .mapToInt(new Roster(mission)::agentNamed)
+          .filter(agent -> agent >= 0)
+          .forEach(agent -> requireAgent(mission, agent));
+    }
   }
 
   private void requireSquad(Mission mission, String squad) {

@@ -22,7 +22,9 @@ import jigsaw.core.region.MissionParts;
 import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Unicode;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Spelling;
 import jigsaw.mission.atlas.Atlas;
@@ -241,17 +243,30 @@ final class KnownRegions {
    */
   ReaderScope ofOneAgent(ReaderScope scope, String name) {
     List<String> owners = scope.isRegional() ? ownersOfAgent(name) : List.of();
+    if (owners.size() < 2) {
+      return scope;
+    }
     List<String> meant =
         owners.stream()
-            .filter(owner -> scope.named().isEmpty() || scope.provers().contains(owner))
+            .filter(
+                owner ->
+                    scope.named().isEmpty()
+                        || Unicode.contains(scope.named(), regionOfAgent(owner, name))
+                        || (!scope.confined() && Unicode.contains(scope.named(), owner)))
             .toList();
-    if (meant.size() > 1) {
+    if (meant.isEmpty()) {
+      throw ApiException.notFound(name + " is an agent of another region");
+    } else if (meant.size() > 1) {
       throw new RefusedChangeException(
           MissionParts.wayOutOfNamesakes(MissionItem.ofAgent(name), meant));
     }
-    return meant.isEmpty()
-        ? scope
-        : scope.narrowed(region -> meant.contains(region) || !owners.contains(region));
+    return scope.narrowed(region -> meant.contains(region) || !owners.contains(region));
+  }
+
+  private String regionOfAgent(String home, String name) {
+    KnownSlice slice = slice(home);
+    int agent = slice.get(Roster.class, Roster::new).agentNamed(name);
+    return agent < 0 ? "" : slice.mission().agents().get(agent).region();
   }
 
   /** The regions that have an agent of that name. Both sides of a cut may have added one. */

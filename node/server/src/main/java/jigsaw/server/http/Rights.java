@@ -3,7 +3,9 @@ package jigsaw.server.http;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +18,7 @@ import jigsaw.core.spec.Unicode;
 import jigsaw.operator.access.Person;
 import jigsaw.operator.alert.AlertRoute;
 import jigsaw.server.far.KnownSlice;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -176,16 +179,37 @@ final class Rights {
 
   static boolean hasAgent(Person caller, String name, KnownRegions known) {
     return !caller.isConfined()
-        || Stream.concat(
-                homesOf(caller, known),
-                known.atlas().names().stream()
-                    .filter(home -> known.homesAbout(home, name).ofAgent(name).isPresent())
-                    .map(known::slice))
-            .anyMatch(
-                slice -> {
-                  int agent = slice.get(Roster.class, Roster::new).agentNamed(name);
-                  return agent >= 0 && owns(caller, slice.mission(), agent);
-                });
+        || hasAgent(
+            caller,
+            name,
+            Stream.concat(
+                    homesOf(caller, known),
+                    known.atlas().names().stream()
+                        .filter(home -> known.homesAbout(home, name).ofAgent(name).isPresent())
+                        .map(known::slice))
+                .toList());
+  }
+
+  /** A guest's row counts only if its home's is not known, since a cut leaves it out of date. */
+  static boolean hasAgent(Person caller, String name, List<KnownSlice> slices) {
+    Map<Boolean, Boolean> ownsByGuest = new HashMap<>();
+    for (KnownSlice slice : slices) {
+      int agent = slice.get(Roster.class, Roster::new).agentNamed(name);
+      if (agent >= 0) {
+        ownsByGuest.merge(
+            slice.mission().isGuest(agent),
+            owns(caller, slice.mission(), agent),
+            Boolean::logicalOr);
+      }
+    }
+    return ownsByGuest.getOrDefault(false, ownsByGuest.getOrDefault(true, false));
+  }
+
+  static List<String> agentsIn(JsonNode order) {
+    return Stream.of("agent", "agents", "keys")
+        .filter(order::has)
+        .flatMap(field -> OrderRouter.namesIn(order.path(field)).stream())
+        .toList();
   }
 
   /** Only the folder's tokens, which many share, may say who gives an order. */
@@ -214,11 +238,7 @@ final class Rights {
       }
     } else if (ABOUT_AGENTS.contains(order)) {
       require(!body.path("agents").isObject(), caller, "name agents but by a list");
-      List<String> agents =
-          Stream.of("agent", "agents", "keys")
-              .filter(body::has)
-              .flatMap(field -> OrderRouter.namesIn(body.path(field)).stream())
-              .toList();
+      List<String> agents = agentsIn(body);
       require(!agents.isEmpty() || body.has("squad"), caller, "give that order for all agents");
       agents.forEach(name -> requireAgent(caller, name, known));
       // Until finalizing, the squad's home may run 0.6.0, which leaves this check to the first

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.Function;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
@@ -15,6 +16,8 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.operator.access.Person;
 import jigsaw.operator.alert.AlertRoute;
+import jigsaw.server.far.KnownSlice;
+import jigsaw.wire.keys.KeyRing;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +83,36 @@ class ConfinementTest {
     assertThat(give(Json.MAPPER.createObjectNode().put("squad", "west-squad"), none, home))
         .isSameAs(home);
     requireRefused(() -> give(Json.MAPPER.createObjectNode().put("squad", "mixed"), none, home));
+  }
+
+  @Test
+  void theHomeRefusesHerAKeyOrAJoinTokenForAnothersAgent() {
+    Configuration home = ClusterShape.HOSTING.homesOf(MISSION).getFirst();
+    Administration.Change none = (current, _) -> new Outcome(current, List.of());
+    for (String form : List.of("{'agent':'%s'}", "{'agents':['%s']}", "{'keys':{'%s':'k'}}")) {
+      Function<String, ObjectNode> about =
+          agent -> (ObjectNode) Json.MAPPER.readTree(form.formatted(agent).replace('\'', '"'));
+      assertThat(give(about.apply("w-1"), none, home)).isSameAs(home);
+      requireRefused(() -> give(about.apply("e-1"), none, home));
+    }
+  }
+
+  @Test
+  void aNeighboursOldCopyOfARowGivesHerNoRight() {
+    Mission moved =
+        MISSION.withAgents(
+            MISSION.agents().stream()
+                .map(row -> row.name().equals("w-2") ? row.withGroups(row.squad(), "far") : row)
+                .toList());
+    KnownSlice home = known(ClusterShape.REGIONAL.homesOf(moved).getFirst());
+    KnownSlice neighbour = known(ClusterShape.REGIONAL.homesOf(MISSION).get(1));
+
+    assertThat(Rights.hasAgent(WENDY, "w-2", List.of(neighbour))).isTrue();
+    assertThat(Rights.hasAgent(WENDY, "w-2", List.of(neighbour, home))).isFalse();
+  }
+
+  private static KnownSlice known(Configuration home) {
+    return new KnownSlice(home.mission(), home.placement(), KeyRing.NONE);
   }
 
   private static List<Administration.Change> ordersAbout(

@@ -119,7 +119,7 @@ A model that had written none of these changes read them. Its own changes, in th
 
 | looser check | now |
 |---|---|
-| Hidden lag in the simulations | `HiddenLag` allows twice the slowest trip that a letter took in that run, which is the shard's own cap. That is about 85 ms between calm regions. It reaches 1.2 s only if letters were that slow, or a node's clock was wrong. So zones get no allowance either, until a trip exceeds their rounding's spare |
+| Hidden lag in the simulations | `HiddenLag` allows twice the slowest trip that a letter took in that run, which is the shard's own cap. Links of up to 40 ms make that about 85 ms. It reaches 1.2 s only if letters were that slow, or a node's clock was wrong. So zones get no allowance either, until a trip exceeds their rounding's spare |
 | `DatingTest`'s slow virtual machine | The old case was wrong: it demanded Clear of the very readings that a pause gives. Its steps are back in `withASlowClockAloneItLosesOnlyTheTimeBeforeItsFirstPong`, which demands that the doubt quotes the picture and ends at the link, and that a later picture counts |
 | Marks in `TwinClusters` | A mark stands only for an answer that names an agent which broke its limits within the lookback. A contradiction stands only for a Violation, and a question only for an Unknown, and must name such an agent too. In 0.6.0 any mark stood for any Violation |
 | Marks in `RecordCheck` | An offender's close call may mark a Clear only once the event that broke its limits has arrived. Demanding a late record too was wrong, as it [left a Clear unmarked](bugs/offenders-close-call-left-clear-unmarked.md) |

@@ -22,3 +22,6 @@ That is one run each, on a busy machine. Both were stopped before the script gav
 **Cost.** Within 30 s of an election, a leader whose loop really hangs is replaced after 4 s or more, not 2.
 
 **Open.** One change in each run was the kill, so three were still needless. Taking a new leader's reports in slices would spare them, and was not built.
+
+**Tried and not kept:** the same doubling for the time in which a silent leader is given up, from 150 ms to 1.2 s. Two pairs of runs of the script had 400 robots and all nodes on one core, and were stopped after 330 s.
+The logs name 10 and 8 leaders without it, and 10 and 6 with it; the last terms were 22 and 14, against 16 and 9. That is little, and a second death within 30 s would be noticed up to a second later.

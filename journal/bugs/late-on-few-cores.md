@@ -44,4 +44,29 @@ perhaps since stand-ins now compete with it as equals. No run has given it cores
 | `add-region` | 400 | 16 of 45 were late while squads moved. That was the rig: Linux shares busy cores among sessions, and its three nodes had one. With one each, none was late. The split came after the load, and took 10 s with no core idle |
 
 **The hand-back's page is true.** On two or three cores it came in four of six runs before, and two of six after. In those two, the last stand-in offered the lead to a cold member, whose election timed out.
-The stand-in won again, and offered it again at once, for up to 20 terms. A `DoublingPause` between such offers, or a longer election for a starved member, was not built.
+The stand-in won again, and offered it again at once, for up to 20 terms. [The offer ran out too soon](offer-of-the-lead-ran-out.md).
+
+## With cores of its own for the generator
+
+Three runs each of 6,000 agents, on a machine with 32 cores that ran nothing else. The generator had eight, or sixteen in the restart, and each node four. The three new nodes of `add-region` shared twelve.
+The scripts were given `node_cpus`, and cut to 50 to 70 s. The commit is 7b9b9e86, unless another is named.
+
+| case | late, of those timed | the worst, s |
+|---|---|---|
+| a take-over, at 642c0585 | 5; 9; 0 of about 370 | 7.2; 11.3; 3.1 |
+| a take-over | 2; 0; 0 | 6.3; 3.6; 2.9 |
+| `add-region` | 0; 0; 0 of 637 | 1.9; 1.6; 1.3 |
+| a cut in a drain | 0; 0; 0 of 317 | 0.6; 0.9; 0.6 |
+
+**No fix made the take-over worse.** The longer waits above came with a generator that shared the stand-ins' cores. It stays open for the one run that took 6.3 s, for a Violation that was provable 5 s after the resume.
+The benchmark's own check failed in all six take-overs. The script declares no lapse for the 19 s without the region, which is enough for that; other causes were not looked for.
+**`add-region` and the drain kept the 5 s** in every run, so they were late only where cores were shared.
+
+**The restart** was tried with short replay frames served as urgent, which would let the piece in `WaitingFramesTest` pass. It gained nothing, and was not kept. The nodes were down for 5 s, and times are from the first Violation that had to wait.
+
+| | the first of those that waited is shown, s | the median | the last |
+|---|---|---|---|
+| as it is | 10.2; 9.5; 10.2 | 11.5; 10.8; 12.2 | 13.8; 14.4; 14.4 |
+| short frames first | 10.0; 9.8; 10.0 | 11.5; 11.3; 10.6 | 14.0; 14.3; 12.6 |
+
+So most of the wait is the outage and the start, and the backlog adds 3 to 5 s. The judge, which allows for a restart, passed all six.

@@ -24,4 +24,6 @@ So the pause, which was the first guess, only makes the change longer. The waiti
 
 **Cost.** Nothing commits while an offer is open: at most 2 s, or half a second if the successor dies just then.
 
+**On real processes** the script paged in none of six runs before the fix, and in none of four after it, each on two cores. So those show neither the page nor its end. One of the four still reached term 28, and the script stays.
+
 **Left.** A member whose whole process stops for over five heartbeats loses the lead, as it must, and a leaving one may then win it back. Those are the last two columns.

@@ -13,8 +13,8 @@
   <properties>
     <!-- These tests run long enough for the optimising compiler. -->
     <test.jit/>
-    <!-- Nothing runs beside this module, and its longest classes are late in the alphabet. -->
-    <forkCount>0.75C</forkCount>
+    <!-- Each fork needs a core for its compiler. The longest classes are late in the alphabet. -->
+    <forkCount>0.5C</forkCount>
     <surefire.runOrder>reversealphabetical</surefire.runOrder>
   </properties>
 

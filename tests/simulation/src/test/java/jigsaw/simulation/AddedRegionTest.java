@@ -25,6 +25,7 @@ import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Restores;
 import jigsaw.server.Node;
 import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The region mid is homed with west, and gets n10 to n12. It has the border's places, which w-2 and
  * e-2 reach too.
  */
+@Tag("slow")
 class AddedRegionTest {
   private static final List<Placement.Node> NEW =
       List.of(ThreeRegions.at(10), ThreeRegions.at(11), ThreeRegions.at(12));

@@ -39,11 +39,13 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.StintOrders;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders that concern other regions, and the schedules that would break a naive protocol. */
+@Tag("slow")
 class BorderOrdersTest {
   private static final long WINDOW_MS = ThreeRegions.WINDOW_MS;
 

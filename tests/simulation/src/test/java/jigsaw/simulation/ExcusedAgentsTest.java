@@ -21,12 +21,14 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.StintOrders;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An agent for which no verdict waits breaks a zone, and the history that shows it is lost. */
+@Tag("slow")
 class ExcusedAgentsTest {
   private static final List<String> NODES = List.of("n1", "n2", "n3");
 

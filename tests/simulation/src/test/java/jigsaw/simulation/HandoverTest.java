@@ -26,12 +26,14 @@ import jigsaw.mission.control.Restores;
 import jigsaw.mission.query.Selection;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.RevokedKeys;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** West runs on behind a cut, with orders that its next epoch never gets, and then hands over. */
+@Tag("slow")
 class HandoverTest {
   private final ThreeRegions regions = new ThreeRegions(Long.getLong("seed", 1));
 

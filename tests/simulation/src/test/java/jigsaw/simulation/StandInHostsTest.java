@@ -17,12 +17,14 @@ import jigsaw.server.Node;
 import jigsaw.server.RevocationGuard;
 import jigsaw.server.mirror.Partners;
 import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** East runs west's stand-ins, and its own nodes come and go. */
+@Tag("slow")
 class StandInHostsTest {
   private final ThreeRegions regions = new ThreeRegions(Long.getLong("seed", 1));
 

@@ -43,6 +43,7 @@ import jigsaw.server.Node;
 import jigsaw.server.mirror.Partners;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +52,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** West's machines are lost, and east takes it over. */
+@Tag("slow")
 class TakeOverTest {
   private static final String[] WEST = {"n1", "n2", "n3"};
 

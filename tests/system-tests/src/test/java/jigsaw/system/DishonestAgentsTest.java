@@ -24,6 +24,7 @@ import jigsaw.host.Loop;
 import jigsaw.net.NettyHost;
 import jigsaw.net.TlsDialer;
 import jigsaw.wire.agent.ToAgent;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -32,6 +33,7 @@ import tools.jackson.databind.JsonNode;
  * Three node processes and a mission of three past windows. At each post one agent misbehaves in
  * its own way. The outcome is read through the real commands.
  */
+@Tag("slow")
 class DishonestAgentsTest {
   private enum Post {
     HONEST,

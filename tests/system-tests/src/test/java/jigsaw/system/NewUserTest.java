@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The first commands that a user with robots or files of their own types. */
+@Tag("slow")
 class NewUserTest {
   private static final Path DATA = Path.of("../../../shared/data");
 

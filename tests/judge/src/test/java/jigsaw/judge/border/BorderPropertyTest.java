@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
  * Random missions, split into regions whose links delay, lose, repeat and reorder letters and are
  * cut, against the oracle on the whole mission. It takes the options of {@link EnginePropertyTest}.
  */
+@Tag("slow")
 class BorderPropertyTest {
   private static final int SEEDS = EnginePropertyTest.SEEDS / 3;
   private static final long LONGEST_JAM_MS = 4000;
@@ -55,7 +56,6 @@ class BorderPropertyTest {
   }
 
   @Test
-  @Tag("slow")
   void andSoTheyDoOnceTheClusterIsFinalized() {
     Release release = new Release("test", 3);
     release.use(3);

@@ -28,11 +28,13 @@ import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.HandIns;
 import jigsaw.judge.sample.RandomMission;
 import jigsaw.judge.sample.RandomTerms;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The verdicts on noisy logs, against the continuous truth behind them. */
+@Tag("slow")
 class TruthPropertyTest {
   @Test
   void noBreachInTheTruthEndsAsClear() {

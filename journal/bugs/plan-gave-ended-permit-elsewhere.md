@@ -10,7 +10,7 @@
 
 **Test.** `PlanAndOrderTest.aPermitThatIsEndedAtItsLastPlaceIsGivenAtNoOtherByAPlan`. The tester's script now gets a Violation at all four zones.
 
-**What stays.** Each region does this for its own plans. One that has the permit only in a plan is not sent the order. And an end that is dated after the plan names only the places that have the permit when it is given. Both are by a reading of the code.
+**What stays.** Each region does this for its own plans. One that has the permit only in a plan is not sent the order. And an end that is dated after the plan names only the places that have the permit when it is given. The tester's `plans/plan_abroad_outlives_end` shows the first, and the second is by a reading of the code. No fix was tried: the order would have to name the permit, and go to every region.
 
 **Found in the fix** by another independent tester (a model): a false Violation. The permit stayed in the plan's base, so the plan seemed to end it, also once it had been given again under that name. It now leaves the base too
 (`aPlanLeavesAPermitThatWasEndedAndGivenAgain`, which failed before).

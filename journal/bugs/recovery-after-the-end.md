@@ -13,5 +13,7 @@ the window turned Clear, and its proof was verified.
 
 **Wrong guess.** The first real run stayed Unknown, as its robot said nothing after `recovered`. As within a mission, it must report until that window is over.
 
-**What stays.** An agent that restarts between the `recovered` and its marker may forget that it owes one. To send the line again mends that.
-A finalized node also takes the markers of an agent that has yet to hear of an earlier end.
+**Found in the fix** by an independent tester (a model). An agent that stopped between the `recovered` and its marker forgot that it owed one. After a restart it now takes any unmarked event for a recovery, which costs one marker
+(`soIsOneJustBeforeTheAgentStops`, which failed before).
+
+**Cost.** A finalized node also takes the markers of an agent that has yet to hear of an earlier end.

@@ -140,7 +140,25 @@ class ChangedMissionTest {
     assertThat(sealsARecoveryThatComesAfter((endMs - robot.world.wallMs()) / 1000 + 5)).isTrue();
   }
 
+  @Test
+  void soIsOneJustBeforeTheAgentStops() {
+    work(5, ALL_BUT_SPRAY);
+    apply(mission.endingAt(mission.endOf(mission.windowOf(robot.world.wallMs()) + 3)));
+    long seconds = 61 - robot.world.wallMs() % mission.windowMs() / 1000;
+
+    Runnable landing =
+        () -> {
+          robot.work(3, robot::numbered);
+          robot.restart(1000, true);
+        };
+    assertThat(sealsARecoveryThatComesAfter(seconds, landing)).isTrue();
+  }
+
   private boolean sealsARecoveryThatComesAfter(long seconds) {
+    return sealsARecoveryThatComesAfter(seconds, () -> {});
+  }
+
+  private boolean sealsARecoveryThatComesAfter(long seconds, Runnable next) {
     long fromMs = robot.rig.systemMs();
     Event blind = Event.blind(fromMs, LineRig.LAT, LineRig.LON, fromMs + 2000, Concerns.COLLECT);
     robot.tell(robot.numbered(Line.of(blind)));
@@ -149,6 +167,7 @@ class ChangedMissionTest {
     long beforeSeq = robot.squad.events.lastKey();
     robot.number++;
     robot.tell(robot.numbered(Line.recovered(fromMs, fromMs + 2000, Concerns.COLLECT)));
+    next.run();
     robot.work(20, robot::numbered);
     long sealedSeq = robot.squad.markers.lastEntry().getValue().lastSeq();
     return robot.squad.events.tailMap(beforeSeq, false).values().stream()

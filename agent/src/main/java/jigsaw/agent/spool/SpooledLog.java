@@ -347,7 +347,8 @@ public final class SpooledLog {
     held.add(event, record.array(), start, record.size() - start);
     chain.add(event, record.array(), start, record.size() - start);
     openBytes += record.size() - start;
-    setLast(event);
+    last = event;
+    recoveredSeq = RecoveredSpan.of(event) == null ? recoveredSeq : event.seq();
     boolean hasUntil =
         event.type() == EventType.OFF
             || (event.type() == EventType.BLIND && Concerns.of(event).isAll());
@@ -395,7 +396,9 @@ public final class SpooledLog {
   void restore(ByteReader in, int version) {
     completeMs = in.varint();
     acknowledged = RangeSet.read(in);
-    in.list(from -> EventCodec.read(from.varint(), EventCodec.ORIGIN, from)).forEach(this::setLast);
+    in.list(from -> EventCodec.read(from.varint(), EventCodec.ORIGIN, from)).forEach(e -> last = e);
+    // Which of its events were recoveries is not stored, and one marker too many does no harm.
+    recoveredSeq = lastSeq();
     for (Marker marker : in.list(this::readAccount)) {
       setLastMarker(marker);
       chain = chainFrom(marker.digest());
@@ -446,11 +449,6 @@ public final class SpooledLog {
   private void setLastMarker(Marker marker) {
     lastMarker = marker;
     markedThroughMs = mission.endOf(marker.window());
-  }
-
-  private void setLast(Event event) {
-    last = event;
-    recoveredSeq = RecoveredSpan.of(event) == null ? recoveredSeq : event.seq();
   }
 
   private long markedSeq() {

@@ -16,7 +16,6 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +126,7 @@ final class Doubts {
         || lost.covers(doubt.cause(), stillOpen(doubt, 0, to))) {
       return;
     }
-    long arrivalMs = arrivalMs(doubt);
+    long arrivalMs = reach().arrivalMs(doubt);
     if (arrivalMs != Reach.NEVER) {
       RangeSet open = stillOpen(doubt, mission.windowOf(arrivalMs), to);
       pager.noteInputAt(doubt.fromMs());
@@ -149,7 +148,7 @@ final class Doubts {
         endsWithService(rule, reported.cause(), reported.fromMs(), leavesMs)
             ? reported.through(Math.min(reported.throughMs(), leavesMs - 1), reported.terms())
             : reported;
-    long arrivalMs = arrivalMs(doubt);
+    long arrivalMs = reach().arrivalMs(doubt);
     if (arrivalMs == Reach.NEVER) {
       return null;
     }
@@ -158,7 +157,7 @@ final class Doubts {
     long lastPieceMs = times.max();
     long lastMs = weighed ? rule.lastCloseMs(lastPieceMs) : rule.lastDoubtedMs(lastPieceMs);
     long to = mission.windowOf(lastMs) + 1;
-    long from = Math.max(mission.windowOf(arrivalMs), firstAwaited(doubt, to));
+    long from = Math.max(mission.windowOf(arrivalMs), reach().firstAwaited(doubt, to));
     return times.isEmpty() || from >= to ? null : Spell.of(doubt, doubt.terms(), from, times);
   }
 
@@ -334,7 +333,7 @@ final class Doubts {
 
   private @Nullable Lift liftHere(Doubt doubt) {
     if (doubt.terms() instanceof DoubtTerms.LaterFix later) {
-      AgentSpec agent = limitsUntil(doubt, later.stampMs());
+      AgentSpec agent = reach().limitsUntil(doubt, later.stampMs());
       long goneMs = rulebook.reach().latestMs(agent, later.fix(), rule, place, doubt.fromMs()) + 1;
       return goneMs > doubt.throughMs() || rule.spec().scope() == RuleSpec.Scope.FLEET
           ? null
@@ -343,26 +342,8 @@ final class Doubts {
     return Lift.of(doubt);
   }
 
-  /** The doubt's first instant at which the agent could count here, or {@link Reach#NEVER}. */
-  private long arrivalMs(Doubt doubt) {
-    boolean everywhere = rule.spec().scope() == RuleSpec.Scope.FLEET;
-    long arrivalMs = Math.max(doubt.fromMs(), everywhere ? 0 : earliestMs(doubt));
-    if (!rule.narrowing().narrows(place)) {
-      return arrivalMs;
-    }
-    // A shard that lagged would not have awaited the agent for hours that ended before these reach.
-    for (Fix anchor : everywhere ? List.<Fix>of() : doubt.earlierAnchors()) {
-      AgentSpec agent = mission.rosterHistory(doubt.agent()).loosestSince(anchor.timeMs());
-      arrivalMs =
-          Math.max(
-              arrivalMs,
-              rulebook.reach().earliestMs(agent, anchor, rule, place, doubt.throughMs()));
-    }
-    RangeSet times = rule.possibleTimes(doubt.agent(), place, arrivalMs, doubt.throughMs());
-    boolean highEnough =
-        everywhere
-            || rule.narrowing().isWithinHeightOf(limitsUntil(doubt, doubt.throughMs()), place);
-    return highEnough && !times.isEmpty() ? times.first(0) : Reach.NEVER;
+  private DoubtReach reach() {
+    return new DoubtReach(rulebook, rule, place);
   }
 
   /** Takes the notice of a late piece. Its windows may yet settle before its facts come. */
@@ -377,43 +358,6 @@ final class Doubts {
   /** The windows whose answer is final. */
   RangeSet closed() {
     return closed(0, settlement.settledTo());
-  }
-
-  /** When the agent could first be here. A row allows nothing before it begins. */
-  private long earliestMs(Doubt doubt) {
-    if (mission.service(doubt.agent()).standDowns().holds(doubt.fromMs()) && doubt.late()) {
-      // It may have been carried beyond its range and its area.
-      AgentSpec carried =
-          limitsUntil(doubt, doubt.throughMs()).withTether(null).withArea(AgentSpec.NO_AREA);
-      return rulebook.reach().earliestMs(carried, doubt.anchor(), rule, place, doubt.throughMs());
-    }
-    long notBeforeMs = 0;
-    for (ServicePeriod.Row row : mission.service(doubt.agent()).earlierRows()) {
-      if (doubt.fromMs() < row.untilMs() && row.untilMs() <= doubt.throughMs()) {
-        long byMs = row.untilMs() - 1;
-        long atMs =
-            rulebook
-                .reach()
-                .earliestMs(limitsUntil(doubt, byMs), doubt.anchor(), rule, place, byMs);
-        if (atMs != Reach.NEVER) {
-          return Math.max(atMs, notBeforeMs);
-        }
-        notBeforeMs = row.untilMs();
-      }
-    }
-    AgentSpec agent = limitsUntil(doubt, doubt.throughMs());
-    long atMs = rulebook.reach().earliestMs(agent, doubt.anchor(), rule, place, doubt.throughMs());
-    return atMs == Reach.NEVER ? atMs : Math.max(atMs, notBeforeMs);
-  }
-
-  /** A late doubt's anchor may stand for a fix that is as much later, and so for the way to it. */
-  private AgentSpec limitsUntil(Doubt doubt, long untilMs) {
-    Fix anchor = doubt.anchor();
-    long sinceMs = anchor == null ? doubt.fromMs() : Math.min(doubt.fromMs(), anchor.timeMs());
-    long mirroredMs = doubt.late() ? 2 * doubt.fromMs() - sinceMs : 0;
-    AgentSpec stated =
-        mission.rosterHistory(doubt.agent()).loosestDuring(sinceMs, Math.max(untilMs, mirroredMs));
-    return doubt.disproof().widen(stated, mission, doubt.agent(), doubt.fromMs());
   }
 
   /** Open windows need nothing: they wait for a good key to seal the log. */
@@ -526,19 +470,6 @@ final class Doubts {
           return Math.max(Math.max(end, laterTo), settlement.settledTo());
         },
         mission);
-  }
-
-  /** The first window before {@code to} that would have awaited the agent, however it lagged. */
-  private long firstAwaited(Doubt doubt, long to) {
-    long first = 0;
-    long byMs = Math.min(mission.startOf(to), Event.MAX_TIME_MS);
-    for (Fix anchor :
-        rule.spec().scope() == RuleSpec.Scope.FLEET ? List.<Fix>of() : doubt.earlierAnchors()) {
-      AgentSpec agent = mission.rosterHistory(doubt.agent()).loosestSince(anchor.timeMs());
-      long earliestMs = rulebook.reach().earliestMs(agent, anchor, rule, place, byMs);
-      first = Math.max(first, earliestMs == Reach.NEVER ? to : mission.windowOf(earliestMs - 1));
-    }
-    return first;
   }
 
   /**

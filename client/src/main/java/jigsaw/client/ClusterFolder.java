@@ -4,13 +4,11 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -29,8 +27,6 @@ import jigsaw.files.text.Times;
 import jigsaw.mission.atlas.Atlas;
 import jigsaw.mission.atlas.Descent;
 import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.FormatSetting;
-import jigsaw.mission.control.Founding;
 import jigsaw.net.Authority;
 import jigsaw.net.FileDisk;
 import jigsaw.net.Pem;
@@ -52,7 +48,7 @@ import tools.jackson.databind.node.ObjectNode;
  * nodes. {@link #region} gives the same folder as that of one region alone.
  */
 public final class ClusterFolder extends SettingsFolder {
-  private static final String AUTHORITY_KEY = "secrets/ca.key";
+  static final String AUTHORITY_KEY = "secrets/ca.key";
   private static final String BROWSER_AUTHORITY = "browser-ca.pem";
   private static final String STAMP = "latest-stamp.txt";
   static final String PARTNER = "partner.bin";
@@ -80,11 +76,11 @@ public final class ClusterFolder extends SettingsFolder {
   /** If there is one, it is sent in place of both of the folder's own. */
   private final @Nullable Credential token;
 
-  private ClusterFolder(Path path) {
+  ClusterFolder(Path path) {
     this(path, "", null);
   }
 
-  private ClusterFolder(Path path, String region, @Nullable Credential token) {
+  ClusterFolder(Path path, String region, @Nullable Credential token) {
     super(path);
     this.token = token;
     this.region = region;
@@ -231,7 +227,7 @@ public final class ClusterFolder extends SettingsFolder {
   }
 
   /** A robot gets only its own region's files, and so no atlas. */
-  private void keepPartners(Atlas atlas) {
+  void keepPartners(Atlas atlas) {
     for (String name : atlas.names()) {
       atlas
           .partnerOf(name)
@@ -276,80 +272,6 @@ public final class ClusterFolder extends SettingsFolder {
     placement.write(encoded);
     write(MISSION, MissionCodec.encode(mission));
     write(PLACEMENT, encoded.toBytes());
-  }
-
-  /** Writes a new cluster's folder, with keys for the nodes and for each agent that has none. */
-  public static ClusterFolder create(Path path, Mission mission, Placement placement) {
-    ClusterFolder cluster = unused(path);
-    Configuration first =
-        FormatSetting.forNewCluster(
-            new Configuration(cluster.agentKeys().issue(mission, new SecureRandom()), placement));
-    cluster.found(first, List.of(first));
-    return cluster;
-  }
-
-  /** The same for a regional cluster, from each region's nodes. */
-  public static ClusterFolder create(
-      Path path, Mission mission, SequencedMap<String, List<Placement.Node>> nodes, int stripes) {
-    ClusterFolder cluster = unused(path);
-    Founding founding;
-    try {
-      founding =
-          Founding.of(cluster.agentKeys().issue(mission, new SecureRandom()), nodes, stripes);
-    } catch (IllegalArgumentException e) {
-      throw new InputException("the regions", 0, String.valueOf(e.getMessage()));
-    }
-    for (Configuration region : founding.regions()) {
-      new ClusterFolder(path, region.region(), null).writeFirst(region);
-      FirstSlices.keep(cluster, region);
-    }
-    cluster.keepPartners(founding.atlas());
-    Placement all = WholePlacement.of(founding.whole(), founding.regions(), founding.atlas());
-    cluster.found(new Configuration(founding.whole(), all), founding.regions());
-    return cluster;
-  }
-
-  private static ClusterFolder unused(Path path) {
-    if (exists(path)) {
-      throw new InputException(path.toString(), 0, "already holds a cluster");
-    }
-    return new ClusterFolder(path);
-  }
-
-  private void found(Configuration whole, List<Configuration> regions) {
-    Authority authority = Authority.create();
-    write(AUTHORITY_KEY, authority.keyPem());
-    writeBrowserAuthority(authority, whole.placement());
-    useAdminToken(OperatorTokens.newToken());
-    write(PrometheusTargets.FILE, PrometheusTargets.of(whole.placement().nodes()));
-    write(AUTHORITY, authority.trust().pem());
-    write(READ_TOKEN, OperatorTokens.newToken() + "\n");
-    for (Configuration first : regions) {
-      NodeHeap heap = NodeHeap.of(first, regions);
-      first
-          .placement()
-          .nodes()
-          .forEach(node -> writeNode(node, authority, first.placement().version(), first, heap));
-    }
-    writeFirst(whole);
-  }
-
-  private NodeFolder writeNode(
-      Placement.Node node,
-      Authority authority,
-      long placementVersion,
-      Configuration first,
-      NodeHeap heap) {
-    NodeFolder folder =
-        NodeFolder.create(
-            pathOf(node), node, authority, placementVersion, heap, FormatSetting.of(first));
-    giveAdminDigest(folder);
-    for (String file : List.of(AUTHORITY, READ_TOKEN)) {
-      folder.write(file, this.<byte[]>read(file, bytes -> bytes));
-    }
-    folder.writeFirst(first);
-    FirstSlices.give(this, folder, first);
-    return folder;
   }
 
   /** Each agent's private key, by index, for {@link SigningKey#fromBase64}. */
@@ -569,12 +491,6 @@ public final class ClusterFolder extends SettingsFolder {
             .toList();
   }
 
-  /** A node only checks the token, so whoever steals the node does not get it. */
-  private void giveAdminDigest(SettingsFolder node) {
-    requireClustersTokens();
-    node.write(ADMIN_DIGEST, OperatorTokens.sha256(adminToken()) + "\n");
-  }
-
   /** Should the order's fate be unknown, the new tokens are left in files that end in .new. */
   public ObjectNode replaceTokens(String admin, String read, Supplier<ObjectNode> order) {
     if (has(ADMIN_TOKEN) && has(READ_TOKEN)) {
@@ -609,22 +525,6 @@ public final class ClusterFolder extends SettingsFolder {
             .toList();
     write(BROWSER_AUTHORITY, authority.confinedTo(hosts).pem());
     return path().resolve(BROWSER_AUTHORITY);
-  }
-
-  /** Writes the folder of a node that an order has added. */
-  public NodeFolder addNode(String name, long revision, Authority authority) {
-    Placement latest = ClusterClient.connect(this, revision).placement();
-    remember(latest);
-    writeBrowserAuthority(authority, whole().latestPlacement());
-    NodeFolder folder =
-        writeNode(
-            latest.nodes().get(latest.indexOf(name)),
-            authority,
-            latest.version(),
-            firstConfiguration(),
-            NodeHeap.of(firstConfiguration(), List.of()));
-    folder.remember(latest);
-    return folder;
   }
 
   /** Where {@code agent run} keeps an agent's log. */

@@ -33,7 +33,7 @@ public final class LocalCluster {
   /** Writes a new cluster's folder and starts nothing. A base port of 0 picks free ports. */
   public static LocalCluster create(Path dir, Mission mission, int nodes, int basePort) {
     Placement placement = Layout.local(mission, nodes, basePort, Layout.DEFAULT_STRIPES);
-    return new LocalCluster(ClusterFolder.create(dir, mission, placement));
+    return new LocalCluster(NewFolders.ofCluster(dir, mission, placement));
   }
 
   public static LocalCluster open(Path dir) {

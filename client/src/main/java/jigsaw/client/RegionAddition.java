@@ -105,7 +105,7 @@ public final class RegionAddition {
         folders.add(home().node(index));
         folders.getLast().remember(home().latestPlacement());
       } else {
-        folders.add(home().addNode(node, revision, authority));
+        folders.add(NewFolders.ofAddedNode(home(), node, revision, authority));
       }
     }
     return folders;

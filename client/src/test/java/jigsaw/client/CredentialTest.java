@@ -20,7 +20,7 @@ class CredentialTest {
   void aPersonsTokenIsSentAndNeverTakenForTheClusters() {
     Mission mission = Borderland.mission();
     ClusterFolder cluster =
-        ClusterFolder.create(temp.resolve("c"), mission, Layout.local(mission, 3, 7400, 1));
+        NewFolders.ofCluster(temp.resolve("c"), mission, Layout.local(mission, 3, 7400, 1));
     ClusterFolder asAda = cluster.withToken(Credential.of("ada"));
     assertThat(asAda.forOrders().is("ada") && asAda.forReading().is("ada")).isTrue();
     assertThat(asAda.adminToken()).isEqualTo(cluster.adminToken());

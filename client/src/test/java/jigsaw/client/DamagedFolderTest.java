@@ -85,7 +85,7 @@ class DamagedFolderTest {
     }
     cluster = temp.resolve("c");
     ClusterFolder west =
-        ClusterFolder.create(cluster, Borderland.mission(), nodes, 1).region("west");
+        NewFolders.ofCluster(cluster, Borderland.mission(), nodes, 1).region("west");
     node = west.node(0).path();
     for (SettingsFolder folder : List.of(west, west.node(0))) {
       folder.remember(west.placement().withVersion(7));

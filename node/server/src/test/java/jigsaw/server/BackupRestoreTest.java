@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.NewFolders;
 import jigsaw.client.NodeBackup;
 import jigsaw.client.NodeFolder;
 import jigsaw.core.sample.Borderland;
@@ -38,7 +39,7 @@ class BackupRestoreTest {
               .map(i -> new Placement.Node(region + i, "s", region + i, 1, 2, 3))
               .toList());
     }
-    ClusterFolder cluster = ClusterFolder.create(temp.resolve("c"), Borderland.mission(), nodes, 1);
+    ClusterFolder cluster = NewFolders.ofCluster(temp.resolve("c"), Borderland.mission(), nodes, 1);
     Path backup = backupOf("west1@east1", cluster.region("west"));
     NodeFolder host = cluster.region("east").node(0);
 

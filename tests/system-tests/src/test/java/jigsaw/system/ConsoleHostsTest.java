@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
+import jigsaw.client.NewFolders;
 import jigsaw.core.spec.Mission;
 import no.nav.security.mock.oauth2.MockOAuth2Server;
 import no.nav.security.mock.oauth2.token.DefaultOAuth2TokenCallback;
@@ -50,7 +51,7 @@ class ConsoleHostsTest {
             .getFirst()
             .agentPort();
     folder =
-        ClusterFolder.create(temp.resolve("c"), mission, Layout.of(mission, machines, port, 1));
+        NewFolders.ofCluster(temp.resolve("c"), mission, Layout.of(mission, machines, port, 1));
     chromium = Chromium.trusting(folder.path().resolve("browser-ca.pem"), temp.resolve("home"));
     provider.start(InetAddress.getLoopbackAddress(), 0);
     new LocalCluster(folder).up();

@@ -29,6 +29,7 @@ import jigsaw.client.Credential;
 import jigsaw.client.FeedSubscription;
 import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
+import jigsaw.client.NewFolders;
 import jigsaw.client.Polling;
 import jigsaw.client.RefusedException;
 import jigsaw.core.bytes.ByteWriter;
@@ -112,8 +113,8 @@ class PeopleTest {
     int port = Integer.getInteger("jigsaw.basePort", 0);
     ClusterFolder folder =
         regional
-            ? ClusterFolder.create(dir, MISSION, Layout.localRegions(Borderland.REGIONS, port), 1)
-            : ClusterFolder.create(dir, MISSION, Layout.local(MISSION, 3, port, 1));
+            ? NewFolders.ofCluster(dir, MISSION, Layout.localRegions(Borderland.REGIONS, port), 1)
+            : NewFolders.ofCluster(dir, MISSION, Layout.local(MISSION, 3, port, 1));
     Jigsaw.succeed("cluster", "up", dir);
     add("vera", "--role", "viewer");
     add("otto", "--role", "operator");

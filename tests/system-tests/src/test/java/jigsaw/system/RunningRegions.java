@@ -16,6 +16,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
+import jigsaw.client.NewFolders;
 import jigsaw.client.Polling;
 import jigsaw.core.spec.Mission;
 import jigsaw.mission.atlas.Atlas;
@@ -38,7 +39,7 @@ final class RunningRegions implements AutoCloseable {
   /** Writes the folder and starts nothing yet, so that a failed start is still cleaned up. */
   RunningRegions(Path dir, Mission mission, List<String> regions) throws IOException {
     folder =
-        ClusterFolder.create(
+        NewFolders.ofCluster(
             dir,
             mission,
             Layout.localRegions(regions, Integer.getInteger("jigsaw.basePort", 0)),

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
+import jigsaw.client.NewFolders;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -21,7 +22,7 @@ class SliceShelfTest implements FarCalls {
   @Test
   void aNodeThatIsCutOffFromItsFirstStartKnowsEveryRegionsPlaces(@TempDir Path temp) {
     ClusterFolder cluster =
-        ClusterFolder.create(
+        NewFolders.ofCluster(
             temp.resolve("c"),
             Borderland.mission(),
             Layout.localRegions(Borderland.REGIONS, 7400),

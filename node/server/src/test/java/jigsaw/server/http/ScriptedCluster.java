@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
+import jigsaw.client.NewFolders;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -53,7 +54,7 @@ final class ScriptedCluster implements AutoCloseable {
   private final Map<Integer, HttpApi> running = new TreeMap<>();
 
   ScriptedCluster(Path temp) {
-    folder = ClusterFolder.create(temp.resolve("c"), MISSION, Layout.local(MISSION, 3, 0, 1));
+    folder = NewFolders.ofCluster(temp.resolve("c"), MISSION, Layout.local(MISSION, 3, 0, 1));
     client = new ClusterClient(folder);
     IntStream.range(0, 3).forEach(this::start);
   }

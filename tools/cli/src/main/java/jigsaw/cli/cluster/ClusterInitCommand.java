@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
+import jigsaw.client.NewFolders;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.MissionFiles;
 import jigsaw.files.text.InputException;
@@ -71,9 +72,9 @@ final class ClusterInitCommand implements Callable<Integer> {
     Mission mission = MissionFiles.read(missionFile, System.err::println);
     ClusterFolder folder =
         regions.isEmpty()
-            ? ClusterFolder.create(
+            ? NewFolders.ofCluster(
                 dir, mission, Layout.of(mission, machines, basePort, stripes.count()))
-            : ClusterFolder.create(dir, mission, nodes, stripes.count());
+            : NewFolders.ofCluster(dir, mission, nodes, stripes.count());
     RegionNotes.of(folder).forEach(System.err::println);
     System.err.println("Copy each node's folder to its machine, and there run:");
     for (Placement.Node node : folder.placement().nodes()) {

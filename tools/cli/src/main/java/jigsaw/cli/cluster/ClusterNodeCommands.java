@@ -14,6 +14,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.HomeFinder;
 import jigsaw.client.LocalCluster;
+import jigsaw.client.NewFolders;
 import jigsaw.client.NodeBackup;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.Settling;
@@ -72,7 +73,8 @@ final class ClusterNodeCommands {
       if (!order.dryRun()) {
         System.err.printf(
             "Its folder is %s. Start it with 'jigsaw node', or here with 'jigsaw cluster up'.%n",
-            folder.addNode(name, entry.path("revision").asLong(), authority).path());
+            NewFolders.ofAddedNode(folder, name, entry.path("revision").asLong(), authority)
+                .path());
       }
       return 0;
     }

@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
+import jigsaw.client.NewFolders;
 import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.MissionFiles;
@@ -88,7 +89,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     Mission mission = MissionFiles.read(missionFile, System.err::println);
     if (regions) {
       ClusterFolder folder =
-          ClusterFolder.create(
+          NewFolders.ofCluster(
               dir,
               mission,
               Layout.localRegions(
@@ -103,7 +104,7 @@ final class ClusterUpCommand implements Callable<Integer> {
             Objects.requireNonNullElse(nodes, Layout.MIN_NODES),
             Objects.requireNonNullElse(basePort, 0),
             stripes.count());
-    return ClusterFolder.create(dir, mission, placement);
+    return NewFolders.ofCluster(dir, mission, placement);
   }
 
   private ClusterFolder openUnchanged() {

@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 import jigsaw.cli.io.MutedThreads;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
+import jigsaw.client.NewFolders;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.Polling;
 import jigsaw.core.spec.Mission;
@@ -79,7 +80,7 @@ final class Rehearsal {
     long liveFromMs = System.currentTimeMillis() + LEAD.toMillis();
     RehearsalTrace trace = new RehearsalTrace(liveFromMs, liveFromMs + PLAY.toMillis());
     Mission mission = trace.mission();
-    ClusterFolder cluster = ClusterFolder.create(folder, mission, Layout.ephemeral(mission));
+    ClusterFolder cluster = NewFolders.ofCluster(folder, mission, Layout.ephemeral(mission));
     Future<?> first = startNode(cluster.node(0));
     for (int node = 1; node < Layout.MIN_NODES; node++) {
       Future<?> _ = startNode(cluster.node(node));

@@ -6,9 +6,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
+import jigsaw.client.NewFolders;
 import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.text.InputException;
@@ -55,7 +55,7 @@ public final class ScratchCluster implements AutoCloseable {
   public synchronized LocalCluster createRegions(Mission mission, int basePort) {
     List<String> regions = MissionSplit.regionsOf(mission);
     return new LocalCluster(
-        ClusterFolder.create(
+        NewFolders.ofCluster(
             folder.resolve("cluster"),
             mission,
             Layout.localRegions(regions, basePort),
@@ -64,7 +64,7 @@ public final class ScratchCluster implements AutoCloseable {
 
   /** The same, with a placement of the caller's. */
   synchronized LocalCluster create(Mission mission, Placement placement) {
-    return new LocalCluster(ClusterFolder.create(folder.resolve("cluster"), mission, placement));
+    return new LocalCluster(NewFolders.ofCluster(folder.resolve("cluster"), mission, placement));
   }
 
   @Override

@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 |---|---|---|
 | A false Clear: `recover` lifted an earlier crash, of which it got no log | A start after a clean run looked clean, while the client still wanted the log since the crash | `crashed_after_ms` stays set until a recovery. The log is that since the last start without it |
-| A false Clear: a source lost its folder before its first event, and crashed | A new file promised to show crashes | It greets with `"shows_crashes":false`, and the agent doubts the absence of a source that it knows (`LostNumbersTest`). At first only memory held that, so one unheard clean run hid the crash again, as a second tester (a model) showed. The file now does |
+| A false Clear: a source lost its folder before its first event, and crashed | A new file promised to show crashes | It greets with `"shows_crashes":false`, and the agent doubts the absence of a source that it knows (`LostNumbersTest`). At first only memory held that, so one unheard clean run hid the crash again, as a second tester (a model) showed. The file now does. That made doubt of a first run which closed before it read the answer, as that tester showed too, so `close` now waits up to 0.5 s for it |
 | `recover` dropped its log, after one start under a fast clock or after a long `blind` | The log's start could only rise | A clean start sets it. Only a kept action's time lasts, and actions behind that are counted |
 | A false Clear: a logged `blind` was passed over | Any that ended before a kept one was taken as kept | The file has the sum of the kept ends. If the log's differs, all are recorded |
 | One client refused a log that the other had kept | The hash was of each one's spelling of a fraction | It leaves out final zeros. `recoveries.py` found this too |

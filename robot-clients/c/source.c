@@ -12,7 +12,7 @@
 #include "link.h"
 
 /* The agent takes lines of 64 KiB. The client's own fields need the rest. */
-enum { MAX_FIELD_BYTES = 64800, MAX_TYPE_BYTES = 64, ALIVE_MS = 250 };
+enum { MAX_FIELD_BYTES = 64800, MAX_TYPE_BYTES = 64, ALIVE_MS = 250, FIRST_REPLY_MS = 500 };
 
 /* The agent widens a span a little, which must not reach a blind before it. */
 enum { CLEARANCE_MS = 300 };
@@ -130,12 +130,16 @@ static bool is_own(jigsaw_source *source) {
   return true;
 }
 
+static bool await_reply(jr_link *link, int64_t until_ms);
+
 int jigsaw_close(jigsaw_source *source) {
   if (!source) return 0;
   int result = 0;
   if (is_own(source)) {
     source->outbox.exposed = false;
     result = jr_outbox_save(&source->outbox);
+    /* Or the next start is doubt, if the agent has heard. */
+    if (source->outbox.is_new) await_reply(&source->link, jr_uptime_ms() + FIRST_REPLY_MS);
   }
   release(source);
   return result;

@@ -492,6 +492,14 @@ class Cases(unittest.TestCase):
             self.assertIs(self.accept().take()["shows_crashes"], True)
             program.close()
 
+    def test_a_short_first_run_reads_the_answer_as_it_closes(self) -> None:
+        self.listen()
+        program = self.start()
+        self.accept().take()
+        program.close()
+        self.start()
+        self.assertIs(self.accept().take()["shows_crashes"], True)
+
     def leave_a_fast_clocks_file(self, acted: bool) -> None:
         """As after a clean run under a clock that was an hour fast."""
         fast_ms = now_ms() + 3_600_000

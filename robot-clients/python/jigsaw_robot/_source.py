@@ -22,6 +22,7 @@ from ._recovery import MOST_AHEAD_MS, key_of
 
 _T = TypeVar("_T")
 _ALIVE_MS = 250
+_FIRST_REPLY_MS = 500
 _MAX_LINE_BYTES = 65_000  # The agent takes 64 KiB, and `clock_set` may be added.
 _MAX_PATH_BYTES = 107
 _CLEARANCE_MS = 300  # The agent widens a span a little, which must not reach a `blind` before it.
@@ -295,6 +296,8 @@ class Source:
                 if cleanly and not self._closed:
                     self._outbox.exposed = False
                     self._outbox.save()
+                    if self._outbox.is_new:  # Or the next start is doubt, if the agent has heard.
+                        self._await_reply(uptime_ms() + _FIRST_REPLY_MS)
             finally:
                 self._release()
 

@@ -113,3 +113,15 @@ Between the two, `b7b787d6` took routine work out of a Violation's way. These ru
 | p99 during the replay, ms | 7.2, 12.4, 9.9 | 12.8, 10.7, 15.7 |
 | CPU of the cluster, cores | 2.78, 2.83, 2.84 | 3.49, 2.97, 2.66 |
 | seconds for which the host kept the cores waiting | 24, 17, 1 | 112, 1, 1 |
+
+`d7b6b3ed` has nearly all the later fixes, and was timed in the same way. The judge passed every run, and the host held none back.
+
+| | 0.6.0 | with the fixes |
+|---|---|---|
+| live wait, p99, ms | 43.8, 44.5, 43.4 | 40.4, 40.7, 42.6 |
+| worst wait after the kill, ms | 254, 333, 262 | 237, 282, 247 |
+| p99 during the replay, ms | 8.6, 18.4, 10.0 | 8.6, 11.9, 9.0 |
+| CPU of the cluster, cores | 2.69, 3.03, 2.99 | 2.72, 2.89, 3.03 |
+| decided within 2 s, % | 98.2, 98.1, 98.1 | 98.2, 98.3, 98.2 |
+
+Two of its three kills caused no election, against none of 0.6.0's, so the waits after the kill do not compare.

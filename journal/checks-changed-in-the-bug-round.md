@@ -141,3 +141,7 @@ A model that had written none of these changes read them. Its own changes, in th
 | `RouteCheck` | Yes. The old demand was wrong: a last window with a Violation and a contradicted Clear has no end to page |
 | `Oracle.hiddenLagMs` at zones | It was looser in every regional seed, by a second. `HiddenLag` confines that to runs with such slow letters |
 | `SquadExpiryTest` | **Looser** in time: beside one cut link a round may take 6 s, and not 1 s. That is the fix's recorded cost, and no promise bounds it |
+| The clients' test of a file that is not new | Stricter. A file must stay new until an agent has answered, and then be old in both clients |
+| The new `slow` tags, and CI's parts | Yes. Every slow test still runs in one part |
+
+Three sabotages no longer applied, and were mended. `no-time-floor` is caught again. The two `gate-skips` patches apply; one search was stopped after two minutes with no find, and the other was not run.

@@ -85,7 +85,7 @@ class DisasterTest {
     cluster.kill(1);
     discardData(0);
     discardData(1);
-    checkAftermath();
+    checkAftermath(false);
   }
 
   @Test
@@ -112,7 +112,7 @@ class DisasterTest {
     assertThat(Jigsaw.succeed("status", "--cluster", dir)).contains("jigsaw cluster resume");
     order("cluster", "resume");
     assertThat(Jigsaw.succeed("status", "--cluster", dir)).doesNotContain("jigsaw cluster resume");
-    checkAftermath();
+    checkAftermath(true);
 
     CompletableFuture<FeedRecord> decidedAgain = new CompletableFuture<>();
     try (FeedSubscription _ =
@@ -218,16 +218,33 @@ class DisasterTest {
     awaitAnswers(first + 1, "violation", "violation", "clear");
   }
 
-  private void checkAftermath() throws Exception {
+  private void checkAftermath(boolean restored) throws Exception {
     cluster.up();
     markAll(first + 2);
     awaitAnswers(first, "violation", "clear", "clear");
     awaitAnswers(first + 1, "violation", "unknown", "clear");
-    assertThat(evidenceOf(SAFE)).hasSize(1);
-    assertThat(evidenceOf(LOST)).isEmpty();
+    Jigsaw.Outcome safe = sealedEvidenceOf(SAFE);
+    assertThat(safe.status()).as(safe.err()).isZero();
+    assertThat(safe.out()).hasLineCount(1);
+    Jigsaw.Outcome gone = sealedEvidenceOf(LOST);
+    assertThat(gone.status()).as(gone.err()).isEqualTo(restored ? 4 : 0);
+    assertThat(gone.out()).isEmpty();
     JsonNode reopened = Objects.requireNonNull(zones(first + 1).get(key(LOST, first + 1)));
     assertThat(reopened.get("missing").findValuesAsString("agent"))
         .containsOnly(leaderOf(LOST).name);
+  }
+
+  /** These agents seal only past windows, so after a restore nothing shows where their logs end. */
+  private Jigsaw.Outcome sealedEvidenceOf(int post) throws Exception {
+    return Jigsaw.run(
+        "evidence",
+        "--cluster",
+        dir,
+        "--json",
+        "--agent",
+        leaderOf(post).name,
+        "--to",
+        mission.endOf(first + 2));
   }
 
   private ScriptedAgent leaderOf(int post) {

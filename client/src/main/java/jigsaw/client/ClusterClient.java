@@ -179,9 +179,7 @@ public final class ClusterClient {
     if (all == null) {
       return this;
     }
-    JsonNode told =
-        failover.ask(
-            List.of(), node -> requests.get(node, requests.scoped("regions", "place", name)));
+    JsonNode told = failover.ask(List.of(), node -> all.regionsFrom(requests, node, name));
     NodeRequests later = requests.to(RegionalReading.nodesIn(told, requests));
     Failover fetching = new Failover(later);
     fetching.favour(failover);

@@ -106,6 +106,27 @@ final class RegionalReading {
     return new ClusterState(revision, mission, nodes, KeyRing.NONE, false, HistoryStamp.NONE);
   }
 
+  /**
+   * The document of {@code /v1/regions}. A node whose data is from before its region was split is
+   * passed over, since it would answer for the new region's places without asking that.
+   */
+  JsonNode regionsFrom(NodeRequests requests, int node, String place) throws IOException {
+    JsonNode told = requests.get(node, requests.scoped("regions", "place", place));
+    if (hasMissedASplit(
+        requests.nodes().get(node).name(), NewRegions.atlasIn(told), folder.latestAtlas())) {
+      throw new IOException("its data is from before 'cluster add-region'");
+    }
+    return told;
+  }
+
+  /** Another region's split does not count, since a node may be cut off from that. */
+  static boolean hasMissedASplit(String node, Atlas told, Atlas known) {
+    return known.regions().stream()
+        .filter(home -> home.nodes().stream().anyMatch(one -> one.name().equals(node)))
+        .map(Atlas.Region::name)
+        .anyMatch(home -> told.descentsOf(home).count() < known.descentsOf(home).count());
+  }
+
   /** The nodes that are known keep their indexes. */
   static List<Placement.Node> nodesIn(JsonNode regions, NodeRequests requests) {
     Map<String, Placement.Node> nodes = new LinkedHashMap<>();

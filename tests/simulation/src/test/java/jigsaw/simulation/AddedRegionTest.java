@@ -206,6 +206,21 @@ class AddedRegionTest {
   }
 
   @Test
+  void nodesThatRunStandInsKeepTheNameByWhichTheyAreTheirHost() {
+    regions.awaitMirrored("far");
+    Configuration borrowed = west().withSetting("borrowed-name", "west");
+    assertThat(Growth.begin("west", NEW).applyTo(borrowed, 0).changes()).isNotEmpty();
+    regions.burn("n7", "n8", "n9");
+    regions.takeOver("far", regions.node("n1"));
+
+    Configuration hosting = borrowed.withAtlas(west().atlas());
+
+    assertThatThrownBy(() -> Growth.begin("west", NEW).applyTo(hosting, 0))
+        .hasMessageContaining("runs stand-ins");
+    assertThat(Growth.begin("mid", NEW).applyTo(hosting, 0).changes()).isNotEmpty();
+  }
+
+  @Test
   void noSplitGoesAheadOfTheMirror() {
     regions.cutOff("n4", "n5", "n6");
     order();

@@ -146,6 +146,14 @@ public record Growth(String region, String rest, List<Integer> nodes, long halt,
     } else if (current.placement().nodes().stream()
         .anyMatch(node -> node.isStandIn() && !node.isRevoked())) {
       cause = "its home has been taken over; run 'cluster hand-back' first";
+    } else if (Unicode.same(name, current.region())
+        && current.atlas().regions().stream()
+            .anyMatch(
+                other ->
+                    !other.name().equals(current.region())
+                        && other.host().equals(current.region()))) {
+      cause =
+          "its home runs stand-ins, and is known as their host by that name; run 'cluster hand-back' first";
     } else if (!current.plans().isEmpty()) {
       cause =
           "its home has planned changes of the mission; cancel them, and plan them again afterwards";

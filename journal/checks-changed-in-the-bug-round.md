@@ -145,3 +145,5 @@ A model that had written none of these changes read them. Its own changes, in th
 | The new `slow` tags, and CI's parts | Yes. Every slow test still runs in one part |
 
 Three sabotages no longer applied, and were mended. `no-time-floor` is caught again. The two `gate-skips` patches apply; one search was stopped after two minutes with no find, and the other was not run.
+
+`DisasterTest` asks for evidence up to the last sealed window, and after a restore expects exit 4 for the agent whose event is gone. It had taken [exit 0](bugs/log-whole-after-restore.md) for right. The events that it expects are the same.

@@ -11,3 +11,5 @@ That does not hold for a take-over, whose old epoch may have run on. For the sam
 
 **Cost.** While a stored or dead robot is unheard and not declared lost, `evidence` prints all that there is and exits 4, if its period begins before the restore and is not sealed.
 The error keeps the old sentence within it, since clients of 0.6.0 know it by those words.
+
+**Still open.** Two lost disks that cost no order begin no new history, so there the query still exits 0. Only the shards know that time. No fix was tried.

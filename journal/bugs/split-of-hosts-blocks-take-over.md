@@ -1,6 +1,7 @@
-# `add-region` on nodes that run stand-ins blocks that region's take-over (open)
+# `add-region` renamed the host of stand-ins, and their next take-over was refused
 
-- **Found by** an independent tester (a model), on real processes. 0.6.0 does not have it.
-- **Showed.** The hosts of south's stand-ins gave their name to new nodes, and burnt. `take-over south` was refused beside a whole mirror, with "its stand-ins are starting".
-- **Cause,** by a reading of the code. The atlas names a region's host, and `RegionSplit.atlasOf` leaves that entry when the name passes to the new nodes. `TakeOverPlanner.plan` then takes the order for a repeat.
-- **Test.** `takeover/split_of_hosts_blocks_take_over` is expected to fail.
+- **Found by** an independent tester (a model), on real processes. 0.6.0 passed its script.
+- **Cause.** The atlas names a host by its region. The old nodes gave their borrowed name to the new ones, so the take-over found its stand-ins "starting" there.
+- **Fix.** That `add-region` is refused until the hand-back. Renaming the host would change another region's entry, which only that region may do. Other names can still be split off.
+- **Test.** `AddedRegionTest.nodesThatRunStandInsKeepTheName...`, written with the fix. The tester's script was not run again.
+- **Not covered.** A cluster that 0.6.0 has already split so.

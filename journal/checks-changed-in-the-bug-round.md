@@ -147,3 +147,4 @@ A model that had written none of these changes read them. Its own changes, in th
 Three sabotages no longer applied, and were mended. `no-time-floor` is caught again. The two `gate-skips` patches apply; one search was stopped after two minutes with no find, and the other was not run.
 
 `DisasterTest` asks for evidence up to the last sealed window, and after a restore expects exit 4 for the agent whose event is gone. It had taken [exit 0](bugs/log-whole-after-restore.md) for right. The events that it expects are the same.
+A second model read that, and did not run it. It is stricter after a restore. It no longer asks for the whole log, which rightly cannot be called whole there. After two lost disks it demands the open bug's exit 0, and is not marked as expected to fail.

@@ -57,6 +57,9 @@ class SavedTracksTest {
         "''|time=UTC (hh:mm:ss)|date,UTC (hh:mm:ss),lat,lon~2026-07-25,14:30:00,54,-1.5",
         "UTC|''|date,time,lat,lon~2026-07-25,23:00:00,54,-1.5~2026-07-25,14:30:00,54,-1.5",
         "UTC|''|time,lat,lon,agl~2026-07-25 14:30:00,54,-1.5,NA",
+        "UTC|time=t|t,lat,lon,tz~2026-07-25 14:30:00,54,-1.5,0.35",
+        "UTC|time=t|t,lat,lon,timezone~2026-07-25 14:30:00,54,-1.5,NA",
+        "UTC|time=t|t,lat,lon,offset~2026-07-25 14:30:00,54,-1.5,-1250",
         "UTC|''|,rad,rad~time,lat,lon~2026-07-25T14:30:00Z,0.942477796,-0.026179939"
       })
   void itIsReadRightly(String zone, String chosen, String table) throws IOException {

@@ -227,6 +227,7 @@ class DisasterTest {
     assertThat(safe.status()).as(safe.err()).isZero();
     assertThat(safe.out()).hasLineCount(1);
     Jigsaw.Outcome gone = sealedEvidenceOf(LOST);
+    // The 0 is an open bug: nothing tells the query that two disks were lost.
     assertThat(gone.status()).as(gone.err()).isEqualTo(restored ? 4 : 0);
     assertThat(gone.out()).isEmpty();
     JsonNode reopened = Objects.requireNonNull(zones(first + 1).get(key(LOST, first + 1)));

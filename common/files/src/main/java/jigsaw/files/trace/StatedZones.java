@@ -31,6 +31,10 @@ final class StatedZones {
   /** Such letters name several zones, but never UTC. */
   private static final Pattern LETTERS = Pattern.compile("[(\\[](?!GMT|WET)[A-Z]{2,3}T[)\\]]");
 
+  /** The same letters, or a count of hours, minutes or seconds. */
+  private static final Pattern SOME_ZONE =
+      Pattern.compile("(?!WET)[A-Z]{2,3}T|[-+]?\\d+(:\\d\\d|[.,](0|5|75)0*)?");
+
   private static final Pattern NO_OFFSET = Pattern.compile("Z|[-+]?0[0:.,]*");
   private static final Set<String> NAMES = ZoneId.getAvailableZoneIds();
 
@@ -76,14 +80,18 @@ final class StatedZones {
     return Stream.concat(
             inLetters.stream(),
             sure.stream()
-                .filter(column -> !row.cell(column).isEmpty() && zoneAt(row, column).isEmpty())
+                .filter(
+                    column ->
+                        SOME_ZONE.matcher(row.cell(column)).matches()
+                            && zoneAt(row, column).isEmpty())
                 .map(table.header()::cell))
         .findFirst();
   }
 
   private Optional<ZoneId> zoneAt(CsvTable.Row row, int column) {
     String cell = row.cell(column);
-    if (OFFSET.matcher(cell).matches() || (cell.contains("/") && NAMES.contains(cell))) {
+    if ((OFFSET.matcher(cell).matches() && (cell.contains(":") || sure.contains(column)))
+        || (cell.contains("/") && NAMES.contains(cell))) {
       return Optional.of(ZoneId.of(cell));
     }
     return sure.contains(column) && NO_OFFSET.matcher(cell).matches()

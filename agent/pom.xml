@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.swarmjigsaw</groupId>
     <artifactId>jigsaw-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>jigsaw-agent</artifactId>
   <description>The library that robots embed</description>

@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.15)
-project(jigsaw-robot VERSION 0.6.0 LANGUAGES C)
+project(jigsaw-robot VERSION 0.7.0 LANGUAGES C)
 include(GNUInstallDirs)
 
 # It is static unless BUILD_SHARED_LIBS is on.

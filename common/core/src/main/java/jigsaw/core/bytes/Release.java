@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>A process has one, so that no encoder needs it passed in. Any thread may call it.
  */
 public final class Release {
-  public static final String NAME = "0.6.0";
+  public static final String NAME = "0.7.0";
 
   /** That of release 0.6.0, the first from which nodes are upgraded one at a time. */
   public static final int BASE_FORMAT = 2;

@@ -148,3 +148,5 @@ Three sabotages no longer applied, and were mended. `no-time-floor` is caught ag
 
 `DisasterTest` asks for evidence up to the last sealed window, and after a restore expects exit 4 for the agent whose event is gone. It had taken [exit 0](bugs/log-whole-after-restore.md) for right. The events that it expects are the same.
 A second model read that, and did not run it. It is stricter after a restore. It no longer asks for the whole log, which rightly cannot be called whole there. After two lost disks it demands the open bug's exit 0, and is not marked as expected to fail.
+
+`ConfirmedAnswersTest` failed once in CI, in its own mock: that added a node at every call for the latest configuration, and a second call was refused. It now adds the node once. Its assertion is the same, and nobody else has read the change.

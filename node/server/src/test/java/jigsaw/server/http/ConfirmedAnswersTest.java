@@ -55,8 +55,16 @@ class ConfirmedAnswersTest {
       cluster.prefer(0);
       AdminClient admin = new AdminClient(cluster.folder);
       ScriptedNode node = cluster.nodes.getFirst();
+      Placement.Node added = new Placement.Node("n4", "", "h", 1, 2, 3);
+      // The node may ask for the latest more than once.
       node.hearsOfLatest =
-          () -> node.commitChange(NodeChanges.add(new Placement.Node("n4", "", "h", 1, 2, 3)));
+          () -> {
+            synchronized (added) {
+              if (node.current().placement().indexOf("n4") < 0) {
+                node.commitChange(NodeChanges.add(added));
+              }
+            }
+          };
 
       assertThat(
               admin

@@ -45,8 +45,11 @@ final class Rehearsal {
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("rehearsal").factory());
   private final CountDownLatch serving = new CountDownLatch(Layout.MIN_NODES);
   private final CompletableFuture<Void> outcome = new CompletableFuture<>();
+  private final CountDownLatch beforeOutage;
 
-  private Rehearsal() {}
+  private Rehearsal(CountDownLatch beforeOutage) {
+    this.beforeOutage = beforeOutage;
+  }
 
   /**
    * Returns whether it ran to its end. However it ends, its threads, process and folder are gone.
@@ -56,13 +59,18 @@ final class Rehearsal {
    */
   static boolean run(Path folder, BooleanSupplier mustStop)
       throws ExecutionException, InterruptedException {
-    Rehearsal rehearsal = new Rehearsal();
+    return run(folder, mustStop, LEAD.plus(PLAY).plusSeconds(2), new CountDownLatch(0));
+  }
+
+  /** The same, but it goes on until the latch opens, and is given up only at the limit. */
+  static boolean run(
+      Path folder, BooleanSupplier mustStop, Duration limit, CountDownLatch beforeOutage)
+      throws ExecutionException, InterruptedException {
+    Rehearsal rehearsal = new Rehearsal(beforeOutage);
     try (MutedThreads _ = new MutedThreads();
         ExecutorService threads = rehearsal.threads) {
       Future<?> _ = rehearsal.fork(() -> rehearsal.direct(folder));
-      Polling.until(
-          LEAD.plus(PLAY).plusSeconds(2),
-          () -> rehearsal.outcome.isDone() || mustStop.getAsBoolean());
+      Polling.until(limit, () -> rehearsal.outcome.isDone() || mustStop.getAsBoolean());
       // What is interrupted from here on has not failed.
       rehearsal.outcome.cancel(false);
       threads.shutdownNow();
@@ -89,6 +97,7 @@ final class Rehearsal {
     serving.await();
     try (Watchers _ = new Watchers(cluster, liveFromMs)) {
       Thread.sleep(Math.max(0, liveFromMs + OUTAGE_AFTER.toMillis() - System.currentTimeMillis()));
+      beforeOutage.await();
       first.cancel(true);
       Thread.sleep(PLAY.minus(OUTAGE_AFTER));
     }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
@@ -21,6 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RehearsalTest {
+  /** How far a rehearsal gets in its own time depends on the cores that it is left. */
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
   @TempDir private Path temp;
 
   @Test
@@ -50,25 +54,27 @@ class RehearsalTest {
   void itBreaksEveryRuleButNoLimit() throws Exception {
     Path folder = temp.resolve("rehearsal");
     Set<Integer> broken = ConcurrentHashMap.newKeySet();
-    Thread reader = Thread.ofPlatform().start(() -> noteBrokenRules(folder, broken));
+    CountDownLatch unbroken = new CountDownLatch(3);
+    Thread reader = Thread.ofPlatform().start(() -> noteBrokenRules(folder, broken, unbroken));
 
-    boolean whole = Rehearsal.run(folder, () -> false);
+    boolean whole = Rehearsal.run(folder, () -> false, PATIENCE, unbroken);
 
     reader.interrupt();
-    assertThat(whole).isTrue();
     assertThat(broken).containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(whole).isTrue();
   }
 
-  private static void noteBrokenRules(Path folder, Set<Integer> broken) {
-    Polling.until(Duration.ofSeconds(10), () -> ClusterFolder.exists(folder));
+  private static void noteBrokenRules(Path folder, Set<Integer> broken, CountDownLatch unbroken) {
+    Polling.until(PATIENCE, () -> ClusterFolder.exists(folder));
     ClusterClient client = new ClusterClient(ClusterFolder.open(folder));
-    Polling.until(Duration.ofSeconds(10), () -> answers(client));
+    Polling.until(PATIENCE, () -> answers(client));
     try (FeedSubscription _ =
         client.watch(
             client.start(),
             record -> {
-              if (record.verdict().answer() == Answer.VIOLATION) {
-                broken.add(record.verdict().rule());
+              if (record.verdict().answer() == Answer.VIOLATION
+                  && broken.add(record.verdict().rule())) {
+                unbroken.countDown();
               }
             })) {
       Thread.sleep(Long.MAX_VALUE);

@@ -1,14 +1,13 @@
-# Late Violations and short counts in the closing record
+# Late Violations in a record that shared its machine
 
-**Found by** the load script and checker of an independent tester (a model), run again at `2fcf1ddf`. **Open:** nothing is traced, and no fix was tried.
+**Found by** the load script and checker of an independent tester (a model), at `2fcf1ddf`. A plain cluster at the standard load and three regions ran side by side, on 17 and 15 cores and one disk.
+No verdict was wrong, and every event was acknowledged. But 243 of 5,114 Violations of the plain one took over 5 s, at worst 13.8 s, most while a node refilled an empty or old disk. They waited for the acknowledgement.
 
-**How it showed.** A plain cluster at the standard load and three regions ran side by side, on 17 and 15 cores. No verdict was wrong, and every event was acknowledged.
+**Guess.** A regression since `8d174a67`, where the worst promised wait was 3.8 s.
 
-| run | seen |
-|---|---|
-| plain | 243 of 5,114 Violations took over 5 s, at worst 13.8 s. Most came while a node refilled an empty or old disk. In the six that were printed, the wait was for the acknowledgement. `bench` exited 4 |
-| regional | 6 of 3,432 readings of `status` counted fewer decided verdicts than had been shown, and one of them fewer Violations. `bench` counted 92 verdicts as taken back; the readers saw 91 become `unavailable` in the take-over |
+**What was seen.** The same commit, seed and script, alone on 24 cores, kept every check: 2,698 promised Violations, at worst 727 ms, and 29.2 million events. So it was no regression, and is a case of [shared cores](late-on-few-cores.md).
+Whether the cores or the disk ran short was not told apart.
 
-At `8d174a67`, with the machine less busy and an earlier schedule of faults, the worst promised wait was 3.8 s, and `status` held. So the cause may be the shared disk, the schedule or a later change.
+The regional run's short counts in `status` [had another cause](status-added-up-two-windows.md).
 
-The script `sizes/short_blinds_fill_the_heap` also saw one Violation take 19.6 s, at `7b9b9e86` on two busy cores. It was not run again.
+The script `sizes/short_blinds_fill_the_heap` also saw one Violation take 19.6 s, at `7b9b9e86` on two busy cores.

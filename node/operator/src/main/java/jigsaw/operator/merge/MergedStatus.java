@@ -42,15 +42,13 @@ public final class MergedStatus {
 
   private final Atlas atlas;
   private final List<RegionPart> overviews;
-  private final TwinIncidents twins;
 
   /** By owner: each proof, and the owner's own row for that place if it has one. */
   private final Map<String, Map<JsonNode, JsonNode>> proofs = new HashMap<>();
 
-  public MergedStatus(Atlas atlas, List<RegionPart> overviews, TwinIncidents twins) {
+  public MergedStatus(Atlas atlas, List<RegionPart> overviews) {
     this.atlas = atlas;
     this.overviews = overviews;
-    this.twins = twins;
     Function<ObjectNode, JsonNode> placeOf = row -> row.deepCopy().retain("rule", "place", "owner");
     Map<JsonNode, JsonNode> owned = new HashMap<>();
     List<ObjectNode> proved = new ArrayList<>();
@@ -72,7 +70,7 @@ public final class MergedStatus {
                 .put(row, owned.getOrDefault(placeOf.apply(row), Json.MAPPER.missingNode())));
   }
 
-  public ObjectNode overview() {
+  public ObjectNode overview(TwinIncidents twins) {
     ObjectNode whole =
         RegionPart.join(overviews).without(List.of(BROKEN, TwinIncidents.BORROWED, "about"));
     List<ObjectNode> rules =
@@ -114,9 +112,9 @@ public final class MergedStatus {
     return whole;
   }
 
-  /** From parts whose {@code now} are this one's overviews. */
-  public ObjectNode status(List<RegionPart> parts) {
-    ObjectNode whole = attention(atlas, parts).set("now", overview());
+  /** A status but for its {@code now}, from parts whose {@code now} are this one's overviews. */
+  public ObjectNode soFar(List<RegionPart> parts) {
+    ObjectNode whole = attention(atlas, parts);
     List<ObjectNode> rules = withAnswers(parts.stream().flatMap(part -> rulesSoFar(part).stream()));
     whole.put("answer", answerOf(rules)).putArray("rules").addAll(rules);
     return whole;

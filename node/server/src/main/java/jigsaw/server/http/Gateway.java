@@ -195,11 +195,7 @@ final class Gateway {
         () ->
             gather(
                 scope,
-                region ->
-                    OperatorEndpoints.inBackground(
-                        () ->
-                            new RegionPart(
-                                region, false, partOf(region, scope, route, parameters))),
+                region -> askOne(region, scope, route, parameters),
                 view ->
                     new RegionPart(
                         view.region(),
@@ -217,6 +213,12 @@ final class Gateway {
         .thenApplyAsync(
             all -> scope.isRegional() ? merge.apply(all) : all.getFirst().document(),
             Thread::startVirtualThread);
+  }
+
+  CompletableFuture<RegionPart> askOne(
+      String region, ReaderScope scope, String route, Parameters parameters) {
+    return OperatorEndpoints.inBackground(
+        () -> new RegionPart(region, false, partOf(region, scope, route, parameters)));
   }
 
   /** One region's part. It blocks, and throws {@link RegionAwayException}. */

@@ -28,6 +28,7 @@ import jigsaw.mission.query.AwaitedAgents;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.operator.incident.NamedHomes;
 import jigsaw.operator.merge.MergedStatus;
+import jigsaw.operator.merge.OneWindow;
 import jigsaw.operator.merge.RegionCards;
 import jigsaw.operator.merge.RegionPart;
 import jigsaw.operator.status.Overview;
@@ -88,7 +89,7 @@ final class MissionStatusEndpoint {
                 scope,
                 OVERVIEW,
                 parameters,
-                parts -> withCards(scope, merging(scope, parts).overview()))));
+                parts -> withCards(scope, overviewOf(scope, parameters, parts)))));
   }
 
   void status(Context request, Reply reply) throws IOException {
@@ -124,9 +125,9 @@ final class MissionStatusEndpoint {
         route,
         parameters,
         parts -> {
-          ObjectNode whole =
-              merging(scope, parts.stream().map(part -> part.within("now")).toList()).status(parts);
-          ObjectNode now = whole.withObjectProperty("now");
+          List<RegionPart> nows = parts.stream().map(part -> part.within("now")).toList();
+          ObjectNode whole = new MergedStatus(gateway.known().atlas(), nows).soFar(parts);
+          ObjectNode now = overviewOf(scope, parameters, nows);
           return whole.set("now", withCards ? withCards(scope, now) : now.without("regions"));
         });
   }
@@ -141,10 +142,10 @@ final class MissionStatusEndpoint {
           ReaderScope wide = gateway.known().scopeOf(List.of(region));
           ReaderScope its =
               new ReaderScope(wide.named(), wide.provers(), wide.regions(), scope.confined());
+          Parameters none = new Parameters(Map.of());
           return its.equals(scope)
               ? CompletableFuture.completedFuture(overview)
-              : merged(
-                  its, OVERVIEW, new Parameters(Map.of()), parts -> merging(its, parts).overview());
+              : merged(its, OVERVIEW, none, parts -> overviewOf(its, none, parts));
         });
     return overview;
   }
@@ -186,21 +187,28 @@ final class MissionStatusEndpoint {
       Parameters parameters,
       Function<List<RegionPart>, ObjectNode> merge) {
     int limit = limitIn(parameters);
-    // With many regions, each gives only its share of the rows that one node can merge at once.
-    int ofEach = Math.clamp(MOST_MERGED / scope.regions().size(), 1, limit);
     return gateway.merged(
         scope,
         route,
-        parameters.with("limit", ofEach),
+        ofEach(scope, parameters),
         merge.andThen(whole -> ShortLists.cut(whole, limit)));
+  }
+
+  /** With many regions, each gives only its share of the rows that one node can merge at once. */
+  private static Parameters ofEach(ReaderScope scope, Parameters parameters) {
+    return parameters.with(
+        "limit", Math.clamp(MOST_MERGED / scope.regions().size(), 1, limitIn(parameters)));
   }
 
   private static int limitIn(Parameters parameters) {
     return Paging.of(parameters, ShortLists.USUAL).limit();
   }
 
-  private MergedStatus merging(ReaderScope scope, List<RegionPart> nows) {
-    return new MergedStatus(gateway.known().atlas(), nows, twins.among(scope, nows));
+  private ObjectNode overviewOf(ReaderScope scope, Parameters parameters, List<RegionPart> nows) {
+    Parameters share = ofEach(scope, parameters);
+    List<RegionPart> level =
+        OneWindow.of(nows, region -> gateway.askOne(region, scope, OVERVIEW, share));
+    return new MergedStatus(gateway.known().atlas(), level).overview(twins.among(scope, level));
   }
 
   private ObjectNode describe(Viewpoint view, Overview now) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.function.BooleanSupplier;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.Mission;
@@ -20,7 +21,14 @@ class CredentialTest {
   void aPersonsTokenIsSentAndNeverTakenForTheClusters() {
     Mission mission = Borderland.mission();
     ClusterFolder cluster =
-        NewFolders.ofCluster(temp.resolve("c"), mission, Layout.local(mission, 3, 7400, 1));
+        NewFolders.ofCluster(
+            temp.resolve("c"),
+            mission,
+            Layout.of(
+                mission,
+                Collections.nCopies(3, new Layout.Machine("127.0.0.1", "local")),
+                7400,
+                1));
     ClusterFolder asAda = cluster.withToken(Credential.of("ada"));
     assertThat(asAda.forOrders().is("ada") && asAda.forReading().is("ada")).isTrue();
     assertThat(asAda.adminToken()).isEqualTo(cluster.adminToken());

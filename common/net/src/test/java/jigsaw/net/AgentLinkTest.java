@@ -133,15 +133,15 @@ class AgentLinkTest {
         .isThrownBy(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
 
     ready.set(true);
-    Thread.sleep(200);
+    Sockets.await(() -> Sockets.listens(port));
     assertThat(next(dialProperly())).isEqualTo(next(bindings));
   }
 
   @Test
   void aCrowdAtOnePortLeavesNoOtherPortDeaf() throws Exception {
-    int other = Sockets.freePort();
+    int other = sockets.freePort();
     otherPorts = Set.of(other);
-    Thread.sleep(1500);
+    Sockets.await(() -> Sockets.listens(other));
     List<Socket> crowd = new ArrayList<>();
     for (int i = 0; i < 2048; i++) {
       crowd.add(new Socket(InetAddress.getLoopbackAddress(), other));
@@ -215,7 +215,7 @@ class AgentLinkTest {
 
   @Test
   void diallingADeadNodeEndsInClose() throws Exception {
-    port = Sockets.freePort();
+    port = sockets.freePort();
     assertThat(next(dialProperly())).isSameAs(CLOSED);
   }
 

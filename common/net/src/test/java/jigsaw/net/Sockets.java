@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import jigsaw.host.sim.HeldPorts;
 
 /** Real hosts on loopback, which record their failures instead of halting the test's JVM. */
 final class Sockets implements AutoCloseable {
@@ -22,6 +23,7 @@ final class Sockets implements AutoCloseable {
   final Authority authority = Authority.create();
   final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final List<NettyHost> hosts = new ArrayList<>();
+  private final HeldPorts ports = new HeldPorts();
 
   NettyHost newHost() {
     return newHost(InetAddress::getAllByName);
@@ -32,9 +34,15 @@ final class Sockets implements AutoCloseable {
     return hosts.getLast();
   }
 
-  static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+  int freePort() {
+    return ports.take();
+  }
+
+  static boolean listens(int port) {
+    try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 
@@ -52,6 +60,7 @@ final class Sockets implements AutoCloseable {
   @Override
   public void close() {
     hosts.forEach(NettyHost::close);
+    ports.close();
     assertThat(failures).isEmpty();
   }
 }

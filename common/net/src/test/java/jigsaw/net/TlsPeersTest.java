@@ -41,9 +41,9 @@ class TlsPeersTest {
   private final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
 
   @BeforeEach
-  void placeNodes() throws IOException {
+  void placeNodes() {
     for (String name : List.of("n1", "n2", "n3")) {
-      nodes.add(new Placement.Node(name, "", LOOPBACK, 0, Sockets.freePort(), 0));
+      nodes.add(new Placement.Node(name, "", LOOPBACK, 0, sockets.freePort(), 0));
     }
   }
 

@@ -3,6 +3,7 @@ package jigsaw.operator.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import jigsaw.client.Layout;
 import jigsaw.core.sample.Borderland;
@@ -12,7 +13,13 @@ import org.junit.jupiter.api.Test;
 
 class GrantsTest {
   private Configuration now =
-      new Configuration(Borderland.mission(), Layout.local(Borderland.mission(), 3, 7400, 1));
+      new Configuration(
+          Borderland.mission(),
+          Layout.of(
+              Borderland.mission(),
+              Collections.nCopies(3, new Layout.Machine("127.0.0.1", "local")),
+              7400,
+              1));
 
   @Test
   void aGrantInOneRegionTakesNothingFromAnother() {

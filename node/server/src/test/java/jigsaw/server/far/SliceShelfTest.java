@@ -3,6 +3,10 @@ package jigsaw.server.far;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import jigsaw.client.ClusterFolder;
@@ -21,12 +25,13 @@ import org.junit.jupiter.api.io.TempDir;
 class SliceShelfTest implements FarCalls {
   @Test
   void aNodeThatIsCutOffFromItsFirstStartKnowsEveryRegionsPlaces(@TempDir Path temp) {
+    SequencedMap<String, List<Layout.Machine>> machines = new LinkedHashMap<>();
+    Borderland.REGIONS.forEach(
+        region ->
+            machines.put(region, Collections.nCopies(3, new Layout.Machine("127.0.0.1", "local"))));
     ClusterFolder cluster =
         NewFolders.ofCluster(
-            temp.resolve("c"),
-            Borderland.mission(),
-            Layout.localRegions(Borderland.REGIONS, 7400),
-            1);
+            temp.resolve("c"), Borderland.mission(), Layout.ofRegions(machines, 7400), 1);
     Path node = cluster.region("west").node(0).path();
     SliceShelf shelf =
         new SliceShelf(

@@ -1,6 +1,9 @@
 package jigsaw.server.http;
 
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 import jigsaw.client.Layout;
 import jigsaw.core.region.Ground;
@@ -20,9 +23,12 @@ enum ClusterShape {
   /** Far has left a plain cluster, whose nodes are now called west. */
   SPLIT;
 
+  private static final List<Layout.Machine> MACHINES =
+      Collections.nCopies(3, new Layout.Machine("127.0.0.1", "local"));
+
   /** The first is west's home. */
   List<Configuration> homesOf(Mission mission) {
-    Placement nodes = Layout.local(mission, 3, 7400, 1);
+    Placement nodes = Layout.of(mission, MACHINES, 7400, 1);
     return switch (this) {
       case PLAIN -> List.of(new Configuration(mission, nodes));
       case REGIONAL -> founded(mission, Borderland.REGIONS);
@@ -36,6 +42,8 @@ enum ClusterShape {
   }
 
   private static List<Configuration> founded(Mission mission, List<String> withNodes) {
-    return Founding.of(mission, Layout.localRegions(withNodes, 7400), 1).regions();
+    SequencedMap<String, List<Layout.Machine>> machines = new LinkedHashMap<>();
+    withNodes.forEach(region -> machines.put(region, MACHINES));
+    return Founding.of(mission, Layout.ofRegions(machines, 7400), 1).regions();
   }
 }

@@ -9,18 +9,20 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.Layout;
 import jigsaw.client.NewFolders;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.host.sim.HeldPorts;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.net.FileDisk;
 import jigsaw.net.NettyHost;
 import jigsaw.server.backup.FreezableHost;
 import jigsaw.server.far.FarCalls;
+import jigsaw.wire.Placement;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.Point;
@@ -52,11 +54,18 @@ final class ScriptedCluster implements AutoCloseable {
   final ClusterClient client;
   final List<ScriptedNode> nodes = Stream.generate(ScriptedNode::new).limit(3).toList();
   private final Map<Integer, HttpApi> running = new TreeMap<>();
+  private final HeldPorts ports = new HeldPorts();
 
   ScriptedCluster(Path temp) {
-    folder = NewFolders.ofCluster(temp.resolve("c"), MISSION, Layout.local(MISSION, 3, 0, 1));
+    List<Placement.Node> places = Stream.of("n1", "n2", "n3").map(this::place).toList();
+    folder =
+        NewFolders.ofCluster(temp.resolve("c"), MISSION, PlacementPlanner.plan(MISSION, places, 1));
     client = new ClusterClient(folder);
     IntStream.range(0, 3).forEach(this::start);
+  }
+
+  private Placement.Node place(String name) {
+    return new Placement.Node(name, "local", "127.0.0.1", 0, 0, ports.take());
   }
 
   static Verdict.Subject window(int index) {
@@ -93,5 +102,6 @@ final class ScriptedCluster implements AutoCloseable {
   @Override
   public void close() {
     running.values().forEach(HttpApi::close);
+    ports.close();
   }
 }

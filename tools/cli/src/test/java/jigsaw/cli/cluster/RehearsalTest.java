@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +18,7 @@ import jigsaw.client.FeedSubscription;
 import jigsaw.client.Polling;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.verdict.Answer;
+import jigsaw.wire.Cursor;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,10 +69,11 @@ class RehearsalTest {
   private static void noteBrokenRules(Path folder, Set<Integer> broken, CountDownLatch unbroken) {
     Polling.until(PATIENCE, () -> ClusterFolder.exists(folder));
     ClusterClient client = new ClusterClient(ClusterFolder.open(folder));
-    Polling.until(PATIENCE, () -> answers(client));
+    List<Cursor> start = new ArrayList<>();
+    Polling.until(PATIENCE, () -> start.addAll(startOf(client)));
     try (FeedSubscription _ =
         client.watch(
-            client.start(),
+            start.getFirst(),
             record -> {
               if (record.verdict().answer() == Answer.VIOLATION
                   && broken.add(record.verdict().rule())) {
@@ -84,12 +87,11 @@ class RehearsalTest {
   }
 
   /** The folder is there before any node listens. */
-  private static boolean answers(ClusterClient client) {
+  private static List<Cursor> startOf(ClusterClient client) {
     try {
-      client.start();
-      return true;
+      return List.of(client.start());
     } catch (UnreachableException notYet) {
-      return false;
+      return List.of();
     }
   }
 

@@ -109,8 +109,9 @@ class FaultProxyTest {
 
   @Test
   void aTargetThatIsDownClosesTheCall() throws IOException {
+    InetSocketAddress entrance = proxy.listen(0, link, target);
     server.close();
-    caller.connect(proxy.listen(0, link, target));
+    caller.connect(entrance);
 
     assertThat(caller.getInputStream().read()).isEqualTo(-1);
     assertThat(link.connections()).isZero();

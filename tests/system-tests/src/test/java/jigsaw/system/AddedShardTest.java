@@ -30,8 +30,6 @@ import tools.jackson.databind.JsonNode;
 /** Three node processes become six, with two shards, under load. */
 @Tag("slow")
 class AddedShardTest {
-  private static final int PORT = Integer.getInteger("jigsaw.basePort", 0);
-
   @TempDir Path scratch;
 
   @AfterEach
@@ -47,7 +45,7 @@ class AddedShardTest {
     Jigsaw.succeed("generate", load, "--duration", "80s", "--start", "+10s");
     Path mission = load.resolve("mission.yaml");
     Path trace = load.resolve("trace.jsonl");
-    Jigsaw.succeed("cluster", "up", cluster(), "--mission", mission, "--base-port", PORT);
+    Jigsaw.succeed("cluster", "up", cluster(), "--mission", mission, "--base-port", Ports.next());
     ClusterFolder folder = ClusterFolder.open(cluster());
     ClusterClient client = ClusterClient.connect(folder);
     Queue<String> fed = new ConcurrentLinkedQueue<>();

@@ -43,11 +43,9 @@ import tools.jackson.databind.JsonNode;
  * again.
  *
  * <p>Run it with {@code mvn -pl tests/system-tests -am test -Dtest=BackDatedWeekTest -Dweek=true}.
- * Its ports begin at 15100, or at {@code -DbasePort}.
  */
 @EnabledIfSystemProperty(named = "week", matches = "true")
 class BackDatedWeekTest {
-  private static final int BASE_PORT = Integer.getInteger("basePort", 15_100);
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
   private static final int CLASSES_SHOWN = 12;
@@ -73,14 +71,7 @@ class BackDatedWeekTest {
     Path dir = temp.resolve("c");
     List<Footprint> days = new ArrayList<>();
     try (RunningCluster cluster = new RunningCluster(dir, week.writeMission(temp, 0))) {
-      Jigsaw.succeed(
-          "cluster",
-          "up",
-          dir,
-          "--mission",
-          temp.resolve("mission.yaml"),
-          "--base-port",
-          BASE_PORT);
+      cluster.up();
       play(0);
       order("retention", "3s");
       for (int day = 1; day < Week.DAYS; day++) {
@@ -109,7 +100,7 @@ class BackDatedWeekTest {
       case 3 -> apply(day);
       case 4 -> {
         apply(day);
-        order("cluster", "add", "n4", "--host", "127.0.0.1", "--base-port", BASE_PORT + 50);
+        order("cluster", "add", "n4", "--host", "127.0.0.1", "--base-port", Ports.next());
         Jigsaw.succeed("cluster", "up", dir);
         order("cluster", "drain", "n1");
       }

@@ -17,7 +17,7 @@ class BackupCommandTest {
     Path backup = temp.resolve("backup");
     long startsMs = System.currentTimeMillis() / Posts.WINDOW_MS * Posts.WINDOW_MS;
     LocalCluster cluster =
-        LocalCluster.create(dir, Posts.mission(3, startsMs, Mission.NO_END), 3, 0);
+        LocalCluster.create(dir, Posts.mission(3, startsMs, Mission.NO_END), 3, Ports.next());
     try {
       cluster.up();
       Jigsaw.succeed("cluster", "ready", "--cluster", dir);

@@ -78,7 +78,7 @@ class ClusterCommandsTest {
     Path copy = temp.resolve("copy");
     try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission);
         RunningCluster leftBehind = new RunningCluster(copy, mission)) {
-      LocalCluster.create(cluster.dir(), MissionFiles.read(mission), 3, 0);
+      LocalCluster.create(cluster.dir(), MissionFiles.read(mission), 3, Ports.next());
       assertThat(
               new ProcessBuilder("cp", "-a", cluster.dir().toString(), copy.toString())
                   .start()

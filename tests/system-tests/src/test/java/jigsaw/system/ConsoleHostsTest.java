@@ -45,13 +45,9 @@ class ConsoleHostsTest {
         Stream.of("localhost", "127.0.0.2", "127.0.0.3")
             .map(host -> new Layout.Machine(host, "local"))
             .toList();
-    int port =
-        Layout.local(mission, 3, Integer.getInteger("jigsaw.basePort", 0), 1)
-            .nodes()
-            .getFirst()
-            .agentPort();
     folder =
-        NewFolders.ofCluster(temp.resolve("c"), mission, Layout.of(mission, machines, port, 1));
+        NewFolders.ofCluster(
+            temp.resolve("c"), mission, Layout.of(mission, machines, Ports.next(), 1));
     chromium = Chromium.trusting(folder.path().resolve("browser-ca.pem"), temp.resolve("home"));
     provider.start(InetAddress.getLoopbackAddress(), 0);
     new LocalCluster(folder).up();

@@ -58,7 +58,7 @@ class DisasterTest {
   @BeforeEach
   void decideTheFirstWindow() throws Exception {
     dir = temp.resolve("cluster");
-    cluster = LocalCluster.create(dir, mission, 3, 0);
+    cluster = LocalCluster.create(dir, mission, 3, Ports.next());
     host = new NettyHost(temp, Throwable::printStackTrace);
     cluster.up();
     Dialer dialer = new TlsDialer(cluster.folder().trust(), cluster.folder().placement().nodes());

@@ -68,7 +68,7 @@ class DishonestAgentsTest {
   @Test
   void eachHasTheContractsOutcomeAndDisturbsNoOtherPost() throws Exception {
     Path dir = temp.resolve("cluster");
-    LocalCluster cluster = LocalCluster.create(dir, mission, 3, 0);
+    LocalCluster cluster = LocalCluster.create(dir, mission, 3, Ports.next());
     try (NettyHost host = new NettyHost(temp, Throwable::printStackTrace)) {
       cluster.up();
       Dialer dialer = new TlsDialer(cluster.folder().trust(), cluster.folder().placement().nodes());

@@ -37,7 +37,8 @@ class FaultsTest {
     Jigsaw.succeed(
         (Object[])
             ("bench --preset demo --duration 10s --lead 12s"
-                    + " --fault mute:n1@1s+3s --fault slow-disk:n2@6s+3s")
+                    + " --fault mute:n1@1s+3s --fault slow-disk:n2@6s+3s --base-port "
+                    + Ports.next())
                 .split(" ", -1));
   }
 

@@ -80,7 +80,7 @@ class FloodTest {
   @ParameterizedTest
   @EnumSource
   void delaysNoOtherAgent(Flood flood) throws Exception {
-    LocalCluster cluster = LocalCluster.create(temp.resolve("cluster"), mission, 3, 0);
+    LocalCluster cluster = LocalCluster.create(temp.resolve("cluster"), mission, 3, Ports.next());
     try (NettyHost host = new NettyHost(temp, Throwable::printStackTrace)) {
       cluster.up();
       Dialer dialer = new TlsDialer(cluster.folder().trust(), cluster.folder().placement().nodes());

@@ -19,9 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Three node processes become two regions under load. {@code -Djigsaw.basePort} chooses the ports.
- */
+/** Three node processes become two regions under load. */
 @Tag("slow")
 class GrowingClusterTest {
   private static final String HOSTS = "=127.0.0.1,127.0.0.1,127.0.0.1";
@@ -62,7 +60,7 @@ class GrowingClusterTest {
         "--mission",
         load.resolve("mission.yaml"),
         "--base-port",
-        Integer.getInteger("jigsaw.basePort", 0));
+        Ports.next());
     Path copy = copyOfFolder();
     Path token =
         Files.writeString(

@@ -12,8 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Every node is replaced while an agent is out of range. */
 @Tag("slow")
 class LastKnownNodeTest {
-  private static final int BASE_PORT = 17_900;
-
   @TempDir private Path temp;
 
   @Test
@@ -44,6 +42,7 @@ class LastKnownNodeTest {
     Path dir = temp.resolve("cluster");
     try (RunningCluster cluster = new RunningCluster(dir, mission)) {
       cluster.up();
+      int firstPort = Ports.next();
       for (int added = 4; added <= 6; added++) {
         Jigsaw.succeed(
             "cluster",
@@ -52,7 +51,7 @@ class LastKnownNodeTest {
             "--host",
             "127.0.0.1",
             "--base-port",
-            BASE_PORT + 3 * added,
+            firstPort + 3 * added,
             "--cluster",
             dir,
             "--reason",

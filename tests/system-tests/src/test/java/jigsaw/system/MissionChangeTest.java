@@ -53,7 +53,8 @@ class MissionChangeTest {
   void aSiteIsAddedAnAgentMovesAndAnotherIsLostFoundAndEnrolledAgain() throws Exception {
     Path file = write(ROSTER, site("quay", 1) + "," + site("pier", 2));
     Path dir = temp.resolve("c");
-    ClusterFolder folder = LocalCluster.create(dir, MissionFiles.read(file), 3, 0).folder();
+    ClusterFolder folder =
+        LocalCluster.create(dir, MissionFiles.read(file), 3, Ports.next()).folder();
     try (RunningCluster cluster = new RunningCluster(dir, file);
         ScheduledExecutorService feeds = Executors.newSingleThreadScheduledExecutor()) {
       var _ = feeds.scheduleAtFixedRate(this::sayAlive, 0, 200, TimeUnit.MILLISECONDS);

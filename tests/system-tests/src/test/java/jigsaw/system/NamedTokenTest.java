@@ -16,7 +16,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
-import jigsaw.client.Layout;
 import jigsaw.client.OperatorTokens;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
@@ -62,8 +61,7 @@ class NamedTokenTest {
           List.of(
               "access add bob --role viewer --folder " + temp.resolve("bob"),
               "cluster backup " + temp.resolve("backup") + " --node n1 --accept-loss",
-              "cluster add n7 --host 127.0.0.1 --region far --base-port "
-                  + Layout.local(mission, 3, 0, 1).nodes().getFirst().agentPort(),
+              "cluster add n7 --host 127.0.0.1 --region far --base-port " + Ports.next(),
               "key renew-tokens")) {
         as("ada", 0, order + " --who bob --reason -");
       }

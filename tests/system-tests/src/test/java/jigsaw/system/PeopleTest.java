@@ -110,7 +110,7 @@ class PeopleTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void eachNameGetsWhatItHoldsAndNoMore(boolean regional) throws Exception {
-    int port = Integer.getInteger("jigsaw.basePort", 0);
+    int port = Ports.next();
     ClusterFolder folder =
         regional
             ? NewFolders.ofCluster(dir, MISSION, Layout.localRegions(Borderland.REGIONS, port), 1)

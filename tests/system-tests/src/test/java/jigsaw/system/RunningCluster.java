@@ -31,7 +31,11 @@ final class RunningCluster implements AutoCloseable {
   }
 
   void up() throws IOException, InterruptedException {
-    Jigsaw.succeed("cluster", "up", dir, "--mission", mission);
+    if (ClusterFolder.exists(dir)) {
+      Jigsaw.succeed("cluster", "up", dir, "--mission", mission);
+    } else {
+      Jigsaw.succeed("cluster", "up", dir, "--mission", mission, "--base-port", Ports.next());
+    }
   }
 
   long pid(String name) throws IOException {

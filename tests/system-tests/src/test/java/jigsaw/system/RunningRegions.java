@@ -27,7 +27,7 @@ import jigsaw.wire.Placement;
 
 /**
  * Three node processes for each region of a mission, with links between regions that can be cut.
- * Agents and operators reach every node throughout. {@code -Djigsaw.basePort} chooses the ports.
+ * Agents and operators reach every node throughout.
  */
 final class RunningRegions implements AutoCloseable {
   private record Cable(String caller, String called, ProxyLink link) {}
@@ -38,12 +38,7 @@ final class RunningRegions implements AutoCloseable {
 
   /** Writes the folder and starts nothing yet, so that a failed start is still cleaned up. */
   RunningRegions(Path dir, Mission mission, List<String> regions) throws IOException {
-    folder =
-        NewFolders.ofCluster(
-            dir,
-            mission,
-            Layout.localRegions(regions, Integer.getInteger("jigsaw.basePort", 0)),
-            1);
+    folder = NewFolders.ofCluster(dir, mission, Layout.localRegions(regions, Ports.next()), 1);
     for (ClusterFolder caller : folder.parts()) {
       List<String> detours = new ArrayList<>();
       for (Atlas.Region called : folder.atlas().regions()) {

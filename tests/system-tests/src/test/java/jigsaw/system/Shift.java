@@ -49,7 +49,7 @@ final class Shift implements AutoCloseable {
             .orElseThrow();
     lastEnded = nowS / windowS - 1;
     mission = mission((lastEnded - 2) * windowS * 1000, windowS * 1000);
-    cluster = LocalCluster.create(temp.resolve("cluster"), mission, nodes, 0);
+    cluster = LocalCluster.create(temp.resolve("cluster"), mission, nodes, Ports.next());
     host = new NettyHost(temp, Throwable::printStackTrace);
   }
 

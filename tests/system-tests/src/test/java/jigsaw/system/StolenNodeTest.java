@@ -21,7 +21,6 @@ import jigsaw.agent.RobotAgent;
 import jigsaw.client.AdminClient;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
 import jigsaw.client.RefusedException;
 import jigsaw.core.spec.Mission;
@@ -52,7 +51,7 @@ class StolenNodeTest {
   @BeforeEach
   void start() throws Exception {
     dir = temp.resolve("cluster");
-    cluster = LocalCluster.create(dir, mission, 3, 0);
+    cluster = LocalCluster.create(dir, mission, 3, Ports.next());
     cluster.up();
     Jigsaw.succeed("cluster", "ready", "--cluster", dir);
   }
@@ -209,7 +208,6 @@ class StolenNodeTest {
   }
 
   private void addSpare(String name) throws IOException, InterruptedException {
-    int port = Layout.local(mission, 3, 0, 1).nodes().getFirst().agentPort();
     Jigsaw.succeed(
         "cluster",
         "add",
@@ -217,7 +215,7 @@ class StolenNodeTest {
         "--host",
         "127.0.0.1",
         "--base-port",
-        port,
+        Ports.next(),
         "--cluster",
         dir,
         "--reason",

@@ -34,7 +34,7 @@ class WarmUpTest {
           "--hosts",
           hosts,
           "--base-port",
-          29_100);
+          Ports.next());
       for (String name : new String[] {"n1", "n2", "n3"}) {
         Files.writeString(
             cluster.node(name).resolve("jvm.options"),

@@ -17,6 +17,7 @@ Two of them were regressions: 0.6.0 did not know those headings, and refused the
 **What the tester found in the fix.** `+0200`, `2` and `CEST` were still passed over, and `time_utc` beside `utc_offset` was refused under every option. A zone that is not understood now counts as "not UTC", and a time's own heading settles its zone.
 Midnight was first told from the sorted track, which refused an honest file with its newest row first. It is now told from one row to the next.
 
-A second tester found that this refused a `tz` of 0.35, a `timezone` of `NA` and an `offset` of -1250. Only a zone's letters or a count now pass for an unknown zone.
+A second tester found that this refused a `tz` of 0.35, a `timezone` of `NA` and an `offset` of -1250. That fix listed what a zone looks like, and a third tester showed what the list lacked:
+Windows' names, `cest`, `+2h`. It now lists what is harmless instead. `Time (not UTC)` had been read as UTC, and a zone's name or a bare offset in a heading or a title was passed over. Twelve rows of `SavedTracksTest` failed before that fix.
 
 **What stays.** Letters such as `CEST`, or a bare count such as `2`, are held only against UTC, since they have several readings. Any other `--time-zone` is believed.

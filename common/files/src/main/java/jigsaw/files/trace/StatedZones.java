@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,11 +30,24 @@ final class StatedZones {
   private static final Pattern OFFSET = Pattern.compile("[-+](0\\d|1[0-4]):?[0-5]\\d");
 
   /** Such letters name several zones, but never UTC. */
-  private static final Pattern LETTERS = Pattern.compile("[(\\[](?!GMT|WET)[A-Z]{2,3}T[)\\]]");
+  private static final Pattern LETTERS =
+      Pattern.compile(
+          "[(\\[](?!GMT|WET|TEXT|UNIT|LAST)[A-Z]{2,3}T[)\\]]"
+              + "|(?i)(?<![a-z])([ce]es?t|mes?z|[bijk]st|([ecmp]|a[ecwk]|nz)[sd]t)(?![a-z])");
 
-  /** The same letters, or a count of hours, minutes or seconds. */
-  private static final Pattern SOME_ZONE =
-      Pattern.compile("(?!WET)[A-Z]{2,3}T|[-+]?\\d+(:\\d\\d|[.,](0|5|75)0*)?");
+  private static final Pattern NOT_UTC =
+      Pattern.compile("(?i)(?<![a-z])no[nt][ _-]?(in[ _])?(UTC|GMT|Zulu)");
+
+  /** No value, a name of UTC, or a fraction that is no count of hours, as a length would be. */
+  private static final Pattern NO_OTHER_ZONE =
+      Pattern.compile(
+          "(?i)|-+|n/?a|nan|null|none|unknown|WET|UCT|(\\(UTC\\) )?(coordinated )?universal( time)?"
+              + "|[-+]?\\d*[.,](?!(0|5|75)0*$)\\d+(e[-+]?\\d+)?");
+
+  /** A zone's name, or an offset in brackets, among other words. */
+  private static final Pattern NAMED =
+      Pattern.compile(
+          "[A-Z][a-z]+(/[A-Z][\\w-]+)+|(?<=[(\\[])[-+](0\\d|1[0-4]):[0-5]\\d(?=[)\\]])");
 
   private static final Pattern NO_OFFSET = Pattern.compile("Z|[-+]?0[0:.,]*");
   private static final Set<String> NAMES = ZoneId.getAvailableZoneIds();
@@ -55,7 +69,7 @@ final class StatedZones {
             table.above().stream())
         .forEach(text -> in(text).ifPresent(zone -> ofAllRows.put(text, zone)));
     String heading = table.header().cell(described.getFirst());
-    if (LETTERS.matcher(heading).find()) {
+    if (LETTERS.matcher(heading).find() || NOT_UTC.matcher(heading).find()) {
       inLetters.add(heading);
     }
     // Beside times whose own heading gives their zone, a column tells the local one.
@@ -82,7 +96,7 @@ final class StatedZones {
             sure.stream()
                 .filter(
                     column ->
-                        SOME_ZONE.matcher(row.cell(column)).matches()
+                        !NO_OTHER_ZONE.matcher(row.cell(column)).matches()
                             && zoneAt(row, column).isEmpty())
                 .map(table.header()::cell))
         .findFirst();
@@ -90,7 +104,8 @@ final class StatedZones {
 
   private Optional<ZoneId> zoneAt(CsvTable.Row row, int column) {
     String cell = row.cell(column);
-    if ((OFFSET.matcher(cell).matches() && (cell.contains(":") || sure.contains(column)))
+    // Under a heading that may mean a length, -1250 is one, but +0200 and -0500 are not.
+    if ((OFFSET.matcher(cell).matches() && (!cell.matches("-1\\d+") || sure.contains(column)))
         || (cell.contains("/") && NAMES.contains(cell))) {
       return Optional.of(ZoneId.of(cell));
     }
@@ -101,11 +116,14 @@ final class StatedZones {
 
   /** That which a heading or a title names. */
   static Optional<ZoneId> in(String text) {
+    if (NOT_UTC.matcher(text).find()) {
+      return Optional.empty();
+    }
     return IN_TEXT
         .matcher(text)
         .results()
         .findFirst()
-        .map(
+        .<ZoneId>map(
             zone ->
                 zone.group(1) == null
                     ? ZoneOffset.UTC
@@ -113,7 +131,16 @@ final class StatedZones {
                         Integer.parseInt(zone.group(1) + zone.group(2)),
                         zone.group(3) == null
                             ? 0
-                            : Integer.parseInt(zone.group(1) + zone.group(3))));
+                            : Integer.parseInt(zone.group(1) + zone.group(3))))
+        .or(
+            () ->
+                NAMED
+                    .matcher(text)
+                    .results()
+                    .map(MatchResult::group)
+                    .filter(name -> NAMES.contains(name) || OFFSET.matcher(name).matches())
+                    .map(ZoneId::of)
+                    .findFirst());
   }
 
   private List<Integer> headed(Pattern words) {

@@ -235,9 +235,7 @@ public final class Agent {
     boolean promises =
         line.isSignOfLife() && line.recordsFirst() != (was != null && was.recordsFirst());
     Receipt receipt = take(line);
-    boolean kept =
-        promises || line.hasEvent() || line.takesOwnNumber() || line.kind() == Line.Kind.END;
-    if (kept && !receipt.mayRetry()) {
+    if ((promises || line.isToldOnce()) && !receipt.mayRetry()) {
       syncedAnswers.add(receipt, answer);
     } else {
       answer.accept(receipt);

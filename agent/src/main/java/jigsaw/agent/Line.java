@@ -153,6 +153,11 @@ public record Line(
     return kind == Kind.LOST && isNumbered();
   }
 
+  /** Whether its source will not say it again, once it is answered. */
+  boolean isToldOnce() {
+    return hasEvent() || takesOwnNumber() || kind == Kind.END || isAbsence();
+  }
+
   boolean hasEvent() {
     return kind == Kind.EVENT || kind == Kind.FIX;
   }

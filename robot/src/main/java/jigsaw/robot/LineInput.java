@@ -169,14 +169,18 @@ public final class LineInput {
       boolean saysWhether = place == Place.GREETING && fields.hasNonNull("shows_crashes");
       boolean showsCrashes = takeFlag(fields, "shows_crashes", false);
       Line line = line(fields, timed, reply);
-      if (onSocket && (returns.isReturn(line, this) || saysWhether) && !showsCrashes) {
-        var _ = agent.apply(line.absenceBefore().writtenBetween(timed.untilMs(), timed.untilMs()));
-      }
+      CompletableFuture<Receipt> absence =
+          onSocket && (returns.isReturn(line, this) || saysWhether) && !showsCrashes
+              ? agent.apply(line.absenceBefore().writtenBetween(timed.untilMs(), timed.untilMs()))
+              : CompletableFuture.completedFuture(Receipt.of(0));
       line =
           place == Place.GREETING && line.kind() == Line.Kind.ALIVE
               ? line.as(Line.Kind.VOUCH)
               : line;
-      return submit(line).handle((receipt, stop) -> tell(reply, receipt, stop).toString());
+      // Once it is answered, a client no longer says that it may have crashed unseen.
+      return submit(line)
+          .thenCombine(absence, (own, doubt) -> doubt.mayRetry() ? doubt : own)
+          .handle((receipt, stop) -> tell(reply, receipt, stop).toString());
     } catch (InputException e) {
       cause = e.problems().getFirst().cause();
     } catch (JacksonException e) {

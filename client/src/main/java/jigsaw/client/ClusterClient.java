@@ -240,7 +240,14 @@ public final class ClusterClient {
     return requests.region();
   }
 
-  /** The same, or else those that its token is confined to. None is the whole mission. */
+  /** The same nodes and mission, for a reader of all that its token may see. */
+  public ClusterClient unnarrowed() {
+    return new ClusterClient(state, requests.reading("", requests.preferred()), regions);
+  }
+
+  /**
+   * Its {@link #region}, or else those that its token is confined to. None is the whole mission.
+   */
   public List<String> regionsInScope() {
     return region().isEmpty()
         ? document("access").at("/you/regions").valueStream().map(JsonNode::asString).toList()

@@ -268,7 +268,7 @@ class RegionalOrdersTest {
             .toArray());
   }
 
-  private static List<String> standingStill(Mission mission) {
+  static List<String> standingStill(Mission mission) {
     List<String> lines = new ArrayList<>();
     for (long timeMs = mission.startsMs(); timeMs < mission.startsMs() + 60_000; timeMs += 1000) {
       for (AgentSpec row : mission.agents()) {

@@ -87,17 +87,14 @@ public final class KeyCommand {
           throw new InputException(String.valueOf(file), i + 1, "expected 'PUBLIC_KEY AGENT'");
         }
       }
-      ClusterFolder addressed = order.folder();
-      HomeFinder.ofAgentsLikelyIn(addressed, agents)
+      HomeFinder.ofAgentsLikelyIn(order.folder(), agents)
           .forEach(
-              (home, own) -> {
-                order.in(home);
-                order.keysFor(withoutLaterKeys(own), false).forEach(keys::put);
-              });
+              (home, own) ->
+                  order.within(
+                      home, () -> order.keysFor(withoutLaterKeys(own), false).forEach(keys::put)));
       if (!agents.isEmpty() && keys.isEmpty()) {
         return 0;
       }
-      order.in(addressed);
       if (until != null) {
         fields.put("until", order.time("--until", until));
       }

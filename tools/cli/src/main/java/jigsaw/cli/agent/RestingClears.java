@@ -17,6 +17,7 @@ import jigsaw.client.VerdictQuery;
 import jigsaw.core.change.KeyTheft;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.region.MissionParts;
+import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Answer;
@@ -42,16 +43,19 @@ record RestingClears(String agent, long sinceMs, boolean json) {
     if (new Roster(home.mission()).agentNamed(agent) < 0) {
       throw new InputException(agent, 0, "the roster has no agent of that name");
     }
+    List<String> confinedTo = home.unnarrowed().regionsInScope();
+    boolean confined = !confinedTo.isEmpty();
     Map<String, CompletableFuture<List<String>>> others = new LinkedHashMap<>();
     for (ClusterFolder part : folder.whole().parts()) {
       if (!part.region().equals(home.mission().homes().own())) {
         others.put(
             part.region(),
             CompletableFuture.supplyAsync(
-                () -> linesOf(ClusterClient.connect(part)), Thread::startVirtualThread));
+                () -> linesOf(ClusterClient.connect(part), home.mission(), confined),
+                Thread::startVirtualThread));
       }
     }
-    List<String> lines = new ArrayList<>(linesOf(home));
+    List<String> lines = new ArrayList<>(linesOf(home, home.mission(), confined));
     List<String> away = new ArrayList<>();
     others.forEach(
         (region, answer) -> {
@@ -66,6 +70,12 @@ record RestingClears(String agent, long sinceMs, boolean json) {
           }
         });
     System.err.printf("%,d runs of Clear windows rest on the key of %s.%n", lines.size(), agent);
+    if (confined) {
+      System.err.println(
+          Output.printable(
+              "That is of what this name may see, in %s. One that is not confined may get more."
+                  .formatted(String.join(" and ", confinedTo))));
+    }
     try (Output out = new Output()) {
       lines.forEach(json ? out::data : out::text);
     }
@@ -76,25 +86,33 @@ record RestingClears(String agent, long sinceMs, boolean json) {
   }
 
   /** At the places that the client's region owns. */
-  private List<String> linesOf(ClusterClient client) {
-    Mission mission = client.mission();
-    int index = new Roster(mission).agentNamed(agent);
-    if (index < 0) {
+  private List<String> linesOf(ClusterClient client, Mission atHome, boolean confined) {
+    Mission told = client.mission();
+    String owner = told.homes().own();
+    // A confined name is not told of guests, but their home has the places that they can reach.
+    Mission mission = confined && new Roster(told).agentNamed(agent) < 0 ? atHome : told;
+    Roster roster = new Roster(mission);
+    int index = roster.agentNamed(agent);
+    Set<MissionItem> own = MissionParts.namesOf(mission, owner);
+    if (index < 0 || own.isEmpty()) {
       return List.of();
     }
+    // As a region of the roster, the nodes' name may stand for less than they are the home of.
+    ClusterClient reader = confined || !told.homes().isAllOf(owner) ? client.unnarrowed() : client;
+    // A slice awaits nobody at another region's place.
+    Mission judged = owner.equals(mission.homes().own()) ? mission : mission.withHomes(Homes.NONE);
     List<DependentClears> logs =
         KeyTheft.logsOf(mission, index).stream()
-            .map(log -> new DependentClears(mission, log, sinceMs))
+            .map(log -> new DependentClears(judged, log, sinceMs))
             .toList();
     // What a key signed since then may have lifted doubt of any age.
     long fromMs = mission.startsMs();
-    Set<MissionItem> own = MissionParts.namesOf(mission, mission.homes().own());
     VerdictJson names = new VerdictJson(mission);
     VerdictText text = new VerdictText(mission);
     List<String> clears = new ArrayList<>();
     List<Boolean> unavailableIsOwn = new ArrayList<>();
     boolean whole =
-        client.verdictsByThisVersion(
+        reader.verdictsByThisVersion(
             new VerdictQuery("", "", Long.toString(fromMs), "", ""),
             line -> {
               JsonNode record = Json.MAPPER.readTree(line);
@@ -106,7 +124,7 @@ record RestingClears(String agent, long sinceMs, boolean json) {
               if (answer.equals(VerdictQuery.UNAVAILABLE)) {
                 unavailableIsOwn.add(isOwn);
               } else if (isOwn && answer.equals(Json.word(Answer.CLEAR))) {
-                Verdict run = names.read(line).verdict();
+                Verdict run = names.read(confined ? withOnly(roster, record) : record).verdict();
                 logs.stream()
                     .flatMap(log -> log.of(run).stream())
                     .findFirst()
@@ -119,5 +137,15 @@ record RestingClears(String agent, long sinceMs, boolean json) {
       throw new UnreachableException("a shard cannot be reached; ask again with 'key clears'");
     }
     return clears;
+  }
+
+  /** A mark may name agents whose rows are withheld from a confined name. */
+  private static JsonNode withOnly(Roster known, JsonNode record) {
+    for (String list : List.of("events", "missing")) {
+      record
+          .withArray(list)
+          .removeIf(entry -> known.agentNamed(entry.path("agent").asString()) < 0);
+    }
+    return record;
   }
 }

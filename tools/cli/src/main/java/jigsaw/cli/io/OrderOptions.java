@@ -99,6 +99,16 @@ public final class OrderOptions {
     }
   }
 
+  /** Orders go to that region during the task, and then as they did before. */
+  public void within(ClusterFolder region, Runnable task) {
+    ClusterFolder before = chosen;
+    List<String> typed = List.copyOf(regions);
+    in(region);
+    task.run();
+    chosen = before;
+    regions = new ArrayList<>(typed);
+  }
+
   /**
    * Orders are for the agent's home from now on. If --region names another, its nodes pass them on.
    */

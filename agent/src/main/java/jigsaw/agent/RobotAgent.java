@@ -35,6 +35,7 @@ import jigsaw.host.Loop;
 import jigsaw.net.ClusterTrust;
 import jigsaw.net.Kernel;
 import jigsaw.net.NettyHost;
+import jigsaw.net.OverrunNotes;
 import jigsaw.net.RawClock;
 import jigsaw.net.SpoolLock;
 import jigsaw.net.TlsDialer;
@@ -123,6 +124,7 @@ public final class RobotAgent implements AutoCloseable {
   private final Loop loop;
   private final AgentGroup group;
   private final Agent agent;
+  private final OverrunNotes overruns;
   private final TimedActions actions;
   private volatile Kinds kinds;
   private volatile boolean recordsFirst;
@@ -183,6 +185,7 @@ public final class RobotAgent implements AutoCloseable {
               listener.trouble(new Trouble(Trouble.Kind.FAILED, index, name + ": " + cause));
             });
     try {
+      overruns = new OverrunNotes(folder);
       loop = host.newLoop("jigsaw-agent");
       Loop own = loop;
       clock = new SteadyClock(own::wallMs, () -> Alarm.nowMs(own), RawClock::nowMs, boot());
@@ -210,7 +213,8 @@ public final class RobotAgent implements AutoCloseable {
       throw e;
     }
     agent = group.agents().getFirst();
-    actions = new TimedActions(clock, line -> join(take(() -> checked(line), true)));
+    actions =
+        new TimedActions(clock, line -> join(take(() -> checked(line), true)), overruns::watch);
     var _ = stopped.whenComplete((_, _) -> unanswered.values().forEach(this::abandon));
     loop.execute(() -> group.start(0));
   }
@@ -279,6 +283,7 @@ public final class RobotAgent implements AutoCloseable {
    * puts one in doubt. Call it before all else in each run.
    */
   public void recordFirst() {
+    overruns.settle(this::doubtSince);
     recordsFirst = true;
     seqOf(join(submit(Line.of(Line.Kind.VOUCH, 0).onArrival().recordingFirst())));
   }
@@ -286,11 +291,12 @@ public final class RobotAgent implements AutoCloseable {
   /**
    * Records the event as of now, waits for its sync, and then runs the action. If the sync has
    * taken longer than the mission's clock tolerance, the action is not run, though the event
-   * counts. If the action returns after the tolerance, its time is recorded as doubt.
+   * counts. If the action still runs after the tolerance, its time is recorded as doubt.
    *
    * @return whether it has run
    */
   public boolean act(Event event, Runnable action) {
+    overruns.settle(this::doubtSince);
     long withinMs = Math.max(RobotClock.SLACK_MS, mission().tolerance().clockMs());
     return actions.run(
         event, withinMs, () -> seqOf(join(submit(Line.of(event).onArrival()))), action);
@@ -420,7 +426,8 @@ public final class RobotAgent implements AutoCloseable {
   public void close() throws IOException {
     if (closed.compareAndSet(false, true)) {
       try (lock;
-          host) {
+          host;
+          overruns) {
         actions.close();
         loop.execute(() -> group.close(this::finish));
         stopped.orTimeout(CLOSE_SECONDS, TimeUnit.SECONDS).join();
@@ -428,6 +435,12 @@ public final class RobotAgent implements AutoCloseable {
         throw new IOException(name + " did not stop cleanly: " + e.getCause(), e.getCause());
       }
     }
+  }
+
+  private boolean doubtSince(long fromMs) {
+    long nowMs = loop.wallMs();
+    Event blind = Event.blind(Math.min(fromMs, nowMs), 0, 0, nowMs + 1);
+    return join(submit(Line.of(blind))).refusal() == null;
   }
 
   private void finish() {

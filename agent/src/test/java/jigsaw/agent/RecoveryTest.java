@@ -232,7 +232,7 @@ class RecoveryTest {
   void theLibraryDoubtsAnActionThatGoesOnAsItIsClosed() {
     Rig rig = robot.rig;
     SteadyClock clock = SteadyClock.following(rig::systemMs);
-    TimedActions actions = new TimedActions(clock, robot::tell);
+    TimedActions actions = new TimedActions(clock, robot::tell, (_, _) -> () -> {});
     robot.work(10, _ -> robot.alive().recordingFirst());
     long beganMs = robot.world.wallMs();
     Runnable slow =

@@ -150,3 +150,6 @@ Three sabotages no longer applied, and were mended. `no-time-floor` is caught ag
 A second model read that, and did not run it. It is stricter after a restore. It no longer asks for the whole log, which rightly cannot be called whole there. After two lost disks it demands the open bug's exit 0, and is not marked as expected to fail.
 
 `ConfirmedAnswersTest` failed once in CI, in its own mock: that added a node at every call for the latest configuration, and a second call was refused. It now adds the node once. Its assertion is the same, and nobody else has read the change.
+
+`BackDatedWeekTest` takes its last reading of the heap only once the shard has [taken a snapshot since the day before](bugs/week-heap-counts-the-raft-log.md). Its bound and its workload are the same.
+It no longer fails for what a node keeps until its next snapshot. Growth that outlasts a snapshot fails it as before.

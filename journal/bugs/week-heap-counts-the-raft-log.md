@@ -26,7 +26,11 @@ The removed rule's totals take 2.9 MB, and were gone in every run that did. That
 | Buffers of the journal and of peers, at their high marks | about 1.2 | they are bounded |
 
 The rest is mostly loaded classes. None of it grows with age. So a week fails if no snapshot falls between the rule's end and the last reading, which fits the run that failed but is not proved of it.
-A snapshot whenever the kept entries are large would end that, but a busy shard would then take one every 200 entries. It was not built, and the check is unchanged.
+A snapshot whenever the kept entries are large would end that, but a busy shard would then take one every 200 entries. It was not built. MicroRaft has no call that drops the kept entries sooner, and merging the copies of the state would save under 1 MB.
+
+**The last reading now waits for a snapshot** that is later than day 5's reading. The bound and the workload are the same. A day has about 200 entries, and a snapshot needs 200 since the last
+and 200 before the next multiple of 2,000, so a day can have none. In a build that was patched to take no early snapshot after one of a large state, the last day had 41.7 MB beside the log,
+against a bound of 40.6. After the snapshot at entry 2,000 it had 39.2 MB. The product still keeps that memory until its next snapshot, which an idle shard takes within 17 minutes.
 
 **A race in the test.** One run of ten failed since the node deleted a segment while the test listed its files. A file that has gone now counts for nothing.
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.Polling;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.spec.PlaceSpec;
@@ -48,15 +50,20 @@ import tools.jackson.databind.JsonNode;
 class BackDatedWeekTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
+  /** An idle shard logs two entries a second, and at least every 2,000th brings a snapshot. */
+  private static final Duration SNAPSHOT_PATIENCE = Duration.ofMinutes(20);
+
   private static final int CLASSES_SHOWN = 12;
 
   /**
    * What one node holds once a day's evidence has had time to expire.
    *
    * @param raftBytes the shard's log, which is also in the heap until a snapshot ends it
+   * @param snapshots the files of the shard's snapshots
    */
-  private record Footprint(long segmentBytes, long dataBytes, long raftBytes, long heapBytes) {
-    /** A week is too short for a snapshot, and the log's size depends on how its entries fell. */
+  private record Footprint(
+      long segmentBytes, long dataBytes, long raftBytes, List<String> snapshots, long heapBytes) {
+    /** The log's size depends on how its entries fell. */
     long heapBesideLogBytes() {
       return heapBytes - raftBytes;
     }
@@ -77,7 +84,11 @@ class BackDatedWeekTest {
       for (int day = 1; day < Week.DAYS; day++) {
         giveOrdersFor(day, cluster);
         play(day);
-        days.add(footprintAfter(day, cluster));
+        awaitExpiry(day);
+        if (day == Week.DAYS - 1) {
+          awaitOldLogsGone(cluster, days.getLast());
+        }
+        days.add(footprint(cluster));
         System.out.println("day " + day + ": " + days.getLast());
       }
       judgeVerdicts();
@@ -146,7 +157,7 @@ class BackDatedWeekTest {
     Jigsaw.succeed("swarm", temp.resolve("trace.jsonl"), "--cluster", robots);
   }
 
-  private Footprint footprintAfter(int day, RunningCluster cluster) throws Exception {
+  private void awaitExpiry(int day) throws Exception {
     // The lost agent holds all back until it is given up, and the rule of day 4 a whole day.
     long dueMs = week.dayMs(day + 1) - (day == 4 ? 25 : day == 1 ? 8 : 7) * Week.HOUR_MS;
     Instant deadline = Instant.now().plus(PATIENCE);
@@ -159,10 +170,28 @@ class BackDatedWeekTest {
     }
     // Segments that hold some later evidence go after twice the setting.
     Thread.sleep(8000);
-    if (day == Week.DAYS - 1) {
-      // The node that gave the emptied one its log keeps that copy for 30 s.
-      Thread.sleep(30_000);
-    }
+  }
+
+  /** These parts of the log are in the heap and not in its file, so they cannot be subtracted. */
+  private static void awaitOldLogsGone(RunningCluster cluster, Footprint dayBefore)
+      throws InterruptedException {
+    // The node that gave the emptied one its log keeps that copy for 30 s.
+    Thread.sleep(30_000);
+    // The 200 entries before a snapshot stay until the next, and may be the daily rule's recalls.
+    assertThat(
+            Polling.until(
+                SNAPSHOT_PATIENCE,
+                () -> Collections.disjoint(snapshotsOf(cluster), dayBefore.snapshots)))
+        .as("a snapshot replaces %s", dayBefore.snapshots)
+        .isTrue();
+  }
+
+  private static List<String> snapshotsOf(RunningCluster cluster) {
+    File shard = cluster.node("n3").resolve("data/raft-shard-0").toFile();
+    return List.of(shard.list((_, name) -> name.matches("snapshot-\\p{XDigit}+")));
+  }
+
+  private static Footprint footprint(RunningCluster cluster) throws IOException {
     Path data = cluster.node("n3").resolve("data");
     long segmentBytes =
         Stream.of(data.toFile().listFiles((_, name) -> name.matches("stripe-\\d+")))
@@ -174,6 +203,7 @@ class BackDatedWeekTest {
         segmentBytes,
         Folders.bytes(data),
         Files.size(data.resolve("raft-shard-0/log")),
+        snapshotsOf(cluster),
         liveHeapBytes(cluster.pid("n3")));
   }
 

@@ -10,9 +10,21 @@
 
 **Test.** `PlanAndOrderTest.aPermitThatIsEndedAtItsLastPlaceIsGivenAtNoOtherByAPlan`. The tester's script now gets a Violation at all four zones.
 
-**What stays.** Each region does this for its own plans. One that has the permit only in a plan is not sent the order. And an end that is dated after the plan names only the places that have the permit when it is given. The tester's `plans/plan_abroad_outlives_end` shows the first, and the second is by a reading of the code. No fix was tried: the order would have to name the permit, and go to every region.
-
 **Found in the fix** by another independent tester (a model): a false Violation. The permit stayed in the plan's base, so the plan seemed to end it, also once it had been given again under that name. It now leaves the base too
 (`aPlanLeavesAPermitThatWasEndedAndGivenAgain`, which failed before).
 
 The same tester found that an end which is dated ahead, and so is a plan itself, was missed. It now does the same as it is taken in, to the plans that were made before it (`soIsOneWhoseEndIsPlannedUnlessThatWasKnown`, which failed before).
+
+## In another region, or before a dated end
+
+**How it showed.** A region that had the permit only in a plan was not sent the order, and a breach there read Clear (the same tester's script). By a reading of the code, an end that was dated after the plan named only the places that had the permit when it was given. And an end for now was "left to" a plan that ended the permit later.
+
+**Cause.** The command turned the name into places, from a mission that holds no plans.
+
+**Fix.** While any plan waits, `permit end` sends the name, as `ends_permit`. Every region works out its own places as of the order's time, and takes the permit out of its later plans (`PermitEnd`). The field waits for `cluster finalize`, and until then the command prints a note. With no plan waiting the order is as before, so it needs no region but those of its places.
+
+**Other options.** A second, planned order from the command would need the plans' contents, which no route gives. A refusal that names the plan would leave the permit in force.
+
+**Cost.** While a plan waits and regions are cut apart, the command ends what it can and exits 4. A region that has the permit only in a later plan drops it at once, so to cancel a dated end does not bring it back there. A confined admin whose permit shares its name with another region's at the same nodes gets the earlier order, and the note. To delete a permit's rows from files is still an edit of those places, region by region.
+
+**Tests.** `PlanAndOrderTest.anEndByNameLeavesThePermitNowhereWheneverItIsDated` and the two after it, and `RegionalOrdersTest.theEndOfAPermitReachesARegionThatHasItOnlyInAPlan`. The tester's script now gets a Violation at both zones, and these replace it.

@@ -234,6 +234,32 @@ class RegionalOrdersTest {
     }
   }
 
+  @Test
+  void theEndOfAPermitReachesARegionThatHasItOnlyInAPlan() throws Exception {
+    Path first = MissionFiles.write(Borderland.mission(), scratch.resolve("first"));
+    edit(first, "starts: .*", "starts: " + Times.format(System.currentTimeMillis() - 60_000));
+    try (RunningRegions regions =
+        new RunningRegions(
+            scratch.resolve("cluster"), MissionFiles.read(first), List.of("west", "east"))) {
+      regions.up();
+      for (String permit : List.of("job --rule radio", "shift --rule jigsaw")) {
+        String grant = "permit add " + permit + " --from now --to +9h --place ";
+        give(grant + "west --agents w-1");
+        give(grant + "east --agents e-1 --as-of +2h");
+      }
+
+      assertThat(give("permit end job"))
+          .contains("west: ~ place west of radio")
+          .containsPattern("east: ~ plan \\d+: without permit job");
+      assertThat(give("permit end shift --as-of +4h"))
+          .contains("west: ~ place west of jigsaw", "east: ~ place east of jigsaw");
+    }
+  }
+
+  private String give(String command) throws IOException, InterruptedException {
+    return read((Object[]) (command + " --reason test").split(" "));
+  }
+
   private static String standDownBoth(ClusterFolder folder) throws Exception {
     Placement.Node node = folder.parts().getFirst().placement().nodes().getFirst();
     String body = "{'id':'7','who':'ann','reason':'a test','agents':['w-1','e-1'],'unheard':true}";

@@ -68,6 +68,8 @@ public enum FormatChange {
   HIDDEN_MOVES(3),
   /** A split gives a renamed region's places to its heir. Both sides go by the halt's format. */
   HEIRS_IN_SPLITS(3),
+  /** An order names the permit that it ends, and so reaches places that only plans give it at. */
+  NAMED_PERMIT_ENDS(3),
   ;
 
   private final int format;

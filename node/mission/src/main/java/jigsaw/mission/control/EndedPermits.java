@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.change.MissionEdit;
@@ -15,6 +16,7 @@ import jigsaw.core.change.StatedMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Unicode;
 
 /** Takes the permits that an order ends at their last place out of the plans that are waiting. */
 final class EndedPermits {
@@ -30,12 +32,17 @@ final class EndedPermits {
       return outcome;
     }
     Set<String> ended = between(before, outcome.next().mission(), fromMs);
+    return leftOut(outcome, plan -> plan.id() < revision ? ended : Set.of());
+  }
+
+  /** The same outcome, in which each plan lacks the permits that have ended for it. */
+  static Outcome leftOut(Outcome outcome, Function<Plan, Set<String>> ended) {
     List<String> changes = new ArrayList<>(outcome.changes());
     List<Plan> plans = new ArrayList<>();
     for (Plan plan : outcome.next().plans()) {
       Mission values = plan.edit().values();
       SortedSet<String> dropped = new TreeSet<>(namesAt(placesOf(values), plan.fromMs()));
-      dropped.retainAll(plan.id() < revision ? ended : Set.<String>of());
+      dropped.retainAll(ended.apply(plan));
       dropped.forEach(
           name -> changes.add("~ plan %d: without permit %s".formatted(plan.id(), name)));
       MissionEdit edit = new MissionEdit(plan.edit().items(), without(dropped, values));
@@ -60,6 +67,13 @@ final class EndedPermits {
     return ended;
   }
 
+  /** How the mission spells that name, if it has such a permit from that time on. */
+  static Set<String> namedAs(String name, Mission mission, long fromMs) {
+    return namesAt(placesOf(mission), fromMs).stream()
+        .filter(one -> Unicode.same(one, name))
+        .collect(Collectors.toSet());
+  }
+
   private static Stream<PlaceSpec> placesOf(Mission mission) {
     return mission.rules().stream().flatMap(rule -> rule.places().stream());
   }
@@ -72,7 +86,7 @@ final class EndedPermits {
         .collect(Collectors.toSet());
   }
 
-  private static Mission without(Set<String> names, Mission values) {
+  static Mission without(Set<String> names, Mission values) {
     return values.withRules(
         values.rules().stream()
             .map(rule -> rule.withEachPlace(place -> without(names, place)))

@@ -54,6 +54,23 @@ public record MissionApplication(
     requireKnownStates(stated, mission);
     List<String> notes = new ArrayList<>();
     MissionEdit edit = editsOf(stated, then.next(), notes);
+    return make(edit, stated, notes, current, edgeMs, then, nowMs);
+  }
+
+  /**
+   * Makes the edit, or plans it.
+   *
+   * @param then with the plans up to its time taken in
+   */
+  Outcome make(
+      MissionEdit edit,
+      Mission stated,
+      List<String> notes,
+      Configuration current,
+      long edgeMs,
+      Outcome then,
+      long nowMs) {
+    Mission mission = then.next().mission();
     Amendment amendment =
         Amendment.ifAny(mission, edit.statedAfter(mission), edgeMs)
             .orElseThrow(() -> nothingToDo(current.mission(), notes));

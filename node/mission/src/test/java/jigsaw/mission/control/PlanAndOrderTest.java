@@ -223,6 +223,77 @@ class PlanAndOrderTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {MissionChanges.SOON, PLANNED_MS - DAY_MS, PLANNED_MS, PLANNED_MS + DAY_MS})
+  void anEndByNameLeavesThePermitNowhereWheneverItIsDated(long endMs) {
+    for (boolean isInForce : List.of(true, false)) {
+      known = founded();
+      finalized(
+          () -> {
+            Mission files = isInForce ? first : filesWith(edits(Edit.PERMIT_ENDED));
+            if (!isInForce) {
+              apply(_ -> files, MissionChanges.SOON);
+            }
+            apply(_ -> withJobAtPier(files), PLANNED_MS);
+
+            give(new PermitEnd("job", endMs));
+
+            assertThat(placesWithJobAt(PLANNED_MS + DAY_MS)).isEmpty();
+            assertThat(placesWithJobAt(PLANNED_MS).contains("pier")).isEqualTo(endMs > PLANNED_MS);
+            assertThatThrownBy(() -> give(new PermitEnd("jog", endMs)))
+                .isInstanceOf(NothingToChangeException.class);
+          });
+    }
+  }
+
+  @Test
+  void itIsNotLeftToAPlanThatEndsThePermitLater() {
+    finalized(
+        () -> {
+          give(new PermitEnd("job", PLANNED_MS));
+          assertThat(placesWithJobAt(2 * DAY_MS)).containsExactly("yard");
+
+          give(new PermitEnd("job", MissionChanges.SOON));
+          assertThat(placesWithJobAt(2 * DAY_MS)).isEmpty();
+          assertThat(placesWithJobAt(PLANNED_MS)).isEmpty();
+        });
+  }
+
+  @Test
+  void itWaitsForFinalizingAndCannotReachBack() {
+    new Release("unfinalized", FormatChange.NAMED_PERMIT_ENDS.format())
+        .run(
+            () ->
+                assertThatThrownBy(() -> give(new PermitEnd("job", MissionChanges.SOON)))
+                    .hasMessageContaining("cluster finalize"));
+    finalized(
+        () -> {
+          Runnable backdated = () -> give(new PermitEnd("job", DAY_MS / 2));
+          assertThatThrownBy(backdated::run).hasMessageContaining("cannot reach back");
+          apply(edits(Edit.PERMIT_ENDED), MissionChanges.SOON);
+          apply(_ -> withJobAtPier(filesWith(edits(Edit.PERMIT_ENDED))), PLANNED_MS);
+          assertThatThrownBy(backdated::run).isInstanceOf(RefusedChangeException.class);
+          assertThat(placesWithJobAt(PLANNED_MS)).containsExactly("pier");
+        });
+  }
+
+  private static Mission withJobAtPier(Mission files) {
+    List<Permit> job = List.of(new Permit("job", List.of("a0"), 0, 8 * DAY_MS));
+    UnaryOperator<PlaceSpec> atPier =
+        place -> place.name().equals("pier") ? place.withPermits(job) : place;
+    return files.withRules(List.of(files.rules().getFirst().withEachPlace(atPier)));
+  }
+
+  private List<String> placesWithJobAt(long timeMs) {
+    return StatedMission.rulesAt(Plans.eventual(known), timeMs).getFirst().places().stream()
+        .filter(
+            place ->
+                place.terms().permits().stream()
+                    .anyMatch(one -> one.name().equals("job") && one.overlaps(timeMs, timeMs + 1)))
+        .map(PlaceSpec::name)
+        .toList();
+  }
+
   private Mission permitting(Permit... permits) {
     UnaryOperator<PlaceSpec> atYard =
         place -> place.name().equals("yard") ? place.withPermits(List.of(permits)) : place;
@@ -283,11 +354,13 @@ class PlanAndOrderTest {
     }
   }
 
-  /** Each configuration passes through its stored form. */
   private void apply(UnaryOperator<Mission> files, long fromMs) {
-    Outcome outcome =
-        new MissionApplication(files, new FilesBasis.Overwrite(), false, fromMs)
-            .applyTo(known, DAY_MS);
+    give(new MissionApplication(files, new FilesBasis.Overwrite(), false, fromMs));
+  }
+
+  /** Each configuration passes through its stored form. */
+  private void give(Administration.Change change) {
+    Outcome outcome = change.applyTo(known, DAY_MS);
     Order order = new Order("" + known.revision(), "ann", "change", "a test");
     byte[] delta =
         ConfigurationDelta.between(known, outcome.next().audited(DAY_MS, order, outcome.changes()));

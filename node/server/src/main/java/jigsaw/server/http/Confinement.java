@@ -57,6 +57,9 @@ record Confinement(Set<RosterRegion> regions) {
       giver.requireMission(current.mission(), outcome.next().mission());
       giver.requirePlans(current, outcome.next());
       giver.requirePlans(outcome.next(), current);
+      if (body.has(MissionActions.ENDS_PERMIT)) {
+        giver.requireChangedPlans(current, outcome.next());
+      }
       giver.requireRoutes(current, outcome.next());
       giver.requireRoutes(outcome.next(), current);
       return outcome;
@@ -108,6 +111,17 @@ record Confinement(Set<RosterRegion> regions) {
       if (other.plans().stream().noneMatch(one -> one.id() == plan.id())) {
         requireItems(holder.mission(), plan.edit().statedAfter(holder.mission()));
         plan.joining().forEach(agent -> requireAgent(holder.mission(), agent));
+      }
+    }
+  }
+
+  private void requireChangedPlans(Configuration before, Configuration after) {
+    for (Plan was : before.plans()) {
+      for (Plan is : after.plans()) {
+        if (was.id() == is.id()) {
+          requireItems(
+              was.edit().statedAfter(before.mission()), is.edit().statedAfter(before.mission()));
+        }
       }
     }
   }

@@ -22,6 +22,7 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.MissionApplication;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.PermitEnd;
 import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.Restores;
@@ -33,6 +34,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads the orders that change the mission. */
 final class MissionActions {
+  /** It stands in place of the files. */
+  static final String ENDS_PERMIT = "ends_permit";
+
   private MissionActions() {}
 
   static void addTo(Map<String, AdminEndpoints.Action> actions) {
@@ -47,7 +51,8 @@ final class MissionActions {
             "from",
             "seen",
             "overwrite",
-            "retire"));
+            "retire",
+            ENDS_PERMIT));
     actions.put(
         "mission-cancel",
         AdminActions.of(
@@ -62,6 +67,9 @@ final class MissionActions {
   }
 
   private static Administration.Change apply(JsonNode body) {
+    if (body.has(ENDS_PERMIT)) {
+      return endPermit(body);
+    }
     Mission stated = stated(body);
     KeptPlaces places = new KeptPlaces(stated, body.path("kept"));
     Optional<List<MissionItem>> only = only(body);
@@ -80,10 +88,21 @@ final class MissionActions {
 
   /** The same for one region's share, which stands in place of the files. */
   static Administration.Change apply(JsonNode body, StoredShare share) {
+    if (body.has(ENDS_PERMIT)) {
+      Administration.Change end = endPermit(body);
+      return (current, nowMs) -> end.applyTo(current, Math.max(nowMs, share.getAsOfMs()));
+    }
     return dated(
         body,
         MissionDivision.orderOf(
             share, basis(body, 0), OrderFields.flag(body, "retire"), from(body)));
+  }
+
+  private static Administration.Change endPermit(JsonNode body) {
+    if (body.has("files")) {
+      throw new IllegalArgumentException("give 'files' or '" + ENDS_PERMIT + "', and not both");
+    }
+    return dated(body, new PermitEnd(AdminEndpoints.text(body, ENDS_PERMIT), from(body)));
   }
 
   /** The same, to be divided among regions. */

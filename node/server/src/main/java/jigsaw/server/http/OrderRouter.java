@@ -89,7 +89,7 @@ final class OrderRouter {
             ? Optional.of(homeOf(AdminEndpoints.text(body, REGION)))
             : Optional.empty();
     Optional<MissionDivision.Request> files =
-        name.equals("mission-apply")
+        name.equals("mission-apply") && !body.has(MissionActions.ENDS_PERMIT)
             ? Optional.of(MissionActions.toDivide(body))
             : Optional.empty();
     return CompletableFuture.supplyAsync(
@@ -107,6 +107,12 @@ final class OrderRouter {
     if (body.has("agent") || body.has("agents") || name.equals("key-rotate")) {
       Map<String, ObjectNode> parts = byAgents(body, addressed);
       return WHERE_THEY_ARE_NEWS.contains(name) ? round.whereItIsNews(parts) : round.inAll(parts);
+    } else if (body.has(MissionActions.ENDS_PERMIT)) {
+      return round.withShares(
+          addressed.map(List::of).orElse(all).stream()
+              .collect(Collectors.toMap(region -> region, _ -> StoredShare.getDefaultInstance())),
+          body,
+          local.clockMs());
     } else if (body.has("squad")) {
       return addressed.isPresent()
           ? round.whereTheSquadIs(List.of(fallback))

@@ -27,7 +27,7 @@ final class RepeatCommand {
 
   private static final Pattern APPLIES =
       Pattern.compile(
-          "(?m)^\\s*(?:[^:\\n]+: )?(?:version \\d+|plan \\d+,|- agent .*: (?:lost|retired)) from (\\S+)$");
+          "(?m)^\\s*(?:[^:\\n]+: )?(?:version \\d+|plan \\d+,|- agent .*: (?:lost|retired)|- permit .*: ended) from (\\S+)$");
   private static final Pattern PLANS = Pattern.compile("(?m)^\\s*(?:[^:\\n]+: )?plan \\d+, from ");
   private static final Pattern RESUMED =
       Pattern.compile(

@@ -14,9 +14,12 @@ import java.util.stream.Stream;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.RegionOption;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.NewRegions;
 import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
 import jigsaw.client.WholeMission;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
 import jigsaw.core.spec.Mission;
@@ -148,6 +151,10 @@ public final class PermitCommand {
     public Integer call() {
       Mission held;
       try {
+        // First, since a plan that is taken in meanwhile must show in the mission.
+        if (hasEndedInPlansToo()) {
+          return 0;
+        }
         held = WholeMission.confirmed(order.folder());
       } catch (UnreachableException away) {
         try {
@@ -161,6 +168,50 @@ public final class PermitCommand {
       }
       endIn(held);
       return 0;
+    }
+
+    /** Only the nodes know where a plan gives the permit. Without plans, its places will do. */
+    private boolean hasEndedInPlansToo() {
+      NewRegions.keep(order.folder());
+      List<ClusterClient> homes =
+          order.folder().parts().stream().map(ClusterClient::connect).toList();
+      if (homes.stream().noneMatch(End::mayHavePlans)) {
+        return false;
+      }
+      String obstacle = "that needs 'jigsaw cluster finalize'";
+      if (homes.stream().allMatch(End::takesNamedEnds)) {
+        ObjectNode fields = Json.MAPPER.createObjectNode().put("ends_permit", name);
+        if (asOf != null) {
+          fields.put("from", order.time("--as-of", asOf));
+        }
+        try {
+          order.sendAndKeep("mission-apply", fields);
+          return true;
+        } catch (RefusedException refused) {
+          if (!refused.isOfRights()) {
+            throw refused;
+          }
+          obstacle = String.valueOf(refused.getMessage());
+        }
+      }
+      System.err.println(
+          Output.printable(
+              "note: this does not end it at a place that only a plan gives it at: " + obstacle));
+      return false;
+    }
+
+    private static boolean mayHavePlans(ClusterClient home) {
+      try {
+        return !home.document("plans").path("plans").isEmpty();
+      } catch (RefusedException _) {
+        // A confined name may not list the plans of nodes that also serve others.
+        return true;
+      }
+    }
+
+    private static boolean takesNamedEnds(ClusterClient home) {
+      return home.document("node").path("format").asInt(0)
+          >= FormatChange.NAMED_PERMIT_ENDS.format();
     }
 
     private void endIn(Mission held) {

@@ -1,0 +1,67 @@
+package jigsaw.mission.control;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.change.FilesBasis;
+import jigsaw.core.change.MissionEdit;
+import jigsaw.core.change.MissionItems;
+import jigsaw.core.change.StatedMission;
+import jigsaw.core.spec.Mission;
+
+/**
+ * Ends a permit by its name, at each place that has it by then, and in the plans for later.
+ *
+ * @param fromMs or {@link MissionChanges#SOON}
+ */
+public record PermitEnd(String name, long fromMs) implements Administration.Change {
+  @Override
+  public Outcome applyTo(Configuration current, long nowMs) {
+    if (!FormatChange.NAMED_PERMIT_ENDS.isInUse()) {
+      throw new RefusedChangeException(
+          "an order can name the permit that it ends only after 'jigsaw cluster finalize'");
+    }
+    return MissionChanges.refusing(this::carryOut).applyTo(current, nowMs);
+  }
+
+  private Outcome carryOut(Configuration current, long nowMs) {
+    long edgeMs = current.mission().edgeFrom(MissionChanges.at(fromMs, current.mission(), nowMs));
+    Outcome then = Plans.takeInThrough(current, edgeMs);
+    Mission held = StatedMission.latest(then.next().mission());
+    Set<String> here = EndedPermits.namedAs(name, held, edgeMs);
+    if (here.isEmpty()) {
+      return inLaterPlans(current, edgeMs, nowMs);
+    }
+    Mission stated = EndedPermits.without(here, held);
+    MissionItems wanted = MissionItems.of(stated);
+    MissionEdit edit = MissionEdit.of(wanted.differingFrom(MissionItems.of(held)), wanted, stated);
+    return new MissionApplication(_ -> stated, new FilesBasis.Overwrite(), false, fromMs)
+        .make(edit, stated, List.of(), current, edgeMs, then, nowMs);
+  }
+
+  /** With no place to end it at, there is no change that could do this when its time comes. */
+  private Outcome inLaterPlans(Configuration current, long edgeMs, long nowMs) {
+    Outcome outcome =
+        EndedPermits.leftOut(
+            new Outcome(current, List.of()),
+            plan ->
+                plan.fromMs() > edgeMs
+                    ? EndedPermits.namedAs(name, plan.edit().values(), plan.fromMs())
+                    : Set.of());
+    Instant from = Instant.ofEpochMilli(edgeMs);
+    if (outcome.changes().isEmpty()) {
+      throw new NothingToChangeException(
+          "no place has a permit '%s' from %s on, and no plan gives one".formatted(name, from));
+    } else if (edgeMs < Backdating.earliestMs(current, nowMs)) {
+      throw Backdating.refusal("the end of a permit", edgeMs, current);
+    }
+    String heading = "- permit %s: ended from %s".formatted(name, from);
+    return Plans.keepingPlansSound(
+        current,
+        new Outcome(
+            outcome.next(),
+            Stream.concat(Stream.of(heading), outcome.changes().stream()).toList()));
+  }
+}

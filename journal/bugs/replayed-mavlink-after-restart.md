@@ -17,3 +17,13 @@ By their sources, ArduPilot sets its signatures from GPS, and PX4 puts its recei
 - **Cost.** Such a link is blind while the vehicle gives none of the three. The agent says so.
 - **What failed.** At first a robot's wrong clock judged until the first pong, which left an honest start in a jam Unknown. Frames that disagree with it now wait in memory for the cluster's time, up to 60,000 (`MavlinkFeedTest`).
 - **A recording that is just as old as that clock is slow** still passed, as an independent tester (a model) showed. If the cluster's time finds the clock wrong by over 2 s, all that it has judged is now `blind` (`MavlinkFeedTest`). On real processes the replay was Unknown throughout, and two honest vehicles with wrong clocks Clear. That doubt can come just after the jam's markers, and then marks their Clears.
+
+## What another tester (a model) found in those fixes
+
+| how it showed | cause | outcome |
+|---|---|---|
+| An honest jam was Unknown, since a companion computer signed by the robot's wrong clock | Any component's agreement ended the wait for the cluster's time | Only a sender of positions ends it. The tester's script then passed twice, and failed once beside a second cluster on the same three cores |
+| A recording was believed for 5 s after the pong that showed it up | What the wrong clock had passed still held | A correction of over 2 s drops it. The script then passed |
+| After a restart before the first pong, an honest first run is Unknown and a recording's is Clear | The waiting frames, and that the robot's clock has judged, are only in memory | Open, and not tried: both need new state in the spool. Doubting at every such stop would cost the Clears of honest robots with right clocks |
+
+`MavlinkFeedTest` has all three. The first two were seen to fail before their fixes.

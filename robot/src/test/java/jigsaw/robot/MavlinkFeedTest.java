@@ -1,6 +1,7 @@
 package jigsaw.robot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.dronefleet.mavlink.MavlinkConnection;
 import io.dronefleet.mavlink.common.CommandLong;
@@ -42,8 +43,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class MavlinkFeedTest {
+  private static final long START_MS = 1_800_000_000_000L;
+
+  private enum Twist {
+    NONE,
+    COMPANION,
+    RESTART
+  }
+
   @ParameterizedTest
   @CsvSource({"5000,0", "-9000000000,0", "0,5000"})
   void onlyTheClustersTimeTellsAWrongClockFromARecording(long clockErrorMs, long ageMs) {
@@ -64,11 +75,83 @@ class MavlinkFeedTest {
         .hasSize(slowMs > 2000 ? 1 : 0);
   }
 
-  /** A signed one-way link's events of 40 s. The cluster's time is known after 30. */
+  @Test
+  void norIsThatRecordingBelievedOnceTheClockHasProvedWrong() {
+    List<Event> events = heardThroughAJam(-9_000_000_000L, 9_000_000_000L);
+    long toldMs = START_MS - 9_000_000_000L + 30_000;
+
+    assertThat(events)
+        .filteredOn(event -> event.timeMs() > toldMs)
+        .isNotEmpty()
+        .noneMatch(Event::hasFix);
+  }
+
+  @Test
+  void aCompanionThatSignsByTheWrongClockDoesNotMakeItTheJudge() {
+    assertThat(heardThroughAJam(5000, 0, Twist.COMPANION))
+        .hasSizeGreaterThan(150)
+        .allMatch(Event::hasFix);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the frames that wait are only in memory",
+      withExceptions = MultipleFailuresError.class)
+  void anHonestLinkOutlastsARestartInTheJam() {
+    List<Event> events = heardThroughAJam(5000, 0, Twist.RESTART);
+    assertThat(events.getLast().hasFix()).isTrue();
+
+    assertSoftly(
+        bug -> bug.assertThat(events).anyMatch(e -> e.hasFix() && e.timeMs() < START_MS + 15_000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the next run does not know that the robot's clock has judged",
+      withExceptions = MultipleFailuresError.class)
+  void andSoDoesTheDoubtAboutARecording() {
+    List<Event> events = heardThroughAJam(-5000, 5000, Twist.RESTART);
+    assertThat(events.getFirst().hasFix()).isTrue();
+
+    assertSoftly(
+        bug ->
+            bug.assertThat(events)
+                .anyMatch(e -> e.type() == EventType.BLIND && e.timeMs() < START_MS));
+  }
+
   private static List<Event> heardThroughAJam(long clockErrorMs, long ageMs) {
-    long startMs = 1_800_000_000_000L;
-    AtomicLong utcMs = new AtomicLong(startMs);
+    return heardThroughAJam(clockErrorMs, ageMs, Twist.NONE);
+  }
+
+  /** A signed one-way link's events of 40 s. The cluster's time is known after 30. */
+  private static List<Event> heardThroughAJam(long clockErrorMs, long ageMs, Twist twist) {
+    AtomicLong utcMs = new AtomicLong(START_MS);
     List<Event> events = new ArrayList<>();
+    MavlinkFeed feed = signedFeed(utcMs, clockErrorMs, events);
+    Object fix =
+        GpsRawInt.builder()
+            .timeUsec(BigInteger.ONE)
+            .fixType(GpsFixType.GPS_FIX_TYPE_3D_FIX)
+            .build();
+    for (int i = 1; i <= 160; i++) {
+      if (twist == Twist.RESTART && i == 80) {
+        feed.stop();
+        feed = signedFeed(utcMs, clockErrorMs, events);
+      }
+      long signedMs = utcMs.addAndGet(250) - ageMs;
+      Object position = GlobalPositionInt.builder().timeBootMs(i * 250L).lat(i).lon(1).build();
+      feed.take(new Frame(1, 1, 2 * i % 256, fix, -i, signedMs), feed.nowMs());
+      feed.take(new Frame(1, 1, (2 * i + 1) % 256, position, i, signedMs), feed.nowMs());
+      if (twist == Twist.COMPANION) {
+        Object beat = Heartbeat.builder().build();
+        feed.take(new Frame(1, 191, i % 256, beat, 1000 + i, feed.nowMs()), feed.nowMs());
+      }
+      feed.release(feed.nowMs());
+    }
+    return events;
+  }
+
+  private static MavlinkFeed signedFeed(AtomicLong utcMs, long clockErrorMs, List<Event> events) {
     MavlinkFeed feed =
         new MavlinkFeed(
             line -> Receipt.of(events.add(line.event()) ? 1 : 0),
@@ -78,21 +161,10 @@ class MavlinkFeedTest {
             () -> new LiveVehicle.Cameras("imagery", Set.of(), Set.of()),
             _ -> {});
     feed.takeUtcFrom(
-        () -> utcMs.get() < startMs + 30_000 ? OptionalLong.empty() : OptionalLong.of(utcMs.get()));
+        () ->
+            utcMs.get() < START_MS + 30_000 ? OptionalLong.empty() : OptionalLong.of(utcMs.get()));
     feed.expectReplays();
-    Object fix =
-        GpsRawInt.builder()
-            .timeUsec(BigInteger.ONE)
-            .fixType(GpsFixType.GPS_FIX_TYPE_3D_FIX)
-            .build();
-    for (int i = 1; i <= 160; i++) {
-      long signedMs = utcMs.addAndGet(250) - ageMs;
-      Object position = GlobalPositionInt.builder().timeBootMs(i * 250L).lat(i).lon(1).build();
-      feed.take(new Frame(1, 1, 2 * i % 256, fix, -i, signedMs), feed.nowMs());
-      feed.take(new Frame(1, 1, (2 * i + 1) % 256, position, i, signedMs), feed.nowMs());
-      feed.release(feed.nowMs());
-    }
-    return events;
+    return feed;
   }
 
   @Test

@@ -17,8 +17,11 @@ final class ReplayCheck {
   private long clockErrorMs;
   private @Nullable DatedFrame shown;
 
-  /** How far the clock by which frames are dated is ahead of UTC. */
+  /** How far the clock by which frames are dated is ahead of UTC. A wrong one has shown nothing. */
   void setClockError(long aheadMs) {
+    if (Math.abs(aheadMs - clockErrorMs) > AGREES_MS) {
+      shown = null;
+    }
     clockErrorMs = aheadMs;
   }
 

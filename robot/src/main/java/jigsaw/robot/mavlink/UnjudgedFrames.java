@@ -1,7 +1,10 @@
 package jigsaw.robot.mavlink;
 
+import io.dronefleet.mavlink.common.GlobalPositionInt;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -15,6 +18,7 @@ public final class UnjudgedFrames {
   private record Heard(Frame frame, long arrivalMs) {}
 
   private final Deque<Heard> frames = new ArrayDeque<>();
+  private final Set<Integer> sendersOfPositions = new HashSet<>();
   private final long delayMs;
   private boolean agrees;
 
@@ -24,7 +28,13 @@ public final class UnjudgedFrames {
 
   public void add(Frame frame, long arrivalMs) {
     frames.add(new Heard(frame, arrivalMs));
-    agrees |= ReplayCheck.tells(frame, arrivalMs - delayMs);
+    if (frame.message() instanceof GlobalPositionInt) {
+      sendersOfPositions.add(frame.component());
+    }
+    // Only theirs can show a position to be fresh. A companion may sign by the robot's own clock.
+    agrees |=
+        sendersOfPositions.contains(frame.component())
+            && ReplayCheck.tells(frame, arrivalMs - delayMs);
   }
 
   public boolean awaitClustersTime() {

@@ -47,7 +47,7 @@ public final class ClusterClient {
 
   /** The error that follows all the stored events of a log which may have had more. */
   public static final String LOG_AWAITED =
-      "it has been unheard since a restore; or " + LOG_AWAITED_SIGN;
+      "it has been unheard since a restore or the loss of two disks; or " + LOG_AWAITED_SIGN;
 
   public static final String SIGN_OUT = "/console/sign-out";
 

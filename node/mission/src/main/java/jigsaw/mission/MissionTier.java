@@ -165,6 +165,11 @@ public final class MissionTier implements HistoryStamps.Shards {
     return members.values().stream().allMatch(ShardMember::isRenumbered);
   }
 
+  /** The last time of which its members know that history was lost, or 0. */
+  public long lostThroughMs() {
+    return members.values().stream().mapToLong(ShardMember::lostThroughMs).max().orElse(0);
+  }
+
   @Override
   public Map<Integer, Long> pulsesMs() {
     Map<Integer, Long> times = new TreeMap<>();

@@ -245,7 +245,7 @@ public final class Node {
   }
 
   public AwaitedLogs awaitedLogs() {
-    return new AwaitedLogs(administration()::current, squads());
+    return new AwaitedLogs(administration()::current, missionTier::lostThroughMs, squads());
   }
 
   /** Its part in mirrors and take-overs, if the cluster has regions. */

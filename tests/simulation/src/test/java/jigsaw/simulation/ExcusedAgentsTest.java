@@ -1,7 +1,9 @@
 package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
@@ -21,11 +23,14 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.StintOrders;
+import jigsaw.squad.query.EvidencePage;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An agent for which no verdict waits breaks a zone, and the history that shows it is lost. */
 @Tag("slow")
@@ -165,6 +170,61 @@ class ExcusedAgentsTest {
     assertThat(isWhole(culprit, regions.world.wallMs() - 10_000, Mission.NO_END)).isTrue();
   }
 
+  @Test
+  void norForTheTimeThatTwoDisksLost() {
+    long sealedMs = loseTwoDisksWithAnEmission();
+    settle();
+    assertThat(Restores.history(regions.node(reader).control().current())).isZero();
+
+    for (String node : NODES) {
+      reader = node;
+      assertThat(isWhole(culprit, brokenMs, brokenMs + 1000)).isFalse();
+      assertThat(isWhole(culprit, 0, sealedMs)).isTrue();
+      assertThat(isWhole(culprit, regions.world.wallMs() - 10_000, Mission.NO_END)).isTrue();
+      assertThat(isWhole("e-1", 0, Mission.NO_END)).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the shard has yet to commit its loss",
+      withExceptions = MultipleFailuresError.class)
+  void notEvenAsThoseNodesStart() {
+    loseTwoDisksWithAnEmission();
+    List<String> misled = new ArrayList<>();
+    for (int step = 0; step < 300; step++) {
+      regions.world.runFor(50);
+      for (String node : NODES) {
+        reader = node;
+        int log = regions.robot(culprit).index;
+        if (isWhole(culprit, brokenMs, brokenMs + 1000)
+            && regions.await(regions.node(node).squads().evidence(log, 1))
+                instanceof EvidencePage.Events) {
+          misled.add(node);
+        }
+      }
+    }
+
+    assertSoftly(bug -> bug.assertThat(misled).isEmpty());
+  }
+
+  /** Returns a time that all three had sealed. */
+  private long loseTwoDisksWithAnEmission() {
+    finalizeFormat();
+    long sealedMs = regions.intoNextWindow(0);
+    regions.world.runFor(30_000);
+    regions.machine("e-1").radio().jam();
+    regions.intoNextWindow(9000);
+    regions.machine("n3").crash();
+    breakZoneAtOnce();
+    for (Machine machine : machines("n1", "n2")) {
+      machine.crash();
+      machine.disk().wipeBeside(Control.WITNESS_FOLDER);
+    }
+    NODES.forEach(node -> regions.machine(node).restart());
+    return sealedMs;
+  }
+
   private boolean isWhole(String robot, long fromMs, long toMs) {
     return regions.await(
         regions
@@ -236,6 +296,7 @@ class ExcusedAgentsTest {
 
     assertThat(isInDoubt()).isFalse();
     assertThat(verdictAt(darkMs).isAllClear()).isTrue();
+    assertThat(isWhole(culprit, 0, Mission.NO_END)).isTrue();
   }
 
   @ParameterizedTest

@@ -85,7 +85,7 @@ class DisasterTest {
     cluster.kill(1);
     discardData(0);
     discardData(1);
-    checkAftermath(false);
+    checkAftermath();
   }
 
   @Test
@@ -98,7 +98,9 @@ class DisasterTest {
     }
     cluster.up();
     awaitAnswers(first + 1, "violation", "violation", "clear");
-    assertThat(evidenceOf(LOST)).hasSize(1);
+    Jigsaw.Outcome kept = sealedEvidenceOf(LOST, first + 1);
+    assertThat(kept.status()).as(kept.err()).isZero();
+    assertThat(kept.out()).hasLineCount(1);
   }
 
   @Test
@@ -112,7 +114,7 @@ class DisasterTest {
     assertThat(Jigsaw.succeed("status", "--cluster", dir)).contains("jigsaw cluster resume");
     order("cluster", "resume");
     assertThat(Jigsaw.succeed("status", "--cluster", dir)).doesNotContain("jigsaw cluster resume");
-    checkAftermath(true);
+    checkAftermath();
 
     CompletableFuture<FeedRecord> decidedAgain = new CompletableFuture<>();
     try (FeedSubscription _ =
@@ -218,25 +220,29 @@ class DisasterTest {
     awaitAnswers(first + 1, "violation", "violation", "clear");
   }
 
-  private void checkAftermath(boolean restored) throws Exception {
+  private void checkAftermath() throws Exception {
     cluster.up();
     markAll(first + 2);
     awaitAnswers(first, "violation", "clear", "clear");
     awaitAnswers(first + 1, "violation", "unknown", "clear");
-    Jigsaw.Outcome safe = sealedEvidenceOf(SAFE);
+    Jigsaw.Outcome safe = sealedEvidenceOf(SAFE, first + 2);
     assertThat(safe.status()).as(safe.err()).isZero();
     assertThat(safe.out()).hasLineCount(1);
-    Jigsaw.Outcome gone = sealedEvidenceOf(LOST);
-    // The 0 is an open bug: nothing tells the query that two disks were lost.
-    assertThat(gone.status()).as(gone.err()).isEqualTo(restored ? 4 : 0);
+    Jigsaw.Outcome gone = sealedEvidenceOf(LOST, first + 2);
+    // The replica that answers may hear of the loss a moment after its shard's leader.
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (gone.status() == 0 && Instant.now().isBefore(deadline)) {
+      gone = sealedEvidenceOf(LOST, first + 2);
+    }
+    assertThat(gone.status()).as(gone.err()).isEqualTo(4);
     assertThat(gone.out()).isEmpty();
     JsonNode reopened = Objects.requireNonNull(zones(first + 1).get(key(LOST, first + 1)));
     assertThat(reopened.get("missing").findValuesAsString("agent"))
         .containsOnly(leaderOf(LOST).name);
   }
 
-  /** These agents seal only past windows, so after a restore nothing shows where their logs end. */
-  private Jigsaw.Outcome sealedEvidenceOf(int post) throws Exception {
+  /** These agents seal only past windows, so after a loss nothing shows where their logs end. */
+  private Jigsaw.Outcome sealedEvidenceOf(int post, long throughWindow) throws Exception {
     return Jigsaw.run(
         "evidence",
         "--cluster",
@@ -245,7 +251,7 @@ class DisasterTest {
         "--agent",
         leaderOf(post).name,
         "--to",
-        mission.endOf(first + 2));
+        mission.endOf(throughWindow));
   }
 
   private ScriptedAgent leaderOf(int post) {
@@ -267,12 +273,6 @@ class DisasterTest {
 
   private void discardData(int node) throws IOException {
     Files.move(cluster.folder().node(node).data(), temp.resolve("lost-" + node));
-  }
-
-  private List<String> evidenceOf(int post) throws Exception {
-    return Jigsaw.succeed("evidence", "--cluster", dir, "--json", "--agent", leaderOf(post).name)
-        .lines()
-        .toList();
   }
 
   private void awaitAnswers(long window, String... byPost) throws Exception {

@@ -187,6 +187,11 @@ public final class ShardMember implements StateMachine {
     return lost.wereSkipped();
   }
 
+  /** The last time of which the shard has lost history, or 0. Any thread may call this. */
+  public long lostThroughMs() {
+    return state.lostThroughMs();
+  }
+
   /** See {@link LedgerRepair#readThrough}. Any thread may call this. */
   public CompletableFuture<Boolean> readLedgerThrough() {
     CompletableFuture<Boolean> wasWhole = new CompletableFuture<>();

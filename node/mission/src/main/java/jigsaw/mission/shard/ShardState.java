@@ -51,6 +51,7 @@ final class ShardState implements ShardView {
   private Decision.Id latest = Decision.Id.NONE;
   private boolean adopting;
   private volatile long fencedRevision;
+  private volatile long lostThroughMs;
 
   /** The decider as it was last saved, and the entries since. */
   private Supplier<ByteReader> saved;
@@ -93,7 +94,7 @@ final class ShardState implements ShardView {
     // Records may name what a change adds, so their readers must first be told its version.
     boolean advances = decision.input() instanceof ConfigEntry.Advance;
     follow(decision, entry, record(decision, advances ? () -> {} : show));
-    noteFence();
+    publish();
     if (decision.input() instanceof Entry batch) {
       batch.reports().forEach(next -> loads.count(next.report().facts(), decision.timeMs()));
     }
@@ -271,7 +272,7 @@ final class ShardState implements ShardView {
     own = own.restored(in, outputs);
     ledger.restore(in);
     noteSaved(() -> afterHead(snapshot));
-    noteFence();
+    publish();
   }
 
   private static ByteReader afterHead(byte[] snapshot) {
@@ -311,7 +312,9 @@ final class ShardState implements ShardView {
     }
   }
 
-  private void noteFence() {
+  /** Sets what other threads may read. */
+  private void publish() {
+    lostThroughMs = own.lostTimes().isEmpty() ? 0 : own.lostTimes().max();
     ShardConfig config = own.config();
     fencedRevision =
         own.fenceMs() >= config.heldFromMs() || config.inDoubt() ? 0 : config.revision();
@@ -343,6 +346,11 @@ final class ShardState implements ShardView {
 
   boolean knowsOfLossFrom(long timeMs) {
     return own.lostTimes().intersects(timeMs, Mission.NO_END);
+  }
+
+  /** The last of the {@link #lostTimes}, or 0. Any thread may call this. */
+  long lostThroughMs() {
+    return lostThroughMs;
   }
 
   RangeSet lostTimes() {

@@ -2,6 +2,7 @@ package jigsaw.server.takeover;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.core.log.Marker;
 import jigsaw.core.spec.Mission;
@@ -12,11 +13,14 @@ import jigsaw.server.mirror.Partners;
 import jigsaw.squad.SquadTier;
 
 /**
- * Tells whether a log may lack events that were acknowledged before a restore or a take-over. Only
- * the agent knows where its log ended, so that holds until it has sealed a window since. Any thread
- * may call it.
+ * Tells whether a log may lack events that were acknowledged before a restore, a take-over or the
+ * loss of two disks. Only the agent knows where its log ended, so that holds until it has sealed a
+ * window since. Any thread may call it.
+ *
+ * @param shardsLostMs when shards last lost history, which may have cost the control group nothing
  */
-public record AwaitedLogs(Supplier<Configuration> current, SquadTier squads) {
+public record AwaitedLogs(
+    Supplier<Configuration> current, LongSupplier shardsLostMs, SquadTier squads) {
   /** An agent signs its last marker again, and may have had later events acknowledged than that. */
   private static final int MARKERS_BEYOND = 2;
 
@@ -56,10 +60,10 @@ public record AwaitedLogs(Supplier<Configuration> current, SquadTier squads) {
 
   /**
    * When events that are stamped from that time on were last lost, or 0. Nodes that were restored
-   * took none after that, but an epoch that was taken over may have run on.
+   * or emptied took none after that, but an epoch that was taken over may have run on.
    */
-  private static long lastLossMs(Configuration known, long fromMs) {
-    long restoredMs = Restores.lastBeganMs(known);
+  private long lastLossMs(Configuration known, long fromMs) {
+    long restoredMs = Math.max(Restores.lastBeganMs(known), shardsLostMs.getAsLong());
     return Math.max(
         known.atlas().isRegional() ? Partners.own(known).epoch() : 0,
         fromMs < restoredMs + MARKERS_BEYOND * known.mission().windowMs() ? restoredMs : 0);

@@ -7,7 +7,7 @@
   <version>1</version>
 
   <properties>
-    <jigsaw.version>0.6.0</jigsaw.version>
+    <jigsaw.version>0.7.0</jigsaw.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>

@@ -216,7 +216,7 @@ class AddedRegionTest {
     Configuration hosting = borrowed.withAtlas(west().atlas());
 
     assertThatThrownBy(() -> Growth.begin("west", NEW).applyTo(hosting, 0))
-        .hasMessageContaining("runs stand-ins");
+        .hasMessageContainingAll("runs stand-ins", "'cluster hand-back far'");
     assertThat(Growth.begin("mid", NEW).applyTo(hosting, 0).changes()).isNotEmpty();
   }
 

@@ -112,6 +112,12 @@ public record Growth(String region, String rest, List<Integer> nodes, long halt,
             .flatMap(region -> region.nodes().stream())
             .map(Placement.Node::name)
             .collect(Collectors.toSet());
+    List<String> hosted =
+        current.atlas().regions().stream()
+            .filter(other -> other.host().equals(current.region()))
+            .map(other -> other.name())
+            .filter(other -> !other.equals(current.region()))
+            .toList();
     String cause = "";
     if (in(current).isPresent()) {
       cause =
@@ -146,14 +152,10 @@ public record Growth(String region, String rest, List<Integer> nodes, long halt,
     } else if (current.placement().nodes().stream()
         .anyMatch(node -> node.isStandIn() && !node.isRevoked())) {
       cause = "its home has been taken over; run 'cluster hand-back' first";
-    } else if (Unicode.same(name, current.region())
-        && current.atlas().regions().stream()
-            .anyMatch(
-                other ->
-                    !other.name().equals(current.region())
-                        && other.host().equals(current.region()))) {
+    } else if (Unicode.same(name, current.region()) && !hosted.isEmpty()) {
       cause =
-          "its home runs stand-ins, and is known as their host by that name; run 'cluster hand-back' first";
+          "its home runs stand-ins, and is known as their host by that name; run 'cluster hand-back %s' first"
+              .formatted(hosted.getFirst());
     } else if (!current.plans().isEmpty()) {
       cause =
           "its home has planned changes of the mission; cancel them, and plan them again afterwards";

@@ -153,5 +153,9 @@ A second model read that, and did not run it. It is stricter after a restore. It
 
 `BackDatedWeekTest` takes its last reading of the heap only once the shard has [taken a snapshot since the day before](bugs/week-heap-counts-the-raft-log.md). Its bound and its workload are the same.
 It no longer fails for what a node keeps until its next snapshot. Growth that outlasts a snapshot fails it as before.
+A second model read that: it is **looser** by just that memory, which the known issues list.
 
 `DisasterTest` now demands exit 4 after two lost disks too, and asks until the replica has heard of the loss. Beside a third node that is up to date, it asks for evidence up to the last sealed window and not for the whole log, whose end nothing shows there. It expects the same event, and exit 0.
+A second model read that: stricter after two lost disks, and **looser** beside the third node, where the whole log now gets a needless exit 4. That is part of the listed bug of two emptied disks.
+
+`RehearsalTest` [waits for its Violations](bugs/rehearsal-test-raced-the-clock.md), and no longer demands that a rehearsal ends in 15 s. `scripts/test-package` is stricter: it builds the example with the example's own version.

@@ -14,4 +14,5 @@ In the other order, a region's Clear of the earlier window would have counted fo
 
 **What is left.** A region is asked again only once. If that fails, or its clock is still short of the change, its earlier answer counts.
 
-**Test.** `OneWindowTest`, which tests the new class and so could not be run without it. The case itself shows only by chance, in the tester's record.
+**Test.** `OneWindowTest`, which tests the new class and so could not be run without it. Another tester found the same bug on real processes, as an `all_clear` for a window that was Unknown, in 3 of 4 trials with a leader's short pause, also on 0.6.0.
+With the fix it showed in none of 4, and 198 readings beside a slow or paused region counted no Clear too many.

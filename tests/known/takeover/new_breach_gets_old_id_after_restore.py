@@ -51,7 +51,9 @@ def steps(t):
     if not CONTROL:
         until(lambda: not t.order("cluster", "resume", ok=False).returncode, 30, "the resume")
         until(lambda: told(kind="reset"), 70, "the reset")
-        say("still_firing:", [one["still_firing"] for _, one in pager.got if one["kind"] == "reset"])
+        say(
+            "still_firing:", [one["still_firing"] for _, one in pager.got if one["kind"] == "reset"]
+        )
     time.sleep(6)
     say("after the outage:", told(since))
     earlier, since = set(told()), len(pager.got)
@@ -64,7 +66,10 @@ def steps(t):
     breach = next(one for one in t.lines("incidents") if one["kind"] == "breach")
     covered = "acknowledged" in breach
     is_new = any(one not in earlier for one in pages)
-    return covered or not is_new, f"a new page: {is_new}; open: {breach['open']}; a note on the old {old} covers it: {covered}"
+    return (
+        covered or not is_new,
+        f"a new page: {is_new}; open: {breach['open']}; a note on the old {old} covers it: {covered}",
+    )
 
 
 play(steps)

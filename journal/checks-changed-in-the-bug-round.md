@@ -163,3 +163,6 @@ A second model read that: stricter after two lost disks, and **looser** beside t
 A second model read and ran the new `RehearsalTest`. Its two assertions are the same, and `RehearsalTraceTest` adds the whole trace. It is **looser** in time alone: three minutes, and not 15 s, so nothing checks that a rehearsal as shipped gets as far as its outage and its end.
 
 The tests that [raced for ports](bugs/tests-raced-for-ports.md) changed only in their set-up. Nobody else has read that change.
+
+The oracle now weighs an action from just before the start, and seals a `recovered` from after the end ([three seeds](bugs/five-regional-seeds.md)). Each change both allows and demands what the product does.
+Two models traced the second to the same cause. Nobody else has read the first, or the code of either.

@@ -10,6 +10,7 @@ import jigsaw.core.log.Lookalike;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,9 @@ final class Afterwards {
           words.isEmpty()
               || Unicode.contains(words, loss.concern())
               || (words.contains("collect") && loss.concern().startsWith("collect:"));
-      if (named && event.seq() > loss.seq() && isSealed(loss.agent(), event, held)) {
+      if (named
+          && event.seq() > loss.seq()
+          && (isSealed(loss.agent(), event, held) || isSealedAfterEnd(loss.agent(), event, held))) {
         left.remove(
             Math.max(span.fromMs(), unreadThroughMs(loss.agent(), event) + 1), span.untilMs());
       }
@@ -116,6 +119,29 @@ final class Afterwards {
     return window <= oracle.markers().lastWindow()
         && held.event(agent, (int) event.seq())
         && held.sealed(agent, window);
+  }
+
+  /** After the mission's end an agent marks only for the sake of a {@code recovered}. */
+  private boolean isSealedAfterEnd(int agent, Event recovered, Held held) {
+    OracleLog log = oracle.trace().log(agent);
+    Mission mission = oracle.mission();
+    long lastWindow = oracle.markers().lastWindow();
+    long window = mission.windowOf(recovered.timeMs());
+    if (window <= lastWindow || !held.sealed(agent, lastWindow)) {
+      return false;
+    }
+    int seq = oracle.markers().lastSeq(agent, lastWindow);
+    for (; window <= mission.windowOf(log.timeMs(log.size())); window++) {
+      while (seq < log.size() && log.timeMs(seq + 1) < mission.endOf(window)) {
+        if (!held.event(agent, ++seq)) {
+          return false;
+        }
+      }
+      if (seq >= recovered.seq() && held.marker(agent, window)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -72,9 +72,9 @@ final class Leeways {
       if (rule.type() == OracleRule.Type.OCCUPANCY && event.hasFix()) {
         int next = trace.nextAboutPosition(agent, seq);
         addPresence(event, next <= log.size() ? log.event(next) : null, counts);
-      } else if (counts && rule.type() == OracleRule.Type.BUDGET) {
+      } else if (mayBeInMission(event) && rule.type() == OracleRule.Type.BUDGET) {
         addEmit(event);
-      } else if (counts && rule.type() == OracleRule.Type.COLLECTION) {
+      } else if (mayBeInMission(event) && rule.type() == OracleRule.Type.COLLECTION) {
         addCollect(event);
       }
       Event late = LateRecord.heldBy(event);
@@ -93,6 +93,16 @@ final class Leeways {
                     e.getValue().possibly.spans(),
                     e.getValue().late.spans()))
         .toList();
+  }
+
+  /** An action that is stamped just before the start may have happened after it. */
+  private boolean mayBeInMission(Event action) {
+    return action.timeMs() + clockMs >= mission.startsMs();
+  }
+
+  /** A monitor may take such an action for one at the start. */
+  private long latestStampMs(Event action) {
+    return Math.max(action.timeMs(), mission.startsMs());
   }
 
   /** The seal of its stamp's window needs a late record, unless an off stands for that seal. */
@@ -119,7 +129,7 @@ final class Leeways {
       return;
     }
     long withinMs = rule.spec().withinMs();
-    long lastMs = event.timeMs() + clockMs + withinMs;
+    long lastMs = latestStampMs(event) + clockMs + withinMs;
     double rangeM = spec.sensorRangeM() + tolerance.fixM();
     for (int site : rule.sitesOf(event, rangeM - INWARD_M)) {
       witness(site, event, rule.layerRangeM(event, rangeM - INWARD_M))
@@ -146,7 +156,7 @@ final class Leeways {
   }
 
   private boolean mayCount(int place, Event event, double rangeM) {
-    long t = event.timeMs();
+    long t = latestStampMs(event);
     return rule.terms().mayHold(agent, place, event, rangeM, tolerance.heightM() + INWARD_M)
         && !rule.terms().counted(agent, place, t - clockMs, t + clockMs + 1).isEmpty();
   }
@@ -156,7 +166,7 @@ final class Leeways {
     if (amount == 0 || !event.hasFix()) {
       return;
     }
-    long t = event.timeMs();
+    long t = latestStampMs(event);
     long withinMs = rule.spec().withinMs();
     long roundedMs = (clockMs + 999) / 1000 * 1000;
     for (int zone : placesWithin(tolerance.fixM() + OUTWARD_M, event)) {

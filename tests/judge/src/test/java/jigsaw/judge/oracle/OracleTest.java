@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionHistory;
@@ -17,6 +19,9 @@ import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Limit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cases worked out from the contract's words. */
 class OracleTest {
@@ -62,6 +67,46 @@ class OracleTest {
           }
         };
     assertThat(oracle.pieces(2).broken(0, window, window, withoutExit).isEmpty()).isTrue();
+  }
+
+  /** Seed 22007100222, with regions. */
+  @ParameterizedTest
+  @CsvSource({"500, true", "501, false"})
+  void anActionJustBeforeTheStartMayHaveHappenedAfterIt(long earlyMs, boolean close) {
+    Trace tolerant = new Trace(trace.mission().withTolerance(new Tolerance(500, 0, 60_000, 0)));
+    tolerant.add(0, Event.collect(START_MS - earlyMs, lat(0), lon(0), "a", "near"));
+    tolerant.add(1, Event.collect(START_MS + 2000, lat(0), lon(0), "b", "near"));
+    Closeness closeness = new Oracle(tolerant).closeness(0);
+
+    assertThat(closeness.witnessed(0).get(0)).isEqualTo(close);
+    assertThat(closeness.suspects(0, trace.mission().firstWindow()).anyMatch(agent -> agent == 0))
+        .isEqualTo(close);
+  }
+
+  /** Seeds 22007100286 and 22007100446, with regions. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRecoveryAfterTheEndLiftsOnlyOnceItsOwnMarkerHasCome(boolean marked) {
+    long lastWindow = trace.mission().lastWindow();
+    Event landed = Event.position(trace.mission().endsMs() + 1000, lat(0), lon(0));
+    trace.add(0, Event.blind(START_MS + 1000, lat(0), lon(0), START_MS + 2000, Concerns.COLLECT));
+    trace.add(0, new RecoveredSpan(START_MS + 1000, START_MS + 2000, Concerns.ALL).at(landed));
+    Held held =
+        new Held() {
+          @Override
+          public boolean event(int agent, int seq) {
+            return true;
+          }
+
+          @Override
+          public boolean marker(int agent, long window) {
+            return marked || window <= lastWindow;
+          }
+        };
+
+    assertThat(new Oracle(trace).blockers(0).mayDoubt(0, trace.mission().firstWindow(), held))
+        .filteredOn(loss -> loss.seq() == 1)
+        .matches(losses -> losses.isEmpty() == marked);
   }
 
   @Test

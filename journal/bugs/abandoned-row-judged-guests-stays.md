@@ -14,3 +14,4 @@ Stays crossed whole, and the owner cut them by its own copy. A tag that was neve
 **Found in the fix** by a reading of the code: a false Violation with no fault. A guest was parked under a permit, and its `off` had been exported past the permit's end. It left early, and that stay was dropped as permitted,
 so nothing cut the promise short. A stay now crosses whole if time that counts follows, as far as anything has been exported (`BorderSchedulesTest.aParkedGuestThatLeavesEarlyUnderItsPermitMakesNoCrowd`, which failed before).
 Such a stay is judged by the owner's copy again, so the first bug can still show where a squad's permit ends during a cut that abandons a move.
+[A seed has since shown that](five-regional-seeds.md), for a tag that is given at the second try.

@@ -1,6 +1,7 @@
 package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,8 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.control.AuditEntry;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * An eastern robot stands beside a western one, in a western cell for one at which a squad has a
@@ -24,19 +27,33 @@ import org.junit.jupiter.api.Test;
 class AbandonedOrderTest {
   private static final AgentSpec ROBOT = Borderland.agent("e-1", "east", Borderland.BORDER_M, 50);
   private static final AgentSpec PERMITTED = ROBOT.withGroups("permitted", "east");
+  private static final long HOUR_MS = 3_600_000;
 
   @Test
   void aPermitThatWasNeverLeftStillHolds() {
-    assertThat(answersWhenAbandoning(PERMITTED, ROBOT)).containsOnly(Answer.CLEAR);
+    assertThat(answersWhenAbandoning(PERMITTED, ROBOT, HOUR_MS)).containsOnly(Answer.CLEAR);
   }
 
   @Test
   void aPermitThatWasNeverGainedClearsNothing() {
-    assertThat(answersWhenAbandoning(ROBOT, PERMITTED)).containsOnly(Answer.VIOLATION);
+    assertThat(answersWhenAbandoning(ROBOT, PERMITTED, HOUR_MS)).containsOnly(Answer.VIOLATION);
   }
 
-  private static List<Answer> answersWhenAbandoning(AgentSpec row, AgentSpec abandoned) {
-    ThreeRegions regions = new ThreeRegions(1, missionWith(row), SummedZone.MOST_GUESTS);
+  /** Seed 22007200115, with orders in regions, has a tag that is given at the second try. */
+  @Test
+  @ExpectedToFail(
+      value = "a stay crosses whole if time that counts follows, and the copy then judges it",
+      withExceptions = MultipleFailuresError.class)
+  void aPermitThatEndsInTheCutHoldsUntilThen() {
+    List<Answer> answers = answersWhenAbandoning(PERMITTED, ROBOT, 5 * ThreeRegions.WINDOW_MS);
+    assertThat(answers).hasSize(6).endsWith(Answer.VIOLATION);
+
+    assertSoftly(bug -> bug.assertThat(answers.subList(0, 5)).containsOnly(Answer.CLEAR));
+  }
+
+  private static List<Answer> answersWhenAbandoning(
+      AgentSpec row, AgentSpec abandoned, long permitMs) {
+    ThreeRegions regions = new ThreeRegions(1, missionWith(row, permitMs), SummedZone.MOST_GUESTS);
     regions.intoNextWindow(10_500);
     int guest = new Roster(regions.slice("west")).agentNamed(row.name());
     RosterHistory known = regions.slice("west").rosterHistory(guest);
@@ -62,11 +79,11 @@ class AbandonedOrderTest {
         .toList();
   }
 
-  private static Mission missionWith(AgentSpec row) {
+  private static Mission missionWith(AgentSpec row, long permitMs) {
     Mission plain = Borderland.mission();
     Permit permit =
         new Permit(
-            "work", List.of(PERMITTED.squad()), plain.startsMs(), plain.startsMs() + 3_600_000);
+            "work", List.of(PERMITTED.squad()), plain.startsMs(), plain.startsMs() + permitMs);
     RuleSpec crowding =
         plain
             .rules()

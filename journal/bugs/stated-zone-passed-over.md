@@ -19,5 +19,6 @@ Midnight was first told from the sorted track, which refused an honest file with
 
 A second tester found that this refused a `tz` of 0.35, a `timezone` of `NA` and an `offset` of -1250. That fix listed what a zone looks like, and a third tester showed what the list lacked:
 Windows' names, `cest`, `+2h`. It now lists what is harmless instead. `Time (not UTC)` had been read as UTC, and a zone's name or a bare offset in a heading or a title was passed over. Twelve rows of `SavedTracksTest` failed before that fix.
+That at first took any zone's name in a title, or beside `UTC`, for the times' zone, and `time_est` too, as the same tester showed.
 
 **What stays.** Letters such as `CEST`, or a bare count such as `2`, are held only against UTC, since they have several readings. Any other `--time-zone` is believed.

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,7 +32,7 @@ final class StatedZones {
   private static final Pattern LETTERS =
       Pattern.compile(
           "[(\\[](?!GMT|WET|TEXT|UNIT|LAST)[A-Z]{2,3}T[)\\]]"
-              + "|(?i)(?<![a-z])([ce]es?t|mes?z|[bijk]st|([ecmp]|a[ecwk]|nz)[sd]t)(?![a-z])");
+              + "|(?!est|ist)(?i)(?<![a-z])([ce]es?t|mes?z|[bijk]st|([ecmp]|a[ecwk]|nz)[sd]t)(?![a-z])");
 
   private static final Pattern NOT_UTC =
       Pattern.compile("(?i)(?<![a-z])no[nt][ _-]?(in[ _])?(UTC|GMT|Zulu)");
@@ -41,13 +40,14 @@ final class StatedZones {
   /** No value, a name of UTC, or a fraction that is no count of hours, as a length would be. */
   private static final Pattern NO_OTHER_ZONE =
       Pattern.compile(
-          "(?i)|-+|n/?a|nan|null|none|unknown|WET|UCT|(\\(UTC\\) )?(coordinated )?universal( time)?"
+          "(?i)|-+|n/?a|nan|null|none|unknown|WET|UCT|Greenwich Mean Time|(\\(UTC\\) )?(coordinated )?universal( time)?"
               + "|[-+]?\\d*[.,](?!(0|5|75)0*$)\\d+(e[-+]?\\d+)?");
 
-  /** A zone's name, or an offset in brackets, among other words. */
+  /** A zone's name or offset, in brackets or called a zone, in a text that does not say UTC. */
   private static final Pattern NAMED =
       Pattern.compile(
-          "[A-Z][a-z]+(/[A-Z][\\w-]+)+|(?<=[(\\[])[-+](0\\d|1[0-4]):[0-5]\\d(?=[)\\]])");
+          "^(?!.*(?i:UTC|GMT|Zulu)).*?(?:[(\\[]|(?i:zone)[:= ]+)"
+              + "([A-Z][a-z]+(?:/[A-Z][\\w-]+)+|[-+](?:0\\d|1[0-4]):[0-5]\\d)");
 
   private static final Pattern NO_OFFSET = Pattern.compile("Z|[-+]?0[0:.,]*");
   private static final Set<String> NAMES = ZoneId.getAvailableZoneIds();
@@ -137,7 +137,7 @@ final class StatedZones {
                 NAMED
                     .matcher(text)
                     .results()
-                    .map(MatchResult::group)
+                    .map(named -> named.group(1))
                     .filter(name -> NAMES.contains(name) || OFFSET.matcher(name).matches())
                     .map(ZoneId::of)
                     .findFirst());

@@ -5,6 +5,7 @@
 #include <limits.h>
 #include <signal.h>
 #include <stdio.h>
+#include <string.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
@@ -15,6 +16,8 @@ enum { NEVER = 0, AT_ONCE = 1 };
 typedef struct {
   int64_t overdue;  /* Whether the timer has run out. */
   int64_t since_ms; /* When the unfinished action began. */
+  int64_t began_ms; /* The same as an uptime, of the boot whose name begins so. */
+  char boot[8];
 } note;
 
 static int store(const jr_overruns *overruns, note content, size_t size) {
@@ -38,12 +41,18 @@ static void *note_each(void *context) {
   return NULL;
 }
 
-int jr_overruns_open(jr_overruns *overruns, int folder, const char *name, int64_t *left_ms) {
+int jr_overruns_open(jr_overruns *overruns, int folder, const char *name, const char *boot,
+                     int64_t *left_ms) {
+  overruns->boot = boot;
   char path[NAME_MAX];
   snprintf(path, sizeof path, "%s.overrun", name);
   overruns->file = openat(folder, path, O_RDWR | O_CREAT | O_CLOEXEC, 0600);
   note left = {0};
   if (overruns->file < 0 || pread(overruns->file, &left, sizeof left, 0) < 0) return -errno;
+  if (memcmp(left.boot, boot, sizeof left.boot) == 0) { /* The clock may have been set since. */
+    left.since_ms = left.began_ms + jr_now().lead_ms;
+    if (left.since_ms < 1) left.since_ms = 1;
+  }
   *left_ms = left.overdue && left.since_ms > 0 ? left.since_ms : 0;
   return 0;
 }
@@ -70,7 +79,9 @@ int jr_overruns_prepare(jr_overruns *overruns) {
 int jr_overruns_begin(jr_overruns *overruns, int64_t began_ms, int tolerance_ms) {
   int result = 0;
   if (!overruns->unfinished) {
-    result = store(overruns, (note){.since_ms = began_ms + jr_now().lead_ms}, sizeof(note));
+    note content = {.since_ms = began_ms + jr_now().lead_ms, .began_ms = began_ms};
+    memcpy(content.boot, overruns->boot, sizeof content.boot);
+    result = store(overruns, content, sizeof content);
     if (!result) result = set_timer(overruns, began_ms + tolerance_ms + 1);
   }
   overruns->unfinished += !result;

@@ -10,13 +10,15 @@
 
 typedef struct {
   int file, timer; /* -1 until they are open. The timer has a thread. */
+  const char *boot;
   pthread_t witness;
   atomic_bool stopped;
   int unfinished; /* An action may begin another, which cannot overrun unless it does too. */
 } jr_overruns;
 
 /* Gives the time at which an action began that an earlier run left overdue, or 0. */
-int jr_overruns_open(jr_overruns *overruns, int folder, const char *name, int64_t *left_ms);
+int jr_overruns_open(jr_overruns *overruns, int folder, const char *name, const char *boot,
+                     int64_t *left_ms);
 int jr_overruns_clear(jr_overruns *overruns);
 /* Starts the thread, before an action's time runs. */
 int jr_overruns_prepare(jr_overruns *overruns);

@@ -116,7 +116,8 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
   }
   int64_t overran_ms = 0;
   if (!result) {
-    result = jr_overruns_open(&source->overruns, box->folder, options->name, &overran_ms);
+    result =
+        jr_overruns_open(&source->overruns, box->folder, options->name, box->boot, &overran_ms);
   }
   if (!result) result = describe(&source->link, options);
   if (!result) result = jr_outbox_rewrite(box);

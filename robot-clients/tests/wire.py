@@ -6,6 +6,7 @@ import os
 import resource
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -735,6 +736,22 @@ class Cases(unittest.TestCase):
 
     def test_the_c_client_doubts_an_overrun_that_a_kill_cut_short(self) -> None:
         self.assert_a_killed_overrun_is_doubt_once("c")
+
+    def doubt_after_a_setting_ms(self, reboots: bool) -> int:
+        """How long before the action its doubt begins, if the clock was an hour slow then."""
+        note = self.file.with_suffix(".overrun")
+        action = self.kill_after_act(250, -1, lambda: any(note.read_bytes()[:8]))
+        overdue, since_ms, began_ms, boot = struct.unpack("=qqq8s", note.read_bytes())
+        boot = b"another" if reboots else boot
+        note.write_bytes(struct.pack("=qqq8s", overdue, since_ms - 3_600_000, began_ms, boot))
+        return int(action["t"] - self.drain(self.start(first=True), 1)[1]["t"])
+
+    def test_a_killed_overruns_doubt_follows_a_setting_of_the_clock(self) -> None:
+        self.assertAlmostEqual(self.doubt_after_a_setting_ms(reboots=False), 0, delta=1000)
+
+    @unittest.expectedFailure
+    def test_a_killed_overruns_doubt_follows_a_setting_of_the_clock_at_a_boot(self) -> None:
+        self.assertLess(self.doubt_after_a_setting_ms(reboots=True), 1000)
 
     def test_a_kill_within_the_tolerance_is_no_doubt(self) -> None:
         action = self.kill_after_act(3_600_000, -1, lambda: True)

@@ -14,11 +14,12 @@ import threading
 import time
 from pathlib import Path
 
-from ._clock import now_and_lead_ms
+from ._clock import boot_id, now_and_lead_ms
 from ._forks import map_shared
 
-# Whether the timer has run out, and when the earliest unfinished action began.
-_NOTE = struct.Struct("=qq")
+# Whether the timer has run out, and when the earliest unfinished action began: by the system
+# clock, and as an uptime of the boot whose name begins so.
+_NOTE = struct.Struct("=qqq8s")
 _NEVER, _AT_ONCE = 0, 1
 _ABSOLUTE = 1
 _LIBC = ctypes.CDLL(None, use_errno=True)  # Python has its own calls for such a timer from 3.13.
@@ -30,6 +31,7 @@ class Overruns:
     def __init__(self, path: Path, tolerance_ms: int) -> None:
         self.unfinished: list[int] = []  # When each began.
         self._tolerance_ms = tolerance_ms
+        self._boot = boot_id()[:8].encode()
         self._note = map_shared(path, _NOTE.size)
         self._files = [os.open(path, os.O_RDWR)]  # And the timer, once there is one.
         self._witness: threading.Thread | None = None
@@ -37,7 +39,9 @@ class Overruns:
 
     def left_ms(self) -> int:
         """By the system clock, when an action began that an earlier run left overdue, or 0."""
-        overdue, since_ms = _NOTE.unpack(os.pread(self._files[0], _NOTE.size, 0))
+        overdue, since_ms, began_ms, boot = _NOTE.unpack(os.pread(self._files[0], _NOTE.size, 0))
+        if boot == self._boot:  # The clock may have been set since.
+            since_ms = max(began_ms + now_and_lead_ms()[1], 1)
         return int(max(since_ms, 0)) if overdue else 0
 
     def clear(self) -> None:
@@ -93,7 +97,8 @@ class Overruns:
     def _watch(self, began_ms: int) -> None:
         now_ms, lead_ms = now_and_lead_ms()
         due_ms = began_ms + self._tolerance_ms + 1
-        os.pwrite(self._files[0], _NOTE.pack(now_ms - lead_ms >= due_ms, began_ms + lead_ms), 0)
+        note = _NOTE.pack(now_ms - lead_ms >= due_ms, began_ms + lead_ms, began_ms, self._boot)
+        os.pwrite(self._files[0], note, 0)
         self._set_timer(due_ms)
 
     def _set_timer(self, due_ms: int) -> None:

@@ -160,7 +160,7 @@ A second model read that: stricter after two lost disks, and **looser** beside t
 
 `RehearsalTest` [waits for its Violations](bugs/rehearsal-test-raced-the-clock.md), and no longer demands that a rehearsal ends in 15 s. `scripts/test-package` is stricter: it builds the example with the example's own version.
 
-A second model read and ran the new `RehearsalTest`. Its two assertions are the same, and `RehearsalTraceTest` adds the whole trace. It is **looser** in time alone: three minutes, and not 15 s, so nothing checks that a rehearsal as shipped gets as far as its outage and its end.
+A second model read and ran the new `RehearsalTest`. Its two assertions are the same, and `RehearsalTraceTest` adds the whole trace. It is **looser** in time alone: ten minutes, and not 15 s, so nothing checks that a rehearsal as shipped gets as far as its outage and its end.
 
 The tests that [raced for ports](bugs/tests-raced-for-ports.md) changed only in their set-up. Nobody else has read that change.
 

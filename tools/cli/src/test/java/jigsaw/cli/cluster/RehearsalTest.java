@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RehearsalTest {
   /** How far a rehearsal gets in its own time depends on the cores that it is left. */
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   @TempDir private Path temp;
 

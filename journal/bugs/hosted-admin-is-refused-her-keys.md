@@ -13,3 +13,5 @@
 **Guessed wrongly.** The home's slice would not do as it is, since it awaits nobody at a foreign place. It is judged as a mission with no homes.
 
 **Test.** `ConfinedKeysTest`, all of whose six checks failed before. The tester's two scripts passed, and it replaces them. The case of a split home has no test.
+
+**Found in the fix** by another independent tester (a model): in a cut, an admin of two regions got no list and exit 4, as the wider question needed both. The home's name is given again where it stands for all that those nodes serve. The cut was not rerun.

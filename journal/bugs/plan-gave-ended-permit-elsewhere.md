@@ -28,3 +28,5 @@ The same tester found that an end which is dated ahead, and so is a plan itself,
 **Cost.** While a plan waits and regions are cut apart, the command ends what it can and exits 4. A region that has the permit only in a later plan drops it at once, so to cancel a dated end does not bring it back there. A confined admin whose permit shares its name with another region's at the same nodes gets the earlier order, and the note. To delete a permit's rows from files is still an edit of those places, region by region.
 
 **Tests.** `PlanAndOrderTest.anEndByNameLeavesThePermitNowhereWheneverItIsDated` and the two after it, and `RegionalOrdersTest.theEndOfAPermitReachesARegionThatHasItOnlyInAPlan`. The tester's script now gets a Violation at both zones, and these replace it.
+
+**Found in this fix** by an independent tester (a model): a confined admin was told to finalize a finalized cluster, since nodes that also serve others do not tell her their format. The command now tries the order, and gives the earlier one with the nodes' own reason if that is refused. This has no test.

@@ -44,18 +44,17 @@ record RestingClears(String agent, long sinceMs, boolean json) {
       throw new InputException(agent, 0, "the roster has no agent of that name");
     }
     List<String> confinedTo = home.unnarrowed().regionsInScope();
-    boolean confined = !confinedTo.isEmpty();
     Map<String, CompletableFuture<List<String>>> others = new LinkedHashMap<>();
     for (ClusterFolder part : folder.whole().parts()) {
       if (!part.region().equals(home.mission().homes().own())) {
         others.put(
             part.region(),
             CompletableFuture.supplyAsync(
-                () -> linesOf(ClusterClient.connect(part), home.mission(), confined),
+                () -> linesOf(ClusterClient.connect(part), home.mission(), confinedTo),
                 Thread::startVirtualThread));
       }
     }
-    List<String> lines = new ArrayList<>(linesOf(home, home.mission(), confined));
+    List<String> lines = new ArrayList<>(linesOf(home, home.mission(), confinedTo));
     List<String> away = new ArrayList<>();
     others.forEach(
         (region, answer) -> {
@@ -70,7 +69,7 @@ record RestingClears(String agent, long sinceMs, boolean json) {
           }
         });
     System.err.printf("%,d runs of Clear windows rest on the key of %s.%n", lines.size(), agent);
-    if (confined) {
+    if (!confinedTo.isEmpty()) {
       System.err.println(
           Output.printable(
               "That is of what this name may see, in %s. One that is not confined may get more."
@@ -86,7 +85,8 @@ record RestingClears(String agent, long sinceMs, boolean json) {
   }
 
   /** At the places that the client's region owns. */
-  private List<String> linesOf(ClusterClient client, Mission atHome, boolean confined) {
+  private List<String> linesOf(ClusterClient client, Mission atHome, List<String> confinedTo) {
+    boolean confined = !confinedTo.isEmpty();
     Mission told = client.mission();
     String owner = told.homes().own();
     // A confined name is not told of guests, but their home has the places that they can reach.
@@ -97,8 +97,7 @@ record RestingClears(String agent, long sinceMs, boolean json) {
     if (index < 0 || own.isEmpty()) {
       return List.of();
     }
-    // As a region of the roster, the nodes' name may stand for less than they are the home of.
-    ClusterClient reader = confined || !told.homes().isAllOf(owner) ? client.unnarrowed() : client;
+    ClusterClient reader = namesAllOf(told.homes(), confinedTo) ? client : client.unnarrowed();
     // A slice awaits nobody at another region's place.
     Mission judged = owner.equals(mission.homes().own()) ? mission : mission.withHomes(Homes.NONE);
     List<DependentClears> logs =
@@ -137,6 +136,19 @@ record RestingClears(String agent, long sinceMs, boolean json) {
       throw new UnreachableException("a shard cannot be reached; ask again with 'key clears'");
     }
     return clears;
+  }
+
+  /**
+   * Whether the nodes' name, as a region of the roster, gives this reader all their places. A wider
+   * question needs regions that may be away.
+   */
+  private static boolean namesAllOf(Homes homes, List<String> confinedTo) {
+    String own = homes.own();
+    return homes.isAllOf(own)
+        && (confinedTo.isEmpty()
+            || (confinedTo.contains(own)
+                && homes.ofRegion().entrySet().stream()
+                    .allMatch(one -> one.getKey().equals(own) || !one.getValue().equals(own))));
   }
 
   /** A mark may name agents whose rows are withheld from a confined name. */

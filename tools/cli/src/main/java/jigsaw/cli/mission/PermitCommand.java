@@ -179,7 +179,11 @@ public final class PermitCommand {
         return false;
       }
       String obstacle = "that needs 'jigsaw cluster finalize'";
-      if (homes.stream().allMatch(End::takesNamedEnds)) {
+      // A confined name may not be told a region's format, and then only a try will show it.
+      List<JsonNode> formats =
+          homes.stream().map(home -> home.document("node").path("format")).toList();
+      int needed = FormatChange.NAMED_PERMIT_ENDS.format();
+      if (formats.stream().allMatch(format -> format.asInt(needed) >= needed)) {
         ObjectNode fields = Json.MAPPER.createObjectNode().put("ends_permit", name);
         if (asOf != null) {
           fields.put("from", order.time("--as-of", asOf));
@@ -188,7 +192,7 @@ public final class PermitCommand {
           order.sendAndKeep("mission-apply", fields);
           return true;
         } catch (RefusedException refused) {
-          if (!refused.isOfRights()) {
+          if (!refused.isOfRights() && formats.stream().allMatch(JsonNode::isNumber)) {
             throw refused;
           }
           obstacle = String.valueOf(refused.getMessage());
@@ -207,11 +211,6 @@ public final class PermitCommand {
         // A confined name may not list the plans of nodes that also serve others.
         return true;
       }
-    }
-
-    private static boolean takesNamedEnds(ClusterClient home) {
-      return home.document("node").path("format").asInt(0)
-          >= FormatChange.NAMED_PERMIT_ENDS.format();
     }
 
     private void endIn(Mission held) {

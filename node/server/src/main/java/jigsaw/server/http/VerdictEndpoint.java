@@ -66,7 +66,9 @@ final class VerdictEndpoint {
         throw ApiException.badRequest("a name goes only with a roll-up by squad, region or agent");
       }
       Writer out = new Writer(reply, brief);
-      Gaps gaps = scan(scope, parameters, seen, reply, out);
+      TwinBreaches once = new TwinBreaches(out);
+      Gaps gaps = scan(scope, parameters, seen, reply, once);
+      once.finish();
       ObjectNode summary =
           summary(
               out.records, Math.max(gaps.unconfirmed ? 1 : 0, out.unavailable), gaps.regionsAway);

@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
-"""A guest's `limits` Violation is listed twice, once it contradicts a neighbour's Clear.
+"""A guest's `limits` Violation is counted twice, once it contradicts a neighbour's Clear.
 
 1. South's border robot is stood down, and south is backed up and cut off. The robot emits at north's zone.
 2. South is restored, and the robot sends that event again.
 
-Expected: `verdicts` has one record for that window. --control leaves out the cut and the restore.
+Expected: `status` counts that window once, as `verdicts` lists it. --control leaves out the cut and the restore.
 """
 
+import json
 import time
-from collections import Counter
 
 from rig import CONTROL, play, until
 
@@ -44,8 +44,9 @@ def steps(t):
         restore_south(t)
     time.sleep(10)
     records = until(lambda: t.lines("verdicts", "--place", "south-b"), 30, "its Violation")
-    most = max(Counter((one["from"], one.get("broke")) for one in records).values())
-    return most > 1, f"a window has {most} records"
+    rules = json.loads(t.ask("status", "--json", ok=False).stdout)["rules"]
+    counted = sum(rule["violation"] for rule in rules if rule["rule"] == "limits")
+    return counted > len(records), f"status counts {counted} for the records {records}"
 
 
 play(steps)

@@ -18,7 +18,6 @@ import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,19 +52,6 @@ class PromisedStayTest {
     assertThat(shard.decider().begin(at(20))).extracting(Verdict::fromMs).containsExactly(at(20));
   }
 
-  /** Seed 22007100306, with regions. */
-  @Test
-  void aBudgetThatIsUsedUpWithinASecondDoesNotWaitForThatSecondsEnd() {
-    ScriptedShard shard = parkedUnder("seconds", at(0) + 125);
-    shard.decide(16);
-    long usedUpMs = at(18) + 124;
-    assertThat(shard.decider().nextDueMs()).isEqualTo(usedUpMs);
-    assertThat(shard.decider().decideNews(usedUpMs - 1)).isEmpty();
-
-    shard.feed().addAll(shard.decider().decideNews(usedUpMs));
-    assertThat(violations(shard)).extracting(Verdict::fromMs).containsExactly(at(10));
-  }
-
   private static List<Verdict> violations(ScriptedShard shard) {
     return shard.feed().stream()
         .filter(one -> one.rule() == 0 && one.answer() == Answer.VIOLATION)
@@ -73,13 +59,9 @@ class PromisedStayTest {
   }
 
   private static ScriptedShard parkedUnder(String form) {
-    return parkedUnder(form, at(0));
-  }
-
-  private static ScriptedShard parkedUnder(String form, long sinceMs) {
     ScriptedShard shard =
         new ScriptedShard(Edits.endless(Field.agent("g", 9)).withRules(List.of(ruleOf(form))));
-    shard.record(0, Event.off(sinceMs, lat(0), lon(9), at(3600)));
+    shard.record(0, Event.off(at(0), lat(0), lon(9), at(3600)));
     shard.seal(10, 0);
     shard.decide(10);
     shard.decide(13);

@@ -13,6 +13,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.TolerantState;
 import jigsaw.core.rule.UnplacedPiece;
 import jigsaw.core.rule.shared.presence.CellState.Visit;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
@@ -111,19 +112,11 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
     }
     // A measure may date a breach by the start of its second, and count presence up to the end.
     long firstMs = known.broken.first(0);
-    Collection<RangeSet> inside = known.visits.inside();
-    long tooSoonMs = firstMs - 1;
-    long enoughMs = measure.restsToMs(firstMs) - 1;
-    while (enoughMs - tooSoonMs > 1) {
-      long middleMs = (tooSoonMs + enoughMs) / 2;
-      List<RangeSet> soFar = inside.stream().map(times -> times.within(0, middleMs)).toList();
-      if (measure.breaches(soFar, rule.bound(cell), firstMs, firstMs + 1).isEmpty()) {
-        tooSoonMs = middleMs;
-      } else {
-        enoughMs = middleMs;
-      }
-    }
-    return enoughMs;
+    Collection<RangeSet> soFar = known.visits.inside();
+    soFar.forEach(times -> times.remove(firstMs + 1, Mission.NO_END));
+    return measure.breaches(soFar, rule.bound(cell), firstMs, firstMs + 1).isEmpty()
+        ? measure.restsToMs(firstMs) - 1
+        : firstMs;
   }
 
   /** It ends where the hours change, since a long span has too many of those to list. */

@@ -3,9 +3,8 @@ project(jigsaw-robot VERSION 0.7.0 LANGUAGES C)
 include(GNUInstallDirs)
 
 # It is static unless BUILD_SHARED_LIBS is on.
-add_library(jigsaw-robot forks.c link.c outbox.c overruns.c source.c text.c)
+add_library(jigsaw-robot forks.c link.c outbox.c source.c text.c)
 add_library(jigsaw::robot ALIAS jigsaw-robot)
-target_link_libraries(jigsaw-robot PRIVATE -pthread)
 target_compile_features(jigsaw-robot PRIVATE c_std_11)
 target_compile_definitions(jigsaw-robot PRIVATE _DEFAULT_SOURCE)
 target_include_directories(jigsaw-robot PUBLIC

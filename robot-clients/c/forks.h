@@ -22,7 +22,7 @@ typedef struct jr_forks {
 int jr_forks_watch(jr_forks *forks, int folder, const char *name, int *lock, int *socket);
 /* Also for one that is all zeros. */
 void jr_forks_unwatch(jr_forks *forks);
-/* Something went unrecorded, at that time or later, in a child or in an earlier run. */
+/* In a child: an event has gone unrecorded. */
 void jr_forks_tell_loss(jr_forks *forks, int64_t t_ms);
 
 #endif

@@ -10,7 +10,6 @@
 
 #include "forks.h"
 #include "link.h"
-#include "overruns.h"
 
 /* The agent takes lines of 64 KiB. The client's own fields need the rest. */
 enum { MAX_FIELD_BYTES = 64800, MAX_TYPE_BYTES = 64, ALIVE_MS = 250, FIRST_REPLY_MS = 500 };
@@ -25,7 +24,6 @@ struct jigsaw_source {
   int64_t crashed_after_ms;
   int64_t opened_at_ms; /* As an uptime. */
   jr_forks forks;
-  jr_overruns overruns;
 };
 
 static jr_time loaded;
@@ -65,7 +63,6 @@ static int describe(jr_link *link, const jigsaw_options *options) {
 }
 
 static void release(jigsaw_source *source) {
-  jr_overruns_close(&source->overruns, !source->forks.in_child);
   jr_forks_unwatch(&source->forks);
   jr_link_hang_up(&source->link);
   jr_text_free(&source->link.source);
@@ -85,7 +82,7 @@ static int keep_blind(jigsaw_source *source, int64_t from_ms, int64_t until_ms) 
   return result;
 }
 
-static void doubt_losses(jigsaw_source *source) {
+static void skip_for_forks(jigsaw_source *source) {
   if (!source->forks.lost->any) return;
   jr_outbox_skip(&source->outbox);
   int64_t first_ms = source->forks.lost->first_ms, now_ms = jr_now().ms;
@@ -102,7 +99,7 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
   if (!source) return -ENOMEM;
   jr_outbox *box = &source->outbox;
   source->link.outbox = box;
-  source->link.socket = source->overruns.file = source->overruns.timer = -1;
+  source->link.socket = -1;
   source->tolerance_ms = options->tolerance_ms ? options->tolerance_ms : 250;
   size_t max_bytes = options->max_bytes ? options->max_bytes : 16 << 20;
   int result = jr_outbox_open(box, options->folder, options->name, max_bytes);
@@ -114,22 +111,13 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
     result = jr_forks_watch(&source->forks, box->folder, options->name, &box->lock,
                             &source->link.socket);
   }
-  int64_t overran_ms = 0;
-  if (!result) {
-    result =
-        jr_overruns_open(&source->overruns, box->folder, options->name, box->boot, &overran_ms);
-  }
   if (!result) result = describe(&source->link, options);
   if (!result) result = jr_outbox_rewrite(box);
-  if (!result) {
-    if (overran_ms) jr_forks_tell_loss(&source->forks, overran_ms);
-    doubt_losses(source);
-    result = jr_overruns_clear(&source->overruns);
-  }
   if (result) {
     release(source);
     return result;
   }
+  skip_for_forks(source);
   jr_link_exchange(&source->link, 0);
   *opened = source;
   return 0;
@@ -138,7 +126,7 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
 /* Every call begins with this. What a forked process had to refuse becomes doubt. */
 static bool is_own(jigsaw_source *source) {
   if (source->forks.in_child) return false;
-  doubt_losses(source);
+  skip_for_forks(source);
   return true;
 }
 
@@ -409,22 +397,18 @@ int jigsaw_act(jigsaw_source *source, const jigsaw_event *event, void (*action)(
   jr_text fields = {0};
   int64_t began_ms = 0;
   int result = write_fields(&fields, event);
-  if (!result) result = jr_overruns_prepare(&source->overruns);
   if (!result) result = record_first(source, event->type, &fields, &began_ms);
   jr_text_free(&fields);
   if (result) return result;
   source->link.has_fix |= is_fix(event);
-  result = jr_overruns_begin(&source->overruns, began_ms, source->tolerance_ms);
-  if (result) return result;
   /* The last fifth of the tolerance is left for the action. */
-  bool is_in_time = jr_uptime_ms() - began_ms <= (int64_t)source->tolerance_ms * 4 / 5;
-  if (is_in_time) action(context);
-  if (is_in_time && jr_uptime_ms() - began_ms > source->tolerance_ms) {
+  if (jr_uptime_ms() - began_ms > (int64_t)source->tolerance_ms * 4 / 5) return -ECANCELED;
+  action(context);
+  if (jr_uptime_ms() - began_ms > source->tolerance_ms) {
     jr_time now = jr_now();
     jigsaw_event doubt = {.type = "blind", .t_ms = began_ms + now.lead_ms, .until_ms = now.ms};
     jigsaw_record(source, &doubt);
     source->link.on_trouble(source->link.context, "an action overran its time, so is in doubt");
   }
-  if (!source->forks.in_child) jr_overruns_end(&source->overruns);
-  return is_in_time ? 0 : -ECANCELED;
+  return 0;
 }

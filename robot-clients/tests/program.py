@@ -11,7 +11,6 @@ A driver takes one command a line, with tabs between its words, and answers `ok`
     crashed                                                  answers with a time, or 0
 
 Before the answer it may print `did NOTE_IN_HEX TIME` from within an action, or `trouble MESSAGE`.
-An action whose delay is -1 answers `stalled`, and never returns.
 It closes its source at the end of its input.
 """
 

@@ -1,12 +1,10 @@
 """Both socket clients against a scripted agent, for the faults that a real one cannot time."""
 
-import contextlib
 import json
 import os
 import resource
 import signal
 import socket
-import struct
 import subprocess
 import sys
 import tempfile
@@ -20,7 +18,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from program import CLIENTS, DRIVERS, HOME, Program, now_ms, wait_until
+from program import CLIENTS, DRIVERS, Program, now_ms
 
 Json = dict[str, Any]
 RECORDED = b'{"recorded":true}\n'
@@ -43,12 +41,6 @@ class Connection:
     def rest(self) -> list[Json]:
         """The unread lines of a program that has ended."""
         return [json.loads(line) for line in self._lines]
-
-    def accept_all(self) -> None:
-        with contextlib.suppress(ConnectionError):
-            for line in self._lines:
-                self.raw.append(line)
-                self.reply(RECORDED)
 
     def reply(self, reply: bytes) -> None:
         if reply:
@@ -700,70 +692,6 @@ class Cases(unittest.TestCase):
         self.assertAlmostEqual(blind["t"], action["t"], delta=5)
         self.assertGreaterEqual(blind["until"], program.done["slow"])
         program.close()
-
-    def kill_after_act(self, tolerance_ms: int, delay_ms: int, is_due: Callable[[], bool]) -> Json:
-        """Kills the program once it has begun an action, and returns that. The agent then goes."""
-        program, agent = self.first(tolerance_ms)
-        served = self.pool.submit(agent.accept_all)
-        act = "act", "collect", *HOME, "imagery", 0, 0, 0, b"a".hex(), delay_ms
-        wait_until(lambda: program.ask(*act) != "error", "a reply that is in time")
-        if delay_ms >= 0:
-            program.flush()
-        wait_until(is_due, "the time to kill it")
-        program.kill()
-        served.result()
-        (self.work / "s").unlink()
-        self.server = self.enterContext(socket.socket(socket.AF_UNIX))
-        self.server.settimeout(20)
-        lines: list[Json] = [json.loads(line) for line in agent.raw]
-        return [line for line in lines if line["type"] == "collect"][-1]
-
-    def assert_a_killed_overrun_is_doubt_once(self, next_language: str) -> None:
-        note = self.file.with_suffix(".overrun")
-        action = self.kill_after_act(250, -1, lambda: any(note.read_bytes()[:8]))
-        killed_ms = now_ms()
-        self.start(next_language, first=True).kill()
-        greeting, blind, _ = self.drain(self.start(first=True), 1)
-        self.assertEqual(blind["type"], "blind")
-        self.assertAlmostEqual(blind["t"], action["t"], delta=5)
-        self.assertGreaterEqual(blind["until"], killed_ms)
-        # The skip has the agent doubt the absence, whatever has become of the robot's clock.
-        self.assertEqual(greeting["source_seq"], action["source_seq"] + 1)
-        self.assertNotIn("records_first", greeting)
-
-    def test_the_python_client_doubts_an_overrun_that_a_kill_cut_short(self) -> None:
-        self.assert_a_killed_overrun_is_doubt_once("python")
-
-    def test_the_c_client_doubts_an_overrun_that_a_kill_cut_short(self) -> None:
-        self.assert_a_killed_overrun_is_doubt_once("c")
-
-    def doubt_after_a_setting_ms(self, reboots: bool) -> int:
-        """How long before the action its doubt begins, if the clock was an hour slow then."""
-        note = self.file.with_suffix(".overrun")
-        action = self.kill_after_act(250, -1, lambda: any(note.read_bytes()[:8]))
-        overdue, since_ms, began_ms, boot = struct.unpack("=qqq8s", note.read_bytes())
-        boot = b"another" if reboots else boot
-        note.write_bytes(struct.pack("=qqq8s", overdue, since_ms - 3_600_000, began_ms, boot))
-        return int(action["t"] - self.drain(self.start(first=True), 1)[1]["t"])
-
-    def test_a_killed_overruns_doubt_follows_a_setting_of_the_clock(self) -> None:
-        self.assertAlmostEqual(self.doubt_after_a_setting_ms(reboots=False), 0, delta=1000)
-
-    @unittest.expectedFailure
-    def test_a_killed_overruns_doubt_follows_a_setting_of_the_clock_at_a_boot(self) -> None:
-        self.assertLess(self.doubt_after_a_setting_ms(reboots=True), 1000)
-
-    def test_a_kill_within_the_tolerance_is_no_doubt(self) -> None:
-        action = self.kill_after_act(3_600_000, -1, lambda: True)
-        lines = self.drain(self.start(first=True), 0)
-        self.assert_numbers(lines, action["source_seq"], action["source_seq"])
-        self.assertTrue(lines[0]["records_first"])
-
-    def test_a_kill_after_an_overrun_has_returned_adds_no_doubt(self) -> None:
-        action = self.kill_after_act(250, 300, lambda: True)
-        lines = self.drain(self.start(first=True), 0)
-        self.assert_numbers(lines, action["source_seq"] + 1, action["source_seq"] + 1)
-        self.assertTrue(lines[0]["records_first"])
 
     def test_with_no_agent_it_neither_acts_nor_takes_a_number(self) -> None:
         program = self.start(first=True, tolerance_ms=50)

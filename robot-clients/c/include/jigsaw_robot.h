@@ -1,7 +1,7 @@
 /* Reports a robot's events to `jigsaw agent run --socket`. For Linux; it needs only libc.
  *
- * A source is one named stream of events, which one thread at a time may use. No thread of its
- * own vouches for a program that may have hung; one only times jigsaw_act. So call jigsaw_alive or
+ * A source is one named stream of events, which one thread at a time may use. It has no thread of
+ * its own, which would go on vouching for a program that has hung. So call jigsaw_alive or
  * jigsaw_idle while there is nothing to report.
  *
  * No call is safe in a signal handler. A forked process must open a source of its own: there each
@@ -66,7 +66,7 @@ JIGSAW_API JIGSAW_CHECK int jigsaw_open(jigsaw_source **source, const jigsaw_opt
  * Otherwise it returns within twice the tolerance, and you may call it again:
  *   -ENOTCONN   the agent is not answering, and nothing was recorded
  *   -ECANCELED  it has refused the event, or has not answered in time. If it took it, that counts
- * `action` should only trigger the deed: if it still runs once the tolerance has run out, that time
+ * `action` should only trigger the deed: if it returns after the tolerance has run out, that time
  * is recorded as doubt. */
 JIGSAW_API JIGSAW_CHECK int jigsaw_act(jigsaw_source *source, const jigsaw_event *event,
                                        void (*action)(void *context), void *context);

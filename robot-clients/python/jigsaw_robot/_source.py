@@ -15,10 +15,9 @@ from pathlib import Path
 from typing import Any, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence, TypeVar, cast
 
 from ._clock import now_and_lead_ms, uptime_ms
-from ._forks import LOSS, map_shared
+from ._forks import LOSS, map_loss_flag
 from ._link import JITTER_MS, Link, encode
 from ._outbox import Line, Outbox
-from ._overruns import Overruns
 from ._recovery import MOST_AHEAD_MS, key_of
 
 _T = TypeVar("_T")
@@ -44,7 +43,7 @@ class NotRecordedError(Exception):
 class Source:
     """One named stream of a robot's events. Any thread of its own process may call it.
 
-    No thread of its own vouches for a program that may have hung; one only times `act`. So call
+    It has no thread of its own, which would go on vouching for a program that has hung. So call
     `alive` or `idle` while there is nothing to report. Times are epoch ms by the system clock.
 
     A signal handler or `on_trouble` may run in the middle of another call. Its `record`,
@@ -94,25 +93,22 @@ class Source:
         self._lock = threading.RLock()
         self._closed = self._busy = False
         self._deferred: deque[Callable[[], None]] = deque()
+        self._unfinished_actions = 0
         self._pid = os.getpid()
         self._opened_at_ms = uptime_ms()
         self._outbox = outbox = Outbox(Path(folder), name, max_bytes)
-        with contextlib.ExitStack() as undo:
-            undo.callback(outbox.close)
+        try:
             outbox.begin_run(now_and_lead_ms()[0])
             self.crashed_after_ms = outbox.latest_ms if outbox.recovery.owed else None
             outbox.exposed = not records_first
-            self._loss = map_shared(Path(folder) / f"{name}.lost", LOSS.size)
-            self._overruns = Overruns(Path(folder) / f"{name}.overrun", tolerance_ms)
-            undo.callback(self._overruns.close, is_own=True)
+            self._lost_in_fork = map_loss_flag(Path(folder) / f"{name}.lost")
             outbox.rewrite()
             about: dict[str, object] = {"source": name, "concerns": self._concerns}
             self._link = Link(os.fspath(socket), outbox, about, records_first, on_trouble)
-            if overran_ms := self._overruns.left_ms():
-                self._tell_loss(overran_ms)
-            self._doubt_losses()
-            self._overruns.clear()
-            undo.pop_all()
+            self._skip_for_forks()
+        except BaseException:
+            outbox.close()
+            raise
         _OPEN.add(self)
         self._link.exchange()
 
@@ -121,7 +117,7 @@ class Source:
 
         Otherwise it raises NotRecordedError, within twice the tolerance, and you may call it
         again. A record that the agent took counts even so. `action` should only trigger the deed:
-        if it still runs once the tolerance has run out, that time is recorded as doubt. If it gives
+        if it returns after the tolerance has run out, that time is recorded as doubt. If it returns
         a future or something to await, as an `async def` does, its time runs until that is done.
         """
         if not self._records_first:
@@ -130,30 +126,20 @@ class Source:
         with self._turn() as free:
             if not free:
                 raise NotRecordedError("it has interrupted another call of the source")
-            self._require_open()
-            try:
-                self._overruns.prepare()
-                t_ms, began_ms = self._record_first(type, fields)
-                self._overruns.begin(began_ms)
-            except OSError as error:
-                raise NotRecordedError(f"it cannot be timed: {error}") from error
+            t_ms, began_ms = self._record_first(type, fields)
             # The last fifth of the tolerance is left for the action.
             if uptime_ms() - began_ms > self._tolerance_ms * 4 // 5:
-                self._overruns.end(began_ms)
                 raise NotRecordedError("the agent's reply came too late")
+            self._unfinished_actions += 1
 
         def finish(*_: object) -> None:
             took_ms = uptime_ms() - began_ms
-            if self._closed:
-                return
-            try:
-                if took_ms > self._tolerance_ms:
-                    now_ms = now_and_lead_ms()[0]
-                    self.record("blind", t=now_ms - took_ms, until=now_ms)
-            finally:
-                self._in_turn(lambda: self._overruns.end(began_ms))
-            if took_ms > self._tolerance_ms:
+            if took_ms > self._tolerance_ms and not self._closed:
+                now_ms = now_and_lead_ms()[0]
+                self.record("blind", t=now_ms - took_ms, until=now_ms)
                 self._on_trouble(f"the action of {t_ms} ended {took_ms} ms later, so is in doubt")
+            with self._lock:
+                self._unfinished_actions -= 1
 
         async def finish_after(rest: Awaitable[object]) -> object:
             try:
@@ -182,7 +168,10 @@ class Source:
         A source that records first gives its actions to `act`.
         """
         if os.getpid() != self._pid:
-            self._tell_loss(t if isinstance(t, int) else 0)
+            times_ms = (LOSS.unpack(self._lost_in_fork)[1], t if isinstance(t, int) else 0)
+            first_ms = min((ms for ms in times_ms if 0 < ms < 1 << 63), default=0)
+            self._lost_in_fork[:] = LOSS.pack(True, first_ms)
+            self._lost_in_fork.flush()
         called = now_and_lead_ms()  # Its turn may come much later.
 
         def keep() -> None:
@@ -302,7 +291,7 @@ class Source:
     def _stop(self, cleanly: bool) -> None:
         def stop() -> None:
             try:
-                if self._overruns.unfinished and not self._closed:
+                if self._unfinished_actions and not self._closed:
                     self._outbox.skip()  # Nothing could tell if one of them overruns.
                 if cleanly and not self._closed:
                     self._outbox.exposed = False
@@ -326,31 +315,24 @@ class Source:
                 return
             try:
                 self._busy = True
-                self._doubt_losses()
+                self._skip_for_forks()
                 yield True
             finally:
                 self._busy = False
                 if self._deferred:
                     self._in_turn(self._deferred.popleft())
 
-    def _tell_loss(self, t_ms: int) -> None:
-        """Something went unrecorded, at that time or later, in a fork or in an earlier run."""
-        times_ms = (LOSS.unpack(self._loss)[1], t_ms)
-        first_ms = min((ms for ms in times_ms if 0 < ms < 1 << 63), default=0)
-        self._loss[:] = LOSS.pack(True, first_ms)
-        self._loss.flush()
-
-    def _doubt_losses(self) -> None:
-        if self._loss[0] and not self._closed:
+    def _skip_for_forks(self) -> None:
+        if self._lost_in_fork[0] and not self._closed:
             self._outbox.skip()
             now = now_and_lead_ms()
-            if first_ms := LOSS.unpack(self._loss)[1]:
+            if first_ms := LOSS.unpack(self._lost_in_fork)[1]:
                 span = {"until": now[0], "concerns": self._concerns}
                 with contextlib.suppress(OSError):  # The flag stays, so the next call tries again.
                     self._keep("blind", min(first_ms, now[0]), span, now)
                     first_ms = 0
             if not first_ms:
-                self._loss[:] = bytes(LOSS.size)
+                self._lost_in_fork[:] = bytes(LOSS.size)
 
     def _in_turn(self, step: Callable[[], None]) -> None:
         with self._turn() as free:
@@ -369,10 +351,7 @@ class Source:
     def _release(self) -> None:
         self._closed = True
         self._link.hang_up()
-        try:
-            self._overruns.close(is_own=os.getpid() == self._pid)
-        finally:
-            self._outbox.close()
+        self._outbox.close()
 
     def _require_open(self) -> None:
         if self._closed:

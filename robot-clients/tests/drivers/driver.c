@@ -24,7 +24,6 @@ static void on_trouble(void *context, const char *message) {
 static void action(void *context) {
   char **words = context;
   struct timespec now;
-  if (atoi(words[DELAY_MS]) < 0) puts("stalled");
   poll(NULL, 0, atoi(words[DELAY_MS]));
   clock_gettime(CLOCK_REALTIME, &now);
   printf("did %s %" PRId64 "\n", words[NOTE], (int64_t)now.tv_sec * 1000 + now.tv_nsec / 1000000);

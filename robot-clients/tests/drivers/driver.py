@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import ctypes
 import os
 import sys
 import time
@@ -27,9 +26,6 @@ def run(source: Source, command: str, words: list[str]) -> object:
         event["note"] = bytes.fromhex(note).decode()
 
         def action() -> None:
-            if delay_ms == "-1":
-                say("stalled")
-                ctypes.PyDLL(None).pause()  # As a device's library may, it keeps the GIL.
             time.sleep(int(delay_ms) / 1000)
             say(f"did {note} {time.time_ns() // 1_000_000}")
 
@@ -64,7 +60,6 @@ def answer(source: Source, command: str, words: list[str]) -> None:
 
 def main() -> None:
     name, concerns, first, tolerance_ms, max_bytes, socket, folder = sys.argv[1:]
-    sys.setswitchinterval(1000)  # The client's thread then runs on until it waits for its timer.
 
     def open_source() -> Source:
         return Source(

@@ -149,7 +149,7 @@ Three sabotages no longer applied, and were mended. `no-time-floor` is caught ag
 `DisasterTest` asks for evidence up to the last sealed window, and after a restore expects exit 4 for the agent whose event is gone. It had taken [exit 0](bugs/log-whole-after-restore.md) for right. The events that it expects are the same.
 A second model read that, and did not run it. It is stricter after a restore. It no longer asks for the whole log, which rightly cannot be called whole there. After two lost disks it demands the open bug's exit 0, and is not marked as expected to fail.
 
-`ConfirmedAnswersTest` failed once in CI, in its own mock: that added a node at every call for the latest configuration, and a second call was refused. It now adds the node once. Its assertion is the same, and nobody else has read the change.
+`ConfirmedAnswersTest` failed once in CI, in its own mock: that added a node at every call for the latest configuration, and a second call was refused. It now adds the node once. A second model read that, and found it as strict.
 
 `BackDatedWeekTest` takes its last reading of the heap only once the shard has [taken a snapshot since the day before](bugs/week-heap-counts-the-raft-log.md). Its bound and its workload are the same.
 It no longer fails for what a node keeps until its next snapshot. Growth that outlasts a snapshot fails it as before.
@@ -162,7 +162,7 @@ A second model read that: stricter after two lost disks, and **looser** beside t
 
 A second model read and ran the new `RehearsalTest`. Its two assertions are the same, and `RehearsalTraceTest` adds the whole trace. It is **looser** in time alone: ten minutes, and not 15 s, so nothing checks that a rehearsal as shipped gets as far as its outage and its end.
 
-The tests that [raced for ports](bugs/tests-raced-for-ports.md) changed only in their set-up. Nobody else has read that change.
+The tests that [raced for ports](bugs/tests-raced-for-ports.md) changed only in their set-up. A second model found the same assertions, but `AgentLinkTest` is **looser** in time: a port may take 30 s to open, and not 0.2 or 1.5 s. Of the system tests, only `DemoTest` still lets the product pick its ports.
 
 The oracle now weighs an action from just before the start, and seals a `recovered` from after the end ([three seeds](bugs/five-regional-seeds.md)). Each change both allows and demands what the product does.
-Two models traced the second to the same cause. Nobody else has read the first, or the code of either.
+Two models traced the second to the same cause. Another read both, and found the first **looser** than a stamp warrants: it allows doubt for up to one `clock` longer, as the product gives it. No case covers an early emit.

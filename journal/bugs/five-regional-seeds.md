@@ -5,12 +5,12 @@
 | seed | showed as | wrong | now |
 |---|---|---|---|
 | 22007200115 | a false Violation | the product | **open** |
-| 22007100306 | a Violation 998 ms late, where 850 are allowed with no fault | the product | fixed |
+| 22007100306 | a Violation 998 ms late, where 850 are allowed with no fault | the product | fixed, and undone |
 | 22007100222 | an Unknown names an agent too many | the oracle | corrected |
 | 22007100286 | an agent too few | the oracle | corrected |
 | 22007100446 | an early Clear | the oracle | corrected |
 
-The last four pass on that commit with just these changes. None was run on real processes, and the sweeps were not run again.
+The last three pass on that commit with the corrected oracle. None was run on real processes, and the sweeps were not run again.
 
 ## An abandoned row still judges some stays
 
@@ -30,7 +30,7 @@ A whole fix needs a message that ends a promise and proves no presence, or a cop
 ## A budget of seconds waited for the second's end
 
 A parked robot's promise counts only once it has happened. `LookbackCell.promisedBreachMs` tried the first instant of the broken second, and otherwise waited for its last. The budget was used up 125 ms in.
-It now searches for that instant. `PromisedStayTest` failed before. The promised 5 s were never at risk.
+A search for that instant made the seed pass, but [made false Violations likelier](parked-robot-left-just-in-time.md), and was undone. The promised 5 s are not at risk. The seed still fails.
 
 The oracle dates such a breach by the start of its second, up to 999 ms before it has happened. That was left, so another seed may fail with no bug behind it.
 

@@ -20,7 +20,7 @@
 | A run dies within a fix of its clean start, or before the agent hears it. The doubt begins before that start, and stays | To vouch from the earlier run's last word could lift that run's refused or lost lines, which no log covers |
 | Over 256 actions are recorded before `recover`. It is refused, and adds doubt | The file keeps no more hashes. Nothing is cleared, and the refusal names the way on |
 | The crashed run's client was 0.6.0's. An action no later than its last kept one is left out | Its file does not say which actions it kept |
-| A function given to `act` overruns, and the program is killed before it returns | It has [since been fixed](overrun-lost-in-kill.md) |
+| A function given to `act` overruns, and the program is killed before it returns | A fix [held only in Java](overrun-lost-in-kill.md) |
 | A new source closes before its stalled agent answers, and its next start is doubt | The agent sees two greetings with `false`, just as after a lost file. Telling them apart needs an identity of the file in the greeting: `sources/slow_first_answer_leaves_doubt` |
 | A source that the agent has never heard crashes, and loses its folder | Nothing is left that a first start would lack |
 | The same with its folder. `recover` lifts nothing | The agent has not seen that run's clock, which is the tester's reading of the code. It errs towards Unknown |

@@ -22,3 +22,4 @@ Windows' names, `cest`, `+2h`. It now lists what is harmless instead. `Time (not
 That at first took any zone's name in a title, or beside `UTC`, for the times' zone, and `time_est` too, as the same tester showed.
 
 **What stays.** Letters such as `CEST`, or a bare count such as `2`, are held only against UTC, since they have several readings. Any other `--time-zone` is believed.
+Headings such as `Time Europe/Berlin` do not stop a wrong `--time-zone UTC` either, as in 0.6.0. By reading, the last narrowing opened that again: `files/import_zone_beside_utc`.

@@ -125,3 +125,15 @@ Between the two, `b7b787d6` took routine work out of a Violation's way. These ru
 | decided within 2 s, % | 98.2, 98.1, 98.1 | 98.2, 98.3, 98.2 |
 
 Two of its three kills caused no election, against none of 0.6.0's, so the waits after the kill do not compare.
+
+`fe584482` has the last fixes. The judge passed every run.
+
+| | 0.6.0 | with the fixes |
+|---|---|---|
+| live wait, p99, ms | 41.8, 43.1, 42.9 | 42.0, 41.7, 40.4 |
+| worst wait after the kill, ms | 317, 194, 237 | 186, 281, 321 |
+| p99 during the replay, ms | 7.6, 8.1, 10.3 | 11.0, 21.2, 6.9 |
+| CPU of the cluster, cores | 2.62, 2.52, 2.69 | 2.72, 2.77, 2.77 |
+| decided within 2 s, % | 98.1, 98.1, 98.3 | 98.2, 98.1, 98.3 |
+
+One kill of each caused no election. The fixes took about 5% more CPU here, which the earlier runs did not show.

@@ -10,10 +10,12 @@ Whether the cores or the disk ran short was not told apart.
 
 The regional run's short counts in `status` [had another cause](status-added-up-two-windows.md).
 
-The script `sizes/short_blinds_fill_the_heap` also saw one Violation take 19.6 s, at `7b9b9e86` on two busy cores.
+The script `sizes/short_blinds_fill_the_heap` also saw one Violation take 19.6 s, at `7b9b9e86` on two busy cores. At `fe584482`, on five cores of its own, the worst took 1.4 s.
 
 ## The record at `fe584482`
 
 Three regions, alone on 24 cores: all 8.8 million events were acknowledged, and the tester's own checks held, among them 4,128 readings of `status`. `bench` failed the run for 15 `NOT_FINAL`, and printed five.
 Two are Violations that became `unavailable` in the take-over, as the manual allows. Three are one Violation whose `evidence` went from `complete` to `incomplete` and back within 0.24 s, as the stand-ins decided it again.
 Its answer never changed. That may be what the unexplained `NOT_FINAL` of earlier records were.
+
+The plain cluster at the standard load then kept every check, and `bench` passed it: 3,023 promised Violations, at worst 1.4 s.

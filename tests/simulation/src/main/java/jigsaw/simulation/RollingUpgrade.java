@@ -33,7 +33,9 @@ import jigsaw.server.Node;
  * is applied.
  */
 final class RollingUpgrade {
-  private static final int OLD_FORMAT = Release.BASE_FORMAT;
+  /** That of the last release. */
+  private static final int OLD_FORMAT = 3;
+
   private static final int NEW_FORMAT = OLD_FORMAT + 1;
   private static final long PATIENCE_MS = 300_000;
 

@@ -70,6 +70,9 @@ public enum FormatChange {
   HEIRS_IN_SPLITS(3),
   /** An order names the permit that it ends, and so reaches places that only plans give it at. */
   NAMED_PERMIT_ENDS(3),
+
+  /** Replicas tell each other when two of them have lost their disks. */
+  LOST_REPLICAS(4),
   ;
 
   private final int format;

@@ -36,6 +36,7 @@ class ArchitectureTest {
 
   private static final Path ROOT = Path.of("../..");
   private static final Pattern MODULE = Pattern.compile("<module>(.*)</module>");
+  private static final String MAIN = "/src/main/java/";
   private static final String PACKAGE_INFO = "package-info.java";
 
   /** Each module, and all that it may use. Maven alone would allow whatever those use in turn. */
@@ -74,9 +75,16 @@ class ArchitectureTest {
           Set.of("operator.explain", "operator.status"),
           Set.of("server", "server.http"));
 
-  /** What must repeat from a seed. {@code RobotAgent} wraps the agent for a real machine. */
+  /**
+   * What must repeat from a seed: every package but those that work on a real machine, so a new
+   * package is checked too. {@code RobotAgent} wraps the agent for a real machine.
+   */
   private static final DescribedPredicate<JavaClass> LOGIC =
-      resideInAnyPackage(packagesOf("core wire store squad consensus mission agent"))
+      resideInAnyPackage(
+              packagesOf(
+                  "net files client operator server robot swarm cli migration judge host.sim"))
+          .negate()
+          .<JavaClass>forSubtype()
           .and(JavaClass.Predicates.belongToAnyOf(RobotAgent.class).negate());
 
   private static final Pattern THE_WORLD =
@@ -99,6 +107,22 @@ class ArchitectureTest {
           | io.netty\\..* | jigsaw.net\\..*
           """,
           Pattern.COMMENTS);
+
+  /** A module that this one does not depend on would escape these checks, and the format guard. */
+  @Test
+  void everyPackageOfTheProductIsChecked() throws IOException {
+    assertThat(PRODUCT.stream().map(JavaClass::getPackageName).distinct())
+        .containsAll(
+            sources().stream()
+                .map(file -> String.valueOf(file.getParent()))
+                .filter(
+                    folder ->
+                        folder.contains(MAIN) && !folder.matches("../../(tests|benchmarks)/.*"))
+                .map(folder -> folder.split(MAIN, 2)[1].replace('/', '.'))
+                .filter(name -> !name.equals("jigsaw.schema"))
+                .distinct()
+                .toList());
+  }
 
   @Test
   void onlyConsensusKnowsMicroRaft() {
@@ -141,9 +165,10 @@ class ArchitectureTest {
         .resideInAPackage("jigsaw.judge..")
         .should()
         .dependOnClassesThat(
-            resideInAnyPackage("jigsaw.core..")
+            resideInAnyPackage("jigsaw..")
                 .and(
-                    resideInAnyPackage(packagesOf("core.log core.spec core.verdict core.sample"))
+                    resideInAnyPackage(
+                            packagesOf("judge core.log core.spec core.verdict core.sample"))
                         .negate()))
         .check(PRODUCT);
   }
@@ -227,7 +252,9 @@ class ArchitectureTest {
     return type.getPackageName().split("\\.", -1)[1];
   }
 
+  /** Fails for a package that has gone, since a rule about it would check nothing. */
   private static String[] packagesOf(String names) {
+    assertThat(names.split(" ", -1)).allMatch(name -> PRODUCT.containPackage("jigsaw." + name));
     return names.replaceAll("\\S+", "jigsaw.$0..").split(" ", -1);
   }
 }

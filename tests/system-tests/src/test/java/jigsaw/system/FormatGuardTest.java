@@ -38,14 +38,10 @@ class FormatGuardTest {
   private static final String PROTOCOL = "agent-protocol";
   private static final String RELEASE = "release";
 
+  /** Of every package, so that an encoder stays guarded wherever it moves. */
   private static final EncoderShapes NOW =
       EncoderShapes.of(
           ArchitectureTest.PRODUCT.stream()
-              .filter(
-                  type ->
-                      type.getPackageName()
-                          .matches(
-                              "jigsaw\\.(core|wire|net|store|squad|consensus|mission|operator|server)\\b.*"))
               .filter(
                   type ->
                       !type.getPackageName().equals(ByteWriter.class.getPackageName())

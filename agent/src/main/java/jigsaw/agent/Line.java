@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param number an event's number in that source, from 1; for other lines, that of its last event
  * @param concerns what that source reports, or null to leave it as it was; at first it is every
  *     action
- * @param recordsFirst on a sign of life: until its next one, the source acts only once that action
- *     has been answered as recorded and synced
  */
 public record Line(
     Kind kind,
@@ -26,8 +24,8 @@ public record Line(
     String source,
     long number,
     @Nullable Concerns concerns,
-    boolean recordsFirst) {
-  /** The source of lines that cannot get lost while the agent runs, as on standard input. */
+    SourceClaims claims) {
+  /** The source of all the lines that have no numbers. */
   public static final String UNNUMBERED = "";
 
   private static final int MAX_NAME_CHARS = 64;
@@ -93,7 +91,7 @@ public record Line(
 
   public static Line of(Kind kind, Event event) {
     Timing timing = new Timing(true, false, event.timeMs(), 0, Timing.UNTOLD, 0);
-    return new Line(kind, event, timing, UNNUMBERED, 0, null, false);
+    return new Line(kind, event, timing, UNNUMBERED, 0, null, SourceClaims.NONE);
   }
 
   /** The source has now sent each such action of that span, both ends included. */
@@ -113,7 +111,7 @@ public record Line(
   }
 
   public Line numbered(String name, long newNumber) {
-    return new Line(kind, event, timing, name, newNumber, concerns, recordsFirst);
+    return new Line(kind, event, timing, name, newNumber, concerns, claims);
   }
 
   /** Says that its source may have been dead between its last word and this line. */
@@ -122,7 +120,7 @@ public record Line(
   }
 
   public Line concerning(Concerns reported) {
-    return new Line(kind, event, timing, source, number, reported, recordsFirst);
+    return new Line(kind, event, timing, source, number, reported, claims);
   }
 
   /** The robot's clock has been set by so much, or by nothing, since this line's time was read. */
@@ -134,11 +132,20 @@ public record Line(
   }
 
   public Line as(Kind other) {
-    return new Line(other, event, timing, source, number, concerns, recordsFirst);
+    return new Line(other, event, timing, source, number, concerns, claims);
   }
 
   public Line recordingFirst() {
-    return new Line(kind, event, timing, source, number, concerns, true);
+    return with(claims.recordingFirst());
+  }
+
+  /** See {@link SourceClaims#showsLosses}. */
+  public Line showingLosses() {
+    return with(claims.showingLosses());
+  }
+
+  public boolean recordsFirst() {
+    return claims.recordsFirst();
   }
 
   public boolean ownTime() {
@@ -226,7 +233,7 @@ public record Line(
             spreadMs,
             Math.max(0, nowMs - timeMs),
             timing.setting);
-    return new Line(kind, event.stamped(0, timeMs), taken, source, number, concerns, recordsFirst);
+    return new Line(kind, event.stamped(0, timeMs), taken, source, number, concerns, claims);
   }
 
   /** The same, with its times carried from the system clock to the steady one. */
@@ -267,11 +274,15 @@ public record Line(
   }
 
   Line with(Event other) {
-    return new Line(kind, other, timing, source, number, concerns, recordsFirst);
+    return new Line(kind, other, timing, source, number, concerns, claims);
   }
 
   private Line with(Timing other) {
-    return new Line(kind, event, other, source, number, concerns, recordsFirst);
+    return new Line(kind, event, other, source, number, concerns, claims);
+  }
+
+  private Line with(SourceClaims other) {
+    return new Line(kind, event, timing, source, number, concerns, other);
   }
 
   void write(ByteWriter out) {
@@ -289,7 +300,7 @@ public record Line(
     if (concerns != null) {
       out.text(concerns.label());
     }
-    out.bool(recordsFirst);
+    claims.write(out);
   }
 
   static Line read(ByteReader in) {
@@ -308,6 +319,6 @@ public record Line(
         in.text(),
         in.varint(),
         in.bool() ? new Concerns(in.text()) : null,
-        in.bool());
+        SourceClaims.read(in));
   }
 }

@@ -27,11 +27,6 @@ final class Merge {
   /** At a late first start, the first source to speak waits this long for others. */
   private static final long GATHER_MS = 3000;
 
-  /**
-   * One that records first does nothing unheard, and is awaited only to keep its lines in order.
-   */
-  private static final long SHORT_PATIENCE_MS = 3000;
-
   /** Stands in the queue for a line that says that the robot has not moved. */
   private static final String STILL = "alive";
 
@@ -108,7 +103,7 @@ final class Merge {
     if (unread || (line.hasEvent() && !gapShows)) {
       off.end(line.earliestMs());
       if (unread || !StandIns.isAction(line.event())) {
-        sources.loseFix(line.timeMs());
+        sources.locator().loseFix(line.timeMs());
       }
       recorder.refuse(unread ? Concerns.ALL : Concerns.of(line.event()), line.timeMs());
     }
@@ -193,9 +188,7 @@ final class Merge {
           Math.max(
               presentMs.getAsLong() - waits.getFirst().sinceMs,
               crowded ? waits.getLast().timeMs - waits.getFirst().timeMs : 0);
-      if (waitedMs >= SHORT_PATIENCE_MS) {
-        sources.giveUpBefore(waits.getFirst().timeMs, waitedMs < PATIENCE_MS);
-      }
+      sources.giveUpOnSlow(waits.getFirst().timeMs, waitedMs);
       sources.passStuckSources(waits.getLast().timeMs);
     }
     long horizonMs = horizonMs();
@@ -223,7 +216,7 @@ final class Merge {
   void stopWaiting() {
     release();
     if (!waits.isEmpty() && recorder.hasRoomInLog()) {
-      sources.giveUpBefore(waits.getLast().timeMs, false);
+      sources.giveUpBefore(waits.getLast().timeMs);
       release();
     }
   }
@@ -262,7 +255,7 @@ final class Merge {
     }
     long untilMs = Math.min(line.timeMs(), clockMs.getAsLong());
     undatedFix = null;
-    sources.loseFix(untilMs);
+    sources.locator().loseFix(untilMs);
     // Once a log's service has ended its clock stands still, and a later loss is outside the log.
     if (line.timeMs() - untilMs <= RobotClock.SLACK_MS || recorder.completeMs() < untilMs) {
       long earliestMs = Math.min(line.earliestMs(), untilMs);
@@ -274,7 +267,7 @@ final class Merge {
     }
     sources.passAll(untilMs);
     if (line.kind() == Line.Kind.FINAL) {
-      sources.giveUpBefore(staging.lastQueuedMs(), false);
+      sources.giveUpBefore(staging.lastQueuedMs());
       sources.passStuckSources(staging.lastQueuedMs());
     }
     return Receipt.of(log.lastSeq() + staging.queuedEvents());
@@ -305,12 +298,12 @@ final class Merge {
     if (fix != null
         && fix.source().equals(line.source())
         && line.timeMs() >= fix.timeMs()
-        && sources.settles(line)) {
+        && sources.locator().settles(line)) {
       undatedFix = null;
       store(
           Event.position(line.timeMs(), fix.event().latE7(), fix.event().lonE7())
               .at(fix.event().height()));
-    } else if (sources.locates(line)) {
+    } else if (sources.locator().locates(line)) {
       store(still(line.timeMs()));
     }
   }

@@ -55,6 +55,6 @@ final class OldLines {
           case 0, 1, 2, 3, 4, 5 -> Line.Kind.values()[kind];
           default -> throw new MalformedException("the spool has a line of the kind " + kind);
         };
-    return new Line(known, event, timing, source, number, concerns, false);
+    return new Line(known, event, timing, source, number, concerns, SourceClaims.NONE);
   }
 }

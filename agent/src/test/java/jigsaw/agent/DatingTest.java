@@ -242,7 +242,8 @@ class DatingTest {
   }
 
   @Test
-  void fixesThatWaitedTogetherProveNoSpeedAndHideNoAction() {
+  void fixesThatWaitedTogetherProveNoSpeedAndHideNoActionOfASourceThatRecordsFirst() {
+    robot.tell(robot.alive().recordingFirst());
     robot.work(5);
     long fromMs = robot.rig.steadyMs();
     robot.world.runFor(25_000);

@@ -26,11 +26,11 @@ class FeedsTest {
   private final LineRig robot = new LineRig();
 
   @Test
-  void markersWaitThroughAPauseAfterWhichOnlyThePositionIsInDoubt() {
-    robot.work(8);
+  void markersWaitThroughANumberedFeedsPauseAfterWhichOnlyThePositionIsInDoubt() {
+    robot.work(8, robot::numbered);
     robot.world.runFor(30_000);
     assertThat(robot.squad.markers).isEmpty();
-    robot.work(5);
+    robot.work(5, robot::numbered);
 
     assertThat(robot.squad.blinds()).extracting(Concerns::of).containsExactly(Concerns.POSITION);
     assertNothingLost(robot);

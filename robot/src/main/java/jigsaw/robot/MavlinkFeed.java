@@ -323,7 +323,8 @@ public final class MavlinkFeed {
   private void record(Event event) {
     long lagMs = sleptMs.getAsLong();
     Line line = Line.of(EventTimes.moved(event, ms -> toClock.applyAsLong(ms) - lagMs));
-    boolean taken = tell(line.concerning(reported));
+    // MAVLink numbers its packets, and the vehicle's events have a blind for each that is lost.
+    boolean taken = tell(line.concerning(reported).showingLosses());
     recorded += taken ? 1 : 0;
     refused += taken ? 0 : 1;
   }

@@ -38,6 +38,10 @@ public record SourceState(
         name, number, number, throughMs, throughMs, concerns, false, false, NO_SHIFT, 0);
   }
 
+  public boolean isNumbered() {
+    return !name.isEmpty();
+  }
+
   /** It never goes back. */
   public SourceState through(long timeMs) {
     return new SourceState(

@@ -1,0 +1,42 @@
+package jigsaw.agent;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+
+/**
+ * What a {@link Line} says of its own source.
+ *
+ * @param recordsFirst on a sign of life: until its next one, the source acts only once that action
+ *     has been answered as recorded and synced
+ * @param showsLosses on an unnumbered line: the source sends a blind for all that it may have
+ *     missed, so a pause between its lines hides no action
+ */
+public record SourceClaims(boolean recordsFirst, boolean showsLosses) {
+  static final SourceClaims NONE = new SourceClaims(false, false);
+
+  /** Up to 0.7.0 a spool had only this flag, in the same byte. */
+  private static final int RECORDS_FIRST = 1;
+
+  private static final int SHOWS_LOSSES = 2;
+
+  SourceClaims recordingFirst() {
+    return new SourceClaims(true, showsLosses);
+  }
+
+  SourceClaims showingLosses() {
+    return new SourceClaims(recordsFirst, true);
+  }
+
+  void write(ByteWriter out) {
+    out.u8((recordsFirst ? RECORDS_FIRST : 0) | (showsLosses ? SHOWS_LOSSES : 0));
+  }
+
+  static SourceClaims read(ByteReader in) {
+    int flags = in.u8();
+    if (flags >= 2 * SHOWS_LOSSES) {
+      throw new MalformedException("the spool has a line with the unknown flags " + flags);
+    }
+    return new SourceClaims((flags & RECORDS_FIRST) != 0, (flags & SHOWS_LOSSES) != 0);
+  }
+}

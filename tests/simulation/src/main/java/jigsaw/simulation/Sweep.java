@@ -39,7 +39,17 @@ public final class Sweep {
 
   private static final Map<String, Long> DEFAULTS =
       Stream.concat(
-              Map.of("--from", 0L, "--count", 1L, "--threads", 4L, "--failures", 100L)
+              Map.of(
+                  "--from",
+                  0L,
+                  "--count",
+                  1L,
+                  "--threads",
+                  4L,
+                  "--failures",
+                  100L,
+                  "--fingerprints",
+                  0L)
                   .entrySet()
                   .stream(),
               SCENARIOS.stream().map(scenario -> Map.entry(scenario.getKey(), 0L)))
@@ -84,13 +94,15 @@ public final class Sweep {
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", count == 1 ? "info" : "off");
     // The judge's parallel streams stay on the seed's own thread.
     System.setProperty("java.util.concurrent.ForkJoinPool.common.parallelism", "0");
+    LongFunction<Simulation.Result> chosen =
+        SCENARIOS.stream()
+            .filter(scenario -> option.applyAsLong(scenario.getKey()) > 0)
+            .map(Map.Entry::getValue)
+            .findFirst()
+            .orElse(Simulation::run);
     Sweep sweep =
         new Sweep(
-            SCENARIOS.stream()
-                .filter(scenario -> option.applyAsLong(scenario.getKey()) > 0)
-                .map(Map.Entry::getValue)
-                .findFirst()
-                .orElse(Simulation::run),
+            option.applyAsLong("--fingerprints") > 0 ? printingFingerprints(chosen) : chosen,
             option.applyAsLong("--from"),
             count,
             option.applyAsLong("--failures"));
@@ -111,6 +123,15 @@ public final class Sweep {
         sweep.simulatedMs / 1000,
         (System.nanoTime() - startNanos) / 1_000_000_000);
     System.exit(sweep.failures.isEmpty() ? 0 : 1);
+  }
+
+  private static LongFunction<Simulation.Result> printingFingerprints(
+      LongFunction<Simulation.Result> scenario) {
+    return seed -> {
+      Simulation.Result result = scenario.apply(seed);
+      System.out.println("seed %d: fingerprint %016x".formatted(seed, result.fingerprint()));
+      return result;
+    };
   }
 
   void run(long threadCount) throws InterruptedException {

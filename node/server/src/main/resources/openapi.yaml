@@ -681,7 +681,13 @@ components:
       properties:
         now: {$ref: "#/components/schemas/Overview"}
         answer: {$ref: "#/components/schemas/Answer"}
-        rules: {type: array, items: {type: object, required: [rule, answer, clear, violation, unknown, lost, contradicted, unavailable]}}
+        rules:
+          type: array
+          items:
+            type: object
+            required: [rule, answer, clear, violation, unknown, lost, contradicted, unavailable]
+            properties:
+              matched: {type: [boolean, "null"], description: "Whether an event has ever counted for the rule, or may have. Null for limits, and while it is not known"}
         blockers: {type: array, items: {type: object, required: [agent, squad, places, missing]}}
         shards: {type: array, items: {type: object, required: [shard, available]}}
     AuditEntry:

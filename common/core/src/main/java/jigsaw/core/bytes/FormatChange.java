@@ -73,6 +73,8 @@ public enum FormatChange {
 
   /** Replicas tell each other when two of them have lost their disks. */
   LOST_REPLICAS(4),
+  /** A shard can be asked which rules have had a fact. */
+  MATCHED_RULES(4),
   ;
 
   private final int format;

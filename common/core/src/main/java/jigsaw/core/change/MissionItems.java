@@ -76,6 +76,16 @@ public final class MissionItems {
     return value == null ? ABSENT : digests.computeIfAbsent(item, _ -> digestOf(limitsOf(value)));
   }
 
+  /** The digest of a rule's own item, which has its terms and not its places. */
+  public static String digestOf(RuleSpec rule) {
+    return digestOf(EMPTY.withRules(List.of(rule.withPlaces(List.of()))));
+  }
+
+  /** Whether these have the rule with just those terms. */
+  public boolean hasTermsOf(RuleSpec rule) {
+    return digest(MissionItem.ofRule(rule.name())).equals(digestOf(rule));
+  }
+
   /** That of all the items together, with all but their keys. */
   public String digest() {
     return digestOf(toMission(EMPTY));

@@ -111,6 +111,10 @@ final class ArchivedPages {
     }
   }
 
+  boolean hasFacts() {
+    return !facts.entries().isEmpty();
+  }
+
   /** At least the windows that have results in the archive. */
   RangeSet windowsWithResults() {
     return results.windows();

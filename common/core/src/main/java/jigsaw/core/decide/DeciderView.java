@@ -106,6 +106,11 @@ public final class DeciderView {
         .iterator();
   }
 
+  /** Whether this shard owns the place, and an event has ever counted there or may have. */
+  public boolean hasHadFacts(int rule, int place) {
+    return placeDeciders.owns(rule, place) && placeDeciders.of(rule, place).hasHadFacts();
+  }
+
   /** The end of an owned place's last settled window. */
   public long settledThroughMs(int rule, int place) {
     return placeDeciders.of(rule, place).settledThroughMs();

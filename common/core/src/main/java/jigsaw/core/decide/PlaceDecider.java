@@ -152,6 +152,12 @@ final class PlaceDecider {
             .filter(fact -> seconds.intersects(fact.fromMs() / 1000, fact.throughMs() / 1000));
   }
 
+  /** Whether any event has counted here, or may have. The archive keeps facts for ever. */
+  boolean hasHadFacts() {
+    return past.hasFacts()
+        || !findings.state().facts(rule.index(), place, 0, Mission.NO_END).isEmpty();
+  }
+
   BreachFinder findings() {
     return findings;
   }

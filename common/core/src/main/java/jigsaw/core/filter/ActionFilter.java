@@ -32,7 +32,7 @@ public final class ActionFilter extends Filter {
 
   private final String action;
   private final EventType type;
-  private final Map<String, String> where;
+  private final Map<String, WantedValue> where = new HashMap<>();
   private final String sum;
   private final Set<String> asked;
   private final boolean everyAgent;
@@ -47,7 +47,7 @@ public final class ActionFilter extends Filter {
       String sum) {
     super(mission, zones);
     this.action = action;
-    this.where = where;
+    where.forEach((field, value) -> this.where.put(field, new WantedValue(value)));
     this.sum = sum;
     type =
         switch (action) {
@@ -90,8 +90,7 @@ public final class ActionFilter extends Filter {
           case EMIT -> blind.emissions();
           case COLLECT ->
               blind.includes(Concerns.COLLECT)
-                  || blind.kinds().stream()
-                      .anyMatch(kind -> Unicode.same(kind, where.getOrDefault("kind", kind)));
+                  || blind.kinds().stream().anyMatch(kind -> mayBeWanted("kind", kind));
           // An agent that has not heard of the rule says "every action" by the two that are built
           // in.
           default -> blind.includes(reads()) || blind.includes(Concerns.BUILT_IN_ACTIONS);
@@ -113,12 +112,13 @@ public final class ActionFilter extends Filter {
     }
     Map<String, String> fields = fieldsOf(event);
     return amountIn(fields) != 0
-        && where.entrySet().stream()
-            .allMatch(
-                wanted ->
-                    isSame(
-                        wanted.getValue(),
-                        fields.getOrDefault(wanted.getKey(), wanted.getValue())));
+        && fields.entrySet().stream()
+            .allMatch(field -> mayBeWanted(field.getKey(), field.getValue()));
+  }
+
+  private boolean mayBeWanted(String field, String value) {
+    WantedValue wanted = where.get(field);
+    return wanted == null || wanted.mayBe(value);
   }
 
   @Override
@@ -151,7 +151,12 @@ public final class ActionFilter extends Filter {
     Map<String, String> fields = fieldsOf(piece);
     return (type != EventType.OTHER || Unicode.same(action, piece.label()))
         && amountIn(fields) != MISSING
-        && fields.keySet().containsAll(where.keySet());
+        && where.entrySet().stream()
+            .allMatch(
+                wanted -> {
+                  String given = fields.get(wanted.getKey());
+                  return given != null && wanted.getValue().is(given);
+                });
   }
 
   /** With those for which an event has places of its own. */
@@ -176,15 +181,5 @@ public final class ActionFilter extends Filter {
     } catch (ArithmeticException e) {
       return MISSING;
     }
-  }
-
-  /** Programs write 5 as 5.0, so numbers are compared as such. */
-  private static boolean isSame(String wanted, String given) {
-    if (Unicode.same(wanted, given)) {
-      return true;
-    }
-    BigDecimal one = EventFields.numberOf(wanted);
-    BigDecimal other = one == null ? null : EventFields.numberOf(given);
-    return one != null && other != null && other.compareTo(one) == 0;
   }
 }

@@ -42,6 +42,16 @@ public record Lookalike(Set<EventType> meant, String kind, long untilMs) {
     return new Action(type, Typos.plain(type.name()), field, Pattern.compile(stems));
   }
 
+  /** The built-in action for which people use this one word, as they do emission; or null. */
+  public static @Nullable String actionCalled(String word) {
+    return ACTIONS.stream()
+        .filter(action -> action.type == EventType.COLLECT || action.type == EventType.EMIT)
+        .filter(action -> action.words.matcher(word).lookingAt())
+        .map(Action::name)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Null for an event that is what its type says. */
   public static @Nullable Lookalike of(Event event) {
     if (event.type() == EventType.COLLECT || event.type() == EventType.EMIT) {

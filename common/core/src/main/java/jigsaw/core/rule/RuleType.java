@@ -21,6 +21,11 @@ public interface RuleType {
     return Map.of();
   }
 
+  /** The patterns that the rule states. A new rule is refused if no event could match one. */
+  default List<EventPattern> patterns(RuleSpec rule) {
+    return List.of();
+  }
+
   /** The filter of the mission's rule at that index, which has these places. */
   Filter filter(Mission mission, int rule, Places places);
 

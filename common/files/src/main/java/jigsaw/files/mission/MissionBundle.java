@@ -35,7 +35,8 @@ public final class MissionBundle {
   }
 
   /**
-   * Reads a mission that refers to no file outside the bundle.
+   * Reads a mission that refers to no file outside the bundle. It may restate stored rules, so the
+   * caller checks the new ones with {@link UnmatchableRules}.
    *
    * @throws InputException with every problem in any of the files
    */
@@ -51,7 +52,9 @@ public final class MissionBundle {
             }
             Files.writeString(folder.resolve(file.getKey()), file.getValue().asString());
           }
-          return new MissionReader(folder.resolve(MISSION_FILE), _ -> {}).confined().read();
+          return new MissionReader(folder.resolve(MISSION_FILE), _ -> {}, _ -> false)
+              .confined()
+              .read();
         });
   }
 

@@ -7,10 +7,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.rule.RuleSyntax;
@@ -70,8 +73,11 @@ final class MissionReader {
   private final Map<String, YamlSection> ruleOfKind = new LinkedHashMap<>();
   private final Map<String, YamlSection> ruleOfTag = new LinkedHashMap<>();
   private final Set<String> ruleNames = new HashSet<>();
+  private final Map<String, YamlSection> sectionOfRule = new HashMap<>();
+  private final Predicate<RuleSpec> isNew;
 
-  MissionReader(Path file, Consumer<FileProblem> notes) {
+  MissionReader(Path file, Consumer<FileProblem> notes, Predicate<RuleSpec> isNew) {
+    this.isNew = isNew;
     findings = new FileProblems(notes);
     top = YamlSection.parse(file, findings);
   }
@@ -132,6 +138,9 @@ final class MissionReader {
       refuseNamesForTags(agents, roster.lineOfTag().keySet());
       roster.requireRanges(ruleOfKind.keySet());
       places.refuseSwapped(agents);
+      if (!findings.anyErrorIn(rosterFile)) {
+        refuseUnmatchable(rules, agents);
+      }
     }
     Path permitsFile = top.file(PermitsFile.KEY);
     findings.throwIfAny();
@@ -216,8 +225,21 @@ final class MissionReader {
     RuleSpec spec =
         new RuleSpec(
             name, syntax.type(), scope, rulePlaces, settings, syntax.hasLimit() ? limit : 0);
-    RuleTypes.of(spec).flaws(spec).forEach((key, cause) -> rule.error(key, key + ": " + cause));
-    return Optional.of(spec);
+    Map<String, String> flaws = RuleTypes.of(spec).flaws(spec);
+    flaws.forEach((key, cause) -> rule.error(key, key + ": " + cause));
+    sectionOfRule.put(name, rule);
+    return flaws.isEmpty() ? Optional.of(spec) : Optional.empty();
+  }
+
+  private void refuseUnmatchable(List<RuleSpec> rules, List<AgentSpec> agents) {
+    UnmatchableRules unmatchable = new UnmatchableRules(rules, agents);
+    for (RuleSpec rule : rules) {
+      YamlSection section = Objects.requireNonNull(sectionOfRule.get(rule.name()));
+      Map<String, String> flaws = unmatchable.flawsOf(rule);
+      BiConsumer<String, String> report =
+          !flaws.isEmpty() && isNew.test(rule) ? section::error : section::note;
+      flaws.forEach((key, cause) -> report.accept(key, key + ": " + cause));
+    }
   }
 
   /** The keys that any rule may have. One that bounds nothing is not kept. */

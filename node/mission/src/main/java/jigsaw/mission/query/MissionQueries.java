@@ -1,6 +1,7 @@
 package jigsaw.mission.query;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import jigsaw.wire.Cursor;
 
@@ -67,7 +68,12 @@ public interface MissionQueries {
     return CompletableFuture.failedFuture(new UnavailableException(shard));
   }
 
-  /** The same for one agent alone. */
+  /** Empty while a shard does not answer, or may be of a release that cannot. */
+  default CompletableFuture<Optional<MatchedRules>> matchedRules() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /** The situation of one agent alone. */
   CompletableFuture<Situation> situationOf(int agent);
 
   /**

@@ -123,6 +123,7 @@ public final class QueryServer {
           whenCurrent(call, true, () -> answerOnWorker(call, ShardNeeds.of(state)::write));
       case ShardQuery.Unsealed unsealed -> whenCurrent(call, false, () -> tell(call, unsealed));
       case ShardQuery.Look look -> whenDeciding(call, true, () -> look(call, look));
+      case ShardQuery.Matched asked -> whenDeciding(call, true, () -> findMatched(call, asked));
       case ShardQuery.LookAt one -> whenDeciding(call, false, () -> lookAt(call, one));
       case ShardQuery.Scan scan -> whenDeciding(call, true, () -> scan(call, scan));
       case ShardQuery.Fence(long revision, long fromMs) -> {
@@ -220,6 +221,12 @@ public final class QueryServer {
           return false;
         },
         found::write);
+  }
+
+  private void findMatched(Call call, ShardQuery.Matched asked) {
+    MatchedRules.Builder matched =
+        new MatchedRules.Builder(state.decider(), state.selector().mission());
+    build(call, asked.changeNumber(), matched::lookAtNext, matched::write);
   }
 
   private void scan(Call call, ShardQuery.Scan scan) {

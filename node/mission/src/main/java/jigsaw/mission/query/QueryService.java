@@ -2,6 +2,7 @@ package jigsaw.mission.query;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -201,6 +203,19 @@ public final class QueryService implements MissionQueries {
   @Override
   public CompletableFuture<List<List<Double>>> loads(int shard) {
     return ask(shard, new ShardQuery.Loads(), PlaceLoads::readRates);
+  }
+
+  @Override
+  public CompletableFuture<Optional<MatchedRules>> matchedRules() {
+    if (!FormatChange.MATCHED_RULES.isInUse()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    ShardQuery question = new ShardQuery.Matched(selector().mission().changeNumber());
+    return IntStream.range(0, placement.get().shardCount())
+        .mapToObj(shard -> ask(shard, question, calls.patienceMs(shard), MatchedRules::read))
+        .reduce((some, more) -> some.thenCombine(more, MatchedRules::plus))
+        .orElseThrow()
+        .handle((matched, _) -> Optional.ofNullable(matched));
   }
 
   private CompletableFuture<Situation> look(int shard, boolean everyAgent) {

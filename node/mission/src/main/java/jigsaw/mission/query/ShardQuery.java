@@ -44,6 +44,9 @@ sealed interface ShardQuery {
   /** Asks for the {@link PlaceLoads}. */
   record Loads() implements ShardQuery {}
 
+  /** Asks for the shard's part of the {@link MatchedRules}. */
+  record Matched(int changeNumber) implements ShardQuery {}
+
   /** Asks an agent's own shard from when it was unsealed at that time. */
   record Unsealed(int agent, long timeMs) implements ShardQuery {}
 
@@ -64,6 +67,7 @@ sealed interface ShardQuery {
     switch (this) {
       case Head _ -> out.u8(0);
       case Loads _ -> out.u8(8);
+      case Matched(int changeNumber) -> out.u8(9).varint(changeNumber);
       case Needed _ -> out.u8(5);
       case LookAt(int changeNumber, int agent) -> out.u8(7).varint(changeNumber).varint(agent);
       case Unsealed(int agent, long timeMs) -> out.u8(6).varint(agent).signed(timeMs);
@@ -82,7 +86,8 @@ sealed interface ShardQuery {
   }
 
   static ShardQuery read(ByteReader in) {
-    return switch (in.index(9)) {
+    return switch (in.index(10)) {
+      case 9 -> new Matched(in.index());
       case 8 -> new Loads();
       case 7 -> new LookAt(in.index(), in.index());
       case 6 -> new Unsealed(in.index(), in.signed());

@@ -1,9 +1,13 @@
 package jigsaw.server.http;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import jigsaw.core.change.FilesBasis;
@@ -14,9 +18,11 @@ import jigsaw.core.change.StatedMission;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.files.mission.ItemDigests;
 import jigsaw.files.mission.KeptPlaces;
 import jigsaw.files.mission.MissionBundle;
+import jigsaw.files.mission.UnmatchableRules;
 import jigsaw.files.text.InputException;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.MissionApplication;
@@ -28,6 +34,7 @@ import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.neighbour.MissionDivision;
 import jigsaw.schema.orders.StoredShare;
+import jigsaw.schema.orders.SurveyAnswer;
 import jigsaw.wire.keys.VerifyingKey;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -73,17 +80,23 @@ final class MissionActions {
     Mission stated = stated(body);
     KeptPlaces places = new KeptPlaces(stated, body.path("kept"));
     Optional<List<MissionItem>> only = only(body);
+    FilesBasis basis = basis(body, stated.version());
     UnaryOperator<Mission> files =
         current -> {
           Mission values = places.joinedWith(current);
-          return only.map(
-                  items -> new MissionPatch(items, values).applyTo(StatedMission.latest(current)))
-              .orElse(values);
+          Mission whole =
+              only.map(
+                      items ->
+                          new MissionPatch(items, values).applyTo(StatedMission.latest(current)))
+                  .orElse(values);
+          refuseUnmatchable(
+              whole,
+              basis,
+              rule -> !MissionItems.of(StatedMission.latest(current)).hasTermsOf(rule));
+          return whole;
         };
     return dated(
-        body,
-        new MissionApplication(
-            files, basis(body, stated.version()), OrderFields.flag(body, "retire"), from(body)));
+        body, new MissionApplication(files, basis, OrderFields.flag(body, "retire"), from(body)));
   }
 
   /** The same for one region's share, which stands in place of the files. */
@@ -122,6 +135,37 @@ final class MissionActions {
                     .distinct()
                     .toList());
     return new MissionDivision.Request(new MissionPatch(items, stated), only.isEmpty(), basis);
+  }
+
+  /** Refuses files to be divided with a rule that cannot match, unless a region has it already. */
+  static void refuseUnmatchable(MissionDivision.Request request, Collection<SurveyAnswer> survey) {
+    List<MissionItem> items = request.patch().items();
+    Set<MissionItem> changed = new HashSet<>(items);
+    survey.forEach(answer -> answer.getAlikeList().forEach(at -> changed.remove(items.get(at))));
+    refuseUnmatchable(
+        request.patch().values(),
+        request.basis(),
+        rule -> changed.contains(MissionItem.ofRule(rule.name())));
+  }
+
+  private static void refuseUnmatchable(
+      Mission stated, FilesBasis basis, Predicate<RuleSpec> differs) {
+    UnmatchableRules unmatchable = new UnmatchableRules(stated.rules(), stated.agents());
+    List<String> causes = new ArrayList<>();
+    for (RuleSpec rule : stated.rules()) {
+      Map<String, String> flaws = unmatchable.flawsOf(rule);
+      boolean mayBeEdited =
+          !(basis instanceof FilesBasis.Seen)
+              || basis.knownEdits().contains(MissionItem.ofRule(rule.name()));
+      if (!flaws.isEmpty() && mayBeEdited && differs.test(rule)) {
+        flaws.forEach(
+            (key, cause) ->
+                causes.add("rule %s cannot match. %s: %s".formatted(rule.name(), key, cause)));
+      }
+    }
+    if (!causes.isEmpty()) {
+      throw new RefusedChangeException(String.join("\n", causes));
+    }
   }
 
   private static Optional<List<MissionItem>> only(JsonNode body) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,12 +20,14 @@ import jigsaw.client.VerdictQuery;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.query.AwaitedAgents;
+import jigsaw.mission.query.MatchedRules;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.operator.incident.NamedHomes;
 import jigsaw.operator.merge.MergedStatus;
@@ -224,6 +227,7 @@ final class MissionStatusEndpoint {
   }
 
   private ObjectNode statusOf(Viewpoint view) {
+    CompletableFuture<Optional<MatchedRules>> matched = view.queries().matchedRules();
     Overview now = overviews.of(view, true).join();
     MissionStatus status = now.status();
     VerdictJson json = view.slice().json();
@@ -244,7 +248,9 @@ final class MissionStatusEndpoint {
     List<MissionStatus.Rule> rules =
         judged.isEmpty() || view.outlook().named().isEmpty() ? status.rules() : judged;
     FeedHead.marking(document, now.unavailableShards()).put("answer", answerOf(rules));
-    document.putArray("rules").addAll(rules.stream().map(rule -> rule(rule, json)).toList());
+    document
+        .putArray("rules")
+        .addAll(rules.stream().map(rule -> rule(rule, json, matched.join())).toList());
     return add(view, status.blockers(), status.shards(), document);
   }
 
@@ -346,7 +352,8 @@ final class MissionStatusEndpoint {
     return Json.word(clear ? Answer.CLEAR : Answer.UNKNOWN);
   }
 
-  private static ObjectNode rule(MissionStatus.Rule rule, VerdictJson json) {
+  private static ObjectNode rule(
+      MissionStatus.Rule rule, VerdictJson json, Optional<MatchedRules> matched) {
     return Json.MAPPER
         .createObjectNode()
         .put("rule", json.ruleName(rule.rule()))
@@ -356,7 +363,13 @@ final class MissionStatusEndpoint {
         .put("unknown", rule.unknown())
         .put("lost", rule.lost())
         .put("contradicted", rule.contradicted())
-        .put("unavailable", rule.unavailable());
+        .put("unavailable", rule.unavailable())
+        .put(
+            "matched",
+            matched
+                .filter(_ -> rule.rule() != Verdict.LIMITS)
+                .map(known -> known.includes(json.mission(), json.ruleName(rule.rule())))
+                .orElse(null));
   }
 
   private static ObjectNode blocker(MissionStatus.Blocker blocker, VerdictJson json) {

@@ -155,9 +155,10 @@ final class OrderRouter {
       MissionDivision.Request request,
       Optional<String> addressed) {
     Configuration current = local.administration().current();
+    SequencedMap<String, SurveyAnswer> answers = survey(request.patch());
+    MissionActions.refuseUnmatchable(request, answers.values());
     SequencedMap<String, StoredShare> shares =
-        new MissionDivision(current, addressed.orElse(""), request, survey(request.patch()))
-            .shares();
+        new MissionDivision(current, addressed.orElse(""), request, answers).shares();
     return round.withShares(
         shares, body.deepCopy().without(List.of("files", "only", "keys")), local.clockMs());
   }

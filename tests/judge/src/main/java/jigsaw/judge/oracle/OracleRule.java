@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.AgentSpec;
@@ -114,12 +113,13 @@ public final class OracleRule {
     long most = mostAmount(event);
     return most == 0
             || most == ANY_AMOUNT
-            || where.keySet().stream().anyMatch(name -> field(event, name) == null)
+            || where.entrySet().stream()
+                .anyMatch(one -> !one.getValue().equals(field(event, one.getKey())))
         ? 0
         : most;
   }
 
-  /** The most that it can add, whatever the fields that it lacks would have said. */
+  /** The most that it can add, whatever its missing or doubtful fields would have said. */
   long mostAmount(Event event) {
     String named =
         switch (event.type()) {
@@ -132,8 +132,8 @@ public final class OracleRule {
       return 0;
     }
     for (Map.Entry<String, String> wanted : where.entrySet()) {
-      if (!Objects.requireNonNullElse(field(event, wanted.getKey()), wanted.getValue())
-          .equals(wanted.getValue())) {
+      String given = field(event, wanted.getKey());
+      if (given != null && !mayBeMeant(given, wanted.getValue())) {
         return 0;
       }
     }
@@ -142,6 +142,13 @@ public final class OracleRule {
     }
     String amount = sum.equals("events") ? "1" : field(event, sum);
     return amount == null || !amount.matches("\\d+") ? ANY_AMOUNT : Long.parseLong(amount);
+  }
+
+  /** Whether the value is the wanted one or one of its words, but for case and spacing. */
+  private static boolean mayBeMeant(String given, String wanted) {
+    List<String> meant = new ArrayList<>(List.of(wanted.strip().split("[ ,;|]+")));
+    meant.add(wanted.replace(" ", ""));
+    return meant.stream().anyMatch(given.replace(" ", "")::equalsIgnoreCase);
   }
 
   private static @Nullable String field(Event event, String name) {

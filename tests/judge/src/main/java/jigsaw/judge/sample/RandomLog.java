@@ -154,7 +154,9 @@ public final class RandomLog {
     }
     StringJoiner fields = new StringJoiner(",", "{", "}").setEmptyValue("");
     if (random.nextInt(12) > 0) {
-      fields.add(random.nextInt(4) > 0 ? "\"band\":\"high\"" : "\"band\":\"low\"");
+      boolean high = random.nextInt(4) > 0;
+      String other = event.value() % 3 == 0 ? "High " : "low";
+      fields.add("\"band\":\"" + (high ? "high" : other) + "\"");
     }
     if (random.nextInt(24) > 0) {
       fields.add("\"ml\":" + random.nextInt(40));

@@ -55,7 +55,7 @@ public final class CheckCommand implements Callable<Integer> {
   public Integer call() {
     PrintWriter err = spec.commandLine().getErr();
     Consumer<FileProblem> notes = note -> err.println(Output.printable("note: " + note));
-    Mission mission = MissionFiles.read(missionFile, notes);
+    Mission mission = MissionFiles.read(missionFile, notes, SeenFile.newRulesOf(missionFile));
     List<Verdict> verdicts;
     try (TraceReader trace =
         traceFile.toString().equals("-")

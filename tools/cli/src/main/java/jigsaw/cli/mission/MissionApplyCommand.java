@@ -69,7 +69,8 @@ final class MissionApplyCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClusterFolder folder = order.folder();
-    Mission stated = MissionFiles.read(file, System.err::println);
+    // Only the cluster knows which rules are new, so it refuses those that cannot match.
+    Mission stated = MissionFiles.read(file, System.err::println, _ -> false);
     String digest = MissionItems.of(stated).digest();
     if (!sameAs.isEmpty() && !sameAs.equals(digest)) {
       throw new InputException(

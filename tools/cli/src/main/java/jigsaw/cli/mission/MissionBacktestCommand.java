@@ -10,6 +10,8 @@ import jigsaw.cli.io.TimeOption;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.RefusedException;
+import jigsaw.core.change.MissionItems;
+import jigsaw.core.change.StatedMission;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.MissionFiles;
@@ -57,7 +59,12 @@ public final class MissionBacktestCommand implements Callable<Integer> {
   public Integer call() {
     Mission stated =
         MissionFiles.read(
-            missionFile, note -> System.err.println(Output.printable("note: " + note)));
+            missionFile,
+            note -> System.err.println(Output.printable("note: " + note)),
+            rule ->
+                !MissionItems.of(
+                        StatedMission.latest(ClusterClient.connect(cluster.folder()).mission()))
+                    .hasTermsOf(rule));
     ClusterFolder folder = cluster.folder();
     ClusterClient client = ClusterClient.connect(folder);
     X509Certificate authority = folder.trust().certificate();

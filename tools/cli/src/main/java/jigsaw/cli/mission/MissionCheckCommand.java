@@ -28,7 +28,7 @@ final class MissionCheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Mission mission = MissionFiles.read(file, new Notes());
+    Mission mission = MissionFiles.read(file, new Notes(), SeenFile.newRulesOf(file));
     String ends =
         mission.endsMs() == Mission.NO_END ? "with no end" : "to " + Times.format(mission.endsMs());
     try (Output out = new Output()) {

@@ -28,7 +28,7 @@ final class MissionTestCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Mission mission = MissionFiles.read(missionFile, new Notes());
+    Mission mission = MissionFiles.read(missionFile, new Notes(), SeenFile.newRulesOf(missionFile));
     List<Scenarios.Outcome> outcomes =
         files.stream().map(file -> Scenarios.run(mission, file)).toList();
     int unmet = outcomes.stream().mapToInt(outcome -> outcome.unmet().size()).sum();

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.files.mission.ItemDigests;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
@@ -49,14 +50,33 @@ record SeenFile(Map<MissionItem, List<String>> seen, List<SeenFile.Applied> appl
 
   /** Empty if there is none, or if it was written for another cluster or for another export. */
   static Optional<SeenFile> beside(Path missionFile, String cluster, int version) {
+    return beside(
+        missionFile,
+        json ->
+            json.path("cluster").asString("").equals(cluster)
+                && json.path("version").asInt(0) == version);
+  }
+
+  /**
+   * For a command that has no cluster to ask: picks the rules that were not so when the files were
+   * last exported or applied.
+   */
+  static Predicate<RuleSpec> newRulesOf(Path missionFile) {
+    return rule ->
+        beside(missionFile, _ -> true)
+            .map(file -> file.seen.getOrDefault(MissionItem.ofRule(rule.name()), ABSENT))
+            .filter(digests -> digests.contains(MissionItems.digestOf(rule)))
+            .isEmpty();
+  }
+
+  private static Optional<SeenFile> beside(Path missionFile, Predicate<JsonNode> isMeant) {
     Path file = missionFile.resolveSibling(NAME);
     try {
       if (!Files.exists(file)) {
         return Optional.empty();
       }
       JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(file));
-      return json.path("cluster").asString("").equals(cluster)
-              && json.path("version").asInt(0) == version
+      return isMeant.test(json)
           ? Optional.of(
               new SeenFile(
                   ItemDigests.read(json.path("seen")),

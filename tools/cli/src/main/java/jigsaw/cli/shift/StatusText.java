@@ -15,6 +15,7 @@ import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictText;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The status document, for a person. */
@@ -67,6 +68,7 @@ public final class StatusText {
                 + answer(status)
                 + " since its start (counts are of places times windows)"));
     status.path("rules").forEach(rule -> lines.add("  " + rule(rule)));
+    addUnmatched(lines, status.path("rules"));
     shortSection(
         lines,
         "Agents' problems",
@@ -87,6 +89,19 @@ public final class StatusText {
         ShortLists.totalOf(status, "short_of_copies"),
         StatusText::shortage);
     return lines.stream().map(Output::printable).toList();
+  }
+
+  private static void addUnmatched(List<String> lines, JsonNode rules) {
+    List<String> names =
+        rules
+            .valueStream()
+            .filter(rule -> rule.path("matched").equals(BooleanNode.FALSE))
+            .map(rule -> rule.path("rule").asString())
+            .toList();
+    if (!names.isEmpty()) {
+      lines.addAll(
+          List.of("", "Rules that no event has ever matched: " + String.join(", ", names)));
+    }
   }
 
   private static void addNow(List<String> lines, String mission, JsonNode now) {

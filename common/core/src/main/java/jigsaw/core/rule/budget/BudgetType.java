@@ -13,6 +13,7 @@ import jigsaw.core.filter.PresenceFilter;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.Bound;
+import jigsaw.core.rule.EventPattern;
 import jigsaw.core.rule.Explanation;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.RuleSyntax;
@@ -62,6 +63,11 @@ public final class BudgetType implements RuleType {
         : Map.of(
             WHERE.key(),
             "choose agents, times, types and places by 'agents', 'during', 'of' and 'places'");
+  }
+
+  @Override
+  public List<EventPattern> patterns(RuleSpec rule) {
+    return List.of(new EventPattern(OF.key(), OF.in(rule), WHERE.key(), WHERE.in(rule)));
   }
 
   @Override

@@ -7,29 +7,46 @@ import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
 
 /**
- * A line that waits for the cluster's time is answered before {@link Sources} judges it. This
- * foresees which of a new source's first lines will lose their time, so that none is called
- * recorded.
+ * A new source's first lines may be dated before the agent's start, by a clock that has been set
+ * since. This keeps their time where the kernel rules that out. Otherwise it foresees which of them
+ * will lose it, since a line that waits for the cluster's time is answered before {@link Sources}
+ * judges it.
  */
 final class FirstLines {
   private final Staging staging;
   private final ClockChanges forecast;
   private final Map<String, Long> wordsMs = new HashMap<>(0);
+  private final long startSetting;
+  private final long unsetSinceMs;
 
   FirstLines(Staging staging, RobotClock clock) {
     this.staging = staging;
-    forecast = new ClockChanges(staging.firstSetting(clock.setting()));
+    startSetting = clock.setting();
+    unsetSinceMs = clock.origin().unsetSinceMs();
+    forecast = new ClockChanges(staging.firstSetting(startSetting));
     forecast.restart(clock.steadyMs());
+  }
+
+  /**
+   * The line as if it said {@code clock_set: 0}, if the kernel shows that. Its source's later lines
+   * are then believed too. A socket's client gets no such help, as it keeps lines across a boot.
+   */
+  Line withKernelsWord(Line line) {
+    Line.Timing timing = line.timing();
+    boolean unset =
+        line.claims().piped()
+            && timing.own()
+            && isFirst(line)
+            && unsetSinceMs != Boot.UNTOLD
+            && timing.saidMs() >= unsetSinceMs - ClockChanges.FRESH_MS
+            && Boot.isSameSetting(startSetting, timing.setting());
+    return unset ? line.afterClockSet(0) : line;
   }
 
   /** Takes each accepted line, on the steady clock, before it is remembered as seen. */
   boolean losesTime(Line line) {
     String name = line.source();
-    boolean first =
-        line.isNumbered()
-            && staging.source(name) == null
-            && staging.seen(name).isEmpty()
-            && !wordsMs.containsKey(name);
+    boolean first = isFirst(line);
     Long wordMs = first ? Long.valueOf(0) : wordsMs.remove(name);
     if (wordMs == null) {
       return false;
@@ -40,5 +57,13 @@ final class FirstLines {
       wordsMs.put(name, Math.max(wordMs, judged.line().earliestMs()));
     }
     return !judged.line().isDated();
+  }
+
+  private boolean isFirst(Line line) {
+    String name = line.source();
+    return line.isNumbered()
+        && staging.source(name) == null
+        && staging.seen(name).isEmpty()
+        && !wordsMs.containsKey(name);
   }
 }

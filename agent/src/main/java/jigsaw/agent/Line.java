@@ -144,6 +144,11 @@ public record Line(
     return with(claims.showingLosses());
   }
 
+  /** See {@link SourceClaims#piped}. */
+  public Line onStandardInput() {
+    return with(claims.onStandardInput());
+  }
+
   public boolean recordsFirst() {
     return claims.recordsFirst();
   }

@@ -9,6 +9,7 @@ import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 
 /**
  * Gives a robot's lines the cluster's time. While it is not sure of that, they wait in the spool,
@@ -146,10 +147,11 @@ final class Timekeeper {
     } else if (!line.isNumbered() && line.kind() == Line.Kind.ALIVE && !line.ownTime()) {
       timed = timed.at(Math.max(0, timed.timeMs() - lagMs));
     }
+    timed = firstLines.withKernelsWord(timed);
     boolean losesTime = !isSure() && !line.isAbsence() && firstLines.losesTime(timed);
     Receipt receipt = pass(timed);
     if (receipt.refusal() == null) {
-      if ((losesTime || receipt.undated()) && line.hasEvent() && StandIns.isAction(line.event())) {
+      if ((losesTime || receipt.undated()) && isRefusedIfUndated(line)) {
         repeats.rememberRefused(line);
         return Receipt.refused(
             "the clock may have been set since its 't', so it is kept only as doubt; give it a 'clock_set'");
@@ -157,6 +159,16 @@ final class Timekeeper {
       repeats.remember(line);
     }
     return receipt;
+  }
+
+  /**
+   * A blind only grows wider. A fix with no time of its own had none to lose, and holds once its
+   * source says that the robot has stayed.
+   */
+  private static boolean isRefusedIfUndated(Line line) {
+    return line.hasEvent()
+        && (StandIns.isAction(line.event())
+            || (line.ownTime() && line.event().type() != EventType.BLIND));
   }
 
   void close() {

@@ -1,11 +1,15 @@
 package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +88,53 @@ class KeptLinesTest {
     robot.tell(saysSo ? kept.afterClockSet(20_000) : kept);
     robot.work(20, robot::numbered);
     return actedMs;
+  }
+
+  @Test
+  void linesThatWerePipedWhileTheAgentFirstStartedAreKeptIfTheClockWasNotSet() {
+    List<Line> lines = writeBeforeTheFirstRun(-10_000, Line::onStandardInput);
+
+    assertThat(lines.stream().map(robot::tell)).allMatch(receipt -> receipt.refusal() == null);
+    robot.work(20, robot::numbered);
+    assertThat(robot.squad.events.values())
+        .extracting(Event::type, Event::timeMs)
+        .containsSubsequence(
+            lines.stream()
+                .map(line -> tuple(line.event().type(), line.timeMs()))
+                .toArray(Tuple[]::new));
+    assertThat(robot.doubtsPictureAt(lines.get(1).timeMs())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"was set before the start", "is set after the start", "is a client's"})
+  void otherwiseNoneOfThemIsCalledRecorded(String clock) {
+    List<Line> lines =
+        writeBeforeTheFirstRun(
+            clock.equals("was set before the start") ? 1000 : -10_000,
+            clock.equals("is a client's") ? UnaryOperator.identity() : Line::onStandardInput);
+    if (clock.equals("is set after the start")) {
+      robot.rig.robot.stepClock(2000);
+    }
+
+    assertThat(lines.stream().map(robot::tell)).allMatch(receipt -> receipt.refusal() != null);
+    robot.work(20, robot::numbered);
+    assertThat(pictures()).isEmpty();
+    assertThat(robot.doubtsPictureAt(lines.get(1).timeMs())).isTrue();
+  }
+
+  /** The kernel shows that the clock has not been set since so long after the lines. */
+  private List<Line> writeBeforeTheFirstRun(long unsetAfterMs, UnaryOperator<Line> way) {
+    robot.rig.robot.kill();
+    robot.rig.robot.disk().wipe();
+    robot.world.runFor(10_000);
+    List<Line> lines =
+        Stream.of(robot.position(200), robot.picture(100), robot.position(0))
+            .map(robot::numbered)
+            .map(way)
+            .toList();
+    robot.rig.unsetSinceMs = robot.rig.systemMs() + unsetAfterMs;
+    robot.restart(3000, false);
+    return lines;
   }
 
   @Test

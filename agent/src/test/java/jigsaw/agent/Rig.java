@@ -71,6 +71,9 @@ final class Rig implements GroupListener {
 
   boolean showsHostsClock;
 
+  /** As in {@link Boot}. It takes effect at the agent's next start. */
+  long unsetSinceMs = Boot.UNTOLD;
+
   /** As in {@link RobotAgent#recovered}. */
   long clockStopsMs = Mission.NO_END;
 
@@ -103,7 +106,7 @@ final class Rig implements GroupListener {
                   () -> tellsSleeps ? sleptMs - unseenMs : Boot.UNTOLD,
                   virtual,
                   () -> showsHostsClock ? unseenMs - world.wallMs() % 1000 : Boot.UNTOLD,
-                  Boot.UNTOLD,
+                  unsetSinceMs,
                   this::settingMicros);
           SteadyClock steady =
               new SteadyClock(agents::wallMs, () -> uptimeMs() + slewedMs, this::uptimeMs, kernel);

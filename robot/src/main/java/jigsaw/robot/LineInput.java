@@ -177,6 +177,7 @@ public final class LineInput {
           place == Place.GREETING && line.kind() == Line.Kind.ALIVE
               ? line.as(Line.Kind.VOUCH)
               : line;
+      line = onSocket ? line : line.onStandardInput();
       // Once it is answered, a client no longer says that it may have crashed unseen.
       return submit(line)
           .thenCombine(absence, (own, doubt) -> doubt.mayRetry() ? doubt : own)

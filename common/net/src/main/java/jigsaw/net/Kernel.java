@@ -81,19 +81,28 @@ public final class Kernel {
   }
 
   /**
-   * A time since which the system clock has not been set. The first process mounts {@code /proc} as
-   * it starts, so the kernel has that one moment by both clocks.
+   * A time since which the system clock has not been set. The kernel has a process's start by the
+   * uptime, and dates a folder of {@code /proc} by the system clock when that is first looked at.
+   * The first process mounts {@code /proc} as it starts. If the clock was set after that, this
+   * process's own folder still serves, since the launcher looks at it at once.
    */
   public static OptionalLong clockUnsetSinceMs() {
+    OptionalLong sinceBoot = unsetSinceStartOf(Path.of("/proc/1"), Path.of("/proc"));
+    Path own = Path.of("/proc/self");
+    return sinceBoot.isPresent() ? sinceBoot : unsetSinceStartOf(own, own);
+  }
+
+  /** The folder's time, if by the clock as it is now set the process started just then. */
+  private static OptionalLong unsetSinceStartOf(Path process, Path folder) {
     try {
-      long mountedMs = Files.getLastModifiedTime(Path.of("/proc")).toMillis();
-      String stat = Files.readString(Path.of("/proc/1/stat"));
+      long datedMs = Files.getLastModifiedTime(folder).toMillis();
+      String stat = Files.readString(process.resolve("stat"));
       String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
       long startedMs = 10 * Long.parseLong(fields[START_FIELD]);
       for (int i = 0; i < READINGS; i++) {
         long bootMs = System.currentTimeMillis() - uptimeMs();
-        if (Math.abs(bootMs + startedMs - mountedMs) <= SAME_MS) {
-          return OptionalLong.of(mountedMs);
+        if (Math.abs(bootMs + startedMs - datedMs) <= SAME_MS) {
+          return OptionalLong.of(datedMs);
         }
       }
       return OptionalLong.empty();

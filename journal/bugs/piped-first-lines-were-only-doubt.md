@@ -1,0 +1,19 @@
+# Lines that were piped while the agent first started were stored only as doubt
+
+- **Found by** an independent tester (a model). It came with [an earlier fix](kept-line-before-the-first-run.md); 0.6.0 kept such lines.
+- **Showed.** Three numbered and dated lines were written 3 s before `agent run` read them. All became `blind`, and the fixes were still answered `{"recorded":true}`.
+- **Cause.** With no `clock_set`, the agent could not rule out that the clock had been set before it started. And only actions were answered as refused.
+- **Fix.** On standard input, `FirstLines` asks the kernel. If the clock has not been set since the source's first line, that line counts as saying `clock_set: 0`. Otherwise each event that loses its time is refused.
+- **Test.** `KeptLinesTest`.
+
+The kernel has a process's start by the uptime, and dates its folder in `/proc` by the system clock at the first look. If the two agree, the clock has not been set since.
+The first process shows that for the whole boot. On a robot whose time daemon steps the clock at boot, the agent's own process still shows it, because the launcher looks at once.
+
+| choice | taken | why |
+|---|---|---|
+| Believe each line that is dated within the unset span | no | A long backlog from a fast clock is sure to reach into that span. Only the first line decides |
+| Do the same on the socket | no | A client keeps lines across a boot, of which the kernel knows nothing. It can say `clock_set` |
+| Do the same for a source that was heard in an earlier boot | no | Its earlier clock is known to have differed, and it may be sending lines again |
+
+**What remains.** Standard input is taken to be written in this boot, as its unnumbered lines always were. A file from an earlier boot is misdated if that boot's clock was so wrong that the file's first line seems to be of this boot.
+A known source's line that waits for the cluster's time is still answered before it is judged.

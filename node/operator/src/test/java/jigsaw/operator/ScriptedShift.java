@@ -60,6 +60,7 @@ public final class ScriptedShift {
   private IncidentBook book = new IncidentBook();
   public Mission mission = MISSION;
   public long nowMs = 1_000_000_000;
+  public long timedNewsFromMs = Long.MAX_VALUE;
 
   /** Restarts the book after every record, so that each test also covers its saved form. */
   public void hear(Verdict... records) {
@@ -69,6 +70,7 @@ public final class ScriptedShift {
   }
 
   public void hear(int shard, Verdict record, long decidedMs) {
+    book.numberByTimeFrom(timedNewsFromMs);
     book.accept(mission, new Names(mission), shard, record, decidedMs);
     ByteWriter saved = new ByteWriter();
     book.write(saved);

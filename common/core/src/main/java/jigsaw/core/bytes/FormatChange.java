@@ -75,6 +75,8 @@ public enum FormatChange {
   LOST_REPLICAS(4),
   /** A shard can be asked which rules have had a fact. */
   MATCHED_RULES(4),
+  /** The news of an incident is numbered by its time, and saved incidents keep those numbers. */
+  TIMED_NEWS(4),
   ;
 
   private final int format;

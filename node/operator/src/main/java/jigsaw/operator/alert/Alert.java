@@ -73,7 +73,7 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
         .toJson()
         .put("id", idOf(incident, episode))
         .put("incident", incident.id())
-        .put("latest", idOf(incident, Math.max(episode, incident.course().news())))
+        .put("latest", idOf(incident, Math.max(episode, incident.course().news().latest())))
         .put(SEVERITY, incident.kind().isProved() ? "critical" : "warning")
         .put("urgent", incident.isUrgent())
         .put(REGION_LABEL, String.join(",", incident.firstRegions()));

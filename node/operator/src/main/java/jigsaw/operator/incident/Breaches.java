@@ -73,7 +73,7 @@ final class Breaches {
    *     new set of them is news; otherwise empty
    * @param span that of its place, throughout which one shard gives the records
    */
-  void violated(Incident fresh, List<EventRange> pieces, Span span) {
+  void violated(Incident fresh, List<EventRange> pieces, Span span, NewsClock clock) {
     List<String> key = fresh.ruleAndPlace();
     long nowMs = fresh.foundMs();
     Open held = open.get(key);
@@ -96,13 +96,13 @@ final class Breaches {
     Incident known = archive.join(parts, nowMs);
     List<EventRange> knownPieces = held == null ? List.of() : held.pieces();
     boolean collectedAgain = fresh.toMs() > known.toMs() && areAllNew(pieces, knownPieces);
-    Incident whole = withNewsOf(fresh, known, collectedAgain, clearedMs);
-    if (parts.size() > 1 && whole.course().news() == known.course().news()) {
+    Incident whole = withNewsOf(fresh, known, collectedAgain, clearedMs, clock);
+    if (parts.size() > 1 && whole.course().news().equals(known.course().news())) {
       // No note has seen the whole. If it had ended, the alerts of its open part end in its favour.
       whole =
           held != null && known.resolvedMs() != 0
-              ? known.recurredAt(nowMs, true)
-              : known.renewedAt(nowMs);
+              ? known.recurredAt(nowMs, clock, true)
+              : known.renewedAt(nowMs, clock);
     }
     boolean carriesOn = known.covered().times().intersects(fresh.fromMs() - 1, fresh.fromMs());
     if (known.covered().times().intersects(span.fromMs(), span.toMs() - 1)) {
@@ -168,7 +168,7 @@ final class Breaches {
    * agents. A note covers only the agents and the collections that there were when it was made.
    */
   private static Incident withNewsOf(
-      Incident fresh, Incident known, boolean collectedAgain, long clearedMs) {
+      Incident fresh, Incident known, boolean collectedAgain, long clearedMs, NewsClock clock) {
     Covered covered = known.covered();
     boolean newAgent = !covered.hasAgentsOf(fresh.covered());
     boolean resolved = known.resolvedMs() != 0;
@@ -177,9 +177,9 @@ final class Breaches {
             && (!newAgent || covered.sharesAgentsWith(fresh.covered()));
     if (resolved ? newAgent || !covered.hasTimesOf(fresh.covered()) : !goesOn) {
       boolean afterClear = resolved || (known.toMs() < clearedMs && clearedMs <= fresh.fromMs());
-      return known.recurredAt(fresh.foundMs(), afterClear).ledBy(fresh);
+      return known.recurredAt(fresh.foundMs(), clock, afterClear).ledBy(fresh);
     }
-    return newAgent || collectedAgain ? known.renewedAt(fresh.foundMs()).ledBy(fresh) : known;
+    return newAgent || collectedAgain ? known.renewedAt(fresh.foundMs(), clock).ledBy(fresh) : known;
   }
 
   private void keep(Open breach, boolean over, long nowMs) {

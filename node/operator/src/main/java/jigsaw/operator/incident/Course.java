@@ -6,13 +6,12 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * What has happened to an incident, by the shards' time. Its pieces of news are numbered from 1,
- * which is the finding itself. Pages and notes name the news that they cover by that number.
+ * What has happened to an incident, by the shards' time. Pages and notes name the {@link News} that
+ * they cover by its number.
  *
  * @param foundMs when its first record was decided
  * @param resolvedMs when evidence ended it, or 0. Missing evidence ends nothing
  * @param waitedMs the longest that one of its verdicts has been undecided
- * @param news the number of its latest news
  * @param pagedNews the number of the latest news that is paged whether or not it has a note
  * @param recurrences how often it has had such news since its first
  * @param returnedMs when it last came back after a Clear, or 0
@@ -24,7 +23,7 @@ public record Course(
     long foundMs,
     long resolvedMs,
     long waitedMs,
-    int news,
+    News news,
     int pagedNews,
     int recurrences,
     long returnedMs,
@@ -41,7 +40,7 @@ public record Course(
   public record Kin(String id, long untilMs, boolean wasWhole) {}
 
   static Course foundAt(long foundMs) {
-    return new Course(foundMs, 0, 0, 1, 1, 0, 0, 0, "", List.of());
+    return new Course(foundMs, 0, 0, News.FIRST, 1, 0, 0, 0, "", List.of());
   }
 
   /** When it last had news. */
@@ -86,12 +85,12 @@ public record Course(
   }
 
   /** Earlier notes no longer cover it. */
-  Course renewedAt(long timeMs, int moreNews) {
+  Course renewedAt(long timeMs, News all) {
     return new Course(
         foundMs,
         resolvedMs,
         waitedMs,
-        news + moreNews,
+        all,
         pagedNews,
         recurrences,
         returnedMs,
@@ -101,13 +100,14 @@ public record Course(
   }
 
   /** Nor do earlier pages. One that was resolved is open again. */
-  Course recurredAt(long timeMs, boolean afterClear) {
+  Course recurredAt(long timeMs, NewsClock clock, boolean afterClear) {
+    News all = news.next(clock.leastNumberAt(timeMs));
     return new Course(
         foundMs,
         0,
         waitedMs,
-        news + 1,
-        news + 1,
+        all,
+        all.latest(),
         recurrences + 1,
         afterClear ? timeMs : returnedMs,
         Math.max(renewedMs, timeMs),
@@ -132,7 +132,7 @@ public record Course(
    * With a part's news too, so that no number comes twice if a split gives that part its id back.
    */
   Course countingFrom(Course part) {
-    return renewedAt(0, part.news);
+    return renewedAt(0, news.including(part.news));
   }
 
   /** That of a part which leaves the whole now. It has the news and the notes so far. */
@@ -142,7 +142,7 @@ public record Course(
                 kin.stream().filter(one -> !one.id.equals(whole)),
                 Stream.of(new Kin(whole, nowMs, true)))
             .toList();
-    return new Course(partFoundMs, 0, 0, news, news, 0, 0, renewedMs, "", all).withKinUntil(nowMs);
+    return new Course(partFoundMs, 0, 0, news, news.latest(), 0, 0, renewedMs, "", all).withKinUntil(nowMs);
   }
 
   /** After a split, later notes on a former part are that part's alone. */

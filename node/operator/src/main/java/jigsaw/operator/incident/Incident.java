@@ -102,7 +102,7 @@ public record Incident(
   String idOfPart(long partFromMs, Predicate<String> isUsed) {
     String plain = idOf(kind, rule, place, partFromMs);
     return plain.equals(id) || isUsed.test(plain)
-        ? idOf(new ByteWriter().text(plain).text(id).varint(course.news()))
+        ? idOf(new ByteWriter().text(plain).text(id).varint(course.news().latest()))
         : plain;
   }
 
@@ -202,7 +202,7 @@ public record Incident(
     IncidentBasis later = kind == Kind.LOST ? grounds.withLaterGapsOf(other.grounds) : grounds;
     return later.equals(grounds)
         ? this
-        : on(later).with(course.renewedAt(other.course.newsMs(), 0));
+        : on(later).with(course.renewedAt(other.course.newsMs(), course.news()));
   }
 
   public boolean involves(String agent) {
@@ -306,12 +306,12 @@ public record Incident(
     return with(course.having(waitMs));
   }
 
-  Incident renewedAt(long timeMs) {
-    return with(course.renewedAt(timeMs, 1));
+  Incident renewedAt(long timeMs, NewsClock clock) {
+    return with(course.renewedAt(timeMs, course.news().next(clock.leastNumberAt(timeMs))));
   }
 
-  Incident recurredAt(long timeMs, boolean afterClear) {
-    return with(course.recurredAt(timeMs, afterClear));
+  Incident recurredAt(long timeMs, NewsClock clock, boolean afterClear) {
+    return with(course.recurredAt(timeMs, clock, afterClear));
   }
 
   Incident mergedInto(Incident whole, long timeMs) {

@@ -43,6 +43,16 @@ public final class IncidentBook {
   private final CloseCalls closeCalls = new CloseCalls(archive);
   private final LostWindows losses = new LostWindows();
   private final Audience audience = new Audience();
+  private long timedFromMs = Long.MAX_VALUE;
+
+  /** Has the {@link News} of records that are decided from then on numbered by time. */
+  public void numberByTimeFrom(long fromMs) {
+    timedFromMs = fromMs;
+  }
+
+  private NewsClock clockOf(Mission mission) {
+    return new NewsClock(mission.startsMs(), timedFromMs);
+  }
 
   public void accept(Mission mission, Names names, int shard, Verdict record, long decidedMs) {
     String rule = names.rule(record.rule());
@@ -60,7 +70,7 @@ public final class IncidentBook {
                 decidedMs);
     if (record.rule() == Verdict.LIMITS) {
       Covered evidence = Covered.of(String.valueOf(record.broke()), record);
-      join(fresh.apply(Incident.Kind.LIMITS).covering(evidence, List.of()), Breaches.QUIET_MS);
+      join(fresh.apply(Incident.Kind.LIMITS).covering(evidence, List.of()), Breaches.QUIET_MS, clockOf(mission));
       record.contradicts().forEach(clear -> blame(names, clear, record));
       return;
     }
@@ -73,14 +83,14 @@ public final class IncidentBook {
           fresh
               .apply(Incident.Kind.CONTRADICTION)
               .covering(Covered.of(rule, record), audience.of(mission, record)),
-          0);
+          0, clockOf(mission));
     } else if (record.answer() == Answer.VIOLATION) {
       breaches.violated(
           fresh
               .apply(Incident.Kind.BREACH)
               .covering(Covered.of(rule, record), audience.of(mission, record)),
           RuleTypes.of(spec).lastingPieces(record.events()),
-          spec.places().get(record.place()).span());
+          spec.places().get(record.place()).span(), clockOf(mission));
       breaches
           .openAt(rule, place)
           .flatMap(breach -> closeCalls.mergeInto(breach, decidedMs))
@@ -250,7 +260,7 @@ public final class IncidentBook {
                 names.rule(unknown.rule()) + "/" + names.place(unknown.rule(), unknown.place());
             Covered marked =
                 unknown.answer() == Answer.CLEAR ? Covered.of(clears, unknown) : Covered.NOTHING;
-            join(fresh.covering(marked, fresh.possibleRegions()), SquadIncidents.LOST_GAP_MS);
+            join(fresh.covering(marked, fresh.possibleRegions()), SquadIncidents.LOST_GAP_MS, clockOf(mission));
             if (unknown.answer() == Answer.UNKNOWN) {
               missing.forEach(
                   one ->
@@ -310,7 +320,7 @@ public final class IncidentBook {
    * a limit that the agent had not broken. Other agents that a limits record names are the news of
    * a contradiction's incident. Another shard may send that record, and nodes must count alike.
    */
-  private void join(Incident fresh, long gapMs) {
+  private void join(Incident fresh, long gapMs, NewsClock clock) {
     List<Incident> near = archive.takeNear(fresh, gapMs);
     if (near.isEmpty()) {
       archive.put(fresh);
@@ -319,13 +329,13 @@ public final class IncidentBook {
     long nowMs = fresh.foundMs();
     Incident whole = archive.join(near, nowMs);
     if (fresh.kind() == Incident.Kind.LIMITS && !whole.covered().hasMattersOf(fresh.covered())) {
-      whole = whole.recurredAt(nowMs, false).ledBy(fresh);
+      whole = whole.recurredAt(nowMs, clock, false).ledBy(fresh);
     } else if (whole.resolvedMs() != 0) {
-      whole = whole.recurredAt(nowMs, true).on(fresh.grounds());
+      whole = whole.recurredAt(nowMs, clock, true).on(fresh.grounds());
     } else if (near.size() > 1
         || !whole.covered().hasTimesOf(fresh.covered())
         || (fresh.kind() != Incident.Kind.LIMITS && whole.lacksAgentsOf(fresh))) {
-      whole = whole.renewedAt(nowMs);
+      whole = whole.renewedAt(nowMs, clock);
     }
     Incident joined = whole.withLossesOf(fresh).including(fresh);
     archive.put(

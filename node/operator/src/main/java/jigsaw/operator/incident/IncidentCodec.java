@@ -94,11 +94,14 @@ final class IncidentCodec {
                     .setId(kin.id())
                     .setUntilMs(kin.untilMs())
                     .setWasWhole(kin.wasWhole()));
+    for (News.Skip skip : course.news().skips()) {
+      saved.addSkipsBuilder().setAfter(skip.after()).setNext(skip.next());
+    }
     return saved
         .setFoundMs(course.foundMs())
         .setResolvedMs(course.resolvedMs())
         .setWaitedMs(course.waitedMs())
-        .setNews(course.news())
+        .setNews(course.news().latest())
         .setPagedNews(course.pagedNews())
         .setRecurrences(course.recurrences())
         .setReturnedMs(course.returnedMs())
@@ -169,11 +172,12 @@ final class IncidentCodec {
         saved.getKinList().stream()
             .map(one -> new Course.Kin(one.getId(), one.getUntilMs(), one.getWasWhole()))
             .toList();
+    List<News.Skip> skips = saved.getSkipsList().stream().map(one -> new News.Skip(one.getAfter(), one.getNext())).toList();
     return new Course(
         saved.getFoundMs(),
         saved.getResolvedMs(),
         saved.getWaitedMs(),
-        saved.getNews(),
+        new News(saved.getNews(), skips),
         saved.getPagedNews(),
         saved.getRecurrences(),
         saved.getReturnedMs(),

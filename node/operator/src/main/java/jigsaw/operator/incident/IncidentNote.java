@@ -68,7 +68,7 @@ record IncidentNote(AuditEntry entry, String incident, int seen, int latest) {
 
   /** The time counts too, since news that a shard loses and finds again takes the numbers anew. */
   boolean covers(Course course) {
-    return sawAll() && course.news() <= latest && course.renewedMs() <= atMs();
+    return sawAll() && course.news().latest() <= latest && course.renewedMs() <= atMs();
   }
 
   ObjectNode toJson() {

@@ -37,6 +37,7 @@ public final class IncidentTracker {
   private final Supplier<Names> names;
   private final Supplier<IncidentAcknowledgements> acknowledgements;
   private final LongSupplier clockMs;
+  private final LongSupplier timedNewsFromMs;
   private final SavedState saved;
   private IncidentBook book = new IncidentBook();
   private List<Incident> listed = List.of();
@@ -63,6 +64,7 @@ public final class IncidentTracker {
       Supplier<Mission> mission,
       Supplier<Names> names,
       Supplier<IncidentAcknowledgements> acknowledgements,
+      LongSupplier timedNewsFromMs,
       LongSupplier clockMs,
       Disk disk) {
     this.queries = queries;
@@ -70,6 +72,7 @@ public final class IncidentTracker {
     this.homes = mission.get().homes().ofRegion();
     this.names = names;
     this.acknowledgements = acknowledgements;
+    this.timedNewsFromMs = timedNewsFromMs;
     this.clockMs = clockMs;
     this.saved = new SavedState(disk, "incidents");
     this.cursor = queries.start();
@@ -210,6 +213,7 @@ public final class IncidentTracker {
   /** Returns the page's records. */
   private synchronized List<Feed.Item> accept(Feed.Page page) {
     book.follow(mission.get());
+    book.numberByTimeFrom(timedNewsFromMs.getAsLong());
     List<Feed.Item> items = new ArrayList<>();
     for (Feed.Part part : page.parts()) {
       for (Feed.Item item : part.items().toList()) {

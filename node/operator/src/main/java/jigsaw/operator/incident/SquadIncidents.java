@@ -82,7 +82,8 @@ final class SquadIncidents {
               ? 0
               : Math.max(whole.resolvedMs(), part.resolvedMs());
       if (news) {
-        whole = whole.with(whole.course().renewedAt(part.course().newsMs(), part.course().news()));
+        News all = whole.course().news().followedBy(part.course().news());
+ whole = whole.with(whole.course().renewedAt(part.course().newsMs(), all));
       }
       whole =
           whole.including(part).withNotesOf(part).having(part.waitedMs()).resolvedAt(resolvedMs);

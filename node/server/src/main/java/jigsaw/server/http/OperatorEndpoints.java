@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import jigsaw.mission.control.TimedNews;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
@@ -82,7 +83,7 @@ final class OperatorEndpoints implements AutoCloseable {
         new Derived<>(current, now -> new IncidentAcknowledgements(now.audit()));
     tracker =
         new IncidentTracker(
-            services.queries(), () -> current.get().mission(), names, notes, clockMs, disk);
+            services.queries(), () -> current.get().mission(), names, notes, () -> TimedNews.fromMs(current.get()), clockMs, disk);
     dispatcher =
         new Dispatcher(
             node.index(),

@@ -1,5 +1,6 @@
 package jigsaw.server.release;
 
+import jigsaw.mission.control.TimedNews;
 import java.util.List;
 import java.util.stream.Collectors;
 import jigsaw.core.bytes.Release;
@@ -59,7 +60,7 @@ record Finalization(int format, List<NodeRelease> nodes) implements Administrati
       }
     }
     return new Outcome(
-        FormatSetting.with(current, format),
+        TimedNews.noted(current, FormatSetting.with(current, format), nowMs),
         List.of(
             "~ format: %d -> %d".formatted(FormatSetting.of(current), format),
             "no node can go back to a release that lacks it"));

@@ -156,6 +156,11 @@ public final class Node {
             rulebook,
             known.placement(),
             storeSettings);
+    DataAge age = new DataAge(disks.disk(DataAge.FOLDER), outside);
+    if (age.wentBack()) {
+      squads.noteLostData();
+    }
+    age.start(host.newWorker("age"), squads::isRefilled);
     missionTier =
         new MissionTier(
             host,

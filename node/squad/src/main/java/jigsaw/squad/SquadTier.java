@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
@@ -39,6 +40,7 @@ import jigsaw.squad.query.EvidencePage;
 import jigsaw.squad.query.HungLoopWatch;
 import jigsaw.squad.query.MoveProgress;
 import jigsaw.squad.query.TierStatus;
+import jigsaw.squad.repair.LostCopies;
 import jigsaw.squad.retention.ExpiryTerms;
 import jigsaw.store.DiskStore;
 import jigsaw.store.EncodedBatch;
@@ -119,6 +121,7 @@ public final class SquadTier {
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   private volatile boolean confirmed;
+  private volatile boolean lostData;
   private volatile Plan plan;
   private volatile Histories histories = Histories.NONE;
   private volatile Mirroring mirroring = Mirroring.NONE;
@@ -167,6 +170,7 @@ public final class SquadTier {
               EvidenceStore store =
                   DiskStore.open(host, slot.loop, "stripe-" + context.index(), storeSettings);
               Checkpoint checkpoint = Checkpointer.load(disk, context);
+              LostCopies losses = new LostCopies(disk, slot.loop, worker);
               slot.loop.execute(
                   () -> {
                     slot.start =
@@ -175,10 +179,10 @@ public final class SquadTier {
                           context.followed().set(now.rulebook);
                           Placement latest = now.placement;
                           Stripe stripe =
-                              new Stripe(context, store, signatures, disk, worker, latest);
+                              new Stripe(context, store, signatures, disk, worker, losses, latest);
                           stripe.sessions.stampBy(histories);
                           stripe.sessions.mirrorBy(mirroring);
-                          stripe.start(latest, checkpoint);
+                          stripe.start(latest, checkpoint, lostData);
                           slot.stripe = stripe;
                         };
                     startIfDue(slot);
@@ -204,6 +208,33 @@ public final class SquadTier {
   /** Call it before {@link #confirm}. */
   public void mirrorBy(Mirroring regions) {
     mirroring = regions;
+  }
+
+  /**
+   * Says that the node's disk has been emptied or is an older one. Call it before {@link #confirm}.
+   */
+  public void noteLostData() {
+    lostData = true;
+  }
+
+  /** Whether each replica has reconciled with its peers since the node lost data. */
+  public CompletableFuture<Boolean> isRefilled() {
+    return fromAll(slot -> slot.get(false, Stripe::isRefilled), Boolean::logicalAnd);
+  }
+
+  /**
+   * The latest time before which acknowledged events with those numbers may have been lost with two
+   * of their replicas, or 0. It is empty while this node starts, or its disk hangs.
+   */
+  public CompletableFuture<OptionalLong> lostMs(int agent, long fromSeq, long toSeq) {
+    Slot slot = slotOf(agent);
+    CompletableFuture<OptionalLong> lostMs =
+        slot.ask(
+            OptionalLong.empty(),
+            (stripe, answer) ->
+                stripe.reconciler.awaitLostMs(
+                    agent, fromSeq, toSeq, ms -> answer.accept(OptionalLong.of(ms))));
+    return new HungLoopWatch(statusWorker, slot::runUnlessHung).guard(lostMs, OptionalLong.empty());
   }
 
   private void startIfDue(Slot slot) {

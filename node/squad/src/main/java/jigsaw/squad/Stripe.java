@@ -29,6 +29,7 @@ import jigsaw.squad.peer.PeerMessage;
 import jigsaw.squad.query.CopyCheck;
 import jigsaw.squad.query.MoveProgress;
 import jigsaw.squad.repair.CopyChecker;
+import jigsaw.squad.repair.LostCopies;
 import jigsaw.squad.repair.Reconciler;
 import jigsaw.squad.repair.Repair;
 import jigsaw.squad.repair.RepairServer;
@@ -75,6 +76,7 @@ final class Stripe implements PeerChannels.Listener {
   final StatusCollector statusCollector;
   final Replication replication;
   final Reconfirmer reconfirmer;
+  final Reconciler reconciler;
 
   private final StripeContext context;
   private final PeerChannels channels;
@@ -87,7 +89,6 @@ final class Stripe implements PeerChannels.Listener {
   private final Repair repair;
   private final RepairServer repairServer;
   private final Summaries summaries;
-  private final Reconciler reconciler;
   private final LinkPoller poller;
   private final Checkpointer checkpointer;
   private final BaseExchange bases;
@@ -97,6 +98,7 @@ final class Stripe implements PeerChannels.Listener {
   private final int squadsAtStart;
   private Placement placement;
   private long ticks;
+  private boolean startsWithLostData;
 
   Stripe(
       StripeContext context,
@@ -104,6 +106,7 @@ final class Stripe implements PeerChannels.Listener {
       Signatures signatures,
       Disk checkpointDisk,
       Loop checkpointWorker,
+      LostCopies losses,
       Placement placement) {
     this.context = context;
     this.placement = placement;
@@ -121,7 +124,7 @@ final class Stripe implements PeerChannels.Listener {
     repair = new Repair(context, logs, replicas, replication.copy, channels);
     repairServer = new RepairServer(context, logs, replicas, channels);
     summaries = new Summaries(context, replicas, channels, repair);
-    reconciler = new Reconciler(context, replicas, channels, summaries);
+    reconciler = new Reconciler(context, replicas, channels, summaries, losses);
     copyChecker = new CopyChecker(context, logs, replicas, reconciler);
     sessions =
         new Sessions(
@@ -151,8 +154,10 @@ final class Stripe implements PeerChannels.Listener {
             context, replicas, folds, reports, shipping, checkpointDisk, checkpointWorker);
   }
 
-  void start(Placement placement, Checkpoint checkpoint) {
+  void start(Placement placement, Checkpoint checkpoint, boolean lostData) {
+    startsWithLostData = lostData;
     place(placement, checkpoint);
+    startsWithLostData = false;
     bases.start();
     logs.store().onDamage(this::onDamage);
     logs.store().expiry().onAdopted(this::onBases);
@@ -231,6 +236,9 @@ final class Stripe implements PeerChannels.Listener {
 
   private SquadReplica add(int index, Checkpoint checkpoint) {
     SquadReplica squad = replicas.add(index, checkpoint.durable().getOrDefault(index, List.of()));
+    if (startsWithLostData) {
+      squad.noteLostData();
+    }
     checkpoint.snapshots().stream()
         .filter(snapshot -> snapshot.squad() == index)
         .forEach(squad.snapshots::keepIfLater);
@@ -367,6 +375,10 @@ final class Stripe implements PeerChannels.Listener {
 
   void expire(ExpiryTerms terms, Consumer<Map<Integer, Long>> done) {
     new ExpiryRound(context, logs, replicas, consent, bases, terms, done).start();
+  }
+
+  boolean isRefilled() {
+    return replicas.squads().stream().noneMatch(SquadReplica::isRefilling);
   }
 
   List<MoveProgress> moveProgress() {

@@ -116,7 +116,8 @@ class SquadFuzzTest {
     new PeerMessage.Fetch(1, List.of(new PeerMessage.Want(0, held)), 4096).write(out);
     new PeerMessage.FetchResponse(1, List.of(events, marker), List.of()).write(out);
     new PeerMessage.RangesRequest(1, List.of(0, 1)).write(out);
-    new PeerMessage.Roll(1, 2, true, false, 1, List.of(new PeerMessage.Summary(0, held, some, 7)))
+    new PeerMessage.Roll(
+            1, 2, true, false, 1, List.of(new PeerMessage.Summary(0, held, some, 7)), true, 9)
         .write(out);
     new PeerMessage.Proof(marker).write(out);
     new PeerMessage.NewBase(LogBase.bare(cluster.firstMarker(0, batch.events())), 1, 2).write(out);

@@ -69,6 +69,7 @@ final class TestCluster {
   private final Loop robotLoop;
   Placement placement = placement(List.of(0, 1, 2));
   boolean restored;
+  private boolean startsWithLostData;
 
   TestCluster(long seed) {
     this(seed, List.of());
@@ -108,6 +109,17 @@ final class TestCluster {
     restartKnowing(node, before);
   }
 
+  /** All stop before any starts again. A real node knows by its witness that its disk is empty. */
+  void emptyDisks(int... nodes) {
+    IntStream.of(nodes).mapToObj(this::node).forEach(Machine::crash);
+    startsWithLostData = true;
+    for (int node : nodes) {
+      node(node).disk().wipe();
+      node(node).restart();
+    }
+    startsWithLostData = false;
+  }
+
   /** A real node has its configuration confirmed before it takes part. */
   void restartKnowing(int node, Rulebook confirmed) {
     known = confirmed;
@@ -134,6 +146,9 @@ final class TestCluster {
             known,
             placement,
             StoreSettings.DEFAULT);
+    if (startsWithLostData) {
+      tier.noteLostData();
+    }
     tier.confirm();
     host.acceptByFirstFrame(tier::loopFor, tier::accept);
     return tier;

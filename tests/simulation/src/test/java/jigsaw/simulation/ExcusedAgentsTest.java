@@ -1,7 +1,6 @@
 package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** An agent for which no verdict waits breaks a zone, and the history that shows it is lost. */
 @Tag("slow")
@@ -172,7 +169,7 @@ class ExcusedAgentsTest {
 
   @Test
   void norForTheTimeThatTwoDisksLost() {
-    long sealedMs = loseTwoDisksWithAnEmission();
+    long sealedMs = loseTwoDisksWithAnEmission(false);
     settle();
     assertThat(Restores.history(regions.node(reader).control().current())).isZero();
 
@@ -185,12 +182,10 @@ class ExcusedAgentsTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the shard has yet to commit its loss",
-      withExceptions = MultipleFailuresError.class)
-  void notEvenAsThoseNodesStart() {
-    loseTwoDisksWithAnEmission();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void notEvenAsThoseNodesStart(boolean withOlderCopies) {
+    loseTwoDisksWithAnEmission(withOlderCopies);
     List<String> misled = new ArrayList<>();
     for (int step = 0; step < 300; step++) {
       regions.world.runFor(50);
@@ -205,21 +200,27 @@ class ExcusedAgentsTest {
       }
     }
 
-    assertSoftly(bug -> bug.assertThat(misled).isEmpty());
+    assertThat(misled).isEmpty();
   }
 
   /** Returns a time that all three had sealed. */
-  private long loseTwoDisksWithAnEmission() {
+  private long loseTwoDisksWithAnEmission(boolean withOlderCopies) {
     finalizeFormat();
     long sealedMs = regions.intoNextWindow(0);
     regions.world.runFor(30_000);
     regions.machine("e-1").radio().jam();
+    List<Machine> losers = machines("n1", "n2");
+    List<Drive.Image> older = losers.stream().map(machine -> machine.disk().image()).toList();
     regions.intoNextWindow(9000);
     regions.machine("n3").crash();
     breakZoneAtOnce();
-    for (Machine machine : machines("n1", "n2")) {
+    for (Machine machine : losers) {
       machine.crash();
-      machine.disk().wipeBeside(Control.WITNESS_FOLDER);
+      if (withOlderCopies) {
+        machine.disk().restoreBeside(Control.WITNESS_FOLDER, older.get(losers.indexOf(machine)));
+      } else {
+        machine.disk().wipeBeside(Control.WITNESS_FOLDER);
+      }
     }
     NODES.forEach(node -> regions.machine(node).restart());
     return sealedMs;

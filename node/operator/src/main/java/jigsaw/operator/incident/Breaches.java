@@ -179,7 +179,9 @@ final class Breaches {
       boolean afterClear = resolved || (known.toMs() < clearedMs && clearedMs <= fresh.fromMs());
       return known.recurredAt(fresh.foundMs(), clock, afterClear).ledBy(fresh);
     }
-    return newAgent || collectedAgain ? known.renewedAt(fresh.foundMs(), clock).ledBy(fresh) : known;
+    return newAgent || collectedAgain
+        ? known.renewedAt(fresh.foundMs(), clock).ledBy(fresh)
+        : known;
   }
 
   private void keep(Open breach, boolean over, long nowMs) {

@@ -142,7 +142,8 @@ public record Course(
                 kin.stream().filter(one -> !one.id.equals(whole)),
                 Stream.of(new Kin(whole, nowMs, true)))
             .toList();
-    return new Course(partFoundMs, 0, 0, news, news.latest(), 0, 0, renewedMs, "", all).withKinUntil(nowMs);
+    return new Course(partFoundMs, 0, 0, news, news.latest(), 0, 0, renewedMs, "", all)
+        .withKinUntil(nowMs);
   }
 
   /** After a split, later notes on a former part are that part's alone. */

@@ -44,7 +44,8 @@ public final class IncidentAcknowledgements {
 
   /** What a note must name to cover all of the incident. */
   public NewsId latest(Incident incident) {
-    return new NewsId(incident.id(), Math.max(incident.course().news().latest(), episode(incident)));
+    return new NewsId(
+        incident.id(), Math.max(incident.course().news().latest(), episode(incident)));
   }
 
   /** When the incident was closed, or 0 while it is open. */
@@ -99,7 +100,8 @@ public final class IncidentAcknowledgements {
         unnumberedLapsed += note.covers(course) ? 0 : 1;
       } else if (note.sawAll()) {
         seenByAnybody = note.latest();
-        episode = Math.max(episode, note.covers(course) ? 0 : course.news().firstAfter(note.latest()));
+        episode =
+            Math.max(episode, note.covers(course) ? 0 : course.news().firstAfter(note.latest()));
       } else if (note.latest() > seenByAnybody) {
         episode = Math.max(episode, note.latest());
       }

@@ -70,7 +70,10 @@ public final class IncidentBook {
                 decidedMs);
     if (record.rule() == Verdict.LIMITS) {
       Covered evidence = Covered.of(String.valueOf(record.broke()), record);
-      join(fresh.apply(Incident.Kind.LIMITS).covering(evidence, List.of()), Breaches.QUIET_MS, clockOf(mission));
+      join(
+          fresh.apply(Incident.Kind.LIMITS).covering(evidence, List.of()),
+          Breaches.QUIET_MS,
+          clockOf(mission));
       record.contradicts().forEach(clear -> blame(names, clear, record));
       return;
     }
@@ -83,14 +86,16 @@ public final class IncidentBook {
           fresh
               .apply(Incident.Kind.CONTRADICTION)
               .covering(Covered.of(rule, record), audience.of(mission, record)),
-          0, clockOf(mission));
+          0,
+          clockOf(mission));
     } else if (record.answer() == Answer.VIOLATION) {
       breaches.violated(
           fresh
               .apply(Incident.Kind.BREACH)
               .covering(Covered.of(rule, record), audience.of(mission, record)),
           RuleTypes.of(spec).lastingPieces(record.events()),
-          spec.places().get(record.place()).span(), clockOf(mission));
+          spec.places().get(record.place()).span(),
+          clockOf(mission));
       breaches
           .openAt(rule, place)
           .flatMap(breach -> closeCalls.mergeInto(breach, decidedMs))
@@ -260,7 +265,10 @@ public final class IncidentBook {
                 names.rule(unknown.rule()) + "/" + names.place(unknown.rule(), unknown.place());
             Covered marked =
                 unknown.answer() == Answer.CLEAR ? Covered.of(clears, unknown) : Covered.NOTHING;
-            join(fresh.covering(marked, fresh.possibleRegions()), SquadIncidents.LOST_GAP_MS, clockOf(mission));
+            join(
+                fresh.covering(marked, fresh.possibleRegions()),
+                SquadIncidents.LOST_GAP_MS,
+                clockOf(mission));
             if (unknown.answer() == Answer.UNKNOWN) {
               missing.forEach(
                   one ->

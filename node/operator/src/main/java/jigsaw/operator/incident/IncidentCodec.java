@@ -172,7 +172,10 @@ final class IncidentCodec {
         saved.getKinList().stream()
             .map(one -> new Course.Kin(one.getId(), one.getUntilMs(), one.getWasWhole()))
             .toList();
-    List<News.Skip> skips = saved.getSkipsList().stream().map(one -> new News.Skip(one.getAfter(), one.getNext())).toList();
+    List<News.Skip> skips =
+        saved.getSkipsList().stream()
+            .map(one -> new News.Skip(one.getAfter(), one.getNext()))
+            .toList();
     return new Course(
         saved.getFoundMs(),
         saved.getResolvedMs(),

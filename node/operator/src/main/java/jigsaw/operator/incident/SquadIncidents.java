@@ -83,7 +83,7 @@ final class SquadIncidents {
               : Math.max(whole.resolvedMs(), part.resolvedMs());
       if (news) {
         News all = whole.course().news().followedBy(part.course().news());
- whole = whole.with(whole.course().renewedAt(part.course().newsMs(), all));
+        whole = whole.with(whole.course().renewedAt(part.course().newsMs(), all));
       }
       whole =
           whole.including(part).withNotesOf(part).having(part.waitedMs()).resolvedAt(resolvedMs);

@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.mission.control.TimedNews;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import jigsaw.files.text.Json;
 import jigsaw.host.Disk;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.ShelvedSlices;
+import jigsaw.mission.control.TimedNews;
 import jigsaw.mission.query.Feed;
 import jigsaw.net.FileDisk;
 import jigsaw.operator.Console;
@@ -83,7 +83,13 @@ final class OperatorEndpoints implements AutoCloseable {
         new Derived<>(current, now -> new IncidentAcknowledgements(now.audit()));
     tracker =
         new IncidentTracker(
-            services.queries(), () -> current.get().mission(), names, notes, () -> TimedNews.fromMs(current.get()), clockMs, disk);
+            services.queries(),
+            () -> current.get().mission(),
+            names,
+            notes,
+            () -> TimedNews.fromMs(current.get()),
+            clockMs,
+            disk);
     dispatcher =
         new Dispatcher(
             node.index(),

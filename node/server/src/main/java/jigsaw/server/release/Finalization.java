@@ -1,6 +1,5 @@
 package jigsaw.server.release;
 
-import jigsaw.mission.control.TimedNews;
 import java.util.List;
 import java.util.stream.Collectors;
 import jigsaw.core.bytes.Release;
@@ -9,6 +8,7 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.mission.control.TimedNews;
 import jigsaw.schema.release.NodeRelease;
 import jigsaw.wire.Placement;
 

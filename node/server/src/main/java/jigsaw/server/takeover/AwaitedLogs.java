@@ -27,10 +27,21 @@ public record AwaitedLogs(
   /** Whether no such event, among those numbers and stamped in that period, is lacking here. */
   public CompletableFuture<Boolean> holdsAll(
       int agent, long fromSeq, long toSeq, long fromMs, long toMs) {
+    return squads
+        .lostMs(agent, fromSeq, toSeq)
+        .thenCompose(
+            lostMs ->
+                lostMs.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : holdsAll(agent, fromSeq, toSeq, fromMs, toMs, lostMs.getAsLong()));
+  }
+
+  private CompletableFuture<Boolean> holdsAll(
+      int agent, long fromSeq, long toSeq, long fromMs, long toMs, long copiesLostMs) {
     Configuration known = current.get();
     Mission mission = known.mission();
     ServicePeriod service = mission.service(agent);
-    long lossMs = lastLossMs(known, fromMs);
+    long lossMs = lastLossMs(known, fromMs, copiesLostMs);
     long endMs = Math.min(toMs, Math.min(mission.endsMs(), service.leavesMs()));
     if (service.lost() || Math.min(lossMs, endMs) <= mission.joinsMs(agent)) {
       return CompletableFuture.completedFuture(true);
@@ -62,8 +73,9 @@ public record AwaitedLogs(
    * When events that are stamped from that time on were last lost, or 0. Nodes that were restored
    * or emptied took none after that, but an epoch that was taken over may have run on.
    */
-  private long lastLossMs(Configuration known, long fromMs) {
-    long restoredMs = Math.max(Restores.lastBeganMs(known), shardsLostMs.getAsLong());
+  private long lastLossMs(Configuration known, long fromMs, long copiesLostMs) {
+    long restoredMs =
+        Math.max(Restores.lastBeganMs(known), Math.max(shardsLostMs.getAsLong(), copiesLostMs));
     return Math.max(
         known.atlas().isRegional() ? Partners.own(known).epoch() : 0,
         fromMs < restoredMs + MARKERS_BEYOND * known.mission().windowMs() ? restoredMs : 0);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogBase;
@@ -25,7 +26,7 @@ public sealed interface PeerMessage {
   void write(ByteWriter out);
 
   static PeerMessage read(ByteReader in) {
-    return switch (in.index(14)) {
+    return switch (in.index(15)) {
       case 0 -> Append.read(in);
       case 1 -> Ack.read(in);
       case 10 -> new Rewind(in.int64(), in.varint(), in.varint());
@@ -34,14 +35,8 @@ public sealed interface PeerMessage {
       case 4 ->
           new FetchResponse(in.int64(), in.list(EncodedBatch::read), in.list(ShippedBlock::read));
       case 5 -> new RangesRequest(in.int64(), in.list(ByteReader::index));
-      case 6 ->
-          new Roll(
-              in.int64(),
-              in.varint(),
-              in.bool(),
-              in.bool(),
-              in.index(),
-              in.list(Summary::readBody));
+      case 6 -> Roll.read(false, 0, in);
+      case 14 -> Roll.read(in.bool(), in.varint(), in);
       case 8 ->
           new Status(
               in.bool(),
@@ -217,6 +212,9 @@ public sealed interface PeerMessage {
   /**
    * Summaries that include everything on the sender's disk that it has ever confirmed. It has
    * synced the epoch, and confirms nothing more under an earlier one.
+   *
+   * @param refilling whether the sender has lost data of the squad, and has yet to fetch it again
+   * @param lostMs when two of the squad's replicas last did so at once, or 0
    */
   record Roll(
       long id,
@@ -224,12 +222,30 @@ public sealed interface PeerMessage {
       boolean reconciled,
       boolean holdsAll,
       int squadSize,
-      List<Summary> summaries)
+      List<Summary> summaries,
+      boolean refilling,
+      long lostMs)
       implements PeerMessage {
+    private static Roll read(boolean refilling, long lostMs, ByteReader in) {
+      return new Roll(
+          in.int64(),
+          in.varint(),
+          in.bool(),
+          in.bool(),
+          in.index(),
+          in.list(Summary::readBody),
+          refilling,
+          lostMs);
+    }
+
     @Override
     public void write(ByteWriter out) {
-      out.u8(6)
-          .int64(id)
+      if (FormatChange.LOST_REPLICAS.isInUse()) {
+        out.u8(14).bool(refilling).varint(lostMs);
+      } else {
+        out.u8(6);
+      }
+      out.int64(id)
           .varint(epoch)
           .bool(reconciled)
           .bool(holdsAll)

@@ -25,6 +25,9 @@ import jigsaw.wire.Placement;
  * nothing: then all three members must be heard, or one that holds everything because the squad has
  * shrunk. A revoked member can never be heard, so the other two then count as all. Only answers
  * from the same epoch count.
+ *
+ * <p>If two members have lost their data at once, no waiting brings all events back. Whoever sees
+ * that notes it in {@link LostCopies} before going on.
  */
 public final class Reconciler {
   private static final long REPEAT_MS = 200;
@@ -51,6 +54,12 @@ public final class Reconciler {
     long deadlineMs;
     boolean heardEnough;
 
+    /** How many members have said that they are refilling. */
+    int refilling;
+
+    /** Whether one has said that it holds every acknowledged event, so that none is lost. */
+    boolean oneHoldsAll;
+
     /**
      * Whether a peer is silent or late. Until then both are awaited, since either may have more.
      */
@@ -71,6 +80,8 @@ public final class Reconciler {
       Membership membership = squad.membership();
       epoch = membership.epoch();
       heardEnough = false;
+      refilling = squad.isRefilling() ? 1 : 0;
+      oneHoldsAll = squad.holdsAll();
       repeatAtMs = Long.MIN_VALUE;
       unanswered.clear();
       unanswered.addAll(
@@ -129,11 +140,17 @@ public final class Reconciler {
   private final Replicas replicas;
   private final PeerChannels channels;
   private final Summaries summaries;
+  private final LostCopies losses;
   private final Map<Long, Barrier> barriers = new LinkedHashMap<>();
   private List<Integer> revoked = List.of();
 
   public Reconciler(
-      StripeContext stripe, Replicas replicas, PeerChannels channels, Summaries summaries) {
+      StripeContext stripe,
+      Replicas replicas,
+      PeerChannels channels,
+      Summaries summaries,
+      LostCopies losses) {
+    this.losses = losses;
     this.stripe = stripe;
     this.replicas = replicas;
     this.channels = channels;
@@ -175,7 +192,26 @@ public final class Reconciler {
     start(new Barrier(Purpose.QUERY, agent.squad, List.of(agent), caughtUp), QUERY_PATIENCE_MS);
   }
 
-  /** The same for all of the squad's agents. */
+  /**
+   * Finds out when the agent's squad last lost two copies. It gives 0 if it never has, or if all
+   * the events with those numbers are here. A replica that cannot ask its peers must allow that the
+   * loss was just now.
+   */
+  public void awaitLostMs(int index, long fromSeq, long toSeq, Consumer<Long> answer) {
+    AgentReplica agent = replicas.agent(index);
+    if (agent == null || !agent.squad.isReconciled()) {
+      answer.accept(stripe.clock().nowMs());
+    } else if (agent.durable().events().nextAbsent(fromSeq) > toSeq) {
+      answer.accept(0L);
+    } else {
+      awaitAcknowledged(
+          agent,
+          heard ->
+              answer.accept(heard ? losses.lostMs(agent.squad.index) : stripe.clock().nowMs()));
+    }
+  }
+
+  /** As {@link #awaitAcknowledged(AgentReplica, Consumer)}, for all of the squad's agents. */
   void awaitAcknowledged(SquadReplica squad, long patienceMs, Consumer<Boolean> caughtUp) {
     start(new Barrier(Purpose.QUERY, squad, squad.agents(), caughtUp), patienceMs);
   }
@@ -227,7 +263,9 @@ public final class Reconciler {
               squad.isReconciled(),
               squad.holdsAll(),
               squad.agents().size(),
-              answer));
+              answer,
+              squad.isRefilling(),
+              losses.lostMs(squad.index)));
     }
   }
 
@@ -244,6 +282,9 @@ public final class Reconciler {
     if (!barrier.unanswered.remove(peer)) {
       return;
     }
+    barrier.refilling += roll.refilling() ? 1 : 0;
+    barrier.oneHoldsAll |= roll.holdsAll();
+    losses.raise(barrier.squad.index, roll.lostMs());
     barrier.heardEnough |= barrier.isEnough(peer, roll);
     for (PeerMessage.Summary summary : roll.summaries()) {
       summaries.onSummary(peer, summary);
@@ -264,6 +305,11 @@ public final class Reconciler {
       barrier.enterEpoch();
     }
     boolean passed = barrier.isPassed();
+    if (passed && barrier.refilling > 1 && !barrier.oneHoldsAll) {
+      losses.raise(barrier.squad.index, stripe.clock().nowMs());
+      barrier.refilling = 0;
+    }
+    passed = passed && losses.isStored(barrier.squad.index);
     if (passed || stripe.nowMs() >= barrier.deadlineMs) {
       barriers.remove(id);
       barrier.passed.accept(passed);

@@ -61,6 +61,7 @@ public final class SquadReplica {
   private int unservedTicks;
 
   private boolean reconciled;
+  private boolean refilling;
   private boolean caughtUpForMove;
   private Membership.Absence heldAllDuring = Membership.Absence.NONE;
   private boolean hasUnconfirmed;
@@ -130,8 +131,19 @@ public final class SquadReplica {
     caughtUpForMove = false;
   }
 
+  /** The node started with an emptied or older disk. */
+  public void noteLostData() {
+    refilling = true;
+  }
+
+  /** Whether it is known to have lost data, and has not reconciled since. */
+  public boolean isRefilling() {
+    return refilling && !isLearner();
+  }
+
   public void reconcile() {
     reconciled = true;
+    refilling = false;
   }
 
   /** It has all that the survivors held at some time in this epoch of a move. */
@@ -139,7 +151,9 @@ public final class SquadReplica {
     require(membership.isMoving() && !isLeaver(), "caught up for a move");
     caughtUpForMove = true;
     // A learner has confirmed nothing yet, so it can have forgotten nothing.
-    reconciled |= isLearner();
+    if (isLearner()) {
+      reconcile();
+    }
   }
 
   /** Takes an epoch that this node has synced. */

@@ -272,7 +272,7 @@ public final class NodeProcess {
             node.squads()::evidence,
             node.squads()::eventsOutside,
             node.squads()::markers,
-            node.awaitedLogs()::holdsAll,
+            node.awaitedLogs()::stateOf,
             node.squads()::base,
             node.retention()::neededFromMs,
             node.squads()::expiredThroughMs,

@@ -224,7 +224,7 @@ public final class SquadTier {
 
   /**
    * The latest time before which acknowledged events with those numbers may have been lost with two
-   * of their replicas, or 0. It is empty while this node starts, or its disk hangs.
+   * of their replicas, or 0. It is empty if this node cannot tell now.
    */
   public CompletableFuture<OptionalLong> lostMs(int agent, long fromSeq, long toSeq) {
     Slot slot = slotOf(agent);
@@ -233,7 +233,7 @@ public final class SquadTier {
             OptionalLong.empty(),
             (stripe, answer) ->
                 stripe.reconciler.awaitLostMs(
-                    agent, fromSeq, toSeq, ms -> answer.accept(OptionalLong.of(ms))));
+                    agent, fromSeq, toSeq, answer));
     return new HungLoopWatch(statusWorker, slot::runUnlessHung).guard(lostMs, OptionalLong.empty());
   }
 

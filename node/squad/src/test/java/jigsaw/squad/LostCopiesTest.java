@@ -42,14 +42,13 @@ class LostCopiesTest {
   }
 
   @Test
-  void aReplicaThatIsCutOffAllowsThatTheLossWasJustNow() {
+  void aReplicaThatIsCutOffCannotTell() {
     finalized(
         () -> {
           TestCluster cluster = settled(new TestCluster(1));
-          long cutMs = cluster.world.wallMs();
           cluster.world.network().cut(2, 0);
           cluster.world.network().cut(2, 1);
-          assertThat(lostMs(cluster, 2)).isGreaterThanOrEqualTo(cutMs);
+          assertThat(lostMs(cluster, 2)).isEmpty();
         });
   }
 
@@ -65,12 +64,12 @@ class LostCopiesTest {
   }
 
   private static List<Long> lostMs(TestCluster cluster) {
-    return IntStream.range(0, 3).mapToObj(node -> lostMs(cluster, node)).toList();
+    return IntStream.range(0, 3).mapToObj(node -> lostMs(cluster, node).orElseThrow()).toList();
   }
 
-  private static long lostMs(TestCluster cluster, int node) {
+  private static OptionalLong lostMs(TestCluster cluster, int node) {
     CompletableFuture<OptionalLong> answer = cluster.tier(node).lostMs(0, 1, Long.MAX_VALUE);
     cluster.await(answer::isDone, 5000);
-    return answer.join().orElseThrow();
+    return answer.join();
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.simulation;
 
+import jigsaw.server.takeover.AwaitedLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -231,7 +232,7 @@ class ExcusedAgentsTest {
         regions
             .node(reader)
             .awaitedLogs()
-            .holdsAll(regions.robot(robot).index, 1, Long.MAX_VALUE, fromMs, toMs));
+            .stateOf(regions.robot(robot).index, 1, Long.MAX_VALUE, fromMs, toMs)) == AwaitedLogs.State.WHOLE;
   }
 
   @Test

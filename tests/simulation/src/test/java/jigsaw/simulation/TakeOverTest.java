@@ -1,5 +1,6 @@
 package jigsaw.simulation;
 
+import jigsaw.server.takeover.AwaitedLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -638,7 +639,7 @@ class TakeOverTest {
         regions
             .any("west")
             .awaitedLogs()
-            .holdsAll(regions.robot(robot).index, 1, Long.MAX_VALUE, 0, toMs));
+            .stateOf(regions.robot(robot).index, 1, Long.MAX_VALUE, 0, toMs)) == AwaitedLogs.State.WHOLE;
   }
 
   private Verdict westAt(long windowMs) {

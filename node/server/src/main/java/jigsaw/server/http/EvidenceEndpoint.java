@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import jigsaw.server.takeover.AwaitedLogs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -97,7 +98,7 @@ final class EvidenceEndpoint {
       return;
     }
     // Asked first, since the log may become whole behind the reader.
-    boolean whole = reply.await(services.logs().holdsAll(agent, fromSeq, toSeq, fromMs, toMs));
+    AwaitedLogs.State whole = reply.await(services.logs().stateOf(agent, fromSeq, toSeq, fromMs, toMs));
     long records = 0;
     RangeSet skipped =
         fromMs > 0 || toMs < Mission.NO_END
@@ -133,12 +134,9 @@ final class EvidenceEndpoint {
   /** A period's events, with the last one before it and the first one after. */
   private void withEdges(int agent, Period period, boolean relayed, Reply reply)
       throws IOException {
-    requireWhole(
-        relayed
-            || reply.await(
-                services
-                    .logs()
-                    .holdsAll(agent, 1, Long.MAX_VALUE, period.fromMs(), period.toMs())));
+    if (!relayed) {
+      requireWhole(reply.await(services.logs().stateOf(agent, 1, Long.MAX_VALUE, period.fromMs(), period.toMs())));
+    }
     TraceWriter trace = new TraceWriter(reply.stream(), mission);
     long[] records = {0};
     PeriodReader.Sink lines =
@@ -199,7 +197,7 @@ final class EvidenceEndpoint {
     if (unsealed && !mission.service(agent).standDowns().holds(Event.MAX_TIME_MS)) {
       requireWhole(
           reply.await(
-              services.logs().holdsAll(agent, 1, Long.MAX_VALUE, Mission.NO_END, Mission.NO_END)));
+              services.logs().stateOf(agent, 1, Long.MAX_VALUE, Mission.NO_END, Mission.NO_END)));
     }
     // Only a replica that has caught up gives the log's end, so the markers below are all there
     // are.
@@ -313,6 +311,13 @@ final class EvidenceEndpoint {
       case "false" -> false;
       default -> throw ApiException.badRequest("relay must be true or false");
     };
+  }
+
+  private static void requireWhole(AwaitedLogs.State state) {
+    if (state == AwaitedLogs.State.UNSURE) {
+      throw ApiException.unavailable("this replica cannot compare the log with its peers now");
+    }
+    requireWhole(state == AwaitedLogs.State.WHOLE);
   }
 
   private static void requireWhole(boolean whole) {

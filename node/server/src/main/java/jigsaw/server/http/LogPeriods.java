@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import jigsaw.server.takeover.AwaitedLogs;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -49,8 +50,13 @@ final class LogPeriods implements PeriodReader {
       try {
         if (node == self) {
           readStored(services, agent, fromMs, toMs, progress);
-          return Reply.awaitSilently(
-              services.logs().holdsAll(agent, 1, Long.MAX_VALUE, fromMs, toMs));
+          AwaitedLogs.State state = Reply.awaitSilently(
+              services.logs().stateOf(agent, 1, Long.MAX_VALUE, fromMs, toMs));
+          if (state != AwaitedLogs.State.UNSURE) {
+            return state == AwaitedLogs.State.WHOLE;
+          }
+          failed.add(node);
+          continue;
         }
         // Most agents turn out to be far away, and a stream is costly to break off.
         relay(node, agent, fromMs, fromMs + 1, progress);

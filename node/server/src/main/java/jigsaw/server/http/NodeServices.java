@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import jigsaw.server.takeover.AwaitedLogs;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -69,9 +70,9 @@ public record NodeServices(
     CompletableFuture<RangeSet> eventsOutside(int agent, long fromMs, long toMs);
   }
 
-  /** See {@link jigsaw.server.takeover.AwaitedLogs}. */
+  /** See {@link AwaitedLogs}. */
   public interface WholeLogs {
-    CompletableFuture<Boolean> holdsAll(
+    CompletableFuture<AwaitedLogs.State> stateOf(
         int agent, long fromSeq, long toSeq, long fromMs, long toMs);
   }
 

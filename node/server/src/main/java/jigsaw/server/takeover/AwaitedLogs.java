@@ -24,16 +24,19 @@ public record AwaitedLogs(
   /** An agent signs its last marker again, and may have had later events acknowledged than that. */
   private static final int MARKERS_BEYOND = 2;
 
-  /** Whether no such event, among those numbers and stamped in that period, is lacking here. */
-  public CompletableFuture<Boolean> holdsAll(
+  /** Whether such an event may be lacking. */
+  public enum State {
+    WHOLE,
+    /** Only the agent can say that none is. */
+    AWAITED,
+    /** This replica cannot tell now, and another may. */
+    UNSURE
+  }
+
+  /** That of the events among those numbers which are stamped in that period. */
+  public CompletableFuture<State> stateOf(
       int agent, long fromSeq, long toSeq, long fromMs, long toMs) {
-    return squads
-        .lostMs(agent, fromSeq, toSeq)
-        .thenCompose(
-            lostMs ->
-                lostMs.isEmpty()
-                    ? CompletableFuture.completedFuture(false)
-                    : holdsAll(agent, fromSeq, toSeq, fromMs, toMs, lostMs.getAsLong()));
+    return squads.lostMs(agent, fromSeq, toSeq).thenCompose(lostMs -> lostMs.isEmpty() ? CompletableFuture.completedFuture(State.UNSURE) : holdsAll(agent, fromSeq, toSeq, fromMs, toMs, lostMs.getAsLong()).thenApply(whole -> whole ? State.WHOLE : State.AWAITED));
   }
 
   private CompletableFuture<Boolean> holdsAll(

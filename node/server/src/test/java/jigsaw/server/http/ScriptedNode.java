@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import jigsaw.server.takeover.AwaitedLogs;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -86,7 +87,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         this::evidence,
         this::eventsOutside,
         (_, _, _) -> CompletableFuture.completedFuture(List.of()),
-        (_, _, _, _, _) -> CompletableFuture.completedFuture(true),
+        (_, _, _, _, _) -> CompletableFuture.completedFuture(AwaitedLogs.State.WHOLE),
         _ -> CompletableFuture.completedFuture(Optional.empty()),
         OptionalLong::empty,
         () -> 0,

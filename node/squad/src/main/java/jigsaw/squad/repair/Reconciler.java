@@ -1,5 +1,6 @@
 package jigsaw.squad.repair;
 
+import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -193,21 +194,16 @@ public final class Reconciler {
   }
 
   /**
-   * Finds out when the agent's squad last lost two copies. It gives 0 if it never has, or if all
-   * the events with those numbers are here. A replica that cannot ask its peers must allow that the
-   * loss was just now.
+   * Finds out when the agent's squad last lost two copies. It gives 0 if it never has, or if all the events with those numbers are here, and nothing if it cannot ask its peers.
    */
-  public void awaitLostMs(int index, long fromSeq, long toSeq, Consumer<Long> answer) {
+  public void awaitLostMs(int index, long fromSeq, long toSeq, Consumer<OptionalLong> answer) {
     AgentReplica agent = replicas.agent(index);
     if (agent == null || !agent.squad.isReconciled()) {
-      answer.accept(stripe.clock().nowMs());
+      answer.accept(OptionalLong.empty());
     } else if (agent.durable().events().nextAbsent(fromSeq) > toSeq) {
-      answer.accept(0L);
+      answer.accept(OptionalLong.of(0));
     } else {
-      awaitAcknowledged(
-          agent,
-          heard ->
-              answer.accept(heard ? losses.lostMs(agent.squad.index) : stripe.clock().nowMs()));
+      awaitAcknowledged(agent, heard -> answer.accept(heard ? OptionalLong.of(losses.lostMs(agent.squad.index)) : OptionalLong.empty()));
     }
   }
 

@@ -19,6 +19,21 @@ They begin no new history, so the query still exited 0. `AwaitedLogs` now also g
 
 **Cost.** Two emptied disks count as a loss even beside a third that is up to date, so there too an agent that is unheard since gives exit 4.
 
-**Still open.** The shard commits its loss only after the replicas answer again: 2.8 s later in the simulation, where `notEvenAsThoseNodesStart` is expected to fail.
-By a reading of the code, a replica also never hears of it if none of its node's shards lost two members, as can be in a cluster that is not in trios.
-Refusing evidence until the shards decide would close the first gap, but at every restart of all nodes, and was not tried. The second needs replicas to note their own loss, which is a new stored format.
+## The replicas' own word
+
+The shard committed its loss only after the replicas answered again, 2.8 s later in the simulation. A replica never heard of it if none of its node's shards had lost two members.
+Refusing evidence until the shards decide would have closed the first gap, but at every restart of all nodes.
+
+Now a node knows that its data went back (`DataAge`), says so in each `Roll`, and a replica that finds two such members stores the time before its barrier passes (`LostCopies`).
+
+| choice | why |
+|---|---|
+| The count rises every 5 s, and not only at each start | A copy of a running node's data has the count of that same run, so counting starts would miss it. It costs two small synced writes in 5 s, outside the mirror |
+| The loss is noted when the barrier would pass, and not at the second answer | The third answer may say that its node holds every event, as one of a pair. Then nothing is lost |
+| The question passes a barrier of its own | It is asked before the pages are read. A node that was paused through the loss would otherwise learn of it only from the pages' barrier, too late |
+| It has a third answer, `UNSURE` | The first version took "cannot ask my peers" for "lost just now". But clients take that error as final, and would not have tried another replica |
+
+A node that loses `witness/` with its data looks new. Calling every disk that has never reconciled "refilling" was weighed, and would have found a loss at each first start.
+
+**Tests.** `LostCopiesTest`, whose shard is on other nodes, and `ExcusedAgentsTest.notEvenAsThoseNodesStart`, now also with older copies.
+The new worker changed which node leads in `afterTwoLostDisksBesideANodeThatRanOn`. Its third node then had an unconfirmed copy from the robot, and rightly proved the Violation. The test now cuts that node from the robot too.

@@ -104,7 +104,8 @@ class ExcusedAgentsTest {
             .orElseThrow();
     List<String> others = NODES.stream().filter(node -> !node.equals(third)).toList();
     reader = others.getFirst();
-    regions.cutOff(third);
+    // From the robot too. If that tried the third first, a copy there would prove the breach.
+    regions.world.network().isolate(regions.machine(third).node());
     emit();
 
     for (Machine machine : machines(others.toArray(String[]::new))) {

@@ -231,9 +231,7 @@ public final class SquadTier {
     CompletableFuture<OptionalLong> lostMs =
         slot.ask(
             OptionalLong.empty(),
-            (stripe, answer) ->
-                stripe.reconciler.awaitLostMs(
-                    agent, fromSeq, toSeq, answer));
+            (stripe, answer) -> stripe.reconciler.awaitLostMs(agent, fromSeq, toSeq, answer));
     return new HungLoopWatch(statusWorker, slot::runUnlessHung).guard(lostMs, OptionalLong.empty());
   }
 

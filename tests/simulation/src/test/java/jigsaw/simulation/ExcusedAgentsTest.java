@@ -1,6 +1,5 @@
 package jigsaw.simulation;
 
-import jigsaw.server.takeover.AwaitedLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.StintOrders;
+import jigsaw.server.takeover.AwaitedLogs;
 import jigsaw.squad.query.EvidencePage;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -230,10 +230,11 @@ class ExcusedAgentsTest {
 
   private boolean isWhole(String robot, long fromMs, long toMs) {
     return regions.await(
-        regions
-            .node(reader)
-            .awaitedLogs()
-            .stateOf(regions.robot(robot).index, 1, Long.MAX_VALUE, fromMs, toMs)) == AwaitedLogs.State.WHOLE;
+            regions
+                .node(reader)
+                .awaitedLogs()
+                .stateOf(regions.robot(robot).index, 1, Long.MAX_VALUE, fromMs, toMs))
+        == AwaitedLogs.State.WHOLE;
   }
 
   @Test

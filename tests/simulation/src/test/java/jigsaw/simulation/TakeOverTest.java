@@ -1,6 +1,5 @@
 package jigsaw.simulation;
 
-import jigsaw.server.takeover.AwaitedLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -42,6 +41,7 @@ import jigsaw.mission.query.Rollup;
 import jigsaw.mission.query.Selection;
 import jigsaw.server.Node;
 import jigsaw.server.mirror.Partners;
+import jigsaw.server.takeover.AwaitedLogs;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Tag;
@@ -636,10 +636,11 @@ class TakeOverTest {
 
   private boolean isWhole(String robot, long toMs) {
     return regions.await(
-        regions
-            .any("west")
-            .awaitedLogs()
-            .stateOf(regions.robot(robot).index, 1, Long.MAX_VALUE, 0, toMs)) == AwaitedLogs.State.WHOLE;
+            regions
+                .any("west")
+                .awaitedLogs()
+                .stateOf(regions.robot(robot).index, 1, Long.MAX_VALUE, 0, toMs))
+        == AwaitedLogs.State.WHOLE;
   }
 
   private Verdict westAt(long windowMs) {

@@ -17,7 +17,10 @@ class TwinNoteTest {
     IncidentAcknowledgements notes = copied(own, acknowledged(breach("a", "b")));
 
     assertThat(notes.isAcknowledged(own)).isTrue();
-    assertThat(TwinNote.of(own.renewedAt(40_000, new NewsClock(0, 0)), notes, acknowledged(breach("a", "b")))).isEmpty();
+    assertThat(
+            TwinNote.of(
+                own.renewedAt(40_000, new NewsClock(0, 0)), notes, acknowledged(breach("a", "b"))))
+        .isEmpty();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.server.takeover.AwaitedLogs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -28,6 +27,7 @@ import jigsaw.files.trace.TraceWriter;
 import jigsaw.net.NodeIdentity;
 import jigsaw.operator.proof.Witnesses;
 import jigsaw.operator.reconstruction.PeriodReader;
+import jigsaw.server.takeover.AwaitedLogs;
 import jigsaw.squad.query.EvidencePage;
 import tools.jackson.core.exc.JacksonIOException;
 
@@ -98,7 +98,8 @@ final class EvidenceEndpoint {
       return;
     }
     // Asked first, since the log may become whole behind the reader.
-    AwaitedLogs.State whole = reply.await(services.logs().stateOf(agent, fromSeq, toSeq, fromMs, toMs));
+    AwaitedLogs.State whole =
+        reply.await(services.logs().stateOf(agent, fromSeq, toSeq, fromMs, toMs));
     long records = 0;
     RangeSet skipped =
         fromMs > 0 || toMs < Mission.NO_END
@@ -135,7 +136,9 @@ final class EvidenceEndpoint {
   private void withEdges(int agent, Period period, boolean relayed, Reply reply)
       throws IOException {
     if (!relayed) {
-      requireWhole(reply.await(services.logs().stateOf(agent, 1, Long.MAX_VALUE, period.fromMs(), period.toMs())));
+      requireWhole(
+          reply.await(
+              services.logs().stateOf(agent, 1, Long.MAX_VALUE, period.fromMs(), period.toMs())));
     }
     TraceWriter trace = new TraceWriter(reply.stream(), mission);
     long[] records = {0};

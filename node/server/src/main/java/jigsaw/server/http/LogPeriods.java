@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.server.takeover.AwaitedLogs;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -17,6 +16,7 @@ import jigsaw.files.text.Times;
 import jigsaw.files.trace.ExpiredLine;
 import jigsaw.operator.explain.EvidenceLines;
 import jigsaw.operator.reconstruction.PeriodReader;
+import jigsaw.server.takeover.AwaitedLogs;
 import jigsaw.squad.query.EvidencePage;
 import tools.jackson.databind.JsonNode;
 
@@ -50,8 +50,8 @@ final class LogPeriods implements PeriodReader {
       try {
         if (node == self) {
           readStored(services, agent, fromMs, toMs, progress);
-          AwaitedLogs.State state = Reply.awaitSilently(
-              services.logs().stateOf(agent, 1, Long.MAX_VALUE, fromMs, toMs));
+          AwaitedLogs.State state =
+              Reply.awaitSilently(services.logs().stateOf(agent, 1, Long.MAX_VALUE, fromMs, toMs));
           if (state != AwaitedLogs.State.UNSURE) {
             return state == AwaitedLogs.State.WHOLE;
           }

@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.server.takeover.AwaitedLogs;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -19,6 +18,7 @@ import jigsaw.host.WallClock;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.server.RevocationGuard;
+import jigsaw.server.takeover.AwaitedLogs;
 import jigsaw.server.takeover.RegionGuard;
 import jigsaw.squad.query.CopyCheck;
 import jigsaw.squad.query.EvidencePage;

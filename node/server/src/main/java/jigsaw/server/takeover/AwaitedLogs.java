@@ -36,7 +36,14 @@ public record AwaitedLogs(
   /** That of the events among those numbers which are stamped in that period. */
   public CompletableFuture<State> stateOf(
       int agent, long fromSeq, long toSeq, long fromMs, long toMs) {
-    return squads.lostMs(agent, fromSeq, toSeq).thenCompose(lostMs -> lostMs.isEmpty() ? CompletableFuture.completedFuture(State.UNSURE) : holdsAll(agent, fromSeq, toSeq, fromMs, toMs, lostMs.getAsLong()).thenApply(whole -> whole ? State.WHOLE : State.AWAITED));
+    return squads
+        .lostMs(agent, fromSeq, toSeq)
+        .thenCompose(
+            lostMs ->
+                lostMs.isEmpty()
+                    ? CompletableFuture.completedFuture(State.UNSURE)
+                    : holdsAll(agent, fromSeq, toSeq, fromMs, toMs, lostMs.getAsLong())
+                        .thenApply(whole -> whole ? State.WHOLE : State.AWAITED));
   }
 
   private CompletableFuture<Boolean> holdsAll(

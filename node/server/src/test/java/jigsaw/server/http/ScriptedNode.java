@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.server.takeover.AwaitedLogs;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -38,6 +37,7 @@ import jigsaw.mission.query.Situation;
 import jigsaw.mission.query.UnavailableException;
 import jigsaw.mission.query.VerdictScan;
 import jigsaw.server.RevocationGuard;
+import jigsaw.server.takeover.AwaitedLogs;
 import jigsaw.squad.query.CopyCheck;
 import jigsaw.squad.query.EvidencePage;
 import jigsaw.squad.query.TierStatus;

@@ -1,10 +1,10 @@
 package jigsaw.squad.repair;
 
-import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import jigsaw.core.log.EntryRanges;
@@ -194,7 +194,8 @@ public final class Reconciler {
   }
 
   /**
-   * Finds out when the agent's squad last lost two copies. It gives 0 if it never has, or if all the events with those numbers are here, and nothing if it cannot ask its peers.
+   * Finds out when the agent's squad last lost two copies. It gives 0 if it never has, or if all
+   * the events with those numbers are here, and nothing if it cannot ask its peers.
    */
   public void awaitLostMs(int index, long fromSeq, long toSeq, Consumer<OptionalLong> answer) {
     AgentReplica agent = replicas.agent(index);
@@ -203,7 +204,13 @@ public final class Reconciler {
     } else if (agent.durable().events().nextAbsent(fromSeq) > toSeq) {
       answer.accept(OptionalLong.of(0));
     } else {
-      awaitAcknowledged(agent, heard -> answer.accept(heard ? OptionalLong.of(losses.lostMs(agent.squad.index)) : OptionalLong.empty()));
+      awaitAcknowledged(
+          agent,
+          heard ->
+              answer.accept(
+                  heard
+                      ? OptionalLong.of(losses.lostMs(agent.squad.index))
+                      : OptionalLong.empty()));
     }
   }
 

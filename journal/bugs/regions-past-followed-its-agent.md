@@ -8,4 +8,4 @@ An independent tester (a model) found it. With `region=north`, a roll-up went fr
 
 **Test.** `ConfinedSightTest`.
 
-**Cost and options.** `status --region` lists a place that is no longer in reach. A place still enters or leaves a region with its whole past when a bound widens or a nearer agent is added.
+**Cost and options.** `status --region` lists a place that is no longer in reach. A place still enters a region with its whole past when a bound widens or a nearer agent is added, but [none leaves](region-rollup-left-out-its-agents-breach.md).

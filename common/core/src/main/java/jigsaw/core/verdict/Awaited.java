@@ -18,9 +18,6 @@ public enum Awaited {
    * unavailable, also once its evidence is lost.
    */
   TAKE_OVER,
-  /**
-   * The last record of windows whose place has been removed, or that a confined reader sees no
-   * more.
-   */
+  /** The last record of windows whose place has been removed. */
   NOTHING
 }

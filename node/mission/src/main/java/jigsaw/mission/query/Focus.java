@@ -44,6 +44,17 @@ public interface Focus {
                     && verdict.missing().stream().anyMatch(gap -> holdsAgent(gap.agent())))));
   }
 
+  /** Whether the record is at none of the reader's places, and names none of its events. */
+  default boolean isOfOthers(Verdict verdict) {
+    return !holds(verdict.subject())
+        && verdict.events().stream().noneMatch(range -> holdsAgent(range.agent()));
+  }
+
+  /** Whether the reader may learn of verdicts that do not {@link #concerns concern} it. */
+  default boolean maySeeOtherPlaces() {
+    return true;
+  }
+
   /** What the reader is told of a record that {@link #concerns} it. */
   default Verdict shown(Verdict verdict) {
     return verdict;

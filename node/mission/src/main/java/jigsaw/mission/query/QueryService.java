@@ -127,7 +127,21 @@ public final class QueryService implements MissionQueries {
 
   @Override
   public CompletableFuture<MissionStatus> status(Focus focus) {
-    return status(focus, ShardQuery.Detail.FOR_STATUS);
+    return status(focus, ShardQuery.Detail.FOR_STATUS)
+        .thenCompose(status -> withOutsidePlaces(status, focus));
+  }
+
+  private CompletableFuture<MissionStatus> withOutsidePlaces(MissionStatus status, Focus focus) {
+    if (!OutsidePlaces.exist(selector().mission(), focus)) {
+      return CompletableFuture.completedFuture(status);
+    }
+    CompletableFuture<MissionStatus> whole = new CompletableFuture<>();
+    summarise(
+        selector -> new OutsideTally(selector.mission(), focus, status),
+        ShardQuery.Detail.FULL,
+        awayAmong(status.shards()),
+        whole);
+    return whole;
   }
 
   @Override

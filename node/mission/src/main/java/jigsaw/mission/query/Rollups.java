@@ -17,12 +17,14 @@ final class Rollups implements ScanReducer<List<Rollup>> {
   private final Rollup.Level level;
   private final Selection selection;
   private final Focus focus;
+  private final OutsidePlaces outside;
   private final Map<String, RollupSweep> sweeps = new TreeMap<>();
   private final RangeAllowance allowance = new RangeAllowance();
 
   Rollups(Selector selector, Rollup.Level level, Selection selection, Focus focus) {
     this.focus = focus;
     this.mission = selector.mission();
+    this.outside = new OutsidePlaces(mission, focus);
     this.level = level;
     this.selection = selection;
     for (int shard = 0; shard < selector.placement().shardCount(); shard++) {
@@ -64,11 +66,11 @@ final class Rollups implements ScanReducer<List<Rollup>> {
   public void add(VerdictScan.Page page) {
     for (Verdict verdict : page.verdicts()) {
       if (!focus.holds(verdict.subject())) {
-        continue;
-      }
-      if (Selector.isForeign(mission, verdict.rule(), verdict.place())) {
-        Selector.provedPart(mission, verdict)
-            .ifPresent(sweepOf(verdict.rule(), verdict.place(), verdict.fromMs())::addProof);
+        if (outside.has(verdict.subject())) {
+          outside.rolledUpPart(verdict).ifPresent(this::addOutside);
+        }
+      } else if (Selector.isForeign(mission, verdict.rule(), verdict.place())) {
+        addProof(verdict);
       } else if (!RollupSweep.isOfFormerMember(verdict)) {
         split(
             verdict.subject(),
@@ -79,7 +81,27 @@ final class Rollups implements ScanReducer<List<Rollup>> {
             (_, part) -> formerSweepOf(part).addFormerMember(part, verdict.missing()));
       }
     }
-    page.unavailable().forEach(about -> split(about, RollupSweep::addUnavailable));
+    for (Verdict.Subject about : page.unavailable()) {
+      if (outside.has(about)) {
+        outside.unavailablePart(about).ifPresent(part -> sweepOf(part).addUnavailable(part));
+      } else {
+        split(about, RollupSweep::addUnavailable);
+      }
+    }
+  }
+
+  /** Such a place is one of the roll-up's only for the windows of this record. */
+  private void addOutside(Verdict verdict) {
+    if (Selector.isForeign(mission, verdict.rule(), verdict.place())) {
+      addProof(verdict);
+    } else {
+      sweepOf(verdict.subject()).expectPlace(verdict.subject());
+      sweepOf(verdict.subject()).add(verdict);
+    }
+  }
+
+  private void addProof(Verdict record) {
+    Selector.provedPart(mission, record).ifPresent(sweepOf(record.subject())::addProof);
   }
 
   @Override
@@ -120,6 +142,10 @@ final class Rollups implements ScanReducer<List<Rollup>> {
                 .max()
                 .orElse(0);
     return sweepOf(Verdict.LIMITS, part.place(), changedMs - 1);
+  }
+
+  private RollupSweep sweepOf(Verdict.Subject about) {
+    return sweepOf(about.rule(), about.place(), about.fromMs());
   }
 
   private RollupSweep sweepOf(int rule, int place, long timeMs) {

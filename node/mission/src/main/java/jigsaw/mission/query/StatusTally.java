@@ -1,47 +1,24 @@
 package jigsaw.mission.query;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
-import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.wire.Placement;
 
 /** Counts a scan of the whole mission into its status. */
 final class StatusTally implements ScanReducer<MissionStatus> {
-  private static final class Counts {
-    long clear;
-    long violation;
-    long unknown;
-    long lost;
-    long contradicted;
-    long unavailable;
-
-    MissionStatus.Rule toRule(int rule) {
-      boolean allClear = clear > 0 && unknown + contradicted + unavailable == 0;
-      Answer answer = violation > 0 ? Answer.VIOLATION : allClear ? Answer.CLEAR : Answer.UNKNOWN;
-      return new MissionStatus.Rule(
-          rule, answer, clear, violation, unknown, lost, contradicted, unavailable);
-    }
-  }
-
   private final Mission mission;
-  private final long endedMs;
   private final MissionStatus.Latest latest;
-  private final Map<Integer, Counts> counts = new HashMap<>();
-  private final Map<Integer, Integer> firstNamed = new HashMap<>();
+  private final RuleCounts counts;
   private final BlockerTally blockers;
   private final Placement placement;
   private final PlaceAccount account;
   private final Focus focus;
   private final boolean wholeHistory;
-  private final Map<Selector.Place, MissionStatus.Broken> broken = new LinkedHashMap<>();
   private final Set<Integer> failedShards = new HashSet<>();
 
   /** The rules' place-windows that have ended, whatever their answers. */
@@ -58,13 +35,11 @@ final class StatusTally implements ScanReducer<MissionStatus> {
     this.mission = selector.mission();
     this.placement = selector.placement();
     this.blockers = new BlockerTally(mission, focus, shards, wallMs);
-    this.endedMs = blockers.endedMs();
+    long endedMs = blockers.endedMs();
     this.account = new PlaceAccount(selector, focus, endedMs);
+    this.counts = new RuleCounts(mission, endedMs);
     this.latest =
-        new MissionStatus.Latest(
-            Math.min(endedMs, mission.endOf(mission.lastWindow())),
-            new ArrayList<>(),
-            new ArrayList<>());
+        new MissionStatus.Latest(counts.latestEndMs(), new ArrayList<>(), new ArrayList<>());
   }
 
   @Override
@@ -76,11 +51,15 @@ final class StatusTally implements ScanReducer<MissionStatus> {
   public void add(VerdictScan.Page page) {
     blockers.add(page);
     for (Verdict run : page.within(focus).verdicts()) {
+      // Over the whole history, the places outside the focus are left to an OutsideTally.
+      boolean notesBreach = !wholeHistory || focus.holds(run.subject());
       if (Selector.isForeign(mission, run.rule(), run.place())) {
-        Selector.provedPart(mission, run).ifPresent(this::noteIfBroken);
+        Selector.provedPart(mission, run).filter(_ -> notesBreach).ifPresent(counts::noteIfBroken);
         continue;
       }
-      noteIfBroken(run);
+      if (notesBreach) {
+        counts.noteIfBroken(run);
+      }
       if (focus.holds(run.subject())) {
         add(run);
       }
@@ -89,22 +68,6 @@ final class StatusTally implements ScanReducer<MissionStatus> {
       }
     }
     page.unavailable().forEach(this::addUnavailable);
-  }
-
-  private void noteIfBroken(Verdict run) {
-    if (mission.homes().isSlice()
-        && run.rule() != Verdict.LIMITS
-        && (run.answer() == Answer.VIOLATION || run.contradicted())) {
-      broken.merge(
-          new Selector.Place(run.rule(), run.place()),
-          new MissionStatus.Broken(
-              run.rule(),
-              run.place(),
-              windows(run.fromMs(), run.toMs()),
-              windows(run.fromMs(), Math.min(run.toMs(), endedMs)),
-              run.toMs() >= latest.endMs()),
-          MissionStatus.Broken::plus);
-    }
   }
 
   private void addUnavailable(Verdict.Subject run) {
@@ -119,7 +82,7 @@ final class StatusTally implements ScanReducer<MissionStatus> {
       return;
     }
     Verdict.Subject owed = checkOff(run);
-    countsOf(run.rule()).unavailable += windows(owed.fromMs(), Math.min(owed.toMs(), endedMs));
+    counts.addUnavailable(owed);
     if (owed.toMs() >= latest.endMs() && owed.fromMs() < owed.toMs()) {
       latest.unavailable().add(owed);
     }
@@ -128,7 +91,7 @@ final class StatusTally implements ScanReducer<MissionStatus> {
   private Verdict.Subject checkOff(Verdict.Subject run) {
     Verdict.Subject owed = account.checkOff(run);
     if (run.rule() != Verdict.LIMITS) {
-      counted += windows(owed.fromMs(), Math.min(owed.toMs(), endedMs));
+      counted += counts.ended(owed);
     }
     return owed;
   }
@@ -137,21 +100,7 @@ final class StatusTally implements ScanReducer<MissionStatus> {
     if (verdict.rule() != Verdict.LIMITS || verdict.answer() != Answer.VIOLATION) {
       checkOff(verdict.subject());
     }
-    Counts rule = countsOf(verdict.rule());
-    long toMs = Math.min(verdict.toMs(), endedMs);
-    long ended = windows(verdict.fromMs(), toMs);
-    if (verdict.answer() == Answer.VIOLATION) {
-      rule.violation += windows(verdict.fromMs(), verdict.toMs());
-    } else if (verdict.contradicted()) {
-      rule.contradicted += windows(verdict.fromMs(), verdict.toMs());
-    } else if (verdict.isAllClear()) {
-      rule.clear += ended;
-    } else if (verdict.isUnavailable()) {
-      rule.unavailable += ended;
-    } else {
-      rule.unknown += ended;
-      rule.lost += verdict.shownEvidence() == Evidence.LOST ? ended : 0;
-    }
+    counts.add(verdict);
   }
 
   @Override
@@ -162,9 +111,6 @@ final class StatusTally implements ScanReducer<MissionStatus> {
           "the status counts %d verdicts, and the mission has %d"
               .formatted(counted, account.owedByRules()));
     }
-    List<MissionStatus.Rule> rules = new ArrayList<>();
-    account.rules().forEach(rule -> rules.add(countsOf(rule).toRule(rule)));
-    rules.add(countsOf(Verdict.LIMITS).toRule(Verdict.LIMITS));
     AwaitedAgents awaited = blockers.finish();
     List<MissionStatus.Shard> shards =
         awaited.shards().stream()
@@ -175,19 +121,10 @@ final class StatusTally implements ScanReducer<MissionStatus> {
                         : head)
             .toList();
     return new MissionStatus(
-        wholeHistory ? rules : List.of(),
+        wholeHistory ? counts.rules(account.rules()) : List.of(),
         awaited.blockers(),
         shards,
         latest,
-        List.copyOf(broken.values()));
-  }
-
-  private Counts countsOf(int rule) {
-    return counts.computeIfAbsent(
-        firstNamed.computeIfAbsent(rule, mission::firstRuleNamedAs), key -> new Counts());
-  }
-
-  private long windows(long fromMs, long toMs) {
-    return Math.max(0, toMs - fromMs) / mission.windowMs();
+        counts.broken());
   }
 }

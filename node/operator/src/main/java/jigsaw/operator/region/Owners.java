@@ -5,26 +5,19 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import jigsaw.core.geo.Geo;
 import jigsaw.core.region.Heirs;
 import jigsaw.core.region.PlacesInBounds;
 import jigsaw.core.region.RosterRegion;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Verdict;
-import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.Envelope;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.index.strtree.STRtree;
 
 /**
  * Says whose each agent and place of one mission is. An agent is its row's region's. A place is its
@@ -32,44 +25,30 @@ import org.locationtech.jts.index.strtree.STRtree;
  * regions that launch from one depot share the places there. Thread-safe.
  */
 public final class Owners {
-  /**
-   * A region is about as near if it is at most twice as far as the nearest, or this much further.
-   */
-  private static final double SLACK_M = 250;
-
   private final Mission mission;
   private final List<RosterRegion> ofAgents;
   private final Set<RosterRegion> ofRoster;
-  private final Map<RosterRegion, STRtree> starts = new HashMap<>();
+  private final NearestRegions positions;
   private final Map<Long, Set<RosterRegion>> byPlace = new ConcurrentHashMap<>();
   private final Map<RosterRegion, List<BitSet>> shared = new ConcurrentHashMap<>();
   private final Heirs heirs;
-  private final double slackE7;
-  private final double eastScale;
+
+  /** By region, when the roster first named it. */
+  private final Map<RosterRegion, Long> namedSinceMs = new HashMap<>();
 
   public Owners(Mission mission) {
     this.mission = mission;
     ofAgents = mission.agents().stream().map(row -> new RosterRegion(row.region())).toList();
     ofRoster = Set.copyOf(ofAgents);
     heirs = new Heirs(mission);
-    double latE7 =
-        mission.agents().stream()
-            .map(AgentSpec::start)
-            .filter(Objects::nonNull)
-            .mapToInt(Fix::latE7)
-            .average()
-            .orElse(0);
-    eastScale = Geo.eastM(latE7) / Geo.northM(latE7);
-    slackE7 = SLACK_M / Geo.northM(latE7);
+    positions = new NearestRegions(mission);
     for (int agent = 0; agent < ofAgents.size(); agent++) {
-      Fix start = mission.agents().get(agent).start();
-      // A confined admin may enrol an agent again anywhere, which must win her no place.
-      if (start != null && mission.service(agent).earlierLog() == ServicePeriod.FIRST_LOG) {
-        Envelope at = flat(start.latE7(), start.lonE7());
-        starts.computeIfAbsent(ofAgent(agent), _ -> new STRtree()).insert(at, at);
+      long sinceMs = mission.service(agent).joinsMs();
+      for (ServicePeriod.Row row : mission.rosterHistory(agent).rows()) {
+        namedSinceMs.merge(new RosterRegion(row.spec().region()), sinceMs, Math::min);
+        sinceMs = row.untilMs();
       }
     }
-    starts.values().forEach(STRtree::build);
   }
 
   public RosterRegion ofAgent(int agent) {
@@ -100,7 +79,31 @@ public final class Owners {
     if (!place.region().isEmpty()) {
       return heirs.of(new RosterRegion(place.region()));
     }
-    return ofRoster.size() == 1 ? ofRoster : nearest(place.shape());
+    return ofRoster.size() == 1 ? ofRoster : positions.nearest(place);
+  }
+
+  /** Whether the place is the region's, or has been before a change of the roster. */
+  public boolean hasOwned(RosterRegion region, int rule, int place) {
+    PlaceSpec spec = mission.rules().get(rule).places().get(place);
+    return of(rule, place).contains(region)
+        || (spec.region().isEmpty()
+            && (wasAloneAt(region, spec.span().fromMs()) || positions.hasBeenNear(region, spec)));
+  }
+
+  /**
+   * When the region got a place that it {@link #hasOwned has owned}, or else {@link
+   * Mission#NO_END}.
+   */
+  public long ownedSinceMs(RosterRegion region, PlaceSpec place) {
+    return !place.region().isEmpty() || wasAloneAt(region, place.span().fromMs())
+        ? place.span().fromMs()
+        : Math.max(place.span().fromMs(), positions.nearSinceMs(region, place));
+  }
+
+  private boolean wasAloneAt(RosterRegion region, long timeMs) {
+    return namedSinceMs.entrySet().stream()
+            .allMatch(one -> one.getKey().equals(region) == (one.getValue() <= timeMs))
+        && namedSinceMs.containsKey(region);
   }
 
   /**
@@ -121,29 +124,5 @@ public final class Owners {
     List<BitSet> still = PlacesInBounds.of(mission, isIts);
     IntStream.range(0, still.size()).forEach(rule -> still.get(rule).and(first.get(rule)));
     return still;
-  }
-
-  private Set<RosterRegion> nearest(Geometry shape) {
-    Coordinate centre = shape.getGeometryN(0).getEnvelopeInternal().centre();
-    Envelope middle = flat(centre.y, centre.x);
-    Map<RosterRegion, Double> distances = new HashMap<>();
-    starts.forEach(
-        (region, tree) -> {
-          Object start =
-              tree.nearestNeighbour(
-                  middle,
-                  middle,
-                  (one, other) ->
-                      ((Envelope) one.getBounds()).distance((Envelope) other.getBounds()));
-          distances.put(region, middle.distance((Envelope) start));
-        });
-    double least = distances.values().stream().min(Double::compare).orElse(0.0);
-    distances.values().removeIf(distance -> distance > least + Math.max(least, slackE7));
-    return Set.copyOf(distances.keySet());
-  }
-
-  /** Degrees of longitude shrink as they do at the fleet's mean latitude. */
-  private Envelope flat(double latE7, double lonE7) {
-    return new Envelope(new Coordinate(lonE7 * eastScale, latE7));
   }
 }

@@ -8,25 +8,25 @@ import java.util.stream.IntStream;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.region.PlacesInBounds;
 import jigsaw.core.region.RosterRegion;
-import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.operator.region.Owners;
 
 /**
- * What concerns a reader who asks about a region: its own places, and those that its agents' areas
- * or ranges have ever touched. It errs wide, and so gives no rights. {@link Owners} does.
+ * What concerns a reader who asks about a region: the places that have ever been its own, and those
+ * that its agents' areas or ranges have ever touched. So no order takes a place's past away. It
+ * errs wide, and so gives no rights. {@link Owners} does.
  */
 public final class Regions {
 
   private final Mission mission;
   private final Owners owners;
-  private final Map<String, Boolean> placeless = new ConcurrentHashMap<>();
-  private final Map<String, List<BitSet>> inBounds = new ConcurrentHashMap<>();
+  private final Map<String, List<BitSet>> held = new ConcurrentHashMap<>();
 
   public Regions(Mission mission) {
     this.mission = mission;
@@ -64,10 +64,7 @@ public final class Regions {
     return region.isEmpty() || mission.agents().get(agent).region().equals(region);
   }
 
-  /**
-   * The empty name stands for the whole mission. A region with unbounded agents and no place of its
-   * own holds them all, so that it is never Clear on its agents' limits alone.
-   */
+  /** The empty name stands for the whole mission. */
   boolean holds(String region, Verdict.Subject about) {
     return holds(region, about.rule(), about.place());
   }
@@ -77,31 +74,50 @@ public final class Regions {
     if (rule == Verdict.LIMITS) {
       return holds(region, place);
     }
-    return region.isEmpty()
-        || owners.of(rule, place).contains(new RosterRegion(region))
-        || inBounds
-            .computeIfAbsent(
-                region, _ -> PlacesInBounds.byAnyRow(mission, row -> row.region().equals(region)))
-            .get(rule)
-            .get(place)
-        || placeless.computeIfAbsent(region, this::hasNoPlace);
+    return region.isEmpty() || held.computeIfAbsent(region, this::placesOf).get(rule).get(place);
   }
 
-  private boolean hasNoPlace(String region) {
-    if (mission.agents().stream()
-        .filter(row -> row.region().equals(region))
-        .allMatch(AgentSpec::isBounded)) {
-      return false;
-    }
-    for (int rule = 0; rule < mission.rules().size(); rule++) {
-      List<PlaceSpec> places = mission.rules().get(rule).places();
-      for (int place = 0; place < places.size(); place++) {
-        if (places.get(place).span().open()
-            && owners.of(rule, place).contains(new RosterRegion(region))) {
-          return false;
+  /**
+   * By rule. While a region has unbounded agents and no place of its own it holds all that are in
+   * force, so that it is never Clear on its agents' limits alone.
+   */
+  private List<BitSet> placesOf(String region) {
+    List<BitSet> places = PlacesInBounds.byAnyRow(mission, row -> row.region().equals(region));
+    RosterRegion own = new RosterRegion(region);
+    RangeSet placeless = timesWithUnboundedAgent(region);
+    for (int rule = 0; rule < places.size(); rule++) {
+      List<PlaceSpec> specs = mission.rules().get(rule).places();
+      for (int place = 0; place < specs.size(); place++) {
+        if (owners.hasOwned(own, rule, place)) {
+          PlaceSpec spec = specs.get(place);
+          places.get(rule).set(place);
+          placeless.remove(owners.ownedSinceMs(own, spec), spec.span().toMs() - 1);
         }
       }
     }
-    return true;
+    for (int rule = 0; rule < places.size(); rule++) {
+      List<PlaceSpec> specs = mission.rules().get(rule).places();
+      for (int place = 0; place < specs.size(); place++) {
+        Span span = specs.get(place).span();
+        if (placeless.intersects(span.fromMs(), span.toMs() - 1)) {
+          places.get(rule).set(place);
+        }
+      }
+    }
+    return places;
+  }
+
+  private RangeSet timesWithUnboundedAgent(String region) {
+    RangeSet times = new RangeSet();
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      long fromMs = mission.joinsMs(agent);
+      for (ServicePeriod.Row row : mission.rosterHistory(agent).rows()) {
+        if (row.spec().region().equals(region) && !row.spec().isBounded()) {
+          times.add(fromMs, row.untilMs() - 1);
+        }
+        fromMs = row.untilMs();
+      }
+    }
+    return times;
   }
 }

@@ -128,7 +128,7 @@ final class FeedEndpoints {
   private FeedStream.Lane lane(String region, Cursor cursor, ReaderScope scope, Head head) {
     Cursor after = cursor.of(region).orElse(Cursor.startOfRegions(cursor.clusterId()));
     Viewpoint view = gateway.viewpoint(region, scope.outlookOf(region));
-    OwedEndings endings = new OwedEndings(view, scope.confined(), head.parts.isEmpty());
+    OwedEndings endings = new OwedEndings(view, head.parts.isEmpty());
     Optional<RegionPart> told =
         head.parts.stream().filter(part -> part.region().equals(region)).findFirst();
     if (!view.away()) {

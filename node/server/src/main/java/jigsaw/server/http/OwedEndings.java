@@ -3,7 +3,6 @@ package jigsaw.server.http;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.spec.AgentSpec;
@@ -15,10 +14,12 @@ import jigsaw.mission.query.Focus;
 /**
  * Chooses the records of a narrowed feed. A reader that gets another place's Unknown, since it
  * awaits the reader's agent, is owed the record that ends it, which names that agent no more.
+ *
+ * <p>A confined reader may not see that record, and a cursor cannot say which endings are owed. So
+ * its feed has no such Unknown.
  */
 final class OwedEndings {
   private final Focus focus;
-  private final boolean confined;
   private final Map<Long, RangeSet> owedByPlace = new HashMap<>();
   private boolean isResuming;
 
@@ -26,14 +27,16 @@ final class OwedEndings {
   private long unaccountedBeforeMs;
 
   /** {@code resumes} says that the reader may have had earlier records. */
-  OwedEndings(Focus focus, boolean confined, boolean resumes) {
+  OwedEndings(Focus focus, boolean resumes) {
     this.focus = focus;
-    this.confined = confined;
-    isResuming = resumes && !confined;
+    isResuming = resumes;
   }
 
   /** Takes the feed's next record, and says whether the reader gets it. */
   boolean admits(Verdict record, long decidedMs, Mission mission) {
+    if (!focus.maySeeOtherPlaces()) {
+      return focus.concerns(record) && !focus.isOfOthers(record);
+    }
     if (isResuming) {
       isResuming = false;
       unaccountedBeforeMs =
@@ -49,13 +52,11 @@ final class OwedEndings {
     }
     long place = HotPlaces.key(record.rule(), record.place());
     RangeSet owed = owedByPlace.getOrDefault(place, new RangeSet());
-    boolean isOwed =
-        owed.intersects(record.fromMs(), record.toMs() - 1)
-            && (!confined || FormatChange.ENDED_UNKNOWNS.isInUse());
+    boolean isOwed = owed.intersects(record.fromMs(), record.toMs() - 1);
     boolean isOpen = record.answer() == Answer.UNKNOWN;
     if (isOpen && concerns) {
       owed.add(record.fromMs(), record.toMs() - 1);
-    } else if (!isOpen || confined) {
+    } else if (!isOpen) {
       owed.remove(record.fromMs(), record.toMs() - 1);
     }
     owedByPlace.compute(place, (_, _) -> owed.isEmpty() ? null : owed);

@@ -127,14 +127,16 @@ record Viewpoint(
     return isShown(verdict.rule(), verdict.place()) && Focus.super.concerns(verdict);
   }
 
+  @Override
+  public boolean maySeeOtherPlaces() {
+    return !outlook.confined();
+  }
+
   /** Of a record that only awaits their agents, confined readers are told no more than that. */
   @Override
   public Verdict shown(Verdict verdict) {
     if (!onlyAwaits(verdict)) {
       return verdict;
-    }
-    if (!concerns(verdict)) {
-      return Verdict.ended(verdict.subject());
     }
     List<Missing> own = verdict.missing().stream().filter(gap -> holdsAgent(gap.agent())).toList();
     Verdict bare =
@@ -146,9 +148,7 @@ record Viewpoint(
 
   /** Whether a confined reader has neither its place nor any of its events. */
   boolean onlyAwaits(Verdict verdict) {
-    return outlook.confined()
-        && !holds(verdict.subject())
-        && verdict.events().stream().noneMatch(range -> holdsAgent(range.agent()));
+    return outlook.confined() && isOfOthers(verdict);
   }
 
   boolean holdsEveryPlaceOf(Mission slice) {

@@ -2,12 +2,11 @@ package jigsaw.server.http;
 
 import static jigsaw.core.sample.Field.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
-import jigsaw.core.bytes.Release;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -15,8 +14,6 @@ import jigsaw.mission.query.Focus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The reader asks about agent 0 and place 0. */
 class OwedEndingsTest {
@@ -24,16 +21,22 @@ class OwedEndingsTest {
       Field.mission(Field.agent("own", 0), Field.agent("other", 5000));
   private static final Focus FOCUS = (_, place) -> place == 0;
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anUnknownThatAwaitedTheReadersAgentIsEnded(boolean confined) {
-    Release release = new Release("test", 3);
-    release.use(3);
-    release.run(() -> followAJam(confined));
-  }
+  private static final Focus CONFINED =
+      new Focus() {
+        @Override
+        public boolean holds(int rule, int place) {
+          return FOCUS.holds(rule, place);
+        }
 
-  private static void followAJam(boolean confined) {
-    OwedEndings feed = new OwedEndings(FOCUS, confined, false);
+        @Override
+        public boolean maySeeOtherPlaces() {
+          return false;
+        }
+      };
+
+  @Test
+  void anUnknownThatAwaitedTheReadersAgentIsEnded() {
+    OwedEndings feed = new OwedEndings(FOCUS, false);
 
     assertThat(feed.admits(awaiting(1, 0), START_MS + 12_000, MISSION)).isFalse();
     assertThat(feed.admits(awaiting(0, 1), START_MS + 22_000, MISSION)).isTrue();
@@ -43,27 +46,32 @@ class OwedEndingsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soIsOneFromBeforeItsCursorUnlessThatCouldLeak(boolean confined) {
-    OwedEndings feed = new OwedEndings(FOCUS, confined, true);
+  @Test
+  void soIsOneFromBeforeItsCursor() {
+    OwedEndings feed = new OwedEndings(FOCUS, true);
 
-    assertThat(feed.admits(Verdict.clear(far(1), false), START_MS + 30_500, MISSION))
-        .isEqualTo(!confined);
+    assertThat(feed.admits(Verdict.clear(far(1), false), START_MS + 30_500, MISSION)).isTrue();
     assertThat(feed.admits(Verdict.clear(far(2), false), START_MS + 30_500, MISSION)).isFalse();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a cursor does not say which Unknowns its reader was shown",
-      withExceptions = MultipleFailuresError.class)
-  void aConfinedReaderThatResumesGetsTheEndOfAnUnknownThatItWasShown() {
-    OwedEndings first = new OwedEndings(FOCUS, true, false);
-    assertThat(first.admits(awaiting(0, 1), START_MS + 22_000, MISSION)).isTrue();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConfinedReaderGetsNeitherThatUnknownNorItsEnd(boolean resumes) {
+    OwedEndings feed = new OwedEndings(CONFINED, resumes);
 
-    OwedEndings resumed = new OwedEndings(FOCUS, true, true);
-    boolean ended = resumed.admits(Verdict.clear(far(1), false), START_MS + 30_500, MISSION);
-    assertSoftly(bug -> bug.assertThat(ended).isTrue());
+    assertThat(feed.admits(awaiting(0, 1), START_MS + 22_000, MISSION)).isFalse();
+    assertThat(feed.admits(Verdict.clear(far(1), false), START_MS + 30_500, MISSION)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aConfinedReaderGetsABreachThereIfItRestsOnItsAgent(int agent) {
+    Verdict breach =
+        Verdict.violation(
+            far(1), Evidence.COMPLETE, List.of(new EventRange(agent, 1, 1)), List.of());
+
+    assertThat(new OwedEndings(CONFINED, true).admits(breach, START_MS + 22_000, MISSION))
+        .isEqualTo(agent == 0);
   }
 
   private static Verdict awaiting(int agent, int window) {

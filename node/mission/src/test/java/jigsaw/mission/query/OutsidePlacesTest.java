@@ -1,0 +1,158 @@
+package jigsaw.mission.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tether;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.control.PlacementPlanner;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The reader asks about agent 0 and place 0, which is Clear throughout. Place 1 is another's, 5 km
+ * away. At its top speed the reader's agent could be there in window 48.
+ */
+class OutsidePlacesTest {
+  private static final int OWN = 0;
+  private static final int OTHER = 1;
+  private static final int WINDOWS = 60;
+  private static final Focus FOCUS = (_, place) -> place == 0;
+  private static final Focus CONFINED =
+      new Focus() {
+        @Override
+        public boolean holds(int rule, int place) {
+          return FOCUS.holds(rule, place);
+        }
+
+        @Override
+        public boolean maySeeOtherPlaces() {
+          return false;
+        }
+      };
+
+  private AgentSpec own = Field.agent("own", 0);
+  private Focus focus = FOCUS;
+
+  @Test
+  void aViolationCountsOnlyIfItRestsOnTheReadersAgent() {
+    assertThat(rolledUp(broken(2, 4, OTHER), broken(50, 52, OWN)))
+        .containsExactly("0-50 CLEAR", "50-52 VIOLATION", "52-60 CLEAR");
+    assertThat(counted(broken(2, 4, OTHER), broken(50, 52, OWN)))
+        .isEqualTo(new MissionStatus.Rule(0, Answer.VIOLATION, WINDOWS, 2, 0, 0, 0, 0));
+  }
+
+  @Test
+  void soDoesAContradictedClear() {
+    Verdict marked = Verdict.contradictedClear(far(50, 51), List.of(new EventRange(OWN, 1, 1)));
+
+    assertThat(rolledUp(marked)).containsExactly("0-50 CLEAR", "50-51 UNKNOWN", "51-60 CLEAR");
+    assertThat(counted(marked).contradicted()).isEqualTo(1);
+  }
+
+  @Test
+  void anUnknownCountsFromTheWindowInWhichItAwaitsTheReadersAgent() {
+    Verdict waiting =
+        Verdict.unknown(
+            far(10, 60), Evidence.INCOMPLETE, List.of(gap(OWN, 55), gap(OTHER, 10)), false);
+
+    assertThat(rolledUp(waiting)).containsExactly("0-55 CLEAR", "55-60 UNKNOWN");
+    assertThat(counted(waiting).unknown()).isEqualTo(5);
+  }
+
+  @Test
+  void aBreachThatCouldStillRestOnTheReadersAgentHoldsBackItsClear() {
+    Verdict atRisk =
+        Verdict.unknown(far(10, 60), Evidence.INCOMPLETE, List.of(gap(OTHER, 10)), true);
+
+    assertThat(rolledUp(atRisk)).containsExactly("0-48 CLEAR", "48-60 UNKNOWN");
+    assertThat(rolledUp(atRisk.withRisk(false))).containsExactly("0-60 CLEAR");
+    focus = CONFINED;
+    assertThat(rolledUp(atRisk)).as("it may not learn of that").containsExactly("0-60 CLEAR");
+    focus = FOCUS;
+    own = own.withTether(new Tether(Field.lat(0), Field.lon(0), 300));
+    assertThat(rolledUp(atRisk)).containsExactly("0-60 CLEAR");
+  }
+
+  @Test
+  void aViolationDoesNotTurnClearWhileItsShardIsAway() {
+    Rollups rollups = new Rollups(selector(), Rollup.Level.RULE, ofRule(), focus);
+    rollups.add(new VerdictScan.Page(List.of(ownClears()), List.of(far(0, WINDOWS)), true));
+
+    assertThat(rollups.finish())
+        .filteredOn(Rollup::unavailable)
+        .map(this::describe)
+        .containsExactly("48-60 UNKNOWN");
+  }
+
+  private List<String> rolledUp(Verdict... outside) {
+    List<Verdict> all = new ArrayList<>(List.of(ownClears()));
+    all.addAll(List.of(outside));
+    Rollups rollups = new Rollups(selector(), Rollup.Level.RULE, ofRule(), focus);
+    rollups.add(new VerdictScan.Page(all, List.of(), true));
+    return rollups.finish().stream().map(this::describe).toList();
+  }
+
+  private MissionStatus.Rule counted(Verdict... outside) {
+    MissionStatus ofOwnPlace =
+        new MissionStatus(
+            List.of(new MissionStatus.Rule(0, Answer.CLEAR, WINDOWS, 0, 0, 0, 0, 0)),
+            List.of(),
+            List.of(),
+            new MissionStatus.Latest(timeOf(WINDOWS), List.of(), List.of()));
+    OutsideTally tally = new OutsideTally(selector().mission(), focus, ofOwnPlace);
+    tally.add(
+        new VerdictScan.Page(
+            Stream.concat(Stream.of(ownClears()), Stream.of(outside)).toList(), List.of(), true));
+    return tally.finish().rules().getFirst();
+  }
+
+  private Selector selector() {
+    Mission mission = Field.mission(own, Field.agent("other", 5000)).endingAt(timeOf(WINDOWS));
+    List<Placement.Node> nodes =
+        Stream.of("a", "b", "c").map(name -> new Placement.Node(name, "", name, 1, 2, 3)).toList();
+    return new Selector(mission, PlacementPlanner.plan(mission, nodes, 1));
+  }
+
+  private String describe(Rollup run) {
+    return "%d-%d %s"
+        .formatted(
+            (run.fromMs() - Field.START_MS) / 10_000,
+            (run.toMs() - Field.START_MS) / 10_000,
+            run.answer());
+  }
+
+  private static Selection ofRule() {
+    return new Selection(0, "", 0, Mission.NO_END);
+  }
+
+  private static Verdict ownClears() {
+    return Verdict.clear(new Verdict.Subject(0, 0, timeOf(0), timeOf(WINDOWS)), false);
+  }
+
+  private static Verdict broken(int from, int to, int agent) {
+    return Verdict.violation(
+        far(from, to), Evidence.COMPLETE, List.of(new EventRange(agent, 1, 2)), List.of());
+  }
+
+  private static Missing gap(int agent, int window) {
+    return new Missing(agent, 1, Missing.OPEN, timeOf(window), Missing.Cause.SILENT);
+  }
+
+  private static Verdict.Subject far(int from, int to) {
+    return new Verdict.Subject(0, 1, timeOf(from), timeOf(to));
+  }
+
+  private static long timeOf(int window) {
+    return Field.START_MS + 10_000L * window;
+  }
+}

@@ -1,5 +1,7 @@
 package jigsaw.agent;
 
+import jigsaw.core.log.Marker;
+import java.util.function.UnaryOperator;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -84,9 +86,6 @@ public final class Agent {
 
   private boolean updating;
 
-  /** Of the protocol. A trace repeats no off. */
-  private int offeredVersion;
-
   /** Whether its cell is near its limit, so that its marker may be what proves a crowd. */
   private boolean inCrowd;
 
@@ -110,8 +109,7 @@ public final class Agent {
     updated = known;
     squad = group.rulebook().roster().squadOf(log.agent());
     monitor = new AgentMonitor(group.rulebook(), log.agent());
-    offeredVersion =
-        group.robotClock().isTrusted() ? FromAgent.VERSION : FromAgent.REPEATING_VERSION;
+    UnaryOperator<Marker> signer = marker -> member.key().sign(mission.name(), name, marker);
     SquadRoute route =
         new SquadRoute(
             group.clusterCache().enrolledNodes(),
@@ -125,9 +123,8 @@ public final class Agent {
                 member
                     .key()
                     .hello(mission.name(), name, group.loop().wallMs(), binding)
-                    .offering(offeredVersion)
                     .knowing(group.clusterCache().stamp())
-                    .withPulse(group.clusterCache().pulse()));
+                    .withPulse(group.clusterCache().pulse()), signer);
     uplink =
         new Uplink(
             group.loop(),
@@ -158,7 +155,7 @@ public final class Agent {
     syncedAnswers = new SyncedAnswers(group.loop(), group.spool());
     stagedAlarm = new Alarm(group.loop(), this::tendStaged);
     markerSigner =
-        new MarkerSigner(group, log, member.key(), name, windows -> batcher.add(windows, inCrowd));
+        new MarkerSigner(group, log, signer, windows -> batcher.add(windows, inCrowd));
     redelivery = new Redelivery(group, log, uplink, markerSigner);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
     markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);
@@ -550,9 +547,7 @@ public final class Agent {
 
     @Override
     public void refused(int node, ToAgent.Refused refusal) {
-      if (refusal.isOfVersion() && refusal.detail().endsWith(" to " + FromAgent.VERSION)) {
-        offeredVersion = FromAgent.VERSION;
-      } else if (refusal.cause() != ToAgent.Refused.Cause.BUSY) {
+      if (refusal.cause() != ToAgent.Refused.Cause.BUSY) {
         List<Placement.Node> known = group.placement().nodes();
         String nodeName = node < known.size() ? known.get(node).name() : "a new node";
         report(
@@ -612,8 +607,10 @@ public final class Agent {
 
     @Override
     public void granted(int version) {
-      recorder.off().allowRepeats(version >= FromAgent.REPEATING_VERSION);
-      log.allowMarksAfterEnd(version >= FromAgent.REPEATING_VERSION);
+      // A trace is a finished log, to which the agent adds nothing.
+      boolean repeats = version >= FromAgent.REPEATING_VERSION && !group.robotClock().isTrusted();
+      recorder.off().allowRepeats(repeats);
+      log.allowMarksAfterEnd(repeats);
       scheduleMarkerAfterEnd();
     }
 

@@ -1,5 +1,7 @@
 package jigsaw.agent;
 
+import jigsaw.core.log.ReportedActions;
+import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.function.Consumer;
 import jigsaw.agent.spool.SpooledLog;
@@ -14,19 +16,17 @@ final class MarkerSigner {
 
   private final GroupParts group;
   private final SpooledLog log;
-  private final SigningKey key;
-  private final String name;
+  private final UnaryOperator<Marker> signer;
   private final Consumer<RangeSet> signed;
   private long takenThroughWindow = -1;
   private boolean busy;
 
   /** Tells {@code signed}, on the loop, each set of windows whose markers it has signed. */
   MarkerSigner(
-      GroupParts group, SpooledLog log, SigningKey key, String name, Consumer<RangeSet> signed) {
+      GroupParts group, SpooledLog log, UnaryOperator<Marker> signer, Consumer<RangeSet> signed) {
     this.group = group;
     this.log = log;
-    this.key = key;
-    this.name = name;
+    this.signer = signer;
     this.signed = signed;
   }
 
@@ -45,19 +45,21 @@ final class MarkerSigner {
     if (busy || !hasWork()) {
       return;
     }
+    // The list has the past too, so the present one is true of any earlier window.
+    ReportedActions reported = log.reported();
     List<Marker> accounts =
         log.markers().tailMap(takenThroughWindow, false).values().stream()
             .limit(MARKERS_PER_TURN)
+.map(account -> account.listing(reported))
             .toList();
     takenThroughWindow = accounts.getLast().window();
     busy = true;
-    String mission = group.mission().name();
     group
         .signer()
         .execute(
             () -> {
               List<Marker> markers =
-                  accounts.stream().map(account -> key.sign(mission, name, account)).toList();
+                  accounts.stream().map(signer).toList();
               group.loop().execute(() -> finish(markers));
             });
   }

@@ -19,6 +19,7 @@ final class UnreportedActions {
   private final SourceDoubts doubts;
   private final Advice advice;
   private final AllowedActions allowed;
+  private final ReportedTimes times;
   private final long silenceMs;
 
   private @Nullable Concerns unreported;
@@ -30,6 +31,7 @@ final class UnreportedActions {
     this.doubts = doubts;
     this.advice = advice;
     staging = log.staging();
+    times = new ReportedTimes(log);
     silenceMs = group.settings().silenceMs();
     allowed = new AllowedActions(staging, group.mission(), log.agent(), advice::latestMission);
   }
@@ -44,6 +46,7 @@ final class UnreportedActions {
     List<Event> due =
         reported == null ? List.of() : allowed.catchUp(reported, recorder.completeMs());
     Concerns concerns = unreportedOf(reported, timeMs);
+    times.note(Math.min(recorder.completeMs(), timeMs), reported, concerns);
     if (!Objects.equals(concerns, unreported)) {
       unreported = concerns;
       unreportedThroughMs = 0;
@@ -87,7 +90,9 @@ final class UnreportedActions {
           .catchUp(reported, recorder.completeMs())
           .forEach(blind -> doubts.raise(Cause.LASTING, Line.UNNUMBERED, blind));
     }
-    return unreportedOf(reported, untilMs);
+    Concerns concerns = unreportedOf(reported, untilMs);
+    times.noteUntil(recorder.completeMs(), untilMs, reported, concerns);
+    return concerns;
   }
 
   Concerns reportedBy(SourceState source) {

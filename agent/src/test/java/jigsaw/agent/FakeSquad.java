@@ -59,7 +59,12 @@ final class FakeSquad {
   long marksThroughMs = Mission.NO_END;
 
   int hellos;
-  int newestVersion = FromAgent.REPEATING_VERSION;
+  int longestFrameBytes;
+  int newestVersion = FromAgent.VERSION;
+
+  /** It is less than the newest until the cluster is finalized. */
+  int grantedVersion = FromAgent.VERSION;
+
   int futureRejections;
   boolean conflicting;
 
@@ -120,6 +125,11 @@ final class FakeSquad {
     links.clear();
     events.values().removeIf(event -> event.timeMs() >= timeMs);
     markers.keySet().removeIf(window -> mission.endOf(window) > timeMs);
+  }
+
+  void finalizeUpgrade() {
+    grantedVersion = newestVersion;
+    links.forEach(link -> link.send(new ToAgent.Upgrade(grantedVersion).encode()));
   }
 
   void tellMirrored(long throughSeq) {
@@ -186,6 +196,7 @@ final class FakeSquad {
 
     @Override
     public void onFrame(byte[] frame) {
+      longestFrameBytes = Math.max(longestFrameBytes, frame.length);
       switch (FromAgent.decode(0, frame)) {
         case FromAgent.Seek _ -> throw new AssertionError("the squad has no partner to ask");
         case FromAgent.Hello _ when hanging.contains(node) -> {}
@@ -197,7 +208,7 @@ final class FakeSquad {
             link.send(
                 new ToAgent.Refused(
                         ToAgent.Refused.Cause.PROTOCOL,
-                        "the agent protocol has version 6, not 4 to 5")
+                        "the agent protocol has version %d, not 4 to %d".formatted(hello.version(), newestVersion))
                     .encode());
         case FromAgent.Hello hello -> {
           hellos++;
@@ -205,7 +216,7 @@ final class FakeSquad {
           loop.schedule(
               welcomeDelayMs * 1000,
               () -> {
-                link.send(new ToAgent.Welcome(hello.version(), world.wallMs(), grant()).encode());
+                link.send(new ToAgent.Welcome(Math.min(hello.version(), grantedVersion), world.wallMs(), grant()).encode());
                 announce(link);
               });
         }
@@ -281,6 +292,7 @@ final class FakeSquad {
 
     private void take(Marker marker) {
       assertThat(key.signed(mission.name(), "robot", marker)).isTrue();
+      assertThat(marker.reported() == null || Math.min(newestVersion, grantedVersion) >= 7).isTrue();
       long window = marker.window();
       RangeSet own = RangeSet.of(window, window);
       if (base != null && window < base.window()) {

@@ -152,13 +152,17 @@ final class Backlog {
   private List<Marker> takeMarkers(DueGate gate, long frameBytes) {
     List<Marker> markers = new ArrayList<>();
     RangeSet windows = waiting.windows();
-    while (!windows.isEmpty()
-        && gate.windowDue(windows.first(0))
-        && (long) markers.size() * MARKER_BYTES < frameBytes) {
+    for (long bytes = 0; !windows.isEmpty() && gate.windowDue(windows.first(0)) && bytes < frameBytes; ) {
       long window = windows.first(0);
       markers.add(Objects.requireNonNull(log.markers().get(window)));
       windows.remove(window, window);
+      bytes += bytesOf(markers.getLast());
     }
     return markers;
+  }
+
+  /** About what it takes in a frame. */
+  static int bytesOf(Marker marker) {
+    return MARKER_BYTES + (marker.reported() == null ? 0 : marker.reported().bytes());
   }
 }

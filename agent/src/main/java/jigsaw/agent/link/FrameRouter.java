@@ -238,8 +238,11 @@ final class FrameRouter {
           log.markers().subMap(windows.first(0), true, windows.max(), true).values().stream()
               .filter(marker -> windows.contains(marker.window()))
               .toList();
+      // Long lists of actions may not fit in one frame, and the backlog divides them.
+      if (markers.stream().mapToInt(Backlog::bytesOf).sum() <= 2 * MAX_LIVE_FRAME_BYTES) {
       link.send(new FromAgent.Markers(lane, urgent, markers), nowMs);
       backlog.waiting.windows().removeAll(windows);
+      }
     }
   }
 }

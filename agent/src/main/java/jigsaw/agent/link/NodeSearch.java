@@ -114,10 +114,10 @@ final class NodeSearch implements ReplicaLink.Owner {
   }
 
   @Override
-  public FromAgent hello(byte[] binding) {
+  public FromAgent hello(ReplicaLink link, byte[] binding) {
     return asksPartner
         ? new FromAgent.Seek(mission.name(), partner.region())
-        : route.hello().apply(binding).offering(FromAgent.VERSION);
+        : route.hello().apply(binding).offering(FromAgent.PLAIN_VERSION);
   }
 
   @Override
@@ -163,7 +163,7 @@ final class NodeSearch implements ReplicaLink.Owner {
     unansweredMs = calls / some.length % 2 == 0 ? Timings.NEXT_CALL_MS : HANDSHAKE_MS;
     call =
         new ReplicaLink(
-            some[Math.floorMod(calls, some.length)], loop, mission, new Backoff(), this);
+            some[Math.floorMod(calls, some.length)], loop, mission, new Backoff(), route.signer(), this);
     call.dial(dialer);
   }
 }

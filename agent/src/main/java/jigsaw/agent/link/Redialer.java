@@ -143,6 +143,14 @@ final class Redialer {
     link.dial(dialer);
   }
 
+  /** Replaces the call under way, which the node has answered. */
+  void dialInstead(ReplicaLink link, Dialer dialer) {
+    Objects.requireNonNull(call).close();
+    call = link;
+    lastChanceMs = Long.MIN_VALUE;
+    link.dial(dialer);
+  }
+
   /** When the call under way should be given up. */
   long expiresMs() {
     return call == null

@@ -1,5 +1,8 @@
 package jigsaw.agent.link;
 
+import jigsaw.core.log.Marker;
+import java.util.function.UnaryOperator;
+import java.util.List;
 import java.util.Objects;
 import jigsaw.agent.link.FailureDetector.Health;
 import jigsaw.core.bytes.MalformedException;
@@ -21,7 +24,7 @@ final class ReplicaLink implements Link.Handler {
   /** What a link tells. It has already taken note itself. */
   interface Owner {
     /** The link's first frame. */
-    FromAgent hello(byte[] binding);
+    FromAgent hello(ReplicaLink link, byte[] binding);
 
     void heard(ReplicaLink link, ToAgent message);
 
@@ -39,11 +42,16 @@ final class ReplicaLink implements Link.Handler {
   final DueGate gate;
 
   private final Loop loop;
+  private final UnaryOperator<Marker> signer;
   private final Owner owner;
   private final long[] sentBytes = new long[2];
   private final long[] limitBytes = new long[2];
   private Runnable hangUp = () -> {};
   private @Nullable Link link;
+
+  /** Of the protocol: the version to offer, and after Welcome the one that is granted. */
+  private int version = FromAgent.VERSION;
+
   private boolean reached;
   private boolean welcomed;
   private boolean polled;
@@ -64,13 +72,23 @@ final class ReplicaLink implements Link.Handler {
   private long goodSinceMs = FailureDetector.NEVER;
   private long answeringSinceMs = FailureDetector.NEVER;
 
-  ReplicaLink(int node, Loop loop, Mission mission, Backoff backoff, Owner owner) {
+  ReplicaLink(int node, Loop loop, Mission mission, Backoff backoff, UnaryOperator<Marker> signer, Owner owner) {
+ this.signer = signer;
     detector = new FailureDetector(backoff);
     this.node = node;
     this.loop = loop;
     this.owner = owner;
     gate = new DueGate(loop, mission);
     dialledMs = Alarm.nowMs(loop);
+  }
+
+  int version() {
+    return version;
+  }
+
+  /** Has it offer an older version. Call it before it dials. */
+  void offer(int older) {
+    version = older;
   }
 
   void dial(Dialer dialer) {
@@ -171,7 +189,15 @@ final class ReplicaLink implements Link.Handler {
   /** Returns the frame's length. */
   int send(FromAgent.Markers markers, long nowMs) {
     markers.markers().forEach(each -> outstanding.windows().add(each.window(), each.window()));
-    return send(markers.lane(), markers.encode(), nowMs);
+    List<Marker> readable = markers.markers().stream().map(this::inItsVersion).toList();
+    return send(markers.lane(), new FromAgent.Markers(markers.lane(), markers.urgent(), readable).encode(), nowMs);
+  }
+
+  /** A cluster that is not finalized takes no list of actions, and the signature covers that. */
+  private Marker inItsVersion(Marker marker) {
+    return version >= FromAgent.VERSION || marker.reported() == null
+        ? marker
+        : signer.apply(marker.listing(null));
   }
 
   @Override
@@ -193,6 +219,7 @@ final class ReplicaLink implements Link.Handler {
     switch (message) {
       case ToAgent.Welcome welcome -> {
         welcomed = true;
+        version = welcome.version();
         detector.onWelcome(nowMs - helloMs);
         grant(welcome.credit());
       }
@@ -208,6 +235,7 @@ final class ReplicaLink implements Link.Handler {
       }
       case ToAgent.Expired expired ->
           answered(new EntryRanges(expired.events(), expired.windows()), nowMs);
+      case ToAgent.Upgrade upgrade -> version = upgrade.version();
       case ToAgent.Pace pace -> detector.onPace(pace);
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
       case ToAgent.Ease ease -> easedRules = ease.rules();
@@ -235,7 +263,7 @@ final class ReplicaLink implements Link.Handler {
     link = opened;
     reached = true;
     helloMs = Alarm.nowMs(loop);
-    opened.send(owner.hello(opened.binding()).encode());
+    opened.send(owner.hello(this, opened.binding()).encode());
   }
 
   private int send(Lane lane, byte[] frame, long nowMs) {

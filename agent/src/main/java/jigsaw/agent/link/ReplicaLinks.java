@@ -38,7 +38,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   private final Loop loop;
   private final Mission mission;
   private final RandomGenerator random;
-  private final Function<byte[], FromAgent.Hello> hello;
+  private final SquadRoute route;
   private final Listener listener;
   private final Backoff backoff = new Backoff();
   private final LinkDemand demand;
@@ -59,7 +59,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     this.loop = loop;
     this.mission = mission;
     this.random = random;
-    this.hello = route.hello();
+    this.route = route;
     this.listener = listener;
     demand = new LinkDemand(random);
     placementVersion = route.cluster().placementVersion();
@@ -166,12 +166,15 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   }
 
   @Override
-  public FromAgent.Hello hello(byte[] binding) {
-    return hello.apply(binding);
+  public FromAgent.Hello hello(ReplicaLink link, byte[] binding) {
+    return route.hello().apply(binding).offering(link.version());
   }
 
   @Override
   public void heard(ReplicaLink link, ToAgent message) {
+    if (message instanceof ToAgent.Refused refused && callsAgainInOlderVersion(link, refused)) {
+      return;
+    }
     boolean welcome = message instanceof ToAgent.Welcome;
     if (welcome) {
       redialerOf(link).succeeded();
@@ -198,8 +201,27 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     }
     if (message instanceof ToAgent.Refused refused) {
       redialerOf(link).refused();
-      end(link, refused.cause() != ToAgent.Refused.Cause.BUSY && !refused.isOfVersion());
+      end(link, refused.cause() != ToAgent.Refused.Cause.BUSY);
     }
+  }
+
+  /**
+   * A node of an earlier release refuses a version that it does not know. Only the next call offers
+   * less, so that the agent uses the newest version as soon as that node has been upgraded.
+   */
+  private boolean callsAgainInOlderVersion(ReplicaLink link, ToAgent.Refused refusal) {
+    int older = refusal.newestVersion().orElse(link.version());
+    if (link.wasWelcomed() || older >= link.version() || older < FromAgent.PLAIN_VERSION) {
+      return false;
+    }
+    ReplicaLink next = newLink(link.node);
+    next.offer(older);
+    redialerOf(link).dialInstead(next, search.dialer());
+    return true;
+  }
+
+  private ReplicaLink newLink(int node) {
+    return new ReplicaLink(node, loop, mission, backoff, route.signer(), this);
   }
 
   @Override
@@ -369,7 +391,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
         }
         if (nowMs >= fromMs) {
           redialer.dial(
-              new ReplicaLink(redialer.node, loop, mission, backoff, this),
+              newLink(redialer.node),
               search.dialer(),
               isHandshaking(),
               spare,

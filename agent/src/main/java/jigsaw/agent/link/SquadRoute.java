@@ -1,5 +1,7 @@
 package jigsaw.agent.link;
 
+import jigsaw.core.log.Marker;
+import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.function.Function;
 import jigsaw.host.Dialer;
@@ -12,9 +14,10 @@ import jigsaw.wire.agent.ToAgent;
  * @param cluster the nodes that it was enrolled with
  * @param nodes the replicas, the most preferred first
  * @param hello signs a Hello for a link's binding
+ * @param signer signs a marker
  */
 public record SquadRoute(
     ToAgent.Nodes cluster,
     List<Integer> nodes,
     Dialer dialer,
-    Function<byte[], FromAgent.Hello> hello) {}
+    Function<byte[], FromAgent.Hello> hello, UnaryOperator<Marker> signer) {}

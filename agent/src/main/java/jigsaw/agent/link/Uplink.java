@@ -432,6 +432,7 @@ public final class Uplink {
           listener.granted(welcome.version());
           listener.relinked();
         }
+        case ToAgent.Upgrade upgrade -> listener.granted(upgrade.version());
         case ToAgent.Sighted sighting -> {
           listener.sighted(sighting);
           return;

@@ -99,11 +99,11 @@ public final class Spool {
             + files.recover(
                 snapshot -> recoveredVersion = SpoolFormat.restore(mission, logs, snapshot),
                 block -> SpoolFormat.replay(logs, block));
-    if (recoveredVersion < SpoolFormat.VERSION) {
+    if (recoveredVersion < SpoolFormat.FIRST_COMPLETE_VERSION) {
       logs.forEach(log -> SpoolFormat.upgrade(mission, log, recoveredVersion));
       files.removeOldFiles();
     }
-    if (generation == 1 || recoveredVersion < SpoolFormat.VERSION) {
+    if (generation == 1 || recoveredVersion < SpoolFormat.FIRST_COMPLETE_VERSION) {
       adopt.accept(this);
     }
     if (generation > 1 && files.endedUncleanly()) {
@@ -272,6 +272,7 @@ public final class Spool {
   /** Numbers the event, which has its final time. */
   public Event append(SpooledLog log, Event event, long timeMs) {
     Event numbered = event.stamped(log.lastSeq() + 1, timeMs);
+    log.endOff(timeMs);
     log.add(numbered, SpoolFormat.beginEvent(log, unwritten));
     if (unwritten.size() >= EAGER_BYTES) {
       syncSoonest();

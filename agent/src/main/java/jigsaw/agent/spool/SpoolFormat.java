@@ -16,9 +16,12 @@ final class SpoolFormat {
   /**
    * Version 1 has only the first two kinds of record, and version 2 no {@link Staging}. Version 3
    * knows only numbered feeds, and not which of an agent's logs it holds. Version 4 has clients
-   * with no names, and no open doubts.
+   * with no names, and no open doubts. Version 5 does not say which actions were reported.
    */
-  static final int VERSION = 5;
+  static final int VERSION = 6;
+
+  /** A spool of an earlier version must be completed by {@link #upgrade}. */
+  static final int FIRST_COMPLETE_VERSION = 5;
 
   private static final int MARKER = 0;
   private static final int WHOLE_EVENT = 1;

@@ -1,5 +1,6 @@
 package jigsaw.agent.spool;
 
+import jigsaw.core.log.ReportedActions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -211,7 +212,28 @@ public final class SpooledLog {
     return Collections.unmodifiableNavigableMap(markers);
   }
 
-  /** Keeps a marker's signature in memory. It is not stored, as signing again gives the same. */
+  /** What its markers list, or null while no source has been heard. */
+  public @Nullable ReportedActions reported() {
+    return reportedIfOffUntil(Mission.NO_END);
+  }
+
+  /** A robot that is off does nothing until its next event, whatever its sources report. */
+  private @Nullable ReportedActions reportedIfOffUntil(long timeMs) {
+    ReportedActions reported = staging.reported();
+    return reported == null || last().type() != EventType.OFF
+        ? reported
+        : reported.idle(last().timeMs(), timeMs);
+  }
+
+  /** Call it before an event of that time is added. */
+  void endOff(long timeMs) {
+    ReportedActions reported = last().type() == EventType.OFF ? reportedIfOffUntil(timeMs) : null;
+    if (reported != null) {
+      staging.setReported(reported, staging.reportedThroughMs());
+    }
+  }
+
+  /** Keeps a marker's list and signature in memory. They are not stored, as it can be signed again. */
   public void signed(Marker marker) {
     markers.replace(marker.window(), marker);
   }

@@ -1,5 +1,6 @@
 package jigsaw.agent.spool;
 
+import jigsaw.core.log.ReportedActions;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -65,7 +66,8 @@ public final class Staging {
     PUT_UNSEEN,
     ADD_DOUBT,
     REMOVE_DOUBT,
-    SET_FIRST_SETTING
+    SET_FIRST_SETTING,
+    SET_REPORTED
   }
 
   private final NavigableMap<Long, Deque<Event>> queue = new TreeMap<>();
@@ -86,6 +88,8 @@ public final class Staging {
   private @Nullable Long firstSetting;
   private long refusedFromMs = Long.MAX_VALUE;
   private @Nullable KnownRow knownRow;
+  private @Nullable ReportedActions reported;
+  private long reportedThroughMs;
 
   /** Begins a record. Until recovery is over, the records go nowhere. */
   private Supplier<ByteWriter> journal = ByteWriter::new;
@@ -219,6 +223,29 @@ public final class Staging {
   public void setKnownRow(KnownRow row) {
     row.write(begin(Change.SET_KNOWN_ROW));
     knownRow = row;
+  }
+
+  /** What its sources have reported and when, or null if none has been heard. */
+  public @Nullable ReportedActions reported() {
+    return reported;
+  }
+
+  /** Whatever a source says later, it has reported nothing more before that time. */
+  public long reportedThroughMs() {
+    return reportedThroughMs;
+  }
+
+  public void setReported(ReportedActions actions, long throughMs) {
+    if (!actions.equals(reported) || throughMs != reportedThroughMs) {
+      actions.write(begin(Change.SET_REPORTED).varint(throughMs));
+      reported = actions;
+      reportedThroughMs = throughMs;
+    }
+  }
+
+  private void readReported(ByteReader in) {
+    reportedThroughMs = in.varint();
+    reported = ReportedActions.read(in);
   }
 
   /** The earliest time of what found no room and has no blind yet, or Long.MAX_VALUE. */
@@ -374,6 +401,7 @@ public final class Staging {
       case REMOVE_DOUBT -> removeDoubt(OpenDoubt.read(in));
       case OLD_PUT_UNSEEN -> putUnseen(SourceState.readVersion4(in).underItsName());
       case SET_FIRST_SETTING -> firstSetting = in.signed();
+      case SET_REPORTED -> readReported(in);
       case SET_OFF -> setLastOff(LastOff.read(in));
       case TAKE_UNCLEAN_STOP -> takeUncleanStop();
       case SET_KNOWN_ROW -> setKnownRow(KnownRow.read(in));
@@ -396,6 +424,10 @@ public final class Staging {
     rest.list(knownRow == null ? List.<KnownRow>of() : List.of(knownRow), KnownRow::write);
     rest.varint(refusedFromMs).list(doubts, OpenDoubt::write);
     rest.list(Stream.ofNullable(firstSetting).toList(), (setting, to) -> to.signed(setting));
+    rest.bool(reported != null);
+    if (reported != null) {
+ reported.write(rest.varint(reportedThroughMs));
+}
     return out ->
         out.blob(lines)
             .list(events, (event, to) -> EventCodec.write(event, EventCodec.ORIGIN, to))
@@ -431,6 +463,9 @@ public final class Staging {
       doubts = in.list(OpenDoubt::read);
       in.list(ByteReader::signed).forEach(setting -> firstSetting = setting);
     }
+    if (version > 5 && in.bool()) {
+ readReported(in);
+}
   }
 
   private ByteWriter writeLocator(ByteWriter out) {

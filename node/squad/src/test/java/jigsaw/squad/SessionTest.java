@@ -1,5 +1,9 @@
 package jigsaw.squad;
 
+import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.bytes.Release;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.ReportedActions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -44,14 +48,53 @@ class SessionTest {
 
   @Test
   void aHelloOfAnotherVersionIsToldWhichOnesAreServed() {
-    for (int version : new int[] {3, FromAgent.REPEATING_VERSION + 1}) {
+    for (int version : new int[] {3, FromAgent.VERSION + 1}) {
       TestLink link =
           cluster.dial(
               0, _ -> new FromAgent.Hello(version, TestCluster.MISSION, "d-0", 0, new byte[64]));
       expectRefusal(link, Refused.Cause.PROTOCOL);
       assertThat(link.refusalDetail)
-          .contains("version " + version + ", not 4 to " + FromAgent.REPEATING_VERSION);
+          .contains("version " + version + ", not 4 to " + FromAgent.VERSION);
     }
+  }
+
+  @Test
+  void aMarkerMayListActionsOnlyOnceTheClusterIsFinalized() {
+    Release release = new Release("test", FormatChange.REPORTED_ACTIONS.format());
+    release.use(FormatChange.REPEATED_OFFS.format());
+    release.run(
+        () -> {
+          world.runFor(TestCluster.WINDOW_MS);
+          Marker plain = cluster.firstMarker(0, List.of());
+          Marker listing =
+              TestCluster.key(0).sign(TestCluster.MISSION, "d-0", plain.listing(ReportedActions.NONE));
+          TestLink early = cluster.connect(0, 0);
+          early.send(listing);
+          expectRefusal(early, Refused.Cause.PROTOCOL);
+
+          TestLink link = cluster.connect(0, 0);
+          TestLink ofLastRelease =
+              cluster.dial(
+                  0,
+                  binding ->
+                      TestCluster.key(1)
+                          .hello(TestCluster.MISSION, "d-1", 0, binding)
+                          .offering(FromAgent.REPEATING_VERSION));
+          cluster.await(ofLastRelease::isWelcome, 1000);
+          assertThat(link.version).isEqualTo(FromAgent.REPEATING_VERSION);
+          release.use(release.newestFormat());
+          link.send(plain);
+          ofLastRelease.send(cluster.firstMarker(1, List.of()));
+          cluster.await(() -> !link.ackedWindows.isEmpty() && !ofLastRelease.ackedWindows.isEmpty(), 2000);
+          assertThat(link.version).isEqualTo(FromAgent.VERSION);
+          assertThat(ofLastRelease.version).isEqualTo(FromAgent.REPEATING_VERSION);
+
+          // The same marker in the other form is no second account.
+          TestLink other = cluster.connect(0, 1);
+          other.send(listing);
+          cluster.await(() -> !other.ackedWindows.isEmpty(), 2000);
+          assertThat(other.rejects).isEmpty();
+        });
   }
 
   @Test

@@ -108,6 +108,7 @@ final class TestLink implements Link.Handler {
         version = welcome.version();
         credit = welcome.credit();
       }
+      case ToAgent.Upgrade upgrade -> version = upgrade.version();
       case Refused refused -> {
         refusal = refused.cause();
         refusalDetail = refused.detail();

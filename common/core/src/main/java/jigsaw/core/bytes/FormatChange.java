@@ -77,6 +77,8 @@ public enum FormatChange {
   MATCHED_RULES(4),
   /** The news of an incident is numbered by its time, and saved incidents keep those numbers. */
   TIMED_NEWS(4),
+  /** A marker may list the actions that its log accounts for. */
+  REPORTED_ACTIONS(4),
   ;
 
   private final int format;

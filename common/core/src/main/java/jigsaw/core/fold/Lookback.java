@@ -69,6 +69,9 @@ final class Lookback {
   /** The last number of the base that it has taken notice of. */
   private long skippedSeq;
 
+  /** The doubt about unreported actions has been raised until then. It is not saved. */
+  private long unreportedUntilMs;
+
   /** The events whose lifts are still to be repeated, once all else is done. It is not saved. */
   private @Nullable RangeSet overtaken;
 
@@ -107,13 +110,14 @@ final class Lookback {
     if (firstSeq == UNLOCATED) {
       done = locate(source, live) ? maxEvents : 0;
     } else if (!owed.isEmpty()) {
-      done = foldOwed(maxEvents, source, reducers);
+      done = foldOwed(maxEvents, source, reducers, live);
     }
     return owed.isEmpty() ? done + repeatLifts(maxEvents, source, live) : done;
   }
 
   private int repeatLifts(int maxEvents, EventSource source, OrderedChecks live) {
     if (overtaken == null) {
+      doubtUnreported(wholeThroughSeq, Mission.NO_END, live);
       overtaken = RangeSet.of(wholeThroughSeq + 1, live.sealer.nextSeq() - 1);
       positionTracker.handOverDoubts(live.positionTracker, wholeThroughSeq);
     }
@@ -133,7 +137,7 @@ final class Lookback {
     return source.readAtHand(agent, from, Math.min(numbers.last(0), from + maxEvents - 1));
   }
 
-  private int foldOwed(int maxEvents, EventSource source, List<Reducer> reducers) {
+  private int foldOwed(int maxEvents, EventSource source, List<Reducer> reducers, OrderedChecks live) {
     LogBase base = source.base(agent);
     if (base != null && owed.first(0) <= base.lastSeq() && skippedSeq < base.lastSeq()) {
       skipTo(base);
@@ -158,9 +162,9 @@ final class Lookback {
     counted.removeIf(event -> event.timeMs() < countsFromMs);
     List<Event> events = batch.events();
     for (int i = 1; i < events.size(); i++) {
-      follow(events.get(i - 1), events.get(i));
+      follow(events.get(i - 1), events.get(i), live);
     }
-    follow(events.getLast(), next == null ? null : next.first());
+    follow(events.getLast(), next == null ? null : next.first(), live);
     reportAfterService(counted);
     for (Rule rule : rulebook.rules()) {
       if (rule.sinceMsOfPlacesAfter(task.afterChangeNumber) != Mission.NO_END) {
@@ -170,7 +174,7 @@ final class Lookback {
     return batch.events().size();
   }
 
-  private void follow(Event event, @Nullable Event next) {
+  private void follow(Event event, @Nullable Event next, OrderedChecks live) {
     boolean inOrder = event.seq() > skippedSeq && event.seq() <= wholeThroughSeq;
     if (copies != null) {
       copies.fold(inOrder ? positionTracker.fixCarriedThrough(event.seq() - 1) : null, event, next);
@@ -180,8 +184,30 @@ final class Lookback {
         excursions.inspectAgain(
             positionTracker.hasHadFix() ? positionTracker.lastFix() : null, event);
       }
+      // The first fix that is read lies before all that matters, and what follows spreads from it.
+      if (event.seq() > firstSeq || firstSeq == 1) {
+        Mission mission = rulebook.mission();
+        doubtUnreported(event.seq() - 1, mission.endOf(mission.windowOf(event.timeMs())), live);
+      }
       positionTracker.accept(event);
     }
+  }
+
+  /**
+   * Asks the last sealed marker which actions nothing reported, from the last fix until that time.
+   * Windows that are sealed after the change raise that doubt by themselves.
+   */
+  private void doubtUnreported(long lastSeq, long untilMs, OrderedChecks live) {
+    if (live.unreported.isEmpty() || untilMs <= unreportedUntilMs) {
+      return;
+    }
+    long fixedMs = positionTracker.hasHadFix() ? positionTracker.lastFix().timeMs() : 0;
+    long changedMs = rulebook.mission().history().agreesWithUntilMs(task.afterChangeNumber);
+    live.unreported.raise(
+        new UnreportedActions.Start(lastSeq, positionTracker.anchor(), positionTracker.disproof(), 0),
+        Math.max(Math.max(task.sinceMs, fixedMs), unreportedUntilMs),
+        Math.min(untilMs, Math.min(changedMs, live.sealer.markedEndMs())));
+    unreportedUntilMs = untilMs;
   }
 
   private void reportAfterService(List<Event> events) {

@@ -31,8 +31,10 @@ final class OrderedChecks {
   // Flags in a checkpoint.
   private static final int FAULTY = 1;
   private static final int BEEN_ABROAD = 2;
+  private static final int LACKS_ACTIONS = 4;
 
   final PositionTracker positionTracker;
+  final UnreportedActions unreported;
   final Sealer sealer;
   final StrayCheck strayCheck;
   final FoldedTimes times = new FoldedTimes();
@@ -69,7 +71,8 @@ final class OrderedChecks {
     this.limits = new LimitsCheck(rulebook, agent, () -> source.base(agent), this::breached);
     this.positionTracker =
         new PositionTracker(rulebook, agent, excursions == null ? sink : excursions.watch);
-    this.sealer = new Sealer(mission, agent, positionTracker);
+    this.unreported = new UnreportedActions(rulebook, agent, excursions == null ? sink : excursions.watch);
+    this.sealer = new Sealer(mission, agent, positionTracker, unreported);
     this.strayCheck = new StrayCheck(rulebook, agent, sealer);
   }
 
@@ -293,10 +296,11 @@ final class OrderedChecks {
     strayCheck.write(out);
     out.u8(
         (fault != null ? FAULTY : 0)
-            | (excursions != null && excursions.hasReportedAny() ? BEEN_ABROAD : 0));
+            | (excursions != null && excursions.hasReportedAny() ? BEEN_ABROAD : 0) | (unreported.isEmpty() ? 0 : LACKS_ACTIONS));
     if (fault != null) {
       out.choice(fault);
     }
+    unreported.write(out);
     limits.write(out);
     positionTracker.write(tail, out);
     sealer.write(tail, out);
@@ -309,6 +313,9 @@ final class OrderedChecks {
       excursions.assumeReported();
     }
     fault = (flags & FAULTY) != 0 ? in.choice(Missing.Cause.values()) : null;
+    if ((flags & LACKS_ACTIONS) != 0) {
+ unreported.restore(in);
+}
     limits.restore(in);
     positionTracker.restore(tail, in);
     sealer.restore(tail, in);

@@ -30,6 +30,7 @@ final class Sealer {
   private final int agent;
   private final StandDowns standDowns;
   private final PositionTracker positionTracker;
+  private final UnreportedActions unreported;
   private final MutableEvent latest = new MutableEvent();
 
   /** The sealed boundary, then those of later windows that have ended. */
@@ -47,7 +48,8 @@ final class Sealer {
     EVENTS_BEHIND_IT
   }
 
-  Sealer(Mission mission, int agent, PositionTracker positionTracker) {
+  Sealer(Mission mission, int agent, PositionTracker positionTracker, UnreportedActions unreported) {
+ this.unreported = unreported;
     this.mission = mission;
     this.agent = agent;
     this.standDowns = mission.service(agent).standDowns();
@@ -154,6 +156,7 @@ final class Sealer {
         || !Arrays.equals(match.digest(), marker.digest())) {
       return Outcome.WRONG_DIGEST;
     }
+    unreported.seal(marker, markedEndMs, boundaries);
     while (sealed().seq() < marker.lastSeq()) {
       boundaries.removeFirst();
     }
@@ -171,6 +174,7 @@ final class Sealer {
     chain = new DigestChain(mission.windowMs(), base.marker().digest());
     hashedSeq = base.lastSeq();
     markedEndMs = mission.endOf(base.marker().window());
+    unreported.follow(base.marker());
     boundaries.clear();
     boundaries.add(
         new Boundary(

@@ -12,11 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A frame that an agent sends. The first on a link is {@link Hello}; the rest follow Welcome. */
 public sealed interface FromAgent {
-  /** The version that has every frame. Version 4 has no {@link ToAgent.Expired}. */
-  int VERSION = 5;
+  /** The newest version. Its markers may list their {@link Marker#reported} actions. */
+  int VERSION = 7;
 
-  /** It has the same frames. A node grants it once every node takes a repeated off. */
+  /** From this version on, an agent may repeat an off, and mark windows after the mission's end. */
   int REPEATING_VERSION = 6;
+
+  /** The first version that has {@link ToAgent.Expired}. */
+  int PLAIN_VERSION = 5;
 
   /** That of the release before, whose agents a node must serve. */
   int OLDEST_VERSION = 4;
@@ -41,14 +44,14 @@ public sealed interface FromAgent {
   /** Reads a version of the protocol, and refuses one that this code does not speak. */
   static int readVersion(ByteReader in) {
     int version = in.u8();
-    if (version < OLDEST_VERSION || version > REPEATING_VERSION) {
+    if (version < OLDEST_VERSION || version > VERSION) {
       throw new MalformedException(
           "the agent protocol has version "
               + version
               + ", not "
               + OLDEST_VERSION
               + " to "
-              + REPEATING_VERSION);
+              + VERSION);
     }
     return version;
   }

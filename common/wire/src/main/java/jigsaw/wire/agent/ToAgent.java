@@ -1,5 +1,8 @@
 package jigsaw.wire.agent;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.OptionalInt;
 import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
@@ -30,6 +33,7 @@ public sealed interface ToAgent {
   int PARTNER = 0x29;
   int EASE = 0x30;
   int SIGHTED = 0x31;
+  int UPGRADE = 0x32;
 
   byte[] encode();
 
@@ -40,6 +44,7 @@ public sealed interface ToAgent {
     ToAgent message =
         switch (tag) {
           case WELCOME -> new Welcome(FromAgent.readVersion(in), in.varint(), Credit.read(in));
+          case UPGRADE -> new Upgrade(FromAgent.readVersion(in));
           case REFUSED -> new Refused(in.choice(Refused.Cause.values()), in.text());
           case ACK -> new Ack(RangeSet.read(in), RangeSet.read(in), Credit.read(in));
           case REJECT ->
@@ -92,6 +97,17 @@ public sealed interface ToAgent {
     }
   }
 
+  /**
+   * Says that the cluster has been finalized, so that the link follows a later version from now on.
+   * It goes only to an agent whose Hello offered version 7.
+   */
+  record Upgrade(int version) implements ToAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter(2).u8(UPGRADE).u8(version).toBytes();
+    }
+  }
+
   /** Ends the link, before or after Welcome. The detail is for a person. */
   record Refused(Refused.Cause cause, String detail) implements ToAgent {
     /** Why. The order is part of the wire format. */
@@ -107,9 +123,15 @@ public sealed interface ToAgent {
       BUSY
     }
 
-    /** Whether the node does not speak the Hello's version. Release 0.6.0 says so only in words. */
-    public boolean isOfVersion() {
-      return cause == Cause.PROTOCOL && detail.contains("protocol has version");
+    private static final Pattern VERSIONS =
+        Pattern.compile("protocol has version \\d+, not \\d+ to (\\d{1,3})");
+
+    /** The newest version that the node speaks, if it has refused the Hello for its version. */
+    public OptionalInt newestVersion() {
+      Matcher named = VERSIONS.matcher(detail);
+      return cause == Cause.PROTOCOL && named.find()
+          ? OptionalInt.of(Integer.parseInt(named.group(1)))
+          : OptionalInt.empty();
     }
 
     @Override

@@ -14,12 +14,7 @@ final class Statements {
   }
 
   static byte[] marker(String mission, String agent, Marker marker) {
-    return begin("jigsaw marker 1", mission, agent)
-        .varint(marker.window())
-        .varint(marker.lastSeq())
-        .raw(marker.digest())
-        .bool(marker.withinLimits())
-        .toBytes();
+    return marker.writeSigned(begin("jigsaw marker 1", mission, agent)).toBytes();
   }
 
   private static ByteWriter begin(String purpose, String mission, String agent) {

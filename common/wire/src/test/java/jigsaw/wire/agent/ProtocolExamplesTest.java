@@ -1,5 +1,7 @@
 package jigsaw.wire.agent;
 
+import java.util.Set;
+import jigsaw.core.log.ReportedActions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,8 +48,12 @@ class ProtocolExamplesTest {
           Event.position(0, 539_921_000, -15_418_000).stamped(1, T + 50),
           Event.collect(0, 539_921_000, -15_418_000, "imagery", "site-412").stamped(2, T + 100),
           Event.emit(0, 539_921_000, -15_417_000, 12).stamped(3, T + 150));
+  private static final ReportedActions REPORTED =
+      ReportedActions.NONE
+          .changedTo(Set.of("collect", "emit"), 0, 0)
+          .changedTo(Set.of("collect"), T + 5000, T + 5000);
   private static final Marker MARKER =
-      KEY.sign("harrowgate", "d-17", new Marker(0, WINDOW, 3, digest(), true, new byte[0]));
+      KEY.sign("harrowgate", "d-17", new Marker(0, WINDOW, 3, digest(), true, REPORTED, new byte[0]));
   private static final FromAgent.Hello HELLO = KEY.hello("harrowgate", "d-17", T, BINDING);
   private static final Credit CREDIT = new Credit(65_536, 131_072);
 
@@ -71,7 +77,8 @@ class ProtocolExamplesTest {
           new FromAgent.Markers(Lane.REPLAY, List.of(MARKER)));
   private static final Map<String, ToAgent> TO_AGENT =
       Map.ofEntries(
-          Map.entry("welcome", new ToAgent.Welcome(5, T, CREDIT)),
+          Map.entry("welcome", new ToAgent.Welcome(7, T, CREDIT)),
+Map.entry("upgrade", new ToAgent.Upgrade(7)),
           Map.entry("refused", new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "starting")),
           Map.entry("ack", new ToAgent.Ack(RangeSet.of(1, 3), RangeSet.of(WINDOW, WINDOW), CREDIT)),
           Map.entry(
@@ -138,8 +145,10 @@ class ProtocolExamplesTest {
     assertThat(PUBLIC.signed("harrowgate", "d-17", MARKER)).isTrue();
     assertThat(PUBLIC.signed("other", "d-17", MARKER)).isFalse();
     assertThat(PUBLIC.signed("harrowgated", "-17", MARKER)).isFalse();
-    Marker shortened = new Marker(0, WINDOW, 2, digest(), true, MARKER.signature());
+    Marker shortened = new Marker(0, WINDOW, 2, digest(), true, REPORTED, MARKER.signature());
     assertThat(PUBLIC.signed("harrowgate", "d-17", shortened)).isFalse();
+    Marker unlisted = new Marker(0, WINDOW, 3, digest(), true, MARKER.signature());
+    assertThat(PUBLIC.signed("harrowgate", "d-17", unlisted)).isFalse();
     assertThatThrownBy(() -> VerifyingKey.fromBase64("AAAA")).hasMessageContaining("3 bytes");
   }
 

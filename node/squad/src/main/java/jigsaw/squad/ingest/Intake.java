@@ -280,6 +280,10 @@ final class Intake {
     if (!(FromAgent.decode(session.agent.index, frame) instanceof FromAgent.Markers sent)) {
       throw new MalformedException("its tag " + frame[0] + " is out of turn");
     }
+    if (!session.mayListActions()
+        && sent.markers().stream().anyMatch(marker -> marker.reported() != null)) {
+      throw new MalformedException("a marker lists actions, which this link's version does not allow");
+    }
     LongSummaryStatistics windows =
         sent.markers().stream().mapToLong(Marker::window).summaryStatistics();
     if (waitsToCompare(session, frame, LogKind.MARKERS, windows.getMin(), windows.getMax())) {

@@ -59,7 +59,11 @@ public final class Session {
   private final HealthNotices notices;
   private final Reports reports;
   private final Link link;
+
+  /** Of the protocol: the version that the agent offered, and the one that the link follows. */
   private final int version;
+
+  private int granted;
   boolean keepsStamps;
   Mirroring mirroring = Mirroring.NONE;
   private ToAgent.@Nullable Partner toldPartner;
@@ -118,13 +122,36 @@ public final class Session {
 
   void welcome() {
     bePrompt();
-    int granted =
-        FormatChange.REPEATED_OFFS.isInUse() ? version : Math.min(version, FromAgent.VERSION);
+    granted = grantable();
     send(new ToAgent.Welcome(granted, stripe.loop().wallMs(), grant()));
     tellPace();
   }
 
+  /** A version is granted only once every node can take what it allows. */
+  private int grantable() {
+    if (FormatChange.REPORTED_ACTIONS.isInUse()) {
+      return version;
+    }
+    return Math.min(
+        version,
+        FormatChange.REPEATED_OFFS.isInUse() ? FromAgent.REPEATING_VERSION : FromAgent.PLAIN_VERSION);
+  }
+
+  /** A link may outlast {@code cluster finalize} by weeks. */
+  private void tellUpgrade() {
+    if (granted < version && version >= FromAgent.VERSION && granted < grantable()) {
+      granted = grantable();
+      send(new ToAgent.Upgrade(granted));
+    }
+  }
+
+  /** An earlier release could not read one, and the cluster may yet go back to that. */
+  boolean mayListActions() {
+    return granted >= FromAgent.VERSION;
+  }
+
   void pong(FromAgent.Ping ping) {
+    tellUpgrade();
     long clusterMs = ToAgent.Pong.NO_TIME;
     if (ping.wallMs() != ToAgent.Pong.NO_TIME) {
       clusterMs = stripe.loop().wallMs();
@@ -275,6 +302,7 @@ public final class Session {
     send(new ToAgent.Ack(unacknowledged.events(), unacknowledged.windows(), grant()));
     unacknowledged = EntryRanges.none();
     tellPace();
+    tellUpgrade();
     tellMirrored();
     tellEase();
     if (version > 4) {

@@ -28,3 +28,30 @@ The expected failure in `ChangedMissionTest` then passed, as did 100 stories wit
 | Not run | Proofs, retention and `status` with those blinds, and any real process |
 
 A log that states once what its sources report would do the same with no blinds. It needs new state in every fold and checkpoint, and was not built.
+
+## The marker signs the list (0.8.0)
+
+The log cannot doubt an action that the agent has never heard of, but it can say what it does account for. So a marker now signs that (`ReportedActions`), and the fold raises
+the doubt of a `blind` for whatever else the row and the rules allow, before it reports the seal (`UnreportedActions`). Nothing waits and nothing is logged. The same list closes two
+false Clears that no row had named: a new rule's lookback, and a backtest.
+
+The plan was a list with one "since" for each action. Three parts of it changed while it was built.
+
+| planned | built | why |
+|---|---|---|
+| The agent keeps the marker before each change of the list, and the sealer does not jump over it | Each list also has the last 16 spans that have ended | After lost disks an agent sends only its newest marker again, and in a long jam it thins its markers out. A sealer that waits for an older one could then wait for good. With the past in it, any one marker gives the same doubt as all of them, and a lookback can see behind a source's restart |
+| The list has what the sources report | It also has the actions for which the agent records `blind` | Otherwise each such `blind` has a twin, which is raised only at the seal. A place ignores a `recovered` that comes before the doubt that it lifts, so by reading the twin could outlive a recovery. It would also have had to copy each excuse that the agent grants, such as a prompt first start |
+| An `off` is no break | An `off` lists every action until the next event | A parked robot that never reports the action would have put its whole night in doubt in a backtest, and a proof of the night's Clears would have failed |
+
+**Two forms of one marker.** The form cannot be fixed when the window is marked: a robot that has never had a link does not know whether its cluster is finalized, and a restore can
+take that back. So the spool stores one list for the log, the signer adds it, and a link of an older version signs the marker again without it. `sameAccount` therefore ignores lists.
+An agent gains nothing by giving two, since it could as well lie in one. The windows that are sent before `finalize` keep the old meaning.
+
+**Links outlast `finalize`.** Closing them would bring a whole fleet's handshakes at once, so the node sends `Upgrade` on the open link. An agent of 0.7.0 that was once refused offered the older
+version until it restarted. It now offers the newest on each call, and calls again at once if that is refused. That costs a second handshake for each link to an older node.
+
+**Cost.** 5 bytes a marker for a robot whose source names nothing, and about 20 for one with two actions. Each ended span adds about 8.
+
+**Limits.** With over 16 breaks or offs in a jam or a lookback, the older ones count as unreported, which gives Unknown. A marker that a thief has signed keeps its list when a good key seals the log later.
+
+**Tests.** `UnreportedActionsTest` (backtest, lookback, a source that stops and starts in a jam in both orders of arrival, an off, and markers across `finalize` and a restore), `ChangedMissionTest`, `SessionTest`.

@@ -82,7 +82,7 @@ class RecoveryTest {
 
   @Test
   void besideNodesOfTheLastReleaseARecoveryWaitsForTheEndOfTheOff() {
-    robot.squad.newestVersion = FromAgent.PLAIN_VERSION;
+    robot.squad.newestVersion = FromAgent.OLDEST_VERSION;
     robot.restart(100, true);
     fly(5, true);
     long silentMs = robot.world.wallMs();

@@ -117,7 +117,7 @@ final class NodeSearch implements ReplicaLink.Owner {
   public FromAgent hello(ReplicaLink link, byte[] binding) {
     return asksPartner
         ? new FromAgent.Seek(mission.name(), partner.region())
-        : route.hello().apply(binding).offering(FromAgent.PLAIN_VERSION);
+        : route.hello().apply(binding).offering(FromAgent.OLDEST_VERSION);
   }
 
   @Override

@@ -211,7 +211,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
    */
   private boolean callsAgainInOlderVersion(ReplicaLink link, ToAgent.Refused refusal) {
     int older = refusal.newestVersion().orElse(link.version());
-    if (link.wasWelcomed() || older >= link.version() || older < FromAgent.PLAIN_VERSION) {
+    if (link.wasWelcomed() || older >= link.version() || older < FromAgent.OLDEST_VERSION) {
       return false;
     }
     ReplicaLink next = newLink(link.node);

@@ -48,13 +48,14 @@ class SessionTest {
 
   @Test
   void aHelloOfAnotherVersionIsToldWhichOnesAreServed() {
-    for (int version : new int[] {3, FromAgent.VERSION + 1}) {
+    for (int version : new int[] {4, FromAgent.VERSION + 1}) {
       TestLink link =
           cluster.dial(
               0, _ -> new FromAgent.Hello(version, TestCluster.MISSION, "d-0", 0, new byte[64]));
       expectRefusal(link, Refused.Cause.PROTOCOL);
       assertThat(link.refusalDetail)
-          .contains("version " + version + ", not 4 to " + FromAgent.VERSION);
+          .contains("version " + version + ", not 5 to " + FromAgent.VERSION);
+assertThat(link.refusalDetail.contains("upgrade this agent")).isEqualTo(version == 4);
     }
   }
 

@@ -150,28 +150,6 @@ class SquadExpiryTest {
   }
 
   @Test
-  void anAgentOfTheReleaseBeforeIsRefusedWhatHasExpiredAndServedTheRest() {
-    expire(new NeededEvidence());
-    TestLink link =
-        cluster.dial(
-            1,
-            binding -> {
-              FromAgent.Hello latest =
-                  TestCluster.key(0).hello(TestCluster.MISSION, "d-0", 0, binding);
-              return new FromAgent.Hello(4, latest.mission(), "d-0", 0, latest.signature());
-            });
-    cluster.await(link::isWelcome, 1000);
-    link.sendUrgent(first);
-    link.sendUrgent(cluster.emission(0, 3, 0));
-    world.runFor(2000);
-
-    assertThat(link.version).isEqualTo(4);
-    assertThat(link.ackedEvents).isEqualTo(RangeSet.of(3, 3));
-    assertThat(link.rejectCauses()).containsExactly(ToAgent.Reject.Cause.OUTSIDE_MISSION);
-    assertThat(link.expired).isEmpty();
-  }
-
-  @Test
   void anotherAccountOfAnExpiredEventIsFoundOutByItsMarker() {
     expire(new NeededEvidence());
     Event other = otherFirstEvent();

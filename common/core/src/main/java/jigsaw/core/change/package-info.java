@@ -1,5 +1,5 @@
 /**
- * Makes the next version of a running mission ({@code Amendment}), and the part of it that an agent
- * needs ({@code MissionUpdate}).
+ * Makes the next version of a running mission ({@code Amendment}), and says which changes concern
+ * an agent ({@code MissionUpdate}).
  */
 package jigsaw.core.change;

@@ -18,11 +18,8 @@ public sealed interface FromAgent {
   /** From this version on, an agent may repeat an off, and mark windows after the mission's end. */
   int REPEATING_VERSION = 6;
 
-  /** The first version that has {@link ToAgent.Expired}. */
-  int PLAIN_VERSION = 5;
-
-  /** That of the release before, whose agents a node must serve. */
-  int OLDEST_VERSION = 4;
+  /** That of release 0.6.0, and of the traces that 0.7.0 plays. */
+  int OLDEST_VERSION = 5;
 
   int HELLO = 0x01;
   int PING = 0x02;
@@ -45,13 +42,12 @@ public sealed interface FromAgent {
   static int readVersion(ByteReader in) {
     int version = in.u8();
     if (version < OLDEST_VERSION || version > VERSION) {
+      // Agents read the newest version from these words.
       throw new MalformedException(
-          "the agent protocol has version "
-              + version
-              + ", not "
-              + OLDEST_VERSION
-              + " to "
-              + VERSION);
+          "the agent protocol has version %d, not %d to %d".formatted(version, OLDEST_VERSION, VERSION)
+              + (version < OLDEST_VERSION
+                  ? ". Agents of release 0.5.0 and earlier are no longer served: upgrade this agent, and start it on the same spool"
+                  : ""));
     }
     return version;
   }

@@ -32,8 +32,7 @@ final class MissionUpdateServer {
 
   record UpdateSpan(int known, int latest) {}
 
-  /** The places are null for an agent of 0.5.0, which gets all. */
-  private record Choice(UpdateSpan span, @Nullable List<BitSet> places) {}
+  private record Choice(UpdateSpan span, List<BitSet> places) {}
 
   @SuppressWarnings("ArrayRecordComponent")
   record Update(UpdateSpan span, byte[] common, byte[] own) {}
@@ -93,12 +92,6 @@ final class MissionUpdateServer {
             + MICROS_AN_UPDATE
             + mission.rules().stream().mapToInt(rule -> rule.places().size()).sum()
                 / PLACES_A_MICRO;
-    if (!session.takesBriefings()) {
-      return new Update(
-          span,
-          common(new Choice(span, null), () -> MissionUpdate.forAll(mission, span.known)),
-          MissionUpdate.forAgent(mission, span.known, agent));
-    }
     BriefingUpdate update = new BriefingUpdate(mission, span.known, agent);
     return new Update(
         span, common(new Choice(span, update.due()), update::places), update.roster());

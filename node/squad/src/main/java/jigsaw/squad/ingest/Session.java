@@ -134,7 +134,7 @@ public final class Session {
     }
     return Math.min(
         version,
-        FormatChange.REPEATED_OFFS.isInUse() ? FromAgent.REPEATING_VERSION : FromAgent.PLAIN_VERSION);
+        FormatChange.REPEATED_OFFS.isInUse() ? FromAgent.REPEATING_VERSION : FromAgent.OLDEST_VERSION);
   }
 
   /** A link may outlast {@code cluster finalize} by weeks. */
@@ -305,12 +305,10 @@ public final class Session {
     tellUpgrade();
     tellMirrored();
     tellEase();
-    if (version > 4) {
       sightingsLeft = Math.min(sightingsLeft + 1, SIGHTINGS_BURST);
       sightingsTold =
           agent.squad.sightings.tell(
               sightingsTold, Math.min(sightingsLeft, SIGHTINGS_PER_ACK), sendSighting);
-    }
   }
 
   private void sendSighting(ToAgent sighting) {
@@ -320,7 +318,7 @@ public final class Session {
 
   /** Only on a link that has had routine frames, since hints go by where those left the agent. */
   void tellEase() {
-    if (easedRules != reports.easedRules() && version > 4 && lastRoutineMs != NEVER) {
+    if (easedRules != reports.easedRules() && lastRoutineMs != NEVER) {
       easedRules = reports.easedRules();
       send(new ToAgent.Ease(easedRules));
     }
@@ -351,22 +349,10 @@ public final class Session {
     send(new ToAgent.Reject(cause, rejected.events(), rejected.windows(), stripe.loop().wallMs()));
   }
 
-  boolean takesBriefings() {
-    return version > 4;
-  }
-
-  /**
-   * Version 4 has no such answer, so its agents get the one refusal that ends their wait and blames
-   * nobody. They keep what it names.
-   */
   void tellExpired(LogKind log, RangeSet numbers, long sealedByWindow) {
-    if (version == 4) {
-      reject(ToAgent.Reject.Cause.OUTSIDE_MISSION, log, numbers);
-    } else {
-      EntryRanges expired = EntryRanges.none();
-      expired.of(log).addAll(numbers);
-      send(new ToAgent.Expired(expired.events(), expired.windows(), sealedByWindow));
-    }
+    EntryRanges expired = EntryRanges.none();
+    expired.of(log).addAll(numbers);
+    send(new ToAgent.Expired(expired.events(), expired.windows(), sealedByWindow));
   }
 
   /** Whether the agent's cell is near its limit, so that its marker may be what proves a crowd. */

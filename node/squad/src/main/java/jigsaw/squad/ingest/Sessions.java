@@ -405,7 +405,7 @@ public final class Sessions {
         Session opened =
             new Session(stripe, notices, reports, agent, link, key.get(), hello.version());
         opened.keepsStamps = hello.known() != null;
-        opened.mirroring = hello.version() > 4 ? mirroring : Mirroring.NONE;
+        opened.mirroring = mirroring;
         open(opened);
       }
     }

@@ -1,4 +1,4 @@
-# A revoked node poses to an agent or a browser (K136, open)
+# A revoked node poses to an agent or a browser (K136)
 
 **Found by** a reading of the code.
 
@@ -12,4 +12,10 @@ In four of them the spool filled and refused new events. An agent that reaches o
 
 A browser has nobody else to ask. Short-lived certificates need the CA's key on a running machine, and stop the cluster when renewal fails.
 
-**Why it is open.** One failed attempt shows no impossibility. Not tried: keeping what only one node has acknowledged for as long as the spool has room, and short-lived certificates for browsers.
+**The fix for agents (0.8.0).** Acknowledgements are believed as before, so nothing new is refused. But the copies of events that fewer than two nodes have shown in their Holdings may now fill the whole spool, where they
+had 64 MiB whatever its size. A robot's agent asks all its nodes every five minutes, and sends again what any of them lacks. It asks two nodes, and not just one other than the one that acknowledged, so it need not store who acknowledged what.
+A full spool drops the oldest copy. The poser can so hide what a jam of that length would have cost, but the loss is then the oldest events and not the newest.
+
+`RevokedNodePosesTest` sends 74 MB through a poser with a spool of 128 MiB. With the default spool of 64 MiB the old copies already held as much, so the gain is for larger spools.
+
+**Still open** for browsers, which have nobody else to ask. Short-lived certificates were not tried.

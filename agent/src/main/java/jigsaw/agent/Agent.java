@@ -622,8 +622,8 @@ public final class Agent {
     }
 
     @Override
-    public void held(ToAgent.Holdings holdings) {
-      redelivery.heard(holdings);
+    public void held(int node, ToAgent.Holdings holdings) {
+      redelivery.heard(node, holdings);
     }
 
     @Override

@@ -1,5 +1,9 @@
 package jigsaw.agent;
 
+import jigsaw.agent.spool.Shelf;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.Uplink;
 import jigsaw.agent.spool.SpooledLog;
@@ -10,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out which acknowledged events the cluster has lost with its disks, and sends them again.
+ *
+ * <p>A revoked node can also acknowledge events and keep nothing. So a robot's agent asks all its
+ * nodes from time to time, and its {@link Shelf} keeps the events that fewer than two have shown.
  */
 final class Redelivery {
   private static final long ASK_AGAIN_MS = 1000;
@@ -17,12 +24,24 @@ final class Redelivery {
   /** A run that has nothing to send gives the cluster this long to say what it has lost. */
   private static final long FIRST_LINK_MS = 10_000;
 
+  /** Copies are deleted only after days, so a second node need seldom be asked. */
+  private static final long CONFIRM_EVERY_MS = 300_000;
+
   private final GroupParts group;
   private final SpooledLog log;
   private final Uplink uplink;
   private final MarkerSigner signer;
 
   private final Alarm alarm;
+  private final Alarm confirmAlarm;
+
+  /** By node, the number through which it last showed the log with no gap. */
+  private final Map<Integer, Long> shownSeqs = new HashMap<>();
+
+  /** What had been acknowledged when all nodes were last asked. */
+  private EntryRanges toConfirm = EntryRanges.none();
+
+  private long confirmedSeq;
 
   /** What had been acknowledged when a link last opened or ended, until a node has answered. */
   private @Nullable EntryRanges doubted;
@@ -38,6 +57,10 @@ final class Redelivery {
     this.signer = signer;
 
     alarm = new Alarm(group.loop(), this::ask);
+    confirmAlarm = new Alarm(group.loop(), this::askAll);
+    if (group.spool().shelf() != null) {
+      confirmAlarm.ringWithin(CONFIRM_EVERY_MS);
+    }
     if (group.spool().shelf() != null && !log.acknowledged().isEmpty()) {
       awaitsLinkUntilMs = Alarm.nowMs(group.loop()) + FIRST_LINK_MS;
     }
@@ -61,22 +84,43 @@ final class Redelivery {
     alarm.ringWithin(0);
   }
 
-  void heard(ToAgent.Holdings held) {
-    if (doubted == null) {
-      return;
+  void heard(int node, ToAgent.Holdings held) {
+    if (doubted != null) {
+      awaitsLinkUntilMs = Long.MIN_VALUE;
+      sendWhatIsLacking(doubted, held);
+      doubted = null;
+    } else {
+      sendWhatIsLacking(toConfirm, held);
     }
-    awaitsLinkUntilMs = Long.MIN_VALUE;
-    RangeSet lacking = doubted.events().minus(held.events()).minus(gone);
-    uplink.sendAgain(lacking.sharedWith(log.acknowledged().events()));
-    // The newest marker seals all the windows before it, so no other is needed.
-    if (!doubted.windows().minus(held.windows()).isEmpty() && log.withdrawLastMarker()) {
-      signer.signAgain(log.markers().lastKey());
+    shownSeqs.put(node, held.events().nextAbsent(1) - 1);
+    confirmedSeq =
+        shownSeqs.values().stream().sorted(Comparator.reverseOrder()).skip(1).findFirst().orElse(0L);
+    Shelf shelf = group.spool().shelf();
+    if (shelf != null) {
+      shelf.confirm(confirmedSeq);
     }
-    doubted = null;
   }
 
   void close() {
     alarm.stop();
+    confirmAlarm.stop();
+  }
+
+  private void sendWhatIsLacking(EntryRanges acknowledged, ToAgent.Holdings held) {
+    RangeSet lacking = acknowledged.events().minus(held.events()).minus(gone);
+    uplink.sendAgain(lacking.sharedWith(log.acknowledged().events()));
+    // The newest marker seals all the windows before it, so no other is needed.
+    if (!acknowledged.windows().minus(held.windows()).isEmpty() && log.withdrawLastMarker()) {
+      signer.signAgain(log.markers().lastKey());
+    }
+  }
+
+  private void askAll() {
+    if (uplink.linkCount() > 1 && log.acknowledged().events().max() > confirmedSeq) {
+      toConfirm = log.acknowledged();
+      uplink.inquire(true);
+    }
+    confirmAlarm.ringWithin(CONFIRM_EVERY_MS);
   }
 
   private void ask() {

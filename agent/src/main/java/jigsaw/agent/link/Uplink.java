@@ -74,7 +74,7 @@ public final class Uplink {
     /** The newest link follows this version of the protocol. */
     void granted(int version);
 
-    void held(ToAgent.Holdings holdings);
+    void held(int node, ToAgent.Holdings holdings);
 
     /** The spool no longer has these events, so they are given up. */
     void gone(RangeSet events);
@@ -421,7 +421,7 @@ public final class Uplink {
           listener.partnered(partner);
         }
         case ToAgent.Mirrored(long throughSeq) -> log.unmirrored().mirrored(throughSeq);
-        case ToAgent.Holdings holdings -> listener.held(holdings);
+        case ToAgent.Holdings holdings -> listener.held(link.node, holdings);
         case ToAgent.Page page -> missionUpdate.heard(link.node, page);
         case ToAgent.Pong pong -> {
           if (pong.clusterMs() != ToAgent.Pong.NO_TIME) {

@@ -97,6 +97,11 @@ final class EventFiles {
    * Returns their events.
    */
   RangeSet prune(RangeSet needed) {
+    return prune(needed, Long.MAX_VALUE, 0);
+  }
+
+  /** The same, but copies of events after that number may take so many bytes, if that is more. */
+  RangeSet prune(RangeSet needed, long confirmedSeq, long unconfirmedBytes) {
     RangeSet deleted = new RangeSet();
     long keptBytes = sizes.values().stream().mapToLong(size -> size).sum();
     long freeBytes = disk.freeBytes() - DiskRoom.NEEDED_BYTES;
@@ -108,10 +113,14 @@ final class EventFiles {
             .filter(file -> numbersIn(file).sharedWith(needed).isEmpty())
             .toList();
     long spareBytes = spare.stream().mapToLong(file -> sizes.getOrDefault(file, 0L)).sum();
-    long roomBytes = Math.min(mostBytes, (freeBytes + spareBytes) / 2);
-    for (int i = 0; i < spare.size() && spareBytes > roomBytes; i++) {
-      deleted.addAll(numbersIn(spare.get(i)));
-      spareBytes -= delete(spare.get(i));
+    long halfOfDiskBytes = (freeBytes + spareBytes) / 2;
+    for (long file : spare) {
+      boolean confirmed = numbersIn(file).max() <= confirmedSeq;
+      long allowedBytes = confirmed ? mostBytes : Math.max(mostBytes, unconfirmedBytes);
+      if (spareBytes > Math.min(allowedBytes, halfOfDiskBytes)) {
+        deleted.addAll(numbersIn(file));
+        spareBytes -= delete(file);
+      }
     }
     return deleted;
   }

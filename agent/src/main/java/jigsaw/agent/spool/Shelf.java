@@ -29,8 +29,10 @@ public final class Shelf {
 
   private final Loop loop;
   private final Loop worker;
+  private final long spoolBytes;
   private final long memoryBytes;
   private final boolean allInMemory;
+  private long confirmedSeq;
   private boolean storing;
   private boolean fetching;
 
@@ -40,6 +42,7 @@ public final class Shelf {
     this.files = files;
     this.loop = loop;
     this.worker = worker;
+    spoolBytes = room.spoolBytes;
     memoryBytes = room.memoryBytes;
     allInMemory = memoryBytes >= room.spoolBytes;
   }
@@ -47,6 +50,14 @@ public final class Shelf {
   /** How many unacknowledged markers have room in memory. */
   public long mostMarkers() {
     return allInMemory ? Long.MAX_VALUE : memoryBytes / 4 / SpooledLog.MARKER_BYTES;
+  }
+
+  /**
+   * Two nodes have said that the cluster holds the events up to that number. The later ones are
+   * kept for as long as the spool has room, since a revoked node may have acknowledged them.
+   */
+  public void confirm(long throughSeq) {
+    confirmedSeq = throughSeq;
   }
 
   /**
@@ -111,9 +122,11 @@ public final class Shelf {
   /** What must be run once a snapshot of the present state is durable. */
   Runnable pruning() {
     RangeSet needed = log.unacknowledgedEvents();
+    long confirmed = confirmedSeq;
+    long leftBytes = spoolBytes - log.backlogBytes();
     return () -> {
       copies.prune(needed);
-      onDropped(files.prune(needed));
+      onDropped(files.prune(needed, confirmed, leftBytes));
     };
   }
 

@@ -16,4 +16,8 @@
 That is not so if an earlier run found it as slow, and it never reaches before the log's end. The test is `aPauseThatNoClockShowsLeavesThePictureAtItsTimeOrInDoubt`, which was an expected failure.
 It costs such a machine, when its clock is truly slow, the actions before that one pong: they are doubt, and prove no Violation.
 
-**Open.** A clock that was fast by more than the pause hides it (`alsoIfTheClockWasFastByMoreThanThePause`). Doubting what any virtual machine without a hardware clock does before its first pong would cover that, and was not tried.
+**A clock that was fast by more than the pause** hid it too (`alsoIfTheClockWasFastByMoreThanThePause`). The wrong guess was that the error bounds the pause. It does not, since nobody knows how the clock stood before.
+Since 0.8.0, with no hardware clock, a first pong that finds the system clock wrong either way lets each earlier line be as much older as the gap since the log's end. A right clock pays nothing.
+`aVirtualMachineThatWasNotPausedGetsClear` expected a Clear from a fast clock with no hardware clock. That is the same history as the bug's, so that case now expects doubt until the first pong.
+
+**What is left.** A hardware clock counts whole seconds, and can miss a pause of up to 2.5 s. That is doubted only where the system clock is wrong by no more than that. A clock that is wrong by just the pause looks right.

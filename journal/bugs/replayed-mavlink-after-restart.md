@@ -24,6 +24,12 @@ By their sources, ArduPilot sets its signatures from GPS, and PX4 puts its recei
 |---|---|---|
 | An honest jam was Unknown, since a companion computer signed by the robot's wrong clock | Any component's agreement ended the wait for the cluster's time | Only a sender of positions ends it. The tester's script then passed twice, and failed once beside a second cluster on the same three cores |
 | A recording was believed for 5 s after the pong that showed it up | What the wrong clock had passed still held | A correction of over 2 s drops it. The script then passed |
-| After a restart before the first pong, an honest first run is Unknown and a recording's is Clear | The waiting frames, and that the robot's clock has judged, are only in memory | Open, and not tried: both need new state in the spool. Doubting at every such stop would cost the Clears of honest robots with right clocks |
+| After a restart before the first pong, an honest first run is Unknown and a recording's is Clear | The waiting frames, and that the robot's clock has judged, are only in memory | The recording is fixed, as below. The honest run still loses the frames that waited |
 
 `MavlinkFeedTest` has all three. The first two were seen to fail before their fixes.
+
+## The robot's clock, across a restart (0.8.0)
+
+Doubting at every stop before a pong would have cost the Clears of honest robots with right clocks. Instead the feed tells the agent before that clock judges a frame, and the agent puts the clock's reading among the lines
+that wait (`Waiting.OwnClock`). The first pong of any run then dates that entry like a line. If the reading was over 2 s wrong, or a reboot leaves it undated, a `blind` enters the log ahead of the frames, and so ahead of their markers.
+The feed keeps its own `blind` as well, since it goes on by the robot's clock while a long backlog is being dated. `OwnClockTest` has the cases.

@@ -248,6 +248,12 @@ public final class Agent {
     return time.isSure() ? OptionalLong.of(group.robotClock().presentMs()) : OptionalLong.empty();
   }
 
+  /** See {@link RobotAgent#relyOnOwnClock}. */
+  void relyOnOwnClock(long mostErrorMs) {
+    SteadyClock own = group.robotClock().steady();
+    time.relyOnOwnClock(own.nowMs() + own.sleptMs(), mostErrorMs);
+  }
+
   /** Once it is settled. The receipt has the number of collects that the log lacked. */
   void recover(SensorRecord record, Consumer<Receipt> answer) {
     if (record.untilMs() > log.floorMs()) {

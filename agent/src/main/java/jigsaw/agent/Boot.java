@@ -31,6 +31,9 @@ record Boot(
   /** Two readings of a clock of whole seconds differ by up to this. */
   private static final long HOST_ERROR_MS = 1500;
 
+  /** So a pause this long may not show on it. */
+  private static final long UNSEEN_BY_HOST_MS = HOST_ERROR_MS + 1000;
+
   /** Whether two answers of {@link #sleptMs} show that the machine was awake between them. */
   static boolean stayedAwake(long firstMs, long secondMs) {
     return firstMs != UNTOLD
@@ -46,8 +49,17 @@ record Boot(
     return shows ? secondMs - firstMs + HOST_ERROR_MS : 0;
   }
 
-  boolean couldHidePause(long pauseMs) {
-    return virtual && (pauseMs <= HOST_ERROR_MS + 1000 || hostLeadMs.getAsLong() == UNTOLD);
+  /**
+   * The longest pause that may have gone unseen, if the system clock has turned out that wrong. A
+   * host's clock shows all but a short pause, which cannot account for a large error.
+   */
+  long longestHiddenPauseMs(long errorMs) {
+    if (!virtual) {
+      return 0;
+    } else if (hostLeadMs.getAsLong() == UNTOLD) {
+      return Long.MAX_VALUE;
+    }
+    return Math.abs(errorMs) <= UNSEEN_BY_HOST_MS ? UNSEEN_BY_HOST_MS : 0;
   }
 
   /** Names the system clock as it is now set, among those of all boots. */

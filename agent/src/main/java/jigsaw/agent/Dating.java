@@ -172,6 +172,11 @@ final class Dating {
       }
       case Waiting.Timed(Line line, long looseMs) -> read.add(new Timed(line, looseMs));
       case Waiting.Connection _ -> {}
+      case Waiting.OwnClock relied -> {
+        if (!wasRight(relied, earlier)) {
+          read.add(new Unvouched(earlier ? terms.startMs : Long.MAX_VALUE));
+        }
+      }
       case Waiting.Unnamed(Waiting line) -> {
         read.add(new Unvouched(Long.MAX_VALUE));
         take(line, earlier, inheritedMs, read);
@@ -206,6 +211,17 @@ final class Dating {
         }
       }
     }
+  }
+
+  /** Whether the pong shows that. After a reboot it shows nothing of an earlier run's clock. */
+  private boolean wasRight(Waiting.OwnClock relied, boolean earlier) {
+    if (earlier && (shiftMs.isEmpty() || relied.leaptMs() > 0)) {
+      return false;
+    }
+    Line moment = Line.of(Line.Kind.VOUCH, relied.timeMs());
+    moment = onThisClock(moment.shifted(earlier ? shiftMs.getAsLong() : 0), relied.leaptMs());
+    return relied.readingMs() - moment.earliestMs() <= relied.mostErrorMs()
+        && moment.timeMs() - relied.readingMs() <= relied.mostErrorMs();
   }
 
   private void takeUnvouched(Line line, List<Dated> read) {

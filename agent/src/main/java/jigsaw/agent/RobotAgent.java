@@ -335,6 +335,15 @@ public final class RobotAgent implements AutoCloseable {
     return ask(agent::clusterMs);
   }
 
+  /**
+   * Says that the next lines hold only if the robot's own clock, which is {@link #steadyMs} plus
+   * {@link #sleptMs}, is that near to the cluster's time. Unless a pong shows that it was, in this
+   * run or a later one, the time until then is blind.
+   */
+  public void relyOnOwnClock(long mostErrorMs) {
+    loop.execute(() -> agent.relyOnOwnClock(mostErrorMs));
+  }
+
   /** No source will speak again in this run. One that holds up the others is blind at once. */
   public void endInput() {
     loop.execute(agent::endInput);

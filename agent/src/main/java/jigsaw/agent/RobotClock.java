@@ -275,11 +275,19 @@ public final class RobotClock {
     return boot.virtual() ? Math.max(byLeapMs, countedMs) : countedMs;
   }
 
-  /** After the first pong: how much of its slowness may be a pause that none of its clocks saw. */
+  /** How far the system clock is behind the cluster's time. It is negative for a fast one. */
+  long slowMs() {
+    return offsetMs + steady.leadMs();
+  }
+
+  /**
+   * After the first pong: the longest pause that none of its clocks may have seen. A pause sets the
+   * system clock back, so one that is wrong either way may hide any pause. A right one hides none.
+   */
   long hiddenPauseMs() {
-    long slowMs = offsetMs + steady.leadMs();
-    boolean fits = slowMs > datedWithinMs() && slowMs < LONGEST_SLEEP_MS;
-    return fits && boot.couldHidePause(slowMs) ? slowMs : 0;
+    return Math.abs(slowMs()) > datedWithinMs()
+        ? Math.min(boot.longestHiddenPauseMs(slowMs()), LONGEST_SLEEP_MS)
+        : 0;
   }
 
   boolean wasEverSure() {

@@ -171,6 +171,17 @@ final class Timekeeper {
             || (line.ownTime() && line.event().type() != EventType.BLIND));
   }
 
+  /** See {@link RobotAgent#relyOnOwnClock}. */
+  void relyOnOwnClock(long readingMs, long mostErrorMs) {
+    long nowMs = clock.nowMs();
+    if (!clock.isSure()) {
+      noteStart();
+      room.add(new Waiting.OwnClock(nowMs, clock.leaptMs(), readingMs, mostErrorMs));
+    } else if (Math.abs(readingMs - nowMs) > mostErrorMs) {
+      var _ = take(Line.of(Line.Kind.LOST, clock.steadyMs()));
+    }
+  }
+
   void close() {
 
     room.close();
@@ -206,14 +217,14 @@ final class Timekeeper {
     return true;
   }
 
-  /** There was none if an earlier run found the clock as slow, and none before the log's end. */
+  /** There was none if an earlier run found the clock as wrong, and none before the log's end. */
   private long hiddenPauseMs() {
     long pauseMs = clock.hiddenPauseMs();
-    boolean wasAsSlow =
+    boolean wasAsWrong =
         staging.sources().stream()
             .filter(source -> source.shiftMs() != SourceState.NO_SHIFT)
-            .anyMatch(source -> Math.abs(source.shiftMs() - pauseMs) <= clock.datedWithinMs());
-    return wasAsSlow ? 0 : Math.clamp(startSteadyMs + clock.offsetMs() - log.floorMs(), 0, pauseMs);
+            .anyMatch(source -> Math.abs(source.shiftMs() - clock.slowMs()) <= clock.datedWithinMs());
+    return wasAsWrong ? 0 : Math.clamp(startSteadyMs + clock.offsetMs() - log.floorMs(), 0, pauseMs);
   }
 
   /** A blind takes the line's place and its number, so that its source shows no gap. */

@@ -10,6 +10,7 @@ sealed interface Waiting {
 
   int SAID = 0x83;
   int TIMED = 0x84;
+  int OWN_CLOCK = 0x85;
 
   /** What this release writes. */
   sealed interface Written extends Waiting {
@@ -49,6 +50,22 @@ sealed interface Waiting {
     }
   }
 
+  /**
+   * The lines after it were let through by the robot's own clock, and hold only if that was right.
+   *
+   * @param timeMs when it was written, as a line that is {@link Said} would have it
+   * @param leaptMs as {@link RobotClock#leaptMs} was then
+   * @param readingMs what the robot's clock showed then
+   * @param mostErrorMs how wrong that may have been
+   */
+  record OwnClock(long timeMs, long leaptMs, long readingMs, long mostErrorMs) implements Written {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(OWN_CLOCK).signed(timeMs).varint(leaptMs);
+      return out.signed(readingMs).varint(mostErrorMs).toBytes();
+    }
+  }
+
   /** A line of a release up to 0.4.0 whose run never had the cluster's time, nor noted its boot. */
   record Inherited(Line line) implements Waiting {}
 
@@ -74,7 +91,7 @@ sealed interface Waiting {
       case Timed timed -> timed.line.takesNumber();
       case Inherited old -> old.line.takesNumber();
       case Unnamed old -> old.line.takesNumber();
-      case Connection _ -> false;
+      case Connection _, OwnClock _ -> false;
       case Started _ -> true;
     };
   }
@@ -85,6 +102,8 @@ sealed interface Waiting {
       return new Said(Line.read(in), in.bool(), in.varint(), in.varint());
     } else if (tag == TIMED) {
       return new Timed(Line.read(in), in.varint());
+    } else if (tag == OWN_CLOCK) {
+ return new OwnClock(in.signed(), in.varint(), in.signed(), in.varint());
     } else if (tag == STARTED) {
       return new Started(in.signed(), in.bool(), Origin.read(in));
     }

@@ -114,7 +114,7 @@ class DatingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "0, true", "30000, false", "-30000, true"})
+  @CsvSource({"0, false", "0, true", "30000, true", "-30000, true"})
   void aVirtualMachineThatWasNotPausedGetsClear(long errorMs, boolean showsHostsClock) {
     robot.rig.virtual = true;
     robot.rig.showsHostsClock = showsHostsClock;
@@ -131,12 +131,13 @@ class DatingTest {
     robot.assertAllClear();
   }
 
-  /** A slow clock reads as a pause, if no other clock denies that. */
-  @Test
-  void withASlowClockAloneItLosesOnlyTheTimeBeforeItsFirstPong() {
+  /** A wrong clock may hide a pause, if no other clock denies that. */
+  @ParameterizedTest
+  @ValueSource(longs = {-30_000, 30_000})
+  void withAWrongClockAloneItLosesOnlyTheTimeBeforeItsFirstPong(long errorMs) {
     robot.rig.virtual = true;
     robot.rig.robot.radio().jam();
-    robot.reboot(0, -30_000);
+    robot.reboot(0, errorMs);
     robot.work(5, robot::numbered);
     long actedMs = robot.world.wallMs();
     robot.tell(robot.numbered(robot.picture(0)));
@@ -368,12 +369,8 @@ class DatingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a fast clock that loses the pause looks less fast",
-      withExceptions = MultipleFailuresError.class)
   void alsoIfTheClockWasFastByMoreThanThePause() {
-    boolean shown = countsOrDoubtsAPictureBeforeAPause(20_000, 30_000);
-    assertSoftly(bug -> bug.assertThat(shown).isTrue());
+    assertThat(countsOrDoubtsAPictureBeforeAPause(20_000, 30_000)).isTrue();
   }
 
   private boolean countsOrDoubtsAPictureBeforeAPause(long pauseMs, long errorMs) {

@@ -1,5 +1,6 @@
 package jigsaw.robot;
 
+import java.util.function.LongConsumer;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.InetSocketAddress;
@@ -81,6 +82,7 @@ public final class MavlinkFeed {
   private long askedMs = Long.MIN_VALUE;
   private Concerns reported = Concerns.ALL;
   private Supplier<OptionalLong> clockErrorMs = () -> OptionalLong.of(0);
+  private LongConsumer relyOnOwnClock = _ -> {};
   private boolean mayBeReplayed;
   private @Nullable UnjudgedFrames unjudged;
   private boolean judgesByOwnClock;
@@ -113,8 +115,14 @@ public final class MavlinkFeed {
     this.notes = notes;
   }
 
-  /** Gives it the cluster's time, where that is known, since the robot's clock need not be UTC. */
-  public synchronized void takeUtcFrom(Supplier<OptionalLong> clusterMs) {
+  /**
+   * Gives it the cluster's time, where that is known, since the robot's clock need not be UTC.
+   *
+   * @param relyOnOwnClock it calls this before it goes by the robot's clock instead, with the error
+   *     beyond which a recording could pass for the present
+   */
+  public synchronized void takeUtcFrom(Supplier<OptionalLong> clusterMs, LongConsumer relyOnOwnClock) {
+    this.relyOnOwnClock = relyOnOwnClock;
     clockErrorMs = () -> clusterMs.get().stream().map(utcMs -> clock.getAsLong() - utcMs).findAny();
   }
 
@@ -260,6 +268,9 @@ public final class MavlinkFeed {
           OptionalLong errorMs = clockErrorMs.get();
           followed.setClockError(errorMs);
           judgesByOwnClock = errorMs.isEmpty();
+ if (judgesByOwnClock) {
+ relyOnOwnClock.accept(UnjudgedFrames.MOST_CLOCK_ERROR_MS);
+}
         }
       }
       followed.hear(frame, nowMs);
@@ -283,6 +294,7 @@ public final class MavlinkFeed {
     }
   }
 
+  /** The agent doubts what has waited for the pong. This also covers the frames since then. */
   private void doubtIfMisjudged(LiveVehicle vehicle, long nowMs) {
     OptionalLong errorMs = judgesByOwnClock ? clockErrorMs.get() : OptionalLong.empty();
     if (errorMs.isPresent()) {

@@ -75,6 +75,9 @@ class MavlinkFeedTest {
         .hasSize(slowMs > 2000 ? 1 : 0);
   }
 
+  /** For each time that a feed has relied on the robot's clock, how many events it had given. */
+  private final List<Integer> eventsBeforeOwnClock = new ArrayList<>();
+
   @Test
   void norIsThatRecordingBelievedOnceTheClockHasProvedWrong() {
     List<Event> events = heardThroughAJam(-9_000_000_000L, 9_000_000_000L);
@@ -105,26 +108,27 @@ class MavlinkFeedTest {
         bug -> bug.assertThat(events).anyMatch(e -> e.hasFix() && e.timeMs() < START_MS + 15_000));
   }
 
+  /** {@code OwnClockTest} shows that the agent's doubt then outlasts a restart. */
   @Test
-  @ExpectedToFail(
-      value = "the next run does not know that the robot's clock has judged",
-      withExceptions = MultipleFailuresError.class)
-  void andSoDoesTheDoubtAboutARecording() {
+  void theAgentIsToldBeforeTheRobotsClockJudgesAFrame() {
     List<Event> events = heardThroughAJam(-5000, 5000, Twist.RESTART);
-    assertThat(events.getFirst().hasFix()).isTrue();
 
-    assertSoftly(
-        bug ->
-            bug.assertThat(events)
-                .anyMatch(e -> e.type() == EventType.BLIND && e.timeMs() < START_MS));
+    assertThat(events.getFirst().hasFix()).isTrue();
+    assertThat(eventsBeforeOwnClock).hasSize(2).startsWith(0);
   }
 
-  private static List<Event> heardThroughAJam(long clockErrorMs, long ageMs) {
+  @Test
+  void itIsNotToldIfTheFramesWaitForTheClustersTime() {
+    assertThat(heardThroughAJam(5000, 0)).isNotEmpty();
+    assertThat(eventsBeforeOwnClock).isEmpty();
+  }
+
+  private List<Event> heardThroughAJam(long clockErrorMs, long ageMs) {
     return heardThroughAJam(clockErrorMs, ageMs, Twist.NONE);
   }
 
   /** A signed one-way link's events of 40 s. The cluster's time is known after 30. */
-  private static List<Event> heardThroughAJam(long clockErrorMs, long ageMs, Twist twist) {
+  private List<Event> heardThroughAJam(long clockErrorMs, long ageMs, Twist twist) {
     AtomicLong utcMs = new AtomicLong(START_MS);
     List<Event> events = new ArrayList<>();
     MavlinkFeed feed = signedFeed(utcMs, clockErrorMs, events);
@@ -151,7 +155,7 @@ class MavlinkFeedTest {
     return events;
   }
 
-  private static MavlinkFeed signedFeed(AtomicLong utcMs, long clockErrorMs, List<Event> events) {
+  private MavlinkFeed signedFeed(AtomicLong utcMs, long clockErrorMs, List<Event> events) {
     MavlinkFeed feed =
         new MavlinkFeed(
             line -> Receipt.of(events.add(line.event()) ? 1 : 0),
@@ -162,7 +166,7 @@ class MavlinkFeedTest {
             _ -> {});
     feed.takeUtcFrom(
         () ->
-            utcMs.get() < START_MS + 30_000 ? OptionalLong.empty() : OptionalLong.of(utcMs.get()));
+            utcMs.get() < START_MS + 30_000 ? OptionalLong.empty() : OptionalLong.of(utcMs.get()), _ -> eventsBeforeOwnClock.add(events.size()));
     feed.expectReplays();
     return feed;
   }

@@ -12,6 +12,9 @@ import java.util.function.ObjLongConsumer;
  * can tell a recording from a wrong clock, so they wait for that.
  */
 public final class UnjudgedFrames {
+  /** A clock that is more wrong than this could pass a recording for the present. */
+  public static final long MOST_CLOCK_ERROR_MS = ReplayCheck.AGREES_MS;
+
   /** About 20 minutes of a usual link. After that the robot's own clock must judge. */
   private static final int MOST_FRAMES = 60_000;
 
@@ -43,7 +46,7 @@ public final class UnjudgedFrames {
 
   /** Whether a clock with that error could have passed a recording for the present. */
   public static boolean misjudges(long clockErrorMs) {
-    return Math.abs(clockErrorMs) > ReplayCheck.AGREES_MS;
+    return Math.abs(clockErrorMs) > MOST_CLOCK_ERROR_MS;
   }
 
   public void forEach(ObjLongConsumer<Frame> taker) {

@@ -247,7 +247,7 @@ final class AgentRunCommand implements Callable<Integer> {
       mavlink.play(feed.tlog, speed);
     } else if (feed.udp != null) {
       try {
-        mavlink.takeUtcFrom(agent::clusterMs);
+        mavlink.takeUtcFrom(agent::clusterMs, agent::relyOnOwnClock);
         mavlink.listen(address(feed.udp));
       } catch (BindException e) {
         throw InputException.of("--udp " + feed.udp, e);

@@ -32,7 +32,7 @@ A log that states once what its sources report would do the same with no blinds.
 ## The marker signs the list (0.8.0)
 
 The log cannot doubt an action that the agent has never heard of, but it can say what it does account for. So a marker now signs that (`ReportedActions`), and the fold raises
-the doubt of a `blind` for whatever else the row and the rules allow, before it reports the seal (`UnreportedActions`). Nothing waits and nothing is logged. The same list closes two
+the doubt of a `blind` for whatever else the row and the rules allow, before it reports the seal (`UnlistedActions`). Nothing waits and nothing is logged. The same list closes two
 false Clears that no row had named: a new rule's lookback, and a backtest.
 
 The plan was a list with one "since" for each action. Three parts of it changed while it was built.
@@ -54,4 +54,4 @@ version until it restarted. It now offers the newest on each call, and calls aga
 
 **Limits.** With over 16 breaks or offs in a jam or a lookback, the older ones count as unreported, which gives Unknown. A marker that a thief has signed keeps its list when a good key seals the log later.
 
-**Tests.** `UnreportedActionsTest` (backtest, lookback, a source that stops and starts in a jam in both orders of arrival, an off, and markers across `finalize` and a restore), `ChangedMissionTest`, `SessionTest`.
+**Tests.** `ListedActionsTest` (backtest, lookback, a source that stops and starts in a jam in both orders of arrival, an off, and markers across `finalize` and a restore), `ChangedMissionTest`, `SessionTest`.

@@ -1,13 +1,12 @@
 package jigsaw.agent;
 
-import jigsaw.core.log.Marker;
-import java.util.function.UnaryOperator;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import jigsaw.agent.RulebookCompiler.Own;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.SquadRoute;
@@ -21,6 +20,7 @@ import jigsaw.core.fold.AgentMonitor;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.region.BriefingUpdate;
 import jigsaw.core.rule.Rule;
@@ -124,7 +124,8 @@ public final class Agent {
                     .key()
                     .hello(mission.name(), name, group.loop().wallMs(), binding)
                     .knowing(group.clusterCache().stamp())
-                    .withPulse(group.clusterCache().pulse()), signer);
+                    .withPulse(group.clusterCache().pulse()),
+            signer);
     uplink =
         new Uplink(
             group.loop(),
@@ -154,8 +155,7 @@ public final class Agent {
         new Timekeeper(group, log, merge, recorder, advice, uplink::holdBack, this::reportDamage);
     syncedAnswers = new SyncedAnswers(group.loop(), group.spool());
     stagedAlarm = new Alarm(group.loop(), this::tendStaged);
-    markerSigner =
-        new MarkerSigner(group, log, signer, windows -> batcher.add(windows, inCrowd));
+    markerSigner = new MarkerSigner(group, log, signer, windows -> batcher.add(windows, inCrowd));
     redelivery = new Redelivery(group, log, uplink, markerSigner);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
     markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);

@@ -1,13 +1,12 @@
 package jigsaw.agent;
 
-import jigsaw.core.log.ReportedActions;
-import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
-import jigsaw.wire.keys.SigningKey;
+import jigsaw.core.log.ReportedActions;
 
 /** Signs an agent's markers on the group's signing thread, where they cannot delay its events. */
 final class MarkerSigner {
@@ -50,7 +49,7 @@ final class MarkerSigner {
     List<Marker> accounts =
         log.markers().tailMap(takenThroughWindow, false).values().stream()
             .limit(MARKERS_PER_TURN)
-.map(account -> account.listing(reported))
+            .map(account -> account.listing(reported))
             .toList();
     takenThroughWindow = accounts.getLast().window();
     busy = true;
@@ -58,8 +57,7 @@ final class MarkerSigner {
         .signer()
         .execute(
             () -> {
-              List<Marker> markers =
-                  accounts.stream().map(signer).toList();
+              List<Marker> markers = accounts.stream().map(signer).toList();
               group.loop().execute(() -> finish(markers));
             });
   }

@@ -1,11 +1,11 @@
 package jigsaw.agent;
 
-import jigsaw.agent.spool.Shelf;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.Uplink;
+import jigsaw.agent.spool.Shelf;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.RangeSet;
@@ -94,7 +94,11 @@ final class Redelivery {
     }
     shownSeqs.put(node, held.events().nextAbsent(1) - 1);
     confirmedSeq =
-        shownSeqs.values().stream().sorted(Comparator.reverseOrder()).skip(1).findFirst().orElse(0L);
+        shownSeqs.values().stream()
+            .sorted(Comparator.reverseOrder())
+            .skip(1)
+            .findFirst()
+            .orElse(0L);
     Shelf shelf = group.spool().shelf();
     if (shelf != null) {
       shelf.confirm(confirmedSeq);

@@ -223,8 +223,11 @@ final class Timekeeper {
     boolean wasAsWrong =
         staging.sources().stream()
             .filter(source -> source.shiftMs() != SourceState.NO_SHIFT)
-            .anyMatch(source -> Math.abs(source.shiftMs() - clock.slowMs()) <= clock.datedWithinMs());
-    return wasAsWrong ? 0 : Math.clamp(startSteadyMs + clock.offsetMs() - log.floorMs(), 0, pauseMs);
+            .anyMatch(
+                source -> Math.abs(source.shiftMs() - clock.slowMs()) <= clock.datedWithinMs());
+    return wasAsWrong
+        ? 0
+        : Math.clamp(startSteadyMs + clock.offsetMs() - log.floorMs(), 0, pauseMs);
   }
 
   /** A blind takes the line's place and its number, so that its source shows no gap. */

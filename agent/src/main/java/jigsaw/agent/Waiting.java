@@ -103,7 +103,7 @@ sealed interface Waiting {
     } else if (tag == TIMED) {
       return new Timed(Line.read(in), in.varint());
     } else if (tag == OWN_CLOCK) {
- return new OwnClock(in.signed(), in.varint(), in.signed(), in.varint());
+      return new OwnClock(in.signed(), in.varint(), in.signed(), in.varint());
     } else if (tag == STARTED) {
       return new Started(in.signed(), in.bool(), Origin.read(in));
     }

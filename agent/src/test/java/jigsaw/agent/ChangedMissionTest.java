@@ -1,7 +1,6 @@
 package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.stream.LongStream;
@@ -18,8 +17,6 @@ import jigsaw.core.spec.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * The agent keeps what it has learnt, and its silence about a rule that it lacked is no evidence.
@@ -111,7 +108,7 @@ class ChangedMissionTest {
   void noWindowOfAJamIsClearBeforeTheDoubtOfItsNewRuleIsStored() {
     work(10, ALL_BUT_SPRAY);
     robot.rig.robot.radio().jam();
-    RuleSpec spray = UnreportedActionsTest.sprayRule("herbicide", LineRig.LAT, 10_000);
+    RuleSpec spray = ListedActionsTest.sprayRule("herbicide", LineRig.LAT, 10_000);
     long jammedMs = apply(mission.withRules(List.of(mission.rules().getFirst(), spray))) + 15_000;
     work(60, ALL_BUT_SPRAY);
     robot.rig.robot.radio().up();

@@ -1,7 +1,6 @@
 package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,8 +10,6 @@ import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What an agent does about replicas that are slow, and links that lose packets. */
 class FailoverTest {

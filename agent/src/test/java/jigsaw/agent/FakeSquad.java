@@ -208,7 +208,8 @@ final class FakeSquad {
             link.send(
                 new ToAgent.Refused(
                         ToAgent.Refused.Cause.PROTOCOL,
-                        "the agent protocol has version %d, not 4 to %d".formatted(hello.version(), newestVersion))
+                        "the agent protocol has version %d, not 4 to %d"
+                            .formatted(hello.version(), newestVersion))
                     .encode());
         case FromAgent.Hello hello -> {
           hellos++;
@@ -216,7 +217,10 @@ final class FakeSquad {
           loop.schedule(
               welcomeDelayMs * 1000,
               () -> {
-                link.send(new ToAgent.Welcome(Math.min(hello.version(), grantedVersion), world.wallMs(), grant()).encode());
+                link.send(
+                    new ToAgent.Welcome(
+                            Math.min(hello.version(), grantedVersion), world.wallMs(), grant())
+                        .encode());
                 announce(link);
               });
         }
@@ -292,7 +296,8 @@ final class FakeSquad {
 
     private void take(Marker marker) {
       assertThat(key.signed(mission.name(), "robot", marker)).isTrue();
-      assertThat(marker.reported() == null || Math.min(newestVersion, grantedVersion) >= 7).isTrue();
+      assertThat(marker.reported() == null || Math.min(newestVersion, grantedVersion) >= 7)
+          .isTrue();
       long window = marker.window();
       RangeSet own = RangeSet.of(window, window);
       if (base != null && window < base.window()) {

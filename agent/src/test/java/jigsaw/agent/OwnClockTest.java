@@ -8,7 +8,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Lines that the robot's own clock has let through count only if a pong shows that it was right. */
+/**
+ * Lines that the robot's own clock has let through count only if a pong shows that it was right.
+ */
 class OwnClockTest {
   private static final long MOST_ERROR_MS = 2000;
 
@@ -65,7 +67,8 @@ class OwnClockTest {
     robot.rig.onLoop(() -> robot.rig.agent().relyOnOwnClock(MOST_ERROR_MS));
     robot.work(35, robot::numbered);
     robot.world.runFor(300);
-    return RangeSet.of(robot.mission.firstWindow(), robot.mission.windowOf(robot.world.wallMs()) - 1);
+    return RangeSet.of(
+        robot.mission.firstWindow(), robot.mission.windowOf(robot.world.wallMs()) - 1);
   }
 
   private RangeSet clearWindowsAfterTheJam() {

@@ -1,11 +1,11 @@
 package jigsaw.agent;
 
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A revoked node acknowledges events and keeps nothing. It can do no more harm than a jam. */
@@ -67,7 +67,16 @@ class RevokedNodePosesTest {
   private static void fill(LineRig robot) {
     for (int i = 0; i < EVENTS; i++) {
       Event padded =
-          new Event(0, robot.rig.systemMs(), EventType.POSITION, LineRig.LAT, LineRig.LON, 0, "", "", PADDING);
+          new Event(
+              0,
+              robot.rig.systemMs(),
+              EventType.POSITION,
+              LineRig.LAT,
+              LineRig.LON,
+              0,
+              "",
+              "",
+              PADDING);
       assertThat(robot.tell(robot.numbered(Line.of(padded))).refusal()).isNull();
       robot.world.runFor(19);
     }

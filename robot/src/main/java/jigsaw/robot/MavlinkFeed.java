@@ -1,6 +1,5 @@
 package jigsaw.robot;
 
-import java.util.function.LongConsumer;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.InetSocketAddress;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -121,7 +121,8 @@ public final class MavlinkFeed {
    * @param relyOnOwnClock it calls this before it goes by the robot's clock instead, with the error
    *     beyond which a recording could pass for the present
    */
-  public synchronized void takeUtcFrom(Supplier<OptionalLong> clusterMs, LongConsumer relyOnOwnClock) {
+  public synchronized void takeUtcFrom(
+      Supplier<OptionalLong> clusterMs, LongConsumer relyOnOwnClock) {
     this.relyOnOwnClock = relyOnOwnClock;
     clockErrorMs = () -> clusterMs.get().stream().map(utcMs -> clock.getAsLong() - utcMs).findAny();
   }
@@ -268,9 +269,9 @@ public final class MavlinkFeed {
           OptionalLong errorMs = clockErrorMs.get();
           followed.setClockError(errorMs);
           judgesByOwnClock = errorMs.isEmpty();
- if (judgesByOwnClock) {
- relyOnOwnClock.accept(UnjudgedFrames.MOST_CLOCK_ERROR_MS);
-}
+          if (judgesByOwnClock) {
+            relyOnOwnClock.accept(UnjudgedFrames.MOST_CLOCK_ERROR_MS);
+          }
         }
       }
       followed.hear(frame, nowMs);

@@ -165,8 +165,8 @@ class MavlinkFeedTest {
             () -> new LiveVehicle.Cameras("imagery", Set.of(), Set.of()),
             _ -> {});
     feed.takeUtcFrom(
-        () ->
-            utcMs.get() < START_MS + 30_000 ? OptionalLong.empty() : OptionalLong.of(utcMs.get()), _ -> eventsBeforeOwnClock.add(events.size()));
+        () -> utcMs.get() < START_MS + 30_000 ? OptionalLong.empty() : OptionalLong.of(utcMs.get()),
+        _ -> eventsBeforeOwnClock.add(events.size()));
     feed.expectReplays();
     return feed;
   }

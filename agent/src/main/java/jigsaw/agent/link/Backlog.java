@@ -152,7 +152,8 @@ final class Backlog {
   private List<Marker> takeMarkers(DueGate gate, long frameBytes) {
     List<Marker> markers = new ArrayList<>();
     RangeSet windows = waiting.windows();
-    for (long bytes = 0; !windows.isEmpty() && gate.windowDue(windows.first(0)) && bytes < frameBytes; ) {
+    for (long bytes = 0;
+        !windows.isEmpty() && gate.windowDue(windows.first(0)) && bytes < frameBytes; ) {
       long window = windows.first(0);
       markers.add(Objects.requireNonNull(log.markers().get(window)));
       windows.remove(window, window);

@@ -240,8 +240,8 @@ final class FrameRouter {
               .toList();
       // Long lists of actions may not fit in one frame, and the backlog divides them.
       if (markers.stream().mapToInt(Backlog::bytesOf).sum() <= 2 * MAX_LIVE_FRAME_BYTES) {
-      link.send(new FromAgent.Markers(lane, urgent, markers), nowMs);
-      backlog.waiting.windows().removeAll(windows);
+        link.send(new FromAgent.Markers(lane, urgent, markers), nowMs);
+        backlog.waiting.windows().removeAll(windows);
       }
     }
   }

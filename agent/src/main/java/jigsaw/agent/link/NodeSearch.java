@@ -163,7 +163,12 @@ final class NodeSearch implements ReplicaLink.Owner {
     unansweredMs = calls / some.length % 2 == 0 ? Timings.NEXT_CALL_MS : HANDSHAKE_MS;
     call =
         new ReplicaLink(
-            some[Math.floorMod(calls, some.length)], loop, mission, new Backoff(), route.signer(), this);
+            some[Math.floorMod(calls, some.length)],
+            loop,
+            mission,
+            new Backoff(),
+            route.signer(),
+            this);
     call.dial(dialer);
   }
 }

@@ -1,12 +1,12 @@
 package jigsaw.agent.link;
 
-import jigsaw.core.log.Marker;
-import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import jigsaw.agent.link.FailureDetector.Health;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EntryRanges;
+import jigsaw.core.log.Marker;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Dialer;
 import jigsaw.host.Link;
@@ -72,8 +72,14 @@ final class ReplicaLink implements Link.Handler {
   private long goodSinceMs = FailureDetector.NEVER;
   private long answeringSinceMs = FailureDetector.NEVER;
 
-  ReplicaLink(int node, Loop loop, Mission mission, Backoff backoff, UnaryOperator<Marker> signer, Owner owner) {
- this.signer = signer;
+  ReplicaLink(
+      int node,
+      Loop loop,
+      Mission mission,
+      Backoff backoff,
+      UnaryOperator<Marker> signer,
+      Owner owner) {
+    this.signer = signer;
     detector = new FailureDetector(backoff);
     this.node = node;
     this.loop = loop;
@@ -190,7 +196,10 @@ final class ReplicaLink implements Link.Handler {
   int send(FromAgent.Markers markers, long nowMs) {
     markers.markers().forEach(each -> outstanding.windows().add(each.window(), each.window()));
     List<Marker> readable = markers.markers().stream().map(this::inItsVersion).toList();
-    return send(markers.lane(), new FromAgent.Markers(markers.lane(), markers.urgent(), readable).encode(), nowMs);
+    return send(
+        markers.lane(),
+        new FromAgent.Markers(markers.lane(), markers.urgent(), readable).encode(),
+        nowMs);
   }
 
   /** A cluster that is not finalized takes no list of actions, and the signature covers that. */

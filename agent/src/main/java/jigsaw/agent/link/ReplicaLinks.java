@@ -2,7 +2,6 @@ package jigsaw.agent.link;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.link.FailureDetector.Health;
 import jigsaw.core.spec.Mission;

@@ -1,9 +1,9 @@
 package jigsaw.agent.link;
 
-import jigsaw.core.log.Marker;
-import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import jigsaw.core.log.Marker;
 import jigsaw.host.Dialer;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
@@ -20,4 +20,5 @@ public record SquadRoute(
     ToAgent.Nodes cluster,
     List<Integer> nodes,
     Dialer dialer,
-    Function<byte[], FromAgent.Hello> hello, UnaryOperator<Marker> signer) {}
+    Function<byte[], FromAgent.Hello> hello,
+    UnaryOperator<Marker> signer) {}

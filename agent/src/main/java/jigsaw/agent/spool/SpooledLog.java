@@ -1,6 +1,5 @@
 package jigsaw.agent.spool;
 
-import jigsaw.core.log.ReportedActions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +18,7 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
+import jigsaw.core.log.ReportedActions;
 import jigsaw.core.spec.Mission;
 import jigsaw.wire.keys.ResumableSha256;
 import org.jspecify.annotations.Nullable;
@@ -233,7 +233,9 @@ public final class SpooledLog {
     }
   }
 
-  /** Keeps a marker's list and signature in memory. They are not stored, as it can be signed again. */
+  /**
+   * Keeps a marker's list and signature in memory. They are not stored, as it can be signed again.
+   */
   public void signed(Marker marker) {
     markers.replace(marker.window(), marker);
   }

@@ -1,6 +1,5 @@
 package jigsaw.agent.spool;
 
-import jigsaw.core.log.ReportedActions;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -21,6 +20,7 @@ import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.ReportedActions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -426,8 +426,8 @@ public final class Staging {
     rest.list(Stream.ofNullable(firstSetting).toList(), (setting, to) -> to.signed(setting));
     rest.bool(reported != null);
     if (reported != null) {
- reported.write(rest.varint(reportedThroughMs));
-}
+      reported.write(rest.varint(reportedThroughMs));
+    }
     return out ->
         out.blob(lines)
             .list(events, (event, to) -> EventCodec.write(event, EventCodec.ORIGIN, to))
@@ -464,8 +464,8 @@ public final class Staging {
       in.list(ByteReader::signed).forEach(setting -> firstSetting = setting);
     }
     if (version > 5 && in.bool()) {
- readReported(in);
-}
+      readReported(in);
+    }
   }
 
   private ByteWriter writeLocator(ByteWriter out) {

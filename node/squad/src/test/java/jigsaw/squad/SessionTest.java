@@ -1,15 +1,15 @@
 package jigsaw.squad;
 
-import jigsaw.core.bytes.FormatChange;
-import jigsaw.core.bytes.Release;
-import jigsaw.core.log.Marker;
-import jigsaw.core.log.ReportedActions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
+import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.ReportedActions;
 import jigsaw.host.sim.World;
 import jigsaw.squad.query.AgentProblem;
 import jigsaw.squad.query.AgentStatus;
@@ -55,7 +55,7 @@ class SessionTest {
       expectRefusal(link, Refused.Cause.PROTOCOL);
       assertThat(link.refusalDetail)
           .contains("version " + version + ", not 5 to " + FromAgent.VERSION);
-assertThat(link.refusalDetail.contains("upgrade this agent")).isEqualTo(version == 4);
+      assertThat(link.refusalDetail.contains("upgrade this agent")).isEqualTo(version == 4);
     }
   }
 
@@ -68,7 +68,8 @@ assertThat(link.refusalDetail.contains("upgrade this agent")).isEqualTo(version 
           world.runFor(TestCluster.WINDOW_MS);
           Marker plain = cluster.firstMarker(0, List.of());
           Marker listing =
-              TestCluster.key(0).sign(TestCluster.MISSION, "d-0", plain.listing(ReportedActions.NONE));
+              TestCluster.key(0)
+                  .sign(TestCluster.MISSION, "d-0", plain.listing(ReportedActions.NONE));
           TestLink early = cluster.connect(0, 0);
           early.send(listing);
           expectRefusal(early, Refused.Cause.PROTOCOL);
@@ -86,7 +87,8 @@ assertThat(link.refusalDetail.contains("upgrade this agent")).isEqualTo(version 
           release.use(release.newestFormat());
           link.send(plain);
           ofLastRelease.send(cluster.firstMarker(1, List.of()));
-          cluster.await(() -> !link.ackedWindows.isEmpty() && !ofLastRelease.ackedWindows.isEmpty(), 2000);
+          cluster.await(
+              () -> !link.ackedWindows.isEmpty() && !ofLastRelease.ackedWindows.isEmpty(), 2000);
           assertThat(link.version).isEqualTo(FromAgent.VERSION);
           assertThat(ofLastRelease.version).isEqualTo(FromAgent.REPEATING_VERSION);
 

@@ -32,7 +32,6 @@ import jigsaw.squad.query.EvidencePage;
 import jigsaw.squad.query.TierStatus;
 import jigsaw.squad.retention.ExpiryTerms;
 import jigsaw.store.DiskStore;
-import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

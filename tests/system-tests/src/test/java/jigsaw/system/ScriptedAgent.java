@@ -205,7 +205,8 @@ final class ScriptedAgent {
             ackedWindows.addAll(ack.windows());
             credit = ack.credit();
           }
-          case ToAgent.Hint _, ToAgent.Upgrade _,
+          case ToAgent.Hint _,
+              ToAgent.Upgrade _,
               ToAgent.Ease _,
               ToAgent.Sighted _,
               ToAgent.Expired _,

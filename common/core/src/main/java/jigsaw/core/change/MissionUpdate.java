@@ -4,26 +4,18 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
-import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
-import jigsaw.core.spec.MissionHistory;
-import jigsaw.core.spec.PlaceSpec;
-import jigsaw.core.spec.PlaceTerms;
-import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
-import jigsaw.core.spec.StandDowns;
 
-/** What an update for an agent is made of: which rows it needs, and how its parts are compressed. */
+/**
+ * What an update for an agent is made of: which rows it needs, and how its parts are compressed.
+ */
 public final class MissionUpdate {
   private static final int MAX_INFLATED_BYTES = 8 << 20;
 

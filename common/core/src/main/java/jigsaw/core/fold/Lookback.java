@@ -137,7 +137,8 @@ final class Lookback {
     return source.readAtHand(agent, from, Math.min(numbers.last(0), from + maxEvents - 1));
   }
 
-  private int foldOwed(int maxEvents, EventSource source, List<Reducer> reducers, OrderedChecks live) {
+  private int foldOwed(
+      int maxEvents, EventSource source, List<Reducer> reducers, OrderedChecks live) {
     LogBase base = source.base(agent);
     if (base != null && owed.first(0) <= base.lastSeq() && skippedSeq < base.lastSeq()) {
       skipTo(base);
@@ -204,7 +205,7 @@ final class Lookback {
     long fixedMs = positionTracker.hasHadFix() ? positionTracker.lastFix().timeMs() : 0;
     long changedMs = rulebook.mission().history().agreesWithUntilMs(task.afterChangeNumber);
     live.unreported.raise(
-        new UnreportedActions.Start(lastSeq, positionTracker.anchor(), positionTracker.disproof(), 0),
+        new UnlistedActions.Start(lastSeq, positionTracker.anchor(), positionTracker.disproof(), 0),
         Math.max(Math.max(task.sinceMs, fixedMs), unreportedUntilMs),
         Math.min(untilMs, Math.min(changedMs, live.sealer.markedEndMs())));
     unreportedUntilMs = untilMs;

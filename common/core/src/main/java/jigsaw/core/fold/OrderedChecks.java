@@ -34,7 +34,7 @@ final class OrderedChecks {
   private static final int LACKS_ACTIONS = 4;
 
   final PositionTracker positionTracker;
-  final UnreportedActions unreported;
+  final UnlistedActions unreported;
   final Sealer sealer;
   final StrayCheck strayCheck;
   final FoldedTimes times = new FoldedTimes();
@@ -71,7 +71,8 @@ final class OrderedChecks {
     this.limits = new LimitsCheck(rulebook, agent, () -> source.base(agent), this::breached);
     this.positionTracker =
         new PositionTracker(rulebook, agent, excursions == null ? sink : excursions.watch);
-    this.unreported = new UnreportedActions(rulebook, agent, excursions == null ? sink : excursions.watch);
+    this.unreported =
+        new UnlistedActions(rulebook, agent, excursions == null ? sink : excursions.watch);
     this.sealer = new Sealer(mission, agent, positionTracker, unreported);
     this.strayCheck = new StrayCheck(rulebook, agent, sealer);
   }
@@ -296,7 +297,8 @@ final class OrderedChecks {
     strayCheck.write(out);
     out.u8(
         (fault != null ? FAULTY : 0)
-            | (excursions != null && excursions.hasReportedAny() ? BEEN_ABROAD : 0) | (unreported.isEmpty() ? 0 : LACKS_ACTIONS));
+            | (excursions != null && excursions.hasReportedAny() ? BEEN_ABROAD : 0)
+            | (unreported.isEmpty() ? 0 : LACKS_ACTIONS));
     if (fault != null) {
       out.choice(fault);
     }
@@ -314,8 +316,8 @@ final class OrderedChecks {
     }
     fault = (flags & FAULTY) != 0 ? in.choice(Missing.Cause.values()) : null;
     if ((flags & LACKS_ACTIONS) != 0) {
- unreported.restore(in);
-}
+      unreported.restore(in);
+    }
     limits.restore(in);
     positionTracker.restore(tail, in);
     sealer.restore(tail, in);

@@ -30,7 +30,7 @@ final class Sealer {
   private final int agent;
   private final StandDowns standDowns;
   private final PositionTracker positionTracker;
-  private final UnreportedActions unreported;
+  private final UnlistedActions unreported;
   private final MutableEvent latest = new MutableEvent();
 
   /** The sealed boundary, then those of later windows that have ended. */
@@ -48,8 +48,8 @@ final class Sealer {
     EVENTS_BEHIND_IT
   }
 
-  Sealer(Mission mission, int agent, PositionTracker positionTracker, UnreportedActions unreported) {
- this.unreported = unreported;
+  Sealer(Mission mission, int agent, PositionTracker positionTracker, UnlistedActions unreported) {
+    this.unreported = unreported;
     this.mission = mission;
     this.agent = agent;
     this.standDowns = mission.service(agent).standDowns();

@@ -1,10 +1,10 @@
 package jigsaw.core.log;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An agent's signed statement of where its log stood at a window's end. The signature also covers
@@ -17,7 +17,13 @@ import jigsaw.core.bytes.MalformedException;
  * @param reported the actions that the log accounts for. A marker with no list vouches for all
  */
 public record Marker(
-    int agent, long window, long lastSeq, byte[] digest, boolean withinLimits, @Nullable ReportedActions reported, byte[] signature) {
+    int agent,
+    long window,
+    long lastSeq,
+    byte[] digest,
+    boolean withinLimits,
+    @Nullable ReportedActions reported,
+    byte[] signature) {
   public static final int SIGNATURE_BYTES = 64;
 
   // Flags, which share one byte.
@@ -73,7 +79,13 @@ public record Marker(
     }
     ReportedActions reported = (flags & HAS_LIST) == 0 ? null : ReportedActions.read(in);
     return new Marker(
-        agent, window, lastSeq, digest, (flags & WITHIN_LIMITS) != 0, reported, in.raw(SIGNATURE_BYTES));
+        agent,
+        window,
+        lastSeq,
+        digest,
+        (flags & WITHIN_LIMITS) != 0,
+        reported,
+        in.raw(SIGNATURE_BYTES));
   }
 
   /** The same account with that list, or with none. It is yet to be signed. */

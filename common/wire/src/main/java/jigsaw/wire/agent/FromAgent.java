@@ -44,7 +44,8 @@ public sealed interface FromAgent {
     if (version < OLDEST_VERSION || version > VERSION) {
       // Agents read the newest version from these words.
       throw new MalformedException(
-          "the agent protocol has version %d, not %d to %d".formatted(version, OLDEST_VERSION, VERSION)
+          "the agent protocol has version %d, not %d to %d"
+                  .formatted(version, OLDEST_VERSION, VERSION)
               + (version < OLDEST_VERSION
                   ? ". Agents of release 0.5.0 and earlier are no longer served: upgrade this agent, and start it on the same spool"
                   : ""));

@@ -1,9 +1,9 @@
 package jigsaw.wire.agent;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.OptionalInt;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;

@@ -56,7 +56,7 @@ public final class SigningKey {
         account.lastSeq(),
         account.digest(),
         account.withinLimits(),
- account.reported(),
+        account.reported(),
         sign(Statements.marker(mission, agent, account)));
   }
 

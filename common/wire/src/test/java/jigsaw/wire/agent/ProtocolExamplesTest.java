@@ -1,7 +1,5 @@
 package jigsaw.wire.agent;
 
-import java.util.Set;
-import jigsaw.core.log.ReportedActions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +29,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.log.ReportedActions;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.keys.SigningKey;
 import jigsaw.wire.keys.VerifyingKey;
@@ -53,7 +53,8 @@ class ProtocolExamplesTest {
           .changedTo(Set.of("collect", "emit"), 0, 0)
           .changedTo(Set.of("collect"), T + 5000, T + 5000);
   private static final Marker MARKER =
-      KEY.sign("harrowgate", "d-17", new Marker(0, WINDOW, 3, digest(), true, REPORTED, new byte[0]));
+      KEY.sign(
+          "harrowgate", "d-17", new Marker(0, WINDOW, 3, digest(), true, REPORTED, new byte[0]));
   private static final FromAgent.Hello HELLO = KEY.hello("harrowgate", "d-17", T, BINDING);
   private static final Credit CREDIT = new Credit(65_536, 131_072);
 
@@ -78,7 +79,7 @@ class ProtocolExamplesTest {
   private static final Map<String, ToAgent> TO_AGENT =
       Map.ofEntries(
           Map.entry("welcome", new ToAgent.Welcome(7, T, CREDIT)),
-Map.entry("upgrade", new ToAgent.Upgrade(7)),
+          Map.entry("upgrade", new ToAgent.Upgrade(7)),
           Map.entry("refused", new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "starting")),
           Map.entry("ack", new ToAgent.Ack(RangeSet.of(1, 3), RangeSet.of(WINDOW, WINDOW), CREDIT)),
           Map.entry(

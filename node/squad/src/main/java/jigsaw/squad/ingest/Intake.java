@@ -282,7 +282,8 @@ final class Intake {
     }
     if (!session.mayListActions()
         && sent.markers().stream().anyMatch(marker -> marker.reported() != null)) {
-      throw new MalformedException("a marker lists actions, which this link's version does not allow");
+      throw new MalformedException(
+          "a marker lists actions, which this link's version does not allow");
     }
     LongSummaryStatistics windows =
         sent.markers().stream().mapToLong(Marker::window).summaryStatistics();

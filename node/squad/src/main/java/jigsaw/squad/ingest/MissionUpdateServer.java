@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.change.MissionUpdate;
 import jigsaw.core.region.BriefingUpdate;
 import jigsaw.core.spec.Mission;
 import jigsaw.squad.context.StripeContext;

@@ -134,7 +134,9 @@ public final class Session {
     }
     return Math.min(
         version,
-        FormatChange.REPEATED_OFFS.isInUse() ? FromAgent.REPEATING_VERSION : FromAgent.OLDEST_VERSION);
+        FormatChange.REPEATED_OFFS.isInUse()
+            ? FromAgent.REPEATING_VERSION
+            : FromAgent.OLDEST_VERSION);
   }
 
   /** A link may outlast {@code cluster finalize} by weeks. */
@@ -305,10 +307,10 @@ public final class Session {
     tellUpgrade();
     tellMirrored();
     tellEase();
-      sightingsLeft = Math.min(sightingsLeft + 1, SIGHTINGS_BURST);
-      sightingsTold =
-          agent.squad.sightings.tell(
-              sightingsTold, Math.min(sightingsLeft, SIGHTINGS_PER_ACK), sendSighting);
+    sightingsLeft = Math.min(sightingsLeft + 1, SIGHTINGS_BURST);
+    sightingsTold =
+        agent.squad.sightings.tell(
+            sightingsTold, Math.min(sightingsLeft, SIGHTINGS_PER_ACK), sendSighting);
   }
 
   private void sendSighting(ToAgent sighting) {

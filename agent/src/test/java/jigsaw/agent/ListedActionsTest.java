@@ -21,7 +21,7 @@ import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.GeometryFactory;
 
 /** A marker signs what was reported, so a rule that the agent did not know gets no false Clear. */
-class UnreportedActionsTest {
+class ListedActionsTest {
   private static final Concerns SPRAY = Concerns.action("spray");
   private static final Concerns ALL_BUT_SPRAY = Concerns.POSITION.and(Concerns.BUILT_IN_ACTIONS);
 
@@ -134,7 +134,9 @@ class UnreportedActionsTest {
     robot.squad.finalizeUpgrade();
     work(30, ALL_BUT_SPRAY);
 
-    assertThat(List.of(first(), ofLastRelease, unfinalized, last())).isSorted().doesNotHaveDuplicates();
+    assertThat(List.of(first(), ofLastRelease, unfinalized, last()))
+        .isSorted()
+        .doesNotHaveDuplicates();
     assertThat(robot.squad.hellos).isEqualTo(hellos);
     assertThat(robot.squad.markers.values())
         .allMatch(marker -> (marker.reported() != null) == (marker.window() > unfinalized));
@@ -152,7 +154,8 @@ class UnreportedActionsTest {
     work(40, ALL_BUT_SPRAY);
     robot.squad.forgetSince(robot.world.wallMs());
     // Otherwise the last release has been restored from a backup.
-    robot.squad.newestVersion = finalizedMeanwhile ? FromAgent.VERSION : FromAgent.REPEATING_VERSION;
+    robot.squad.newestVersion =
+        finalizedMeanwhile ? FromAgent.VERSION : FromAgent.REPEATING_VERSION;
     robot.restart(100, false);
     robot.rig.robot.radio().up();
     work(30, ALL_BUT_SPRAY);

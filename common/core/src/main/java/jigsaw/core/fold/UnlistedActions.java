@@ -12,7 +12,6 @@ import jigsaw.core.report.Disproof;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.FoldSink;
-import jigsaw.core.verdict.Missing;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
@@ -20,6 +19,7 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.StandDowns;
+import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * that it did not: a rule that was added while it was out of range, that looks back, or that is
  * backtested.
  */
-final class UnreportedActions {
+final class UnlistedActions {
   /**
    * Where the log stood when a span began.
    *
@@ -45,7 +45,7 @@ final class UnreportedActions {
   /** The list of the last sealed marker. It is null if that leaves nothing in doubt. */
   private @Nullable ReportedActions reported;
 
-  UnreportedActions(Rulebook rulebook, int agent, FoldSink sink) {
+  UnlistedActions(Rulebook rulebook, int agent, FoldSink sink) {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.agent = agent;
@@ -85,8 +85,10 @@ final class UnreportedActions {
         raise(start, fromMs, untilMs);
         fromMs = Math.max(fromMs, untilMs);
       }
-      long offUntilMs = Math.max(start == null ? 0 : start.offUntilMs, boundary.offUntilMs(standDowns));
-      start = new Start(boundary.seq(), boundary.anchor(standDowns), boundary.disproof(), offUntilMs);
+      long offUntilMs =
+          Math.max(start == null ? 0 : start.offUntilMs, boundary.offUntilMs(standDowns));
+      start =
+          new Start(boundary.seq(), boundary.anchor(standDowns), boundary.disproof(), offUntilMs);
     }
     if (start != null) {
       raise(start, fromMs, mission.endOf(marker.window()));

@@ -98,15 +98,12 @@ sealed interface Waiting {
 
   static Waiting read(ByteReader in) {
     int tag = in.u8();
-    if (tag == SAID) {
-      return new Said(Line.read(in), in.bool(), in.varint(), in.varint());
-    } else if (tag == TIMED) {
-      return new Timed(Line.read(in), in.varint());
-    } else if (tag == OWN_CLOCK) {
-      return new OwnClock(in.signed(), in.varint(), in.signed(), in.varint());
-    } else if (tag == STARTED) {
-      return new Started(in.signed(), in.bool(), Origin.read(in));
-    }
-    return OldLines.read(tag, in);
+    return switch (tag) {
+      case SAID -> new Said(Line.read(in), in.bool(), in.varint(), in.varint());
+      case TIMED -> new Timed(Line.read(in), in.varint());
+      case OWN_CLOCK -> new OwnClock(in.signed(), in.varint(), in.signed(), in.varint());
+      case STARTED -> new Started(in.signed(), in.bool(), Origin.read(in));
+      default -> OldLines.read(tag, in);
+    };
   }
 }

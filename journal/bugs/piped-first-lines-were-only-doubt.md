@@ -7,7 +7,11 @@
 - **Test.** `KeptLinesTest`.
 
 The kernel has a process's start by the uptime, and dates its folder in `/proc` by the system clock at the first look. If the two agree, the clock has not been set since.
-The first process shows that for the whole boot. On a robot whose time daemon steps the clock at boot, the agent's own process still shows it, because the launcher looks at once.
+`ProcessStarts` takes the earliest process for which they do. The agent's own is always one, because the launcher looks at once.
+
+**What failed.** At first only the first process and the agent's own were asked. The unit tests passed, and on a real machine the three lines were still refused:
+the first process had mounted `/proc` 211 ms after its start, and the lines were older than the agent. Among many processes one may agree by chance with a clock that was set forward,
+so none counts that is older than a process which seems to have been looked at before it started.
 
 | choice | taken | why |
 |---|---|---|

@@ -3,6 +3,7 @@ package jigsaw.net;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,10 +33,6 @@ public final class Kernel {
   private static final Pattern HYPERVISOR =
       Pattern.compile("\\b(hypervisor|xen|QEMU|KVM|VMware|Parallels|Virtual\\w*|dummy-virt)\\b");
 
-  /** Of the fields after its name in a process's {@code stat}, its start in hundredths. */
-  private static final int START_FIELD = 19;
-
-  private static final long SAME_MS = 100;
   private static final long MOST_READING_NANOS = 20_000_000;
   private static final int READINGS = 10;
 
@@ -80,33 +77,16 @@ public final class Kernel {
     }
   }
 
-  /**
-   * A time since which the system clock has not been set. The kernel has a process's start by the
-   * uptime, and dates a folder of {@code /proc} by the system clock when that is first looked at.
-   * The first process mounts {@code /proc} as it starts. If the clock was set after that, this
-   * process's own folder still serves, since the launcher looks at it at once.
-   */
+  /** A time since which the system clock has not been set, if {@link ProcessStarts} shows one. */
   public static OptionalLong clockUnsetSinceMs() {
-    OptionalLong sinceBoot = unsetSinceStartOf(Path.of("/proc/1"), Path.of("/proc"));
-    Path own = Path.of("/proc/self");
-    return sinceBoot.isPresent() ? sinceBoot : unsetSinceStartOf(own, own);
-  }
-
-  /** The folder's time, if by the clock as it is now set the process started just then. */
-  private static OptionalLong unsetSinceStartOf(Path process, Path folder) {
     try {
-      long datedMs = Files.getLastModifiedTime(folder).toMillis();
-      String stat = Files.readString(process.resolve("stat"));
-      String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-      long startedMs = 10 * Long.parseLong(fields[START_FIELD]);
+      // A pause between the two clocks' readings can only make the boot seem earlier.
+      long bootMs = Long.MIN_VALUE;
       for (int i = 0; i < READINGS; i++) {
-        long bootMs = System.currentTimeMillis() - uptimeMs();
-        if (Math.abs(bootMs + startedMs - datedMs) <= SAME_MS) {
-          return OptionalLong.of(datedMs);
-        }
+        bootMs = Math.max(bootMs, System.currentTimeMillis() - uptimeMs());
       }
-      return OptionalLong.empty();
-    } catch (IOException | NumberFormatException | IndexOutOfBoundsException _) {
+      return ProcessStarts.clockUnsetSinceMs(ProcessStarts.read(bootMs));
+    } catch (IOException | DirectoryIteratorException | NumberFormatException _) {
       return OptionalLong.empty();
     }
   }

@@ -1,6 +1,6 @@
-"""Runs suspects/known_kept_line_counts_at_wrong_time, and lets its kept events be refused.
+"""Runs suspects/known_kept_line_counts_at_wrong_time, and lets its events be refused.
 
-The agent keeps those lines only as doubt, and now answers so. The verdicts are judged as before.
+The agent keeps them only as doubt until one is clearly new, and now answers so. The verdicts are judged as before.
 """
 
 import sys
@@ -13,5 +13,5 @@ sys.path.insert(0, str(SCRIPT.parent))
 text = SCRIPT.read_text()
 REFUSED = '["recorded"]:'
 assert text.count(REFUSED) == 1
-text = text.replace(REFUSED, '["recorded"] and (CONTROL or line["type"] == "alive" or line not in [*kept, *fresh]):')
+text = text.replace(REFUSED, '["recorded"] and (CONTROL or line["type"] == "alive"):')
 exec(compile(text, SCRIPT, "exec"), {"__name__": "__main__", "__file__": str(SCRIPT)})

@@ -4,7 +4,7 @@
 
 | seed | showed as | wrong | now |
 |---|---|---|---|
-| 22007200115 | a false Violation | the product | **open** |
+| 22007200115 | a false Violation | the product | fixed |
 | 22007100306 | a Violation 998 ms late, where 850 are allowed with no fault | the product | fixed, and undone |
 | 22007100222 | an Unknown names an agent too many | the oracle | corrected |
 | 22007100286 | an agent too few | the oracle | corrected |
@@ -18,7 +18,7 @@ An order was to tag a robot as a drone from 12 s. The neighbour prepared for tha
 The robot's stay from 12.9 s crossed whole, and so an added zone seemed to have held a drone for 3 s by 15.9 s.
 
 This is what c72a2832 left of [an earlier fix](abandoned-row-judged-guests-stays.md): a stay crosses whole if time that counts follows, so that an early return can find the `off` that it cuts short.
-`AbandonedOrderTest.aPermitThatEndsInTheCutHoldsUntilThen` stages it with a permit, and is expected to fail: two of five permitted windows read Violation.
+`AbandonedOrderTest.aPermitThatEndsInTheCutHoldsUntilThen` stages it with a permit. Two of five permitted windows read Violation.
 
 | tried | that test | why it was not kept |
 |---|---|---|
@@ -26,6 +26,7 @@ This is what c72a2832 left of [an earlier fix](abandoned-row-judged-guests-stays
 | Only an `off` crosses whole. Of any other stay, the counted parts and the last instant do | passes | By reading, an `off` or that instant still makes a false crowd. The borders' tests were not run on it |
 
 A whole fix needs a message that ends a promise and proves no presence, or a copy that says which of its rows are only prepared. Both change a format.
+It came with [the change that a promise proves no stay](parked-robot-left-just-in-time.md): the coverage is that message, and the home always cuts. That also ended the wait of the next section.
 
 ## A budget of seconds waited for the second's end
 

@@ -7,3 +7,5 @@
 **Fix.** Such a wait begins at the breach's instant (`Pieces.provedAt`). Any other proof counts as soon as it is held, whatever its stamps.
 
 **Test.** `SimulationTest.aPromisedBreachIsDueOnlyOnceItHasHappened`.
+
+**Later.** [A promise now proves no stay at all](parked-robot-left-just-in-time.md), and the oracle follows.

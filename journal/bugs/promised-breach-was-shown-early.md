@@ -16,3 +16,5 @@ The time is worked out from the stays, so nothing new is stored.
 |---|---|
 | Judge promises only at the window's end | With long windows a true Violation would come after more than 5 s |
 | Prove it ahead and only hide the record | Queries, adoption and snapshots would each have to know of hidden proofs |
+
+**Later.** [A promise now proves no stay at all](parked-robot-left-just-in-time.md), so this wait is gone.

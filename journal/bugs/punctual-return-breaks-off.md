@@ -14,3 +14,5 @@ As at any end of the log, an event within 100 ms is moved up to it, and an earli
 **Cost.** A return that really is so little early breaks no limit, and a node holds it until it is due. A clock that gains more than that during the `off` does bring the robot back early.
 
 **Rejected.** Storing an earlier `until` would leave the last window Unknown for a robot that is off until the mission's end.
+
+**Later.** The moved stamp [proved false stays](parked-robot-left-just-in-time.md), so the agent now stores the earlier `until` after all.

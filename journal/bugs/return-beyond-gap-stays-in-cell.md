@@ -13,3 +13,5 @@ windows after that are Unknown until the gap closes. A gap alone cuts nothing, s
 **Test.** `WithdrawnFactTest.aReturnBeyondAGapLeavesTheStayInDoubtUntilTheGapCloses`.
 
 **Cost.** A Violation in the windows before the cut may name the missing event, and can then be proved only once that has arrived.
+
+**Later.** [A promise now proves no stay at all](parked-robot-left-just-in-time.md), so that report and its cost are gone.

@@ -4,7 +4,7 @@
 
 | verdict | why agents' signatures cannot prove it |
 |---|---|
-| A Violation that counts a parked agent | [Two histories look alike](../signed-clears.md#a-parked-agent-that-never-returns) until it signs again |
+| A Violation that counts a parked agent | [Two histories look alike](../signed-clears.md#a-parked-agent-that-never-returns) until it signs again. Such a window is [now Unknown](parked-robot-left-just-in-time.md) until then |
 | One whose events have expired | They are gone |
 | A summed zone's | No region's mission holds all its agents. A proof over all regions' missions and logs would be a new kind of file |
 

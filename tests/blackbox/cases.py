@@ -14,7 +14,7 @@ from .cluster import NODES, Cluster, now_ms, wait_until
 from .fleet import epoch_ms
 from .logs import Json, Point, point
 from .place import is_settled
-from .wire import BUSY, COLLECT, EMIT, OTHER, PROTOCOL, WINDOW_MS, Agent, Event, Refused
+from .wire import BUSY, COLLECT, EMIT, OFF, OTHER, PROTOCOL, WINDOW_MS, Agent, Event, Refused
 
 BASE_PORT = int(os.environ.get("BASE_PORT", 18000))
 PAST_MS = 1_800_000  # Many times the rules' lookbacks.
@@ -126,6 +126,48 @@ class ToleranceCases(ThreeAgents):
     def test_a_silence_within_reach_is_no_fix(self) -> None:
         expected = [("clear", set()), ("unknown", {"no_fix"}), ("clear", set())]
         self.assertEqual(self.cell_while_b_goes(dict.fromkeys(range(11, 19))), expected)
+
+
+class ParkedCases(ThreeAgents):
+    """`a` parks in the cell and falls silent. `b` is there in the second window of three."""
+
+    tolerance = "tolerance: none"
+
+    def cell_once_a_signs(self, *events: Event) -> list[str]:
+        end = self.starts + 3 * WINDOW_MS
+        for agent in self.agents:
+            self.connect(agent)
+        self.a.record(Event(self.starts + 1000, INSIDE, OFF, amount=end + PAST_MS))
+        self.a.mark(self.starts, self.starts + WINDOW_MS)
+        self.b.record(Event(self.starts + 15_000, INSIDE), Event(self.starts + 17_000, OUTSIDE))
+        self.b.mark(self.starts, end)
+        self.c.mark(self.starts, end)
+
+        def cell() -> list[Json]:
+            return self.verdicts(self.starts, end, "--rule", "cell")
+
+        def answers() -> list[str]:
+            return [record["answer"] for record in cell()]
+
+        wait_until(lambda: answers() == ["clear", "unknown", "clear"], "the Unknown")
+        self.assertEqual([(m["agent"], m["cause"]) for m in cell()[1]["missing"]], [("a", "parked")])
+        wait_until(lambda: self.open_incidents("parked"), "its incident")
+
+        if events:
+            self.a.record(*events)
+        self.a.mark(self.starts + WINDOW_MS, end)
+        wait_until(lambda: "unknown" not in answers(), "the verdict")
+        wait_until(lambda: not self.open_incidents("parked"), "the end of its incident")
+        return answers()
+
+    def open_incidents(self, kind: str) -> list[Json]:
+        return [one for one in self.ask("incidents", "--kind", kind) if one["open"]]
+
+    def test_a_robot_that_stayed_gets_its_violation(self) -> None:
+        self.assertEqual(self.cell_once_a_signs(), ["clear", "violation", "clear"])
+
+    def test_a_robot_that_left_unheard_gets_none(self) -> None:
+        self.assertEqual(self.cell_once_a_signs(Event(self.starts + 12_000, OUTSIDE)), ["clear"])
 
 
 class LookalikeCases(ThreeAgents):

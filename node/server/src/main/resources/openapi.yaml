@@ -600,7 +600,7 @@ components:
         last: {type: [integer, "null"]}
         since: {type: string, format: date-time}
         until: {type: string, format: date-time, description: When the doubt recorded so far stops blocking the place}
-        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired, revoked_key, too_close, unknown_action, region_clock, stood_down, history_lost]}
+        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired, revoked_key, too_close, unknown_action, region_clock, stood_down, history_lost, parked]}
     Expired:
       type: object
       required: [agent, expired, first, last]
@@ -657,7 +657,7 @@ components:
       type: object
       required: [id, kind, regions, agents, missing, from, to, found, resolved, summary, open, pending, episode, latest, notes]
       properties:
-        kind: {enum: [breach, limits, contradiction, blocked, lost, too_close]}
+        kind: {enum: [breach, limits, contradiction, blocked, lost, too_close, parked]}
         found: {type: string, format: date-time}
         resolved: {type: [string, "null"], format: date-time}
         latest: {type: string, description: What to acknowledge so as to cover all of it}

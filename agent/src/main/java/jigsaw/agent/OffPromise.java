@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * can tell that it has missed no return.
  */
 final class OffPromise {
-  /** A return that is moved to the end of its off is stamped at most this far ahead. */
-  private static final long MOST_EARLY_MS = 1000;
-
   /**
    * An off that no longer ends the log is kept as a line of this source, under the time at which it
    * began. The line has {@link #suspendedCoversMs}, both heights, and whether it is {@link
@@ -28,12 +25,6 @@ final class OffPromise {
   private static final String KEPT = "\0parked";
 
   private final SpooledLog log;
-
-  /** An until and the return were each converted with an error, so this much early is on time. */
-  private final long graceMs;
-
-  /** The until of the log's last off, while no event in the log has broken it. */
-  private long loggedUntilMs;
 
   /** The stamp of the log's last event that is no repeated fix. */
   private long lastNewsMs;
@@ -46,12 +37,10 @@ final class OffPromise {
   /** What it would cover if no source had missed an action, or 0. */
   private long suspendedCoversMs;
 
-  OffPromise(SpooledLog log, long conversionErrorMs) {
+  OffPromise(SpooledLog log) {
     this.log = log;
-    graceMs = Math.min(2 * conversionErrorMs, MOST_EARLY_MS);
     lastNewsMs = log.last().timeMs();
     boolean logged = log.last().type() == EventType.OFF;
-    loggedUntilMs = logged ? log.last().value() : lasts() ? last().untilMs() : 0;
     parked = logged ? log.last() : null;
     SeenLine kept = kept();
     if (kept != null && lasts()) {
@@ -66,6 +55,28 @@ final class OffPromise {
                 .at(height.rounded());
       }
     }
+  }
+
+  /**
+   * The event as it is to be logged. An off's until and the robot's return are each converted to
+   * the cluster's time with an error, so the log promises that much less, and a punctual return
+   * breaks no limit.
+   */
+  static Event allowingFor(long conversionErrorMs, Event event) {
+    if (event.type() != EventType.OFF || event.value() <= event.timeMs()) {
+      return event;
+    }
+    long untilMs = event.value() - 2 * conversionErrorMs;
+    return new Event(
+        event.seq(),
+        event.timeMs(),
+        event.type(),
+        event.latE7(),
+        event.lonE7(),
+        untilMs > event.timeMs() ? untilMs : Event.NO_UNTIL,
+        event.label(),
+        event.site(),
+        event.extra());
   }
 
   private @Nullable SeenLine kept() {
@@ -125,9 +136,6 @@ final class OffPromise {
     }
     if (event.type() == EventType.OFF) {
       parked = event;
-      loggedUntilMs = event.value();
-    } else if (loggedUntilMs > 0 && breaks(event) && !isAboutThePast(event)) {
-      loggedUntilMs = 0;
     }
     if (lasts() && event.type() != EventType.OFF) {
       keep();
@@ -144,15 +152,6 @@ final class OffPromise {
         || (said.type() == EventType.BLIND
             ? said.hidesPosition() && said.value() >= parkedMs
             : !isAboutThePast(event));
-  }
-
-  /** The off's until, if the event is a return that only seems to be early; else 0. */
-  long punctualMs(Event event) {
-    return breaks(event) && loggedUntilMs - event.timeMs() <= graceMs ? loggedUntilMs : 0;
-  }
-
-  private static boolean breaks(Event event) {
-    return event.hasFix() || event.type() != EventType.BLIND;
   }
 
   /** Whether the robot's latest event is an off. */

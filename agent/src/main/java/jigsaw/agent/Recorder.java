@@ -88,7 +88,7 @@ final class Recorder {
     clockMs = group.clockMs();
     stampsMs = group.robotClock()::nowMs;
     playsTrace = group.robotClock().isTrusted();
-    off = new OffPromise(log, group.robotClock().conversionErrorMs());
+    off = new OffPromise(log);
     doubts = new OpenDoubts(log, mission.countsFromMs(log.agent()));
     imported = new ImportedCollects(log.staging(), SensorRecord.slackMs(mission));
     spool = group.spool();
@@ -137,7 +137,7 @@ final class Recorder {
 
   /** Records an event for which room was found before. */
   Event admit(Event event) {
-    long floorMs = floorFor(event);
+    long floorMs = log.floorMs();
     if (floorMs - event.timeMs() > RobotClock.SLACK_MS || precedesOff(event)) {
       return admitLate(event, floorMs);
     }
@@ -168,8 +168,8 @@ final class Recorder {
   void admitStandingOff(Event said) {
     Event last = lastPlace();
     boolean again =
-        floorFor(said) - said.timeMs() > RobotClock.SLACK_MS
-            && (said.value() == Event.NO_UNTIL || said.value() > floorFor(said))
+        isLate(said.timeMs())
+            && (said.value() == Event.NO_UNTIL || said.value() > log.floorMs())
             && (last.timeMs() <= said.timeMs()
                 || !last.hasFix()
                 || !said.hasFix()
@@ -404,12 +404,6 @@ final class Recorder {
         && event.type() != EventType.BLIND
         && event.type() != EventType.OFF
         && event.timeMs() < Math.min(last.timeMs(), off.beganMs());
-  }
-
-  /** The earliest stamp for the event. */
-  private long floorFor(Event event) {
-    long untilMs = refused == null ? off.punctualMs(event) : 0;
-    return Math.max(log.floorMs(), untilMs < retiredMs ? untilMs : 0);
   }
 
   /** Stamps it with the log's end, and returns the last event that it took. */

@@ -134,7 +134,9 @@ final class Timekeeper {
       return refuse(line.at(nowMs), "it is dated before the mission; 't' is in epoch milliseconds");
     }
     long spreadMs = line.timing().spreadMs();
-    Line timed = line.takenAt(nowMs, spreadMs > clock.datedWithinMs() ? spreadMs : 0);
+    Line timed =
+        line.with(OffPromise.allowingFor(clock.conversionErrorMs(), line.event()))
+            .takenAt(nowMs, spreadMs > clock.datedWithinMs() ? spreadMs : 0);
     if (finding == ResentLines.Finding.EITHER) {
       return refuse(
           timed, "it has the number of an earlier line, and no 't' that tells them apart");

@@ -208,7 +208,7 @@ class LateLinesTest {
 
     assertThat(robot.stored(EventType.OFF))
         .hasSize(since.equals("idles") ? 1 : 0)
-        .allMatch(stored -> stored.value() == untilMs);
+        .allMatch(stored -> stored.value() == untilMs - 2 * robot.mission.tolerance().clockMs());
     if (since.equals("idles")) {
       assertThat(robot.squad.markers.lastEntry().getValue().lastSeq())
           .isEqualTo(robot.stored(EventType.OFF).getFirst().seq());

@@ -54,7 +54,8 @@ class ReturnFromOffTest {
         });
     if (type.equals("off")) {
       robot.world.runFor(20_000);
-      assertThat(robot.stored(EventType.OFF).getLast().value()).isEqualTo(returnsMs + 60_000);
+      assertThat(robot.stored(EventType.OFF).getLast().value())
+          .isEqualTo(returnsMs + 60_000 - 2 * robot.mission.tolerance().clockMs());
       robot.world.runFor(40_000);
     }
     robot.work(25);
@@ -65,6 +66,19 @@ class ReturnFromOffTest {
         .filteredOn(event -> event.type() == EventType.COLLECT)
         .hasSize(type.equals("picture") ? 1 : 0)
         .allMatch(event -> Math.abs(event.timeMs() - returnsMs) <= RobotClock.SLACK_MS);
+  }
+
+  /** Stamped at the until, it would prove a stay for a time in which the robot had left. */
+  @Test
+  void suchAReturnKeepsItsOwnStamp() {
+    LineRig robot = new LineRig();
+    long returnsMs = comeBackEarly(robot, 400, false);
+    robot.work(5);
+
+    Event off = robot.stored(EventType.OFF).getLast();
+    Event next = robot.squad.events.higherEntry(off.seq()).getValue();
+    assertThat(LateRecord.heldBy(next)).isNull();
+    assertThat(next.timeMs()).isBetween(off.value(), returnsMs + RobotClock.SLACK_MS);
   }
 
   @ParameterizedTest

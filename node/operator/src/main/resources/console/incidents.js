@@ -19,6 +19,7 @@ export const KINDS = {
   blocked: "Squads that block",
   lost: "Lost evidence",
   too_close: "Too close to call",
+  parked: "Broken if a parked agent stayed",
 };
 
 /** @type {Record<string, [state: string, word: string]>} */
@@ -29,6 +30,7 @@ const LOOKS = {
   blocked: ["risk", "Blocked"],
   lost: ["risk", "Evidence lost"],
   too_close: ["risk", "Too close"],
+  parked: ["risk", "Parked"],
 };
 
 /** @param {Incident} incident */

@@ -25,6 +25,7 @@ const CAUSES = {
   region_clock: "its region's time was off",
   stood_down: "stood down before it was heard",
   history_lost: "unheard since history was lost",
+  parked: "parked, and has not signed that it stayed",
   future_dated: "clock ahead",
   other_mission: "another mission",
 };

@@ -17,6 +17,7 @@ import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Loss;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.OracleBlockers;
+import jigsaw.judge.oracle.Seals;
 import org.jspecify.annotations.Nullable;
 
 /** Whether the final verdicts of one rule and place say all that the delivered evidence allows. */
@@ -107,6 +108,11 @@ final class OutcomeCheck {
             ? subject.oracle().closenessInTheEnd(subject.rule())
             : subject.oracle().closeness(subject.rule());
     mayDoubt.addAll(setOf(closeness.suspects(place, window)));
+    // Until a cluster is finalized, it calls such a window too close.
+    Set<Integer> mayBeParked = parked(window, subject.earliest(), subject.latest());
+    mayBeParked.addAll(parked(window, subject.latest(), subject.latest()));
+    mayAwait.addAll(mayBeParked);
+    mayDoubt.addAll(mayBeParked);
     Evidence evidence = verdict.shownEvidence();
     if (evidence == Evidence.INCOMPLETE
         ? mayAwait.isEmpty()
@@ -133,6 +139,10 @@ final class OutcomeCheck {
       right &= named.containsAll(must) && named.isEmpty() == (evidence == Evidence.COMPLETE);
       right &=
           named.stream().allMatch(agent -> mayAwait.contains(agent) || mayDoubt.contains(agent));
+      right &=
+          verdict.missing().stream()
+              .filter(gap -> gap.cause() == Missing.Cause.PARKED)
+              .allMatch(gap -> mayBeParked.contains(gap.agent()));
     }
     if (!right) {
       subject.report(
@@ -141,6 +151,19 @@ final class OutcomeCheck {
           "agents %s must be awaited and %s may; %s must be lost and %s may: %s"
               .formatted(mustAwait, mayAwait, mustDoubt, mayDoubt, verdict));
     }
+  }
+
+  /** The agents by whose promise the window is broken, given when evidence and returns came. */
+  private Set<Integer> parked(long window, Seals evidence, Seals returns) {
+    return setOf(
+        subject
+            .oracle()
+            .pieces(subject.rule())
+            .parked(
+                place,
+                window,
+                evidence.heldAt(Arrivals.IN_THE_END),
+                returns.heldAt(Arrivals.IN_THE_END)));
   }
 
   private static Set<Integer> setOf(IntStream agents) {

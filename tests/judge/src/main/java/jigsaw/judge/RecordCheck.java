@@ -2,13 +2,11 @@ package jigsaw.judge;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Arrivals;
@@ -25,9 +23,6 @@ final class RecordCheck {
   private final BitSet broken;
   private final boolean mayLoseHistory;
 
-  /** By offset, when any reader was first told that the window is broken. */
-  private final Map<Integer, Long> calledBrokenMs = new HashMap<>();
-
   RecordCheck(Case subject, BitSet broken, boolean mayLoseHistory) {
     this.mayLoseHistory = mayLoseHistory;
     this.subject = subject;
@@ -36,14 +31,6 @@ final class RecordCheck {
   }
 
   void check(Map<Verdict, Double> firstSeenMs) {
-    firstSeenMs.forEach(
-        (verdict, seenMs) -> {
-          if (verdict.answer() == Answer.VIOLATION || verdict.contradicted()) {
-            for (int i : subject.offsets(verdict)) {
-              calledBrokenMs.merge(i, timeOf(seenMs), Math::min);
-            }
-          }
-        });
     firstSeenMs.forEach((verdict, seenMs) -> check(verdict, timeOf(seenMs)));
   }
 
@@ -100,7 +87,6 @@ final class RecordCheck {
     BitSet proved = proves(from, through, Delegates.named(oracle.trace(), verdict.events()));
     BitSet provable = proves(from, through, subject.earliest().heldAt(atMs));
     for (int i = 0; i < offsets.length; i++) {
-      provable.set(i, provable.get(i) || restedOnAnUnheardReturn(offsets[i]));
       if (!broken.get(offsets[i]) && !provable.get(i)) {
         subject.report(Fault.FALSE_VIOLATION, from + i, verdict.toString());
       } else if (!proved.get(i)) {
@@ -111,19 +97,11 @@ final class RecordCheck {
     }
   }
 
-  /** A Violation stands if it was given before the early return that undoes it was heard of. */
-  private boolean restedOnAnUnheardReturn(int offset) {
-    long atMs = calledBrokenMs.getOrDefault(offset, Arrivals.IN_THE_END);
-    long window = subject.firstWindow() + offset;
-    Held heard = (agent, seq) -> subject.hearing().knows(agent, seq, atMs);
-    return proves(window, window, subject.earliest().heldAt(atMs).withReturns(heard)).get(0);
-  }
-
   /** Only what has come by then marks a Clear. */
   private void checkMark(Verdict clear, long window, long atMs) {
     Held held = subject.earliest().heldAt(atMs);
     if (clear.contradicted()) {
-      if (!proves(window, window, held.withReturns(Held.NOTHING)).get(0)) {
+      if (!proves(window, window, held).get(0)) {
         subject.report(Fault.WRONG_CONTRADICTION, window, "seen at " + atMs + ": " + clear);
       }
       return;

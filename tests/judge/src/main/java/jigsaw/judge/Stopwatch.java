@@ -175,7 +175,7 @@ final class Stopwatch {
 
   private long firstProofMs(long window, Seals seals) {
     LongPredicate proved =
-        atMs -> pieces.provedAt(subject.place(), window, seals.heldAt(atMs), atMs);
+        atMs -> pieces.broken(subject.place(), window, window, seals.heldAt(atMs)).get(0);
     if (!proved.test(Arrivals.IN_THE_END)) {
       return Arrivals.NEVER;
     }

@@ -396,15 +396,15 @@ class JudgeTest {
 
   /** Agent x parks in the near cell until 40 s and is seen outside at 13 s. Then y enters. */
   @ParameterizedTest
-  @CsvSource({"16000, false", "19000, true"})
-  void failsACrowdThatRestsOnAnOffLongAfterTheReturn(long entersMs, boolean fails) {
+  @ValueSource(longs = {13_100, 16_000, 19_000})
+  void failsACrowdThatRestsOnAnOffAfterTheReturn(long entersMs) {
     record(0, Event.off(START_MS + 8000, lat(0), lon(5), START_MS + 40_000));
     record(0, Event.position(START_MS + 13_000, lat(0), lon(30)));
     record(1, Event.position(START_MS + entersMs, lat(0), lon(-5)));
     List<EventRange> crowd = List.of(new EventRange(0, 2, 2), new EventRange(1, 2, 2));
     move(Verdict.clear(about(2, 0, 1), false), entersMs + 10);
     replace(Verdict.clear(about(2, 0, 1), false), violation(2, 0, 1, crowd));
-    assertThat(judge().findings().faults().contains(Fault.FALSE_VIOLATION)).isEqualTo(fails);
+    assertThat(judge().findings().faults()).contains(Fault.FALSE_VIOLATION);
   }
 
   /** Agent z is carried to the near places at 5 s, and is sealed there before its jam. */

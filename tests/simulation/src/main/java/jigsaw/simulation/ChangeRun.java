@@ -241,8 +241,8 @@ final class ChangeRun {
                 || awaitsLostRobot(verdict)
                 || ProgressCheck.awaitsStint(verdict, wiped);
     List<Verdict> finals = settle(open);
-    if (retiredAgentWorksOn) {
-      // No verdict waits for it, so nothing shows that its last pieces are still being reported.
+    if (retiredAgentWorksOn || finals.stream().anyMatch(ProgressCheck::awaitsParked)) {
+      // Nothing shows that the last pieces of a retired or parked agent are still being reported.
       world.runFor(REPORT_MS);
       finals = settle(open);
     }

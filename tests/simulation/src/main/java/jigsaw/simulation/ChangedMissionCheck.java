@@ -172,7 +172,8 @@ final class ChangedMissionCheck {
     return truth.isBroken(
         cell,
         Reference::delivered,
-        (agent, seq) -> !lacksExpired(verdict) || !expired.apply(agent).contains(seq));
+        truth.withStoredMarkers(
+            (agent, seq) -> !lacksExpired(verdict) || !expired.apply(agent).contains(seq)));
   }
 
   private static boolean lacksExpired(Verdict verdict) {

@@ -26,7 +26,6 @@ import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.judge.Run;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Oracle;
@@ -39,11 +38,8 @@ import jigsaw.simulation.ChangedMissionCheck.Cell;
  * changes.
  */
 final class ChangedTruth {
-  /**
-   * {@code delivered} lacks what only a wiped spool held, which {@code oracle} knows. In {@code
-   * promised} an off lasts until the shards heard that its agent had left.
-   */
-  record Reference(Mission mission, Oracle oracle, Oracle delivered, Oracle promised) {}
+  /** {@code delivered} lacks what only a wiped spool held, which {@code oracle} knows. */
+  record Reference(Mission mission, Oracle oracle, Oracle delivered) {}
 
   private final Stage stage;
   private final Mission mission;
@@ -74,15 +70,34 @@ final class ChangedTruth {
     return verdict.missing().stream().anyMatch(gap -> isWeighed(gap) && agents.test(gap.agent()));
   }
 
-  /** An off proves a stay unless the early return was durable 5 s before the window began. */
   boolean wasProvable(Cell cell) {
-    long heardMs = mission.startOf(cell.window()) - Run.PROMISED_WAIT_MS;
+    return isBroken(cell, Reference::oracle, Held.EVERYTHING);
+  }
+
+  /**
+   * These events, with the markers that prove a parked agent's stay only if they were stored. The
+   * order that ends its service proves none.
+   */
+  Held withStoredMarkers(Held events) {
     Arrivals durable = stage.copies().arrivals(0, 0);
-    Held returns =
-        (agent, seq) ->
-            durable.eventMs(agent, seq, 0) < heardMs
-                || seq > stage.logs().get(agent).events().size();
-    return isBroken(cell, Reference::promised, Held.EVERYTHING.withReturns(returns));
+    return new Held() {
+      @Override
+      public boolean event(int agent, int seq) {
+        return events.event(agent, seq)
+            && (seq <= stage.logs().get(agent).events().size() || !endsParked(agent));
+      }
+
+      @Override
+      public boolean marker(int agent, long window) {
+        return !endsParked(agent)
+            || durable.markerMs(agent, mission.endOf(window)) != Arrivals.NEVER;
+      }
+    };
+  }
+
+  private boolean endsParked(int agent) {
+    Map.Entry<Long, Event> last = stage.logs().get(agent).events().lastEntry();
+    return last != null && last.getValue().type() == EventType.OFF;
   }
 
   Stream<Event> eventsOf(EventRange range) {
@@ -177,43 +192,35 @@ final class ChangedTruth {
             .withTolerance(mission.tolerance());
     Mission stated =
         StintSchedule.withStandDowns(unchanging, agent -> mission.service(agent).standDowns());
-    return new Reference(
-        stated,
-        new Oracle(truth(stated, false, _ -> 0)),
-        new Oracle(truth(stated, true, _ -> 0)),
-        new Oracle(truth(stated, false, departureHeardMs)));
+    return new Reference(stated, new Oracle(truth(stated, false)), new Oracle(truth(stated, true)));
   }
 
   /** Events count after their agent has left, too, but nothing else proves its presence then. */
-  private Trace truth(Mission stated, boolean onlyDelivered, IntToLongFunction offCountsUntilMs) {
+  private Trace truth(Mission stated, boolean onlyDelivered) {
     Trace truth = new Trace(stated).withRowsOf(mission);
     for (int agent = 0; agent < stated.agents().size(); agent++) {
       ServicePeriod service = mission.service(agent);
       SentLog log = stage.logs().get(agent);
       boolean cutShort = onlyDelivered && wiped.contains(agent);
       long goneMs = cutShort ? service.joinsMs() : service.leavesMs();
-      long parkedUntilMs = 0;
       for (Event event :
           fromJoining(
               log.events().headMap(cutShort ? firstUnstored(agent) : Long.MAX_VALUE).values(),
               service.joinsMs())) {
         goneMs = Math.max(goneMs, event.timeMs());
-        parkedUntilMs =
-            event.type() == EventType.OFF
-                ? Math.min(event.value(), Math.max(goneMs, offCountsUntilMs.applyAsLong(agent)))
-                : 0;
         truth.add(
             agent,
             event.type() == EventType.OFF
-                ? Event.off(event.timeMs(), event.latE7(), event.lonE7(), parkedUntilMs)
+                ? Event.off(
+                        event.timeMs(),
+                        event.latE7(),
+                        event.lonE7(),
+                        Math.min(event.value(), goneMs))
                     .at(event.height())
                 : event);
       }
       if (service.leaves()) {
-        truth.add(
-            agent,
-            Event.blind(
-                Math.max(goneMs, parkedUntilMs), 0, 0, Event.MAX_TIME_MS, Concerns.POSITION));
+        truth.add(agent, Event.blind(goneMs, 0, 0, Event.MAX_TIME_MS, Concerns.POSITION));
       }
     }
     return truth;

@@ -10,8 +10,8 @@ import jigsaw.mission.query.ShardNeeds;
 import jigsaw.server.Node;
 
 /**
- * When every shard had heard that an agent's service ends. Until then one could rightly take the
- * agent's {@code off} for proof of its stay, but never in a window that the order has fenced.
+ * When every shard had heard that an agent's service ends. Until then one could rightly settle a
+ * window with the agent's doubt, but never one that the order has fenced.
  */
 final class Departures {
   private static final long LOOK_EVERY_MS = 300;

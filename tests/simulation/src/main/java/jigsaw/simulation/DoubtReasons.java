@@ -16,7 +16,6 @@ import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Closeness;
-import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Loss;
 import jigsaw.judge.oracle.OracleBlockers;
 import jigsaw.simulation.ChangedMissionCheck.Cell;
@@ -105,14 +104,14 @@ final class DoubtReasons {
 
   /**
    * Whether another order of arrival may end with {@code one} and this one with {@code other}. A
-   * Violation may come before what undoes its proof, and a Clear before doubt beyond the limits.
+   * Clear may come before doubt beyond the limits.
    */
   boolean agrees(Cell cell, Verdict one, Verdict other) {
     if (!one.isAllClear() || other.isAllClear()) {
       return true;
     }
     if (other.answer() == Answer.VIOLATION || other.contradicted()) {
-      return !truth.isBroken(cell, Reference::oracle, Held.EVERYTHING);
+      return false;
     }
     IntPredicate offends = agent -> truth.keptLimitsUntilMs(agent) < other.toMs();
     boolean mayDiffer = truth.isCloseBy(other, offends);

@@ -105,10 +105,10 @@ final class MarkReasons {
   boolean isToBlame(int agent, Cell cell, List<EventRange> proof) {
     Reference reference = truth.referenceAt(cell.window());
     Cell there = truth.within(reference.mission(), cell);
-    OracleLog log = reference.promised().trace().log(agent);
+    OracleLog log = reference.oracle().trace().log(agent);
     int seq =
         reference
-            .promised()
+            .oracle()
             .pieces(there.rule())
             .lastPiece(agent, there.place(), cell.window(), cell.window(), Held.named(proof));
     return (seq > 0 && truth.keptLimitsUntilMs(agent) <= log.timeMs(Math.min(seq, log.size())))

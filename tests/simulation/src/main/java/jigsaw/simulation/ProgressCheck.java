@@ -50,8 +50,12 @@ final class ProgressCheck {
 
   private boolean waitsNeedlessly(Verdict verdict) {
     return verdict.rule() != Verdict.LIMITS
-        && (!verdict.settled() || awaitsStint(verdict, Set.of()))
+        && (!verdict.settled() || awaitsStint(verdict, Set.of()) || awaitsParked(verdict))
         && verdict.missing().stream().allMatch(missing -> heard.contains(missing.agent()));
+  }
+
+  static boolean awaitsParked(Verdict verdict) {
+    return verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.PARKED);
   }
 
   /**

@@ -1,7 +1,6 @@
 package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,8 +16,6 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.control.AuditEntry;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * An eastern robot stands beside a western one, in a western cell for one at which a squad has a
@@ -41,14 +38,11 @@ class AbandonedOrderTest {
 
   /** Seed 22007200115, with orders in regions, has a tag that is given at the second try. */
   @Test
-  @ExpectedToFail(
-      value = "a stay crosses whole if time that counts follows, and the copy then judges it",
-      withExceptions = MultipleFailuresError.class)
   void aPermitThatEndsInTheCutHoldsUntilThen() {
     List<Answer> answers = answersWhenAbandoning(PERMITTED, ROBOT, 5 * ThreeRegions.WINDOW_MS);
-    assertThat(answers).hasSize(6).endsWith(Answer.VIOLATION);
 
-    assertSoftly(bug -> bug.assertThat(answers.subList(0, 5)).containsOnly(Answer.CLEAR));
+    assertThat(answers).hasSize(6).endsWith(Answer.VIOLATION);
+    assertThat(answers.subList(0, 5)).containsOnly(Answer.CLEAR);
   }
 
   private static List<Answer> answersWhenAbandoning(

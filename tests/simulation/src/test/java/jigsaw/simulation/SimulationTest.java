@@ -264,7 +264,7 @@ class SimulationTest {
   }
 
   @Test
-  void aPromisedBreachIsDueOnlyOnceItHasHappened() {
+  void aParkedAgentsBreachIsDueOnlyOnceItHasSignedForIt() {
     assertThatCode(() -> Simulation.run(21_000_000_033L)).doesNotThrowAnyException();
   }
 

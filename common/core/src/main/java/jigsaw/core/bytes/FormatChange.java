@@ -79,6 +79,8 @@ public enum FormatChange {
   TIMED_NEWS(4),
   /** A marker may list the actions that its log accounts for. */
   REPORTED_ACTIONS(4),
+  /** A record can name the cause `parked`. Until then such a window is too close to call. */
+  PARKED_CAUSE(4),
   ;
 
   private final int format;

@@ -176,26 +176,6 @@ final class BreachFinder {
     return changed.nextPresent(window);
   }
 
-  /**
-   * When the first breach will have happened that so far is only promised, or {@link
-   * Mission#NO_END}. Its window must not be judged before. One at a window's start waits for that
-   * anyway.
-   */
-  long awaitedBreachMs(WindowProgress now) {
-    for (long window = changed.nextPresent(now.ended());
-        window < now.foreseen();
-        window = changed.nextPresent(window + 1)) {
-      long breachMs =
-          broken.contains(window) || foreign.at(window) != null
-              ? 0
-              : state.promisedBreachMs(window);
-      if (breachMs > Math.max(now.nowMs(), mission.startOf(window))) {
-        return breachMs;
-      }
-    }
-    return Mission.NO_END;
-  }
-
   /** Hands over the changed windows in {@code [from, to)}, to be judged once they are recalled. */
   RangeSet takeUnjudged(long from, long to) {
     RangeSet taken = changed.within(from, to - 1);

@@ -141,7 +141,7 @@ public final class Decider {
       }
     }
     placeDeciders.accept(spreading);
-    report.facts().forEach(fact -> placeDeciders.accept(fact, hindsight, shownTo));
+    report.facts().forEach(fact -> placeDeciders.accept(fact, hindsight));
     report.coverage().forEach(entry -> accept(stream, entry));
     for (Outline outline : report.outlines()) {
       coverage.accept(stream, outline);
@@ -507,7 +507,6 @@ public final class Decider {
     boolean newSecond = now.nowMs() / 1000 > before.nowMs() / 1000;
     lateSeals.arrivedBy(now.nowMs());
     exports.extendPromises(now.nowMs());
-    runner.touchBreachesDueBy(now.nowMs());
     if (!now.sameWindows(before)) {
       workQueue.windowEnded();
     }
@@ -602,8 +601,7 @@ public final class Decider {
 
   /** When the time next gives {@link #decide} work, or {@link Long#MAX_VALUE}. */
   public long nextDueMs() {
-    return Math.min(
-        Math.min(now.nextChangeMs(mission), announceTimer.dueMs()), runner.nextBreachMs());
+    return Math.min(now.nextChangeMs(mission), announceTimer.dueMs());
   }
 
   public DeciderView view() {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which of one place's windows its spells block. Spells are kept beside the facts, and weighed anew
- * whenever a record is made, so a settled window can be decided again once its doubt is lifted.
+ * whenever a record is made, so a settled window can be decided again once its doubt is lifted. The
+ * promises of parked agents are weighed in the same way.
  */
 final class DoubtedWindows {
   private static final int MOST_RANGES = 64;
@@ -223,23 +224,34 @@ final class DoubtedWindows {
 
   /** What the spells at hand do to the windows {@code [from, to)}. It changes nothing. */
   Weighing weigh(long from, long to) {
-    if (from >= to || atHand.spells().isEmpty()) {
+    if (from >= to || !hasAnyToWeigh(from, to)) {
       return Weighing.NOTHING;
     }
     RangeSet judged = findings.withoutBroken(atHand(from, to));
     return Weighing.of(atHand.spells(), rule, findings.state().nearMisses(), from, to, judged);
   }
 
+  private boolean hasAnyToWeigh(long from, long to) {
+    return !atHand.spells().isEmpty()
+        || !findings.state().nearMisses().promisedWindows(from, to).isEmpty();
+  }
+
   /** The facts of these windows, which may be settled later, are about to leave memory. */
   void noteBlocked(RangeSet windows) {
-    for (int i = 0; i < windows.rangeCount() && !atHand.spells().isEmpty(); i++) {
+    for (int i = 0; i < windows.rangeCount(); i++) {
+      if (!hasAnyToWeigh(windows.first(i), windows.last(i) + 1)) {
+        continue;
+      }
       Weighing weighing = weigh(windows.first(i), windows.last(i) + 1);
+      addSuspects(weighing.parked().windows());
+      addSuspects(weighing.closeIfParked().windows());
       addSuspects(weighing.hidden().windows().sharedWith(windows));
       addSuspects(weighing.unplaced().windows());
     }
   }
 
   private void addSuspects(RangeSet windows) {
+    used |= !windows.isEmpty();
     suspect.addAll(windows);
     if (suspect.rangeCount() > MOST_RANGES) {
       suspect.add(suspect.first(0), suspect.last(suspect.rangeCount() - MOST_RANGES));
@@ -248,7 +260,6 @@ final class DoubtedWindows {
 
   /** The windows {@code [from, to)} have been settled with a record that names spells. */
   void hold(long from, long to, @Nullable Proof proof) {
-    used = true;
     addSuspects(RangeSet.of(from, to - 1));
     books().forEach(book -> book.hold(from, to, proof));
   }

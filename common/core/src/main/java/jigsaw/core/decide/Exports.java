@@ -403,9 +403,9 @@ public final class Exports {
   }
 
   /**
-   * An order here may end the stay that an {@code off} promises, while the owner is cut off and
-   * would go on proving crowds by it. So such a stay is exported a window at a time. Call this
-   * before the time moves any state to the archive.
+   * No order may reach behind what has been exported, and an order may end the stay that an {@code
+   * off} promises. So such a stay is exported a window at a time. Call this before the time moves
+   * any state to the archive.
    */
   void extendPromises(long nowMs) {
     long window = Math.min(mission.windowOf(nowMs + PROMISE_LEAD_MS), mission.lastWindow());

@@ -122,7 +122,7 @@ final class Headroom {
 
   private static boolean hasNoBound(Missing gap) {
     return switch (gap.cause()) {
-      case STRAYED, FOLDING, EXPIRED, TOO_CLOSE -> true;
+      case STRAYED, FOLDING, EXPIRED, TOO_CLOSE, PARKED -> true;
       default -> false;
     };
   }

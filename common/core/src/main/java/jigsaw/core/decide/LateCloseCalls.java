@@ -40,6 +40,10 @@ final class LateCloseCalls {
     if (!lost.at(window).isEmpty() || findings.isBroken(window) || findings.isBroken(next)) {
       return;
     }
+    if (doubted.held().contains(window)) {
+      // It is no Clear, and is weighed with this piece before it can become one.
+      return;
+    }
     if (window < findings.residentFrom() || next >= findings.endWindow()) {
       watch(RangeSet.of(window, window));
       return;
@@ -81,6 +85,7 @@ final class LateCloseCalls {
     for (int i = 0; i < unbroken.rangeCount(); i++) {
       Weighing weighing = doubted.weigh(unbroken.first(i), unbroken.last(i) + 1);
       raise(weighing.unplaced(), weighing.close());
+      raise(weighing.parked(), close);
     }
   }
 

@@ -281,10 +281,12 @@ final class OpenWindows {
     return others.isEmpty()
         ? named
         : Stream.concat(
-                named.stream(),
-                others.stream()
-                    .filter(gap -> proof == null || gap.cause() != Missing.Cause.TOO_CLOSE))
+                named.stream(), others.stream().filter(gap -> !isSuperseded(gap, proof, named)))
             .toList();
+  }
+
+  private static boolean isSuperseded(Missing gap, @Nullable Proof proof, List<Missing> named) {
+    return gap.cause() == Missing.Cause.TOO_CLOSE && (proof != null || named.contains(gap));
   }
 
   private boolean atRisk(Verdict.Subject about, List<Missing> missing, Weighing spells) {

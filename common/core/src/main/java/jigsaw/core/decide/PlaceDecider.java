@@ -52,6 +52,7 @@ final class PlaceDecider {
   private final OpenWindows open;
   private final Settlement settlement;
   private final Doubts doubts;
+  private final SettledPromises promises;
 
   PlaceDecider(
       Rulebook rulebook,
@@ -87,6 +88,7 @@ final class PlaceDecider {
             fenceWindow);
     settlement =
         new Settlement(rule, place, coverage, findings, lost, doubted, violations, open, recaller);
+    promises = new SettledPromises(rule, findings, doubted, settlement::settledTo);
     doubts =
         new Doubts(
             rulebook,
@@ -116,19 +118,16 @@ final class PlaceDecider {
   }
 
   /**
-   * Merges the fact. Returns false if it is old, takes something back, or old state is due to move
-   * to the archive.
-   *
-   * @param shownTo the first window of which no Violation has been given
+   * Merges the fact. Returns false if it is old, bears on a settled window through a promise, or
+   * old state is due to move to the archive.
    */
-  boolean accept(Fact fact, long shownTo) {
-
-    boolean shortens = findings.state().isShortenedBy(fact);
+  boolean accept(Fact fact) {
+    boolean ends = promises.heed(fact);
     boolean live = pager.merge(fact);
-    if (shortens) {
-      retractFrom(shownTo);
+    if (ends) {
+      pager.saveAgain();
     }
-    return live && !shortens && !doubts.closeCalls().hasAnyInMemory();
+    return live && !ends && doubted.lifted().isEmpty() && !doubts.closeCalls().hasAnyInMemory();
   }
 
   /** What is to be read from the archive, if anything. */
@@ -331,10 +330,13 @@ final class PlaceDecider {
       findings.state().boundStays(coverage::of);
       findings.state().endServices();
     }
+    if (promises.endSealed(coverage::sealedSeq)) {
+      pager.saveAgain();
+    }
     long unprovedBefore = findings.firstUnproved();
-    long limit = Math.min(now.foreseen(), mission.windowOf(findings.awaitedBreachMs(now)));
     List<Proof> proofs =
-        findings.judge(limit, recalled, settlement.settledTo(), now.overdue(), recaller::atHandTo);
+        findings.judge(
+            now.foreseen(), recalled, settlement.settledTo(), now.overdue(), recaller::atHandTo);
     for (Proof proof : proofs) {
       if (proof.from() < settlement.settledTo()) {
         settlement.overturn(proof, offenders, out);
@@ -419,8 +421,10 @@ final class PlaceDecider {
   /** Takes back what held by that version of the mission, and does not by the present one. */
   void withdraw(Hindsight hindsight, int changeNumber, WindowProgress now) {
     pager.withdraw(hindsight, changeNumber);
+    RangeSet promised = promises.windows();
     if (findings.state().withdraw(hindsight, changeNumber)) {
       retractFrom(now.begun());
+      promises.weighAgain(promised);
     }
   }
 

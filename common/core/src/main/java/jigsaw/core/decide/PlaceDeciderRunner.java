@@ -2,17 +2,13 @@ package jigsaw.core.decide;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Hindsight;
-import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 
 /** Has one place decider at a time decide, and notes what each then waits for. */
@@ -27,9 +23,6 @@ final class PlaceDeciderRunner {
 
   /** The place deciders that wait for a recall, longest first. The order decides nothing. */
   private final Set<Integer> recalling = new LinkedHashSet<>();
-
-  /** By place decider, when a breach that an off has promised will have happened. */
-  private final Map<Integer, Long> awaitedBreachesMs = new TreeMap<>();
 
   PlaceDeciderRunner(
       PlaceDeciders placeDeciders,
@@ -105,32 +98,9 @@ final class PlaceDeciderRunner {
     } else if (!recalling.isEmpty()) {
       recalling.remove(i);
     }
-    long breachMs = placeDecider.findings().awaitedBreachMs(now);
-    if (breachMs < Mission.NO_END) {
-      awaitedBreachesMs.put(i, breachMs);
-    } else if (!awaitedBreachesMs.isEmpty()) {
-      awaitedBreachesMs.remove(i);
-    }
     foreseen.set(i, placeDecider.brokenFrom(now.begun()));
     workQueue.setProgress(i, placeDecider.settledTo(), placeDecider.blockingSquad());
     workQueue.setBroken(i, placeDecider.brokenFrom(placeDecider.settledTo()));
-  }
-
-  /** When {@link #touchBreachesDueBy} next has work, or {@link Long#MAX_VALUE}. */
-  long nextBreachMs() {
-    return awaitedBreachesMs.isEmpty()
-        ? Long.MAX_VALUE
-        : Collections.min(awaitedBreachesMs.values());
-  }
-
-  void touchBreachesDueBy(long nowMs) {
-    awaitedBreachesMs.forEach(
-        (i, breachMs) -> {
-          if (breachMs <= nowMs) {
-            placeDeciders.touch(i);
-          }
-        });
-    awaitedBreachesMs.values().removeIf(breachMs -> breachMs <= nowMs);
   }
 
   boolean hasRecalls() {

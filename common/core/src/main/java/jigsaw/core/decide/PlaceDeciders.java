@@ -177,11 +177,11 @@ final class PlaceDeciders {
     return onlyLiveFacts.get(number) && toChange(number).findings().staysUnbroken(now.foreseen());
   }
 
-  void accept(Fact reported, Hindsight hindsight, long shownTo) {
+  void accept(Fact reported, Hindsight hindsight) {
     int number = numberOf(reported.rule(), reported.place());
     Fact fact = number == NOT_OWNED ? null : reported.standing(hindsight);
     if (fact != null) {
-      boolean live = toChange(number).accept(fact, shownTo);
+      boolean live = toChange(number).accept(fact);
       onlyLiveFacts.set(number, live && (onlyLiveFacts.get(number) || !touched.get(number)));
       touched.set(number);
     }

@@ -69,7 +69,7 @@ final class Settlement {
     return settledTo;
   }
 
-  /** Whether windows that nobody blocks wait for a recall. */
+  /** Whether windows that nobody blocks wait for a recall, or for a parked agent's marker. */
   boolean isBehind() {
     return unblockedTo > settledTo;
   }
@@ -94,6 +94,8 @@ final class Settlement {
     long to = doubted.readyTo(settledTo, Math.min(unblockedTo, recaller.readyTo(settledTo)));
     noteTooCloseInMemory(settledTo, to);
     Weighing spells = doubted.weigh(settledTo, to);
+    // A parked agent that is still running signs the window a moment after its end.
+    to = Math.min(to, spells.parked().windows().nextPresent(Math.max(settledTo, now.overdue())));
     while (settledTo < to) {
       long from = settledTo;
       Losses losses = coverage.losses(rule, place, from);
@@ -113,7 +115,7 @@ final class Settlement {
     Losses losses = proof == null ? possible : possible.besideViolation();
     Verdict.Subject about = open.subject(from, to);
     List<Missing> missing = open.lostAt(from, proof, spells);
-    if (losses.missing().isEmpty()) {
+    if (losses.missing().isEmpty() && missing.stream().noneMatch(Settlement::isParked)) {
       findings.reserved().remove(from, to - 1);
     } else {
       findings.reserved().add(from, to - 1);
@@ -157,23 +159,34 @@ final class Settlement {
     settledTo = Math.max(settledTo, to);
     reviews.due().remove(from, to - 1);
     findings.reserved().remove(from, to - 1);
+    boolean promised =
+        missing.stream().anyMatch(Settlement::isParked)
+            || !findings.state().nearMisses().promisedWindows(from, to).isEmpty();
     if (missing.isEmpty()) {
       doubted.release(from, to);
     } else if (missing.stream().anyMatch(Settlement::isOfSpell)
+        || promised
         || doubted.suspect().intersects(from, to - 1)) {
       doubted.hold(from, to, violations.at(from));
     }
     for (Missing gap : missing) {
-      if (gap.cause().mayTurnUp()) {
+      if (isParked(gap)) {
+        findings.reserved().add(from, to - 1);
+      } else if (gap.cause().mayTurnUp()) {
         findings.reserved().add(from, to - 1);
         reviews.namedAsLost().add(gap.agent(), gap.agent());
-      } else if (!isOfSpell(gap)) {
+      } else if (!isOfSpell(gap) && !(promised && gap.cause() == Missing.Cause.TOO_CLOSE)) {
         lost.add(from, to, gap, Beginnings.of(gap.sinceMs(), to));
       }
     }
     if (!findings.reserved().contains(from)) {
       violations.remove(from, to);
     }
+  }
+
+  /** Such a window is reserved, so that the events of its Violation are kept until it is proved. */
+  private static boolean isParked(Missing gap) {
+    return gap.cause() == Missing.Cause.PARKED;
   }
 
   private static boolean isOfSpell(Missing gap) {
@@ -319,6 +332,10 @@ final class Settlement {
         RangeSet.of(0, settledTo - 1).minus(findings.reserved()).minus(doubted.held());
     RangeSet open =
         findings.withoutBroken(windows).minus(closed).within(0, findings.endWindow() - 1);
+    if (!open.isEmpty()) {
+      // What rests on a promise may go away, so it is weighed anew for each record.
+      open.removeAll(findings.state().nearMisses().promisedWindows(open.first(0), open.max() + 1));
+    }
     for (int i = 0; i < open.rangeCount(); i++) {
       findings.state().nearMisses().tooClose(open.first(i), open.last(i) + 1, lost::add);
     }

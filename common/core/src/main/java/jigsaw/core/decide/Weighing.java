@@ -16,16 +16,33 @@ import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Missing;
 
 /**
- * What one place's spells do to a run of its windows.
+ * What one place's spells, and the promises of its parked agents, do to a run of its windows.
  *
  * @param hidden the windows for which pieces may be missing from a log
  * @param unplaced those that break the rule if the pieces with no fix count here
  * @param close the same windows, with all the pieces that would take part
  * @param pieces those with no fix
+ * @param parked the windows that the log breaks if parked agents have kept their promises
+ * @param closeIfParked the near misses among the windows on which a promise bears
  */
-record Weighing(LostSpans hidden, LostSpans unplaced, LostSpans close, List<UnplacedPiece> pieces) {
-  static final Weighing NOTHING =
-      new Weighing(new LostSpans(), new LostSpans(), new LostSpans(), List.of());
+record Weighing(
+    LostSpans hidden,
+    LostSpans unplaced,
+    LostSpans close,
+    List<UnplacedPiece> pieces,
+    LostSpans parked,
+    LostSpans closeIfParked) {
+  static final Weighing NOTHING = blank();
+
+  private static Weighing blank() {
+    return new Weighing(
+        new LostSpans(),
+        new LostSpans(),
+        new LostSpans(),
+        new ArrayList<>(),
+        new LostSpans(),
+        new LostSpans());
+  }
 
   /**
    * Weighs the windows {@code [from, to)}.
@@ -39,8 +56,15 @@ record Weighing(LostSpans hidden, LostSpans unplaced, LostSpans close, List<Unpl
       long from,
       long to,
       RangeSet judged) {
-    Weighing result =
-        new Weighing(new LostSpans(), new LostSpans(), new LostSpans(), new ArrayList<>());
+    Weighing result = blank();
+    RangeSet promised = state.promisedWindows(from, to).sharedWith(judged);
+    for (int i = 0; i < promised.rangeCount(); i++) {
+      state.brokenIfParked(promised.first(i), promised.last(i) + 1, result.parked::add);
+    }
+    promised.removeAll(result.parked.windows());
+    for (int i = 0; i < promised.rangeCount(); i++) {
+      state.tooClose(promised.first(i), promised.last(i) + 1, result.closeIfParked::add);
+    }
     List<Spell> weighed = new ArrayList<>();
     for (List<Spell> own : spells) {
       for (Spell spell : own) {
@@ -127,15 +151,24 @@ record Weighing(LostSpans hidden, LostSpans unplaced, LostSpans close, List<Unpl
     }
   }
 
-  /** A window that the log breaks lacks nothing for want of a fix. */
+  /** A window that the log breaks lacks nothing for want of a fix, or of a parked agent's word. */
   List<Missing> at(long window, boolean broken) {
-    List<Missing> noFix = broken ? List.of() : unplaced.at(window);
-    return noFix.isEmpty()
-        ? hidden.at(window)
-        : Stream.concat(hidden.at(window).stream(), noFix.stream()).toList();
+    List<Missing> named = hidden.at(window);
+    if (!broken) {
+      named = joined(named, unplaced.at(window));
+      named = joined(named, parked.at(window));
+      named = joined(named, closeIfParked.at(window));
+    }
+    return named;
+  }
+
+  private static List<Missing> joined(List<Missing> some, List<Missing> more) {
+    return more.isEmpty() ? some : Stream.concat(some.stream(), more.stream()).toList();
   }
 
   long nextChange(long window) {
-    return Math.min(hidden.nextChange(window), unplaced.nextChange(window));
+    return Math.min(
+        Math.min(hidden.nextChange(window), unplaced.nextChange(window)),
+        Math.min(parked.nextChange(window), closeIfParked.nextChange(window)));
   }
 }

@@ -340,18 +340,7 @@ final class AgentFold {
   void reportCoverage() {
     unreported = false;
     tracks.flush();
-    reportReturnBeyondGap();
     sink.coverage(coverage());
-  }
-
-  /** Once the agent has strayed, its off seals no window, and so it must prove no stay either. */
-  private void reportReturnBeyondGap() {
-    Boundary sealed = sealer.sealed();
-    if (strayCheck.lastSeq() > sealed.seq()
-        && sealer.offUntilMs() > markedEndMs()
-        && !log.numbers().contains(sealed.seq() + 1)) {
-      tracks.returned(sealed.last(), trusted.promise(agent, markedEndMs(), 0));
-    }
   }
 
   Coverage coverage() {

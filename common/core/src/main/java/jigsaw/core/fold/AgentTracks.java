@@ -145,16 +145,6 @@ final class AgentTracks {
     }
   }
 
-  /** See {@link Track#returned}. */
-  void returned(@Nullable Event off, Promise promise) {
-    Event held = held(off);
-    if (held != null) {
-      for (Track track : tracks) {
-        track.returned(held, promise.endingBy(service.stintEndMs(held.timeMs())));
-      }
-    }
-  }
-
   /** The event as the beginning of a stay that counts, if it can be one. */
   private @Nullable Event held(@Nullable EventView event) {
     return event == null || standDowns.promiseEndMs(event.timeMs()) <= countedMs(event)

@@ -97,14 +97,6 @@ public final class SquadFold {
   }
 
   /**
-   * From now on an off proves a stay only as far as a later marker or event. For logs from which
-   * somebody may have cut an early return.
-   */
-  public void countOnlyMarkedStays() {
-    trusted.distrustOffs();
-  }
-
-  /**
    * From now on a revoked key's marker counts until the given time for it, and not only until its
    * agent's first theft. For markers that come in order, in a fold that is never saved.
    */

@@ -28,7 +28,6 @@ final class TrustedMarkers {
   private final Mission mission;
   private final Predicate<Marker> signed;
   private final Map<Integer, RangeSet> windows = new TreeMap<>();
-  private boolean trustsOffs = true;
   private ToLongFunction<Marker> keyGoodUntilMs = _ -> 0;
 
   /** By agent, its latest marker, if a key that was stolen after the first theft signed it. */
@@ -40,10 +39,6 @@ final class TrustedMarkers {
   TrustedMarkers(Mission mission, Predicate<Marker> signed) {
     this.mission = mission;
     this.signed = signed;
-  }
-
-  void distrustOffs() {
-    trustsOffs = false;
   }
 
   /** See {@link SquadFold#trustEachKeyUntil}. */
@@ -83,9 +78,9 @@ final class TrustedMarkers {
     return coverage.beforeTheft(trustedMs).heldOnlyUntil(trustedMs);
   }
 
-  /** What the marker that ends then proves, with the off that it has sealed, if any. */
+  /** What the marker that ends then proves, and what an off that it has sealed promises. */
   Promise promise(int agent, long markedMs, long offUntilMs) {
-    long untilMs = trustsOffs ? Math.max(markedMs, offUntilMs) : markedMs;
+    long untilMs = Math.max(markedMs, offUntilMs);
     Promise whole = new Promise(markedMs, untilMs, 0);
     Revocation revocation = mission.history().revocations().get(agent);
     if (revocation == null || untilMs <= mission.trustedUntilMs(agent)) {

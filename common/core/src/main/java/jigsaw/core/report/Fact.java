@@ -1,5 +1,6 @@
 package jigsaw.core.report;
 
+import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.filter.Narrowing;
@@ -70,13 +71,11 @@ public interface Fact {
   }
 
   /**
-   * What its agent's roster rows let count of it, or null. Another region's copy of a row may be
-   * that of an order which was then abandoned.
-   *
-   * @param exportedMs the last instant of which that region may have been told
+   * What its agent's roster rows let count of it. Another region's copy of a row may be that of an
+   * order which was then abandoned.
    */
-  default @Nullable Fact countedByRoster(Narrowing narrowing, long exportedMs) {
-    return this;
+  default List<Fact> countedByRoster(Narrowing narrowing) {
+    return List.of(this);
   }
 
   /** Writes all but the rule and the place. */

@@ -1,6 +1,7 @@
 package jigsaw.core.rule;
 
 import java.util.List;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Missing;
 
 /** What could have broken the rule at one place, had clocks and fixes been off. */
@@ -45,6 +46,20 @@ public interface NearMisses {
       long fromMs, long toMs, List<PlaceState.Suspect> suspects, List<UnplacedPiece> unplaced) {
     return !unplaced.isEmpty() || mayComeClose(fromMs, toMs, suspects);
   }
+
+  /**
+   * The windows in {@code [fromWindow, toWindow)} on which a stay bears that an off has only
+   * promised. Their near misses may yet go away, if that agent turns out to have left.
+   */
+  default RangeSet promisedWindows(long fromWindow, long toWindow) {
+    return new RangeSet();
+  }
+
+  /**
+   * Gives those of these unbroken windows that the log breaks if every parked agent keeps its
+   * promise, once for each such agent that takes part.
+   */
+  default void brokenIfParked(long fromWindow, long toWindow, CloseWindows found) {}
 
   /** Takes the windows {@code [from, to)}, and events that are too close to breaking them. */
   interface CloseWindows {

@@ -2,6 +2,7 @@ package jigsaw.core.rule;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Coverage;
@@ -27,10 +28,17 @@ public interface PlaceState {
     return knows(fact);
   }
 
-  /** Whether merging the fact would take back some of what it holds. */
-  default boolean isShortenedBy(Fact fact) {
-    return false;
-  }
+  /**
+   * Tells {@code ended} the times for which an off has promised a stay that this fact, which is yet
+   * to be merged, shows to be over. Tells {@code proved} those for which it proves the promise.
+   */
+  default void findPromisesSettledBy(Fact fact, Span ended, Span proved) {}
+
+  /**
+   * Drops the rest of each promise whose agent is sealed beyond its off, and tells {@code ended}
+   * those times. The facts that say how long it really stayed came before that seal.
+   */
+  default void endPromises(IntToLongFunction sealedSeqs, Span ended) {}
 
   /** Goes by the same rule in a later version of the mission. What it holds stays as it is. */
   void follow(Rule next);
@@ -60,14 +68,6 @@ public interface PlaceState {
 
   /** What proves the rule broken in the window, or null if nothing does. */
   @Nullable Finding judge(long window);
-
-  /**
-   * If the window's breach may rest on the word of an off, the time at which it will have happened.
-   * Until then the agent can still leave. Otherwise 0.
-   */
-  default long promisedBreachMs(long window) {
-    return 0;
-  }
 
   /**
    * For a window that is unbroken or {@link Proved}: a later one before which all have exactly its

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
@@ -98,10 +99,18 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState,
   }
 
   @Override
-  public boolean isShortenedBy(Fact fact) {
-    return fact instanceof Near(Fact possible)
-        ? near.isShortenedBy(possible)
-        : logged.isShortenedBy(fact);
+  public void findPromisesSettledBy(Fact fact, Span ended, Span proved) {
+    if (fact instanceof Near(Fact possible)) {
+      near.findPromisesSettledBy(possible, ended, proved);
+    } else {
+      logged.findPromisesSettledBy(fact, ended, proved);
+    }
+  }
+
+  @Override
+  public void endPromises(IntToLongFunction sealedSeqs, Span ended) {
+    logged.endPromises(sealedSeqs, ended);
+    near.endPromises(sealedSeqs, ended);
   }
 
   @Override
@@ -124,11 +133,6 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState,
   @Override
   public @Nullable Finding judge(long window) {
     return logged.judge(window);
-  }
-
-  @Override
-  public long promisedBreachMs(long window) {
-    return logged.promisedBreachMs(window);
   }
 
   @Override

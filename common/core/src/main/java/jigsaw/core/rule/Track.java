@@ -35,9 +35,6 @@ public interface Track {
   /** A marker proves that the agent had no event after this one for so long. */
   default void stayed(Event last, Promise promise) {}
 
-  /** The off is broken, and the event after it is missing. Only the promise is left of it. */
-  default void returned(Event off, Promise promise) {}
-
   /**
    * Under a tolerance, takes consecutive events as a path that the agent may have strayed from.
    *

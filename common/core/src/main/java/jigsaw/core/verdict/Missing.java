@@ -68,11 +68,13 @@ public record Missing(
      */
     STOOD_DOWN,
     /** It was stood down or off while history was lost, and has not been heard since. */
-    HISTORY_LOST;
+    HISTORY_LOST,
+    /** The rule is broken if it has stayed where it said `off`, and it has signed nothing since. */
+    PARKED;
 
     /** Whether a settled window that lacks it is decided again, should it arrive. */
     public boolean mayTurnUp() {
-      return this == DECLARED_LOST || this == STOOD_DOWN || this == HISTORY_LOST;
+      return this == DECLARED_LOST || this == STOOD_DOWN || this == HISTORY_LOST || this == PARKED;
     }
   }
 

@@ -201,7 +201,8 @@ public record Verdict(
                 .anyMatch(
                     gap ->
                         gap.cause() == Missing.Cause.STOOD_DOWN
-                            || gap.cause() == Missing.Cause.HISTORY_LOST)
+                            || gap.cause() == Missing.Cause.HISTORY_LOST
+                            || gap.cause() == Missing.Cause.PARKED)
         ? Evidence.INCOMPLETE
         : evidence;
   }

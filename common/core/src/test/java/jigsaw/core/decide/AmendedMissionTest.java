@@ -181,6 +181,11 @@ class AmendedMissionTest implements EventSource {
     decide(11);
     assertThat(at(JIGSAW, NEAR, 9).answer()).isEqualTo(Answer.CLEAR);
     assertThat(at(JIGSAW, NEAR, 10).answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(at(CROWDING, ADDED, 9).answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(at(CROWDING, ADDED, 9).evidence()).isEqualTo(Evidence.LOST);
+
+    seal(9, 0, 1);
+    decide(11);
     assertThat(at(CROWDING, ADDED, 9).answer()).isEqualTo(Answer.VIOLATION);
   }
 

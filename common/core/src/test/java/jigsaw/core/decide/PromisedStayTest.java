@@ -4,8 +4,12 @@ import static jigsaw.core.decide.ScriptedShard.at;
 import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.log.Event;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Hours;
@@ -16,20 +20,31 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A robot parks with an off. If it stays, it breaks the rule 18 s in, late in the second window.
  */
 class PromisedStayTest {
+  static Stream<Arguments> forms() {
+    return Stream.of("for", "seconds", "hours", "permit")
+        .flatMap(form -> Stream.of(Arguments.of(form, false), Arguments.of(form, true)));
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"for", "seconds", "hours", "permit"})
-  void oneThatLeavesInTimeBreaksNothing(String form) {
-    ScriptedShard shard = parkedUnder(form);
-    shard.record(0, Event.position(at(14), lat(0), lon(12)));
+  @MethodSource("forms")
+  void oneThatLeavesInTimeBreaksNothing(String form, boolean tolerant) {
+    ScriptedShard shard = parkedUnder(form, tolerant);
+    leave(shard, 20);
     shard.decide(14);
     shard.decide(19);
     shard.run(20, 20, 0);
@@ -39,17 +54,130 @@ class PromisedStayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"for", "seconds", "hours", "permit"})
-  void oneThatStaysIsAViolationFromThatInstantWithNoMoreInput(String form) {
-    ScriptedShard shard = parkedUnder(form);
-    shard.decide(16);
-    shard.restart();
-    assertThat(violations(shard)).isEmpty();
-    assertThat(shard.decider().nextDueMs()).isBetween(at(18) - 1, at(18));
+  @MethodSource("forms")
+  void oneThatIsSilentLeavesTheBreachUnknownUntilItSigns(String form, boolean tolerant) {
+    atNewestFormat(
+        () -> {
+          ScriptedShard shard = parkedUnder(form, tolerant);
+          shard.decide(23);
+          shard.decide(33);
+          shard.restart();
 
-    shard.feed().addAll(shard.decider().decideNews(at(18)));
-    assertThat(violations(shard)).extracting(Verdict::fromMs).containsExactly(at(10));
-    assertThat(shard.decider().begin(at(20))).extracting(Verdict::fromMs).containsExactly(at(20));
+          assertThat(violations(shard)).isEmpty();
+          assertThat(shard.verdict(0, 0).isAllClear()).isTrue();
+          assertAwaitsParked(shard.verdict(0, 18));
+
+          shard.seal(20, 0);
+          shard.decide(34);
+          assertThat(shard.verdict(0, 18).answer()).isEqualTo(Answer.VIOLATION);
+          assertThat(shard.verdict(0, 18).evidence()).isEqualTo(Evidence.COMPLETE);
+          // The seconds that are proved by now use up the budget for a whole lookback.
+          if (!form.equals("seconds")) {
+            assertAwaitsParked(shard.verdict(0, 28));
+          }
+        });
+  }
+
+  /** After an hour, the windows have long been in the archive. */
+  @ParameterizedTest
+  @MethodSource("forms")
+  void oneThatLeftInAJamGetsItsClearsAndOneThatStayedItsViolations(String form, boolean tolerant) {
+    for (int jamS : new int[] {40, 3000, 5000}) {
+      for (boolean left : new boolean[] {false, true}) {
+        atNewestFormat(
+            () -> {
+              ScriptedShard shard = parkedUnder(form, tolerant);
+              IntStream.rangeClosed(2, jamS / 10).forEach(window -> shard.decide(10L * window + 3));
+              shard.restart();
+              if (left) {
+                leave(shard, jamS);
+              }
+              shard.seal(jamS, 0);
+              shard.decide(jamS + 4);
+
+              for (int second = 10; second < jamS; second += 10) {
+                assertThat(shard.verdict(0, second).answer())
+                    .as("at %d s of %d", second, jamS)
+                    .isEqualTo(left ? Answer.CLEAR : Answer.VIOLATION);
+                assertThat(shard.verdict(0, second).evidence()).isEqualTo(Evidence.COMPLETE);
+              }
+              assertThat(violations(shard).isEmpty()).isEqualTo(left);
+            });
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("forms")
+  void oneWhoseAgentGoesOnSigningIsNeverCalledParked(String form, boolean tolerant) {
+    atNewestFormat(
+        () -> {
+          ScriptedShard shard = parkedUnder(form, tolerant);
+          shard.decide(20);
+          shard.seal(20, 0);
+          shard.decide(21);
+
+          assertThat(shard.feed())
+              .filteredOn(record -> record.rule() == 0 && record.fromMs() == at(10))
+              .extracting(Verdict::answer)
+              .containsExactly(Answer.VIOLATION);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCellWithRoomForItStaysClear(boolean tolerant) {
+    ScriptedShard shard = parkedUnder(ruleOf("occupancy", 1, 0), tolerant);
+    shard.decide(600);
+
+    assertThat(shard.verdict(0, 590).isAllClear()).isTrue();
+  }
+
+  /** A report's facts come in any order, so the stay that follows the off may be the first. */
+  @ParameterizedTest
+  @MethodSource("forms")
+  void theStayOfAPunctualReturnProvesThePromiseByItself(String form, boolean tolerant) {
+    ScriptedShard shard = parkedUnder(form, tolerant);
+    shard.decide(23);
+    shard.recordOnly(0, Event.position(at(3600), lat(0), lon(9)));
+    shard.refoldFromNothing();
+    shard.deliver(0, 2);
+    shard.decide(3601);
+
+    assertThat(shard.verdict(0, 18).answer()).isEqualTo(Answer.VIOLATION);
+  }
+
+  /** A node of the release before could not read the new cause. */
+  @Test
+  void untilTheClusterIsFinalizedItIsTooCloseToCall() {
+    ScriptedShard shard = parkedUnder("hours", false);
+    shard.decide(23);
+    assertThat(shard.verdict(0, 18).missing())
+        .extracting(Missing::cause)
+        .containsExactly(Missing.Cause.TOO_CLOSE);
+
+    shard.run(20, 20, 0);
+    assertThat(shard.verdict(0, 18).answer()).isEqualTo(Answer.VIOLATION);
+  }
+
+  private static void assertAwaitsParked(Verdict record) {
+    assertThat(record.answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(record.shownEvidence()).isEqualTo(Evidence.INCOMPLETE);
+    assertThat(record.atRisk()).isTrue();
+    assertThat(record.missing())
+        .extracting(Missing::agent, Missing::first, Missing::cause)
+        .containsExactly(tuple(0, 2L, Missing.Cause.PARKED));
+  }
+
+  /** It is out of the yard at 14 s, and parks there until that time. */
+  private static void leave(ScriptedShard shard, long untilSeconds) {
+    shard.record(0, Event.off(at(14), lat(0), lon(40), at(untilSeconds)));
+  }
+
+  private static void atNewestFormat(Runnable test) {
+    Release release = new Release(Release.NAME, Release.current().newestFormat());
+    release.use(release.newestFormat());
+    release.run(test);
   }
 
   private static List<Verdict> violations(ScriptedShard shard) {
@@ -58,9 +186,14 @@ class PromisedStayTest {
         .toList();
   }
 
-  private static ScriptedShard parkedUnder(String form) {
+  private static ScriptedShard parkedUnder(String form, boolean tolerant) {
+    return parkedUnder(ruleOf(form), tolerant);
+  }
+
+  private static ScriptedShard parkedUnder(RuleSpec rule, boolean tolerant) {
+    Mission mission = Edits.endless(Field.agent("g", 9)).withRules(List.of(rule));
     ScriptedShard shard =
-        new ScriptedShard(Edits.endless(Field.agent("g", 9)).withRules(List.of(ruleOf(form))));
+        new ScriptedShard(tolerant ? mission.withTolerance(Tolerance.DEFAULT) : mission);
     shard.record(0, Event.off(at(0), lat(0), lon(9), at(3600)));
     shard.seal(10, 0);
     shard.decide(10);

@@ -38,6 +38,7 @@ class StandDownTest {
     shard.record(1, Event.position(at(1), lat(0), lon(0)));
     shard.run(10, 10, 0, 1);
     standDown(shard, 20);
+    shard.seal(20, 0);
     shard.run(20, 1000, 1);
     assertThat(shard.verdict(CELLS, 10).answer()).isEqualTo(Answer.VIOLATION);
     assertThat(shard.feed())

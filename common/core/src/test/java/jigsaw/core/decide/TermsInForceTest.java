@@ -70,7 +70,10 @@ class TermsInForceTest {
     shard.record(1, Event.position(at(41), lat(0), lon(0)));
     shard.seal(90, 1);
     shard.decide(93);
+    assertThat(shard.verdict(CELLS, 40).answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(shard.verdict(CELLS, 50).answer()).isEqualTo(Answer.CLEAR);
 
+    shard.run(100, 100, 0);
     assertThat(shard.verdict(CELLS, 40).answer()).isEqualTo(Answer.VIOLATION);
     assertThat(shard.verdict(CELLS, 50).answer()).isEqualTo(Answer.CLEAR);
   }
@@ -92,7 +95,8 @@ class TermsInForceTest {
   void aCrowdThatWasProvedAheadOfItsWindowGoesWithTheAgent() {
     ScriptedShard shard = withParkedAgent();
     shard.record(1, Event.off(at(41), lat(0), lon(0), at(3600)));
-    shard.seal(50, 1);
+    // Their clocks run ahead.
+    shard.seal(70, 0, 1);
     shard.decide(57);
 
     shard.follow(Amendment.end(shard.mission(), "a", at(60), false));

@@ -44,11 +44,10 @@ class WithdrawnFactTest {
     shard.run(10, 10, 0, 1);
     shard.record(1, Event.off(at(21), lat(0), lon(0), at(3600)));
     shard.run(30, 30, 1);
-    // The next window has been proved ahead of its start.
     shard.decide(36);
     shard.record(0, Event.off(at(37), lat(0), lon(200), at(3600)));
     shard.decide(38);
-    shard.run(40, 60, 0);
+    shard.run(40, 60, 0, 1);
 
     assertThat(shard.verdict(CELLS, 30).answer()).isEqualTo(Answer.VIOLATION);
     assertThat(shard.verdict(CELLS, 40).answer()).isEqualTo(Answer.CLEAR);
@@ -139,7 +138,7 @@ class WithdrawnFactTest {
     }
 
     // Its new key says the same.
-    shard.run(60, 60, 0);
+    shard.run(60, 70, 0, 1);
     assertThat(shard.verdict(CELLS, 20).answer()).isEqualTo(Answer.VIOLATION);
     assertThat(shard.verdict(CELLS, 60).answer()).isEqualTo(Answer.VIOLATION);
   }

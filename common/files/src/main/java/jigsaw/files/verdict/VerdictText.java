@@ -155,6 +155,7 @@ public final class VerdictText {
               + " looks like an action, but its type is not 'collect' or 'emit'";
       case STOOD_DOWN -> awaits + ": stood down while sealed only through " + since;
       case HISTORY_LOST -> awaits + ": unheard since " + since + ", and history was lost meanwhile";
+      case PARKED -> awaits + ": parked, and the rule is broken if it has stayed since " + since;
       case DECLARED_LOST -> "lost: an operator gave up on " + agent + " from " + since;
     };
   }

@@ -51,7 +51,6 @@ final class CargoPacker implements Renumbering {
 
   private final Rulebook rules;
   private final Mission mission;
-  private final long exportedMs;
   private final Map<Address, Parcel> parcels = new LinkedHashMap<>();
   private final Map<Integer, Integer> agents = new LinkedHashMap<>();
   private final Map<Integer, Integer> squads = new LinkedHashMap<>();
@@ -59,14 +58,7 @@ final class CargoPacker implements Renumbering {
   /** Whether the parcel that is being renumbered is of a summed zone. */
   private boolean summing;
 
-  /** For a cargo with no facts. */
   CargoPacker(Rulebook rules) {
-    this(rules, 0);
-  }
-
-  /** See {@link Fact#countedByRoster}. */
-  CargoPacker(Rulebook rules, long exportedMs) {
-    this.exportedMs = exportedMs;
     this.rules = rules;
     mission = rules.mission();
   }
@@ -101,8 +93,7 @@ final class CargoPacker implements Renumbering {
   }
 
   void add(Fact fact) {
-    Fact counted = fact.countedByRoster(rules.rules().get(fact.rule()).narrowing(), exportedMs);
-    if (counted != null) {
+    for (Fact counted : fact.countedByRoster(rules.rules().get(fact.rule()).narrowing())) {
       parcelOf(fact.rule(), fact.place()).report.fact(counted);
     }
   }

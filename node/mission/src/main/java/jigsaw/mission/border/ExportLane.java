@@ -261,7 +261,7 @@ final class ExportLane {
           .gather(Gatherers.windowFixed(FACTS_IN_A_LETTER))
           .forEach(
               some -> {
-                CargoPacker cargo = new CargoPacker(shard.rules(), exports.reachesMs());
+                CargoPacker cargo = new CargoPacker(shard.rules());
                 some.forEach(cargo::add);
                 sendAtOnce(cargo);
               });
@@ -278,8 +278,7 @@ final class ExportLane {
   }
 
   private CargoPacker cargoOf(Exports exports, ExportItems items) {
-    return new CargoPacker(shard.rules(), exports.reachesMs())
-        .add(exports.standing(items), owner.region);
+    return new CargoPacker(shard.rules()).add(exports.standing(items), owner.region);
   }
 
   private void sendStep(BorderExport.Builder export, ExportPosition through, boolean backlog) {

@@ -74,7 +74,7 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
         .put("id", idOf(incident, episode))
         .put("incident", incident.id())
         .put("latest", idOf(incident, Math.max(episode, incident.course().news().latest())))
-        .put(SEVERITY, incident.kind().isProved() ? "critical" : "warning")
+        .put(SEVERITY, incident.kind().isCritical() ? "critical" : "warning")
         .put("urgent", incident.isUrgent())
         .put(REGION_LABEL, String.join(",", incident.firstRegions()));
   }

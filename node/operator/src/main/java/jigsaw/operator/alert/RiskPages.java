@@ -85,7 +85,7 @@ final class RiskPages {
     }
     Map<String, Incident> known = new HashMap<>();
     news.incidents().stream()
-        .filter(one -> !one.kind().isProved())
+        .filter(one -> !one.kind().isCritical())
         .forEach(one -> known.put(one.id(), one));
     if (told.size() > 2 * known.size() + 10_000) {
       told.removeIf(id -> !known.containsKey(Alert.incidentOf(id)));

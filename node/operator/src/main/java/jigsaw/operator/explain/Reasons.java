@@ -48,6 +48,10 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
           "it is sealed only through "
               + since
               + ", and the cluster may have lost what it sent later";
+      case PARKED ->
+          "it said 'off' here and has signed nothing since "
+              + since
+              + "; the rule is broken if it has stayed";
       case FOLDING -> "its squad is still reading the past since " + since + " for this place";
       case EXPIRED -> "its evidence up to that number had expired before this place could read it";
       case STRAYED -> "its unsealed events break its limits, so it could be anywhere";

@@ -34,7 +34,8 @@ public final class Causes {
           DECLARED_LOST,
           EXPIRED,
           STOOD_DOWN,
-          HISTORY_LOST ->
+          HISTORY_LOST,
+          PARKED ->
           Remedy.NONE_LEFT;
       case TOO_CLOSE -> Remedy.NONE_NEEDED;
     };

@@ -83,6 +83,12 @@ public record Covered(
     return new Covered(times, union(agents, other.agents), all);
   }
 
+  Covered without(long fromMs, long toMs) {
+    Map<String, RangeSet> times = new TreeMap<>(timesByMatter);
+    times.replaceAll((_, all) -> all.minus(RangeSet.of(fromMs, toMs - 1)));
+    return new Covered(times, agents, findings);
+  }
+
   Covered within(long fromMs, long toMs) {
     Map<String, RangeSet> times = new TreeMap<>(timesByMatter);
     times.replaceAll((_, all) -> all.within(fromMs, toMs - 1));

@@ -53,9 +53,16 @@ public record Incident(
     /** Unknowns at risk that a squad's lost evidence leaves undecided, and Clears that it marks. */
     LOST,
     /** Windows of one place that the log does not break, but the world within the tolerance may. */
-    TOO_CLOSE;
+    TOO_CLOSE,
+    /** Windows of one place that are broken if a parked agent has stayed, as it promised. */
+    PARKED;
 
-    /** Whether the log proves that something is wrong. The others alert only once they are old. */
+    /** Whether it alerts at once, as critical. The others alert only once they are old. */
+    public boolean isCritical() {
+      return isProved() || this == PARKED;
+    }
+
+    /** Whether the log proves that something is wrong. */
     public boolean isProved() {
       return this == BREACH || this == LIMITS || this == CONTRADICTION;
     }
@@ -173,9 +180,9 @@ public record Incident(
     return kind() == Kind.BREACH && resolvedMs() == 0 && clearedToMs > toMs();
   }
 
-  /** Whether it proves a fault or has marked a Clear, so that its page waits for no other. */
+  /** Whether it is critical or has marked a Clear, so that its page waits for no other. */
   public boolean isUrgent() {
-    return kind.isProved() || (kind == Kind.LOST && !covered.timesByMatter().isEmpty());
+    return kind.isCritical() || (kind == Kind.LOST && !covered.timesByMatter().isEmpty());
   }
 
   boolean isOfSquad() {
@@ -355,6 +362,9 @@ public record Incident(
               "Verdicts at risk from %s stay in doubt: %s lost evidence".formatted(since, squad);
           case TOO_CLOSE ->
               "Rule %s may be broken at %s from %s: it is too close to call"
+                  .formatted(rule, place, since);
+          case PARKED ->
+              "Rule %s is broken at %s from %s, unless a parked agent has left unheard"
                   .formatted(rule, place, since);
         };
     if (summed) {

@@ -51,6 +51,10 @@ final class IncidentArchive {
     return ofKind(kind).containsKey(id);
   }
 
+  boolean hasAny(Incident.Kind kind) {
+    return byKind.containsKey(kind) && !ofKind(kind).isEmpty();
+  }
+
   void put(Incident incident) {
     SequencedMap<String, Incident> ofKind = ofKind(incident.kind());
     unlist(ofKind.put(incident.id(), incident));

@@ -23,6 +23,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Awaited;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -41,6 +42,7 @@ public final class IncidentBook {
   private final Breaches breaches = new Breaches(archive, places);
   private final Blockages blockages = new Blockages();
   private final CloseCalls closeCalls = new CloseCalls(archive);
+  private final ParkedBreaches parked = new ParkedBreaches(archive);
   private final LostWindows losses = new LostWindows();
   private final Audience audience = new Audience();
   private long timedFromMs = Long.MAX_VALUE;
@@ -81,6 +83,7 @@ public final class IncidentBook {
     breaches.reached(List.of(rule, place), record.fromMs(), decidedMs);
     RuleSpec spec = mission.rules().get(record.rule());
     Set<String> relieved = record.settled() ? losses.replace(record) : Set.of();
+    followParked(mission, names, record, decidedMs);
     if (record.contradicted()) {
       join(
           fresh
@@ -123,6 +126,23 @@ public final class IncidentBook {
     relieved.forEach(squad -> endLosses(squad, shard, fresh.apply(Incident.Kind.LOST)));
   }
 
+  private void followParked(Mission mission, Names names, Verdict record, long decidedMs) {
+    String rule = names.rule(record.rule());
+    String place = names.place(record.rule(), record.place());
+    List<Missing> awaited =
+        record.missing().stream().filter(one -> one.cause() == Missing.Cause.PARKED).toList();
+    if (!awaited.isEmpty()) {
+      Incident fresh =
+          ofGaps(Incident.Kind.PARKED, rule, place, mission, names, record, awaited, decidedMs);
+      parked.noted(
+          fresh.covering(Covered.of(rule, record), fresh.possibleRegions()), clockOf(mission));
+    } else if (record.settled()
+        || record.answer() == Answer.VIOLATION
+        || record.awaits() == Awaited.NOTHING) {
+      parked.decided(rule, place, record, decidedMs);
+    }
+  }
+
   /** A Clear that was marked stays so, and its incident is left for a person to end. */
   private void endLosses(String squad, int shard, Incident record) {
     List<Object> subject = List.of(Incident.Kind.LOST, "", squad, shard);
@@ -150,6 +170,9 @@ public final class IncidentBook {
         }
         long verdicts = waiting.getOrDefault(incident.place(), 0L);
         agents.forEach((remedy, names) -> all.add(new ToDo(remedy, incident, names, verdicts)));
+      } else if (incident.kind() == Incident.Kind.PARKED) {
+        long verdicts = incident.covered().times().size() / windowMs;
+        all.add(new ToDo(Remedy.WAKE, incident, incident.grounds().agents(), verdicts));
       } else if (incident.kind() == Incident.Kind.LOST) {
         losses
             .heldMs(incident, places::readsActions)
@@ -246,7 +269,10 @@ public final class IncidentBook {
       Mission mission, Names names, int shard, Verdict unknown, long decidedMs) {
     Map<String, List<Missing>> bySquad = new TreeMap<>();
     for (Missing missing : unknown.missing()) {
-      boolean lost = unknown.answer() == Answer.CLEAR || missing.cause() != Missing.Cause.TOO_CLOSE;
+      boolean lost =
+          unknown.answer() == Answer.CLEAR
+              || (missing.cause() != Missing.Cause.TOO_CLOSE
+                  && missing.cause() != Missing.Cause.PARKED);
       if (unknown.settled() ? lost : Causes.isAwaited(missing.cause())) {
         bySquad
             .computeIfAbsent(

@@ -30,7 +30,6 @@ final class ProofFold implements EventSource {
   private final ReportOutbox outbox = new ReportOutbox();
   private final Map<Integer, SquadFold> folds = new HashMap<>();
   private final Map<Integer, List<EventBatch>> recent = new HashMap<>();
-  private boolean onlyMarkedStays;
   private ToLongFunction<Marker> keyGoodUntilMs = _ -> 0;
 
   /** {@code requested} has the milliseconds whose events an event request may ask for. */
@@ -43,11 +42,6 @@ final class ProofFold implements EventSource {
     this.rulebook = rulebook;
     this.requested = requested;
     this.reports = reports;
-  }
-
-  /** See {@link SquadFold#countOnlyMarkedStays}. Call it before anything is folded. */
-  void countOnlyMarkedStays() {
-    onlyMarkedStays = true;
   }
 
   /** See {@link SquadFold#trustEachKeyUntil}. Call it before anything is folded. */
@@ -113,9 +107,6 @@ final class ProofFold implements EventSource {
         _ -> {
           SquadFold fold = new SquadFold(rulebook, squad, this, outbox, unrevoked);
           fold.trustEachKeyUntil(keyGoodUntilMs);
-          if (onlyMarkedStays) {
-            fold.countOnlyMarkedStays();
-          }
           return fold;
         });
   }

@@ -63,9 +63,6 @@ final class Retrial {
             lookbackMs == 0 ? new RangeSet() : brokenOrBehind(lookbackMs),
             report -> decider.accept(0, withUnbrokenLifts(withFactsFrom(neededFromMs, report))));
     fold.trustEachKeyUntil(terms::keyGoodUntilMs);
-    if (first.answer() == Answer.VIOLATION) {
-      fold.countOnlyMarkedStays();
-    }
   }
 
   /** How far before the run a total can matter to it, or 0 if its rule has no totals. */

@@ -248,7 +248,7 @@ record Viewpoint(
     } else if (homes.apply(named).equals(region)) {
       return mission().homes().isAllOf(named)
           || incident.concerns(List.of(named))
-          || (incident.kind().isProved() && hasPlace(named, incident.rule(), incident.place()));
+          || (incident.kind().isCritical() && hasPlace(named, incident.rule(), incident.place()));
     }
     return incident.regions().stream()
             .anyMatch(one -> one.equals(named) || homes.apply(one).equals(named))

@@ -48,14 +48,16 @@ public final class Closeness {
     mission = oracle.mission();
   }
 
-  /** The same once every late record has come, and every later fix is sealed. */
+  /** The same once every late record and early return has come, and every later fix is sealed. */
   Closeness inTheEnd() {
     return new Closeness(
         oracle,
         rule,
         blockers,
         true,
-        oracle.hasLateRecords() ? placed(oracle, rule, true) : placed);
+        oracle.hasLateRecords() || rule.type() == OracleRule.Type.OCCUPANCY
+            ? placed(oracle, rule, true)
+            : placed);
   }
 
   private static Map<Integer, List<Leeway>> placed(

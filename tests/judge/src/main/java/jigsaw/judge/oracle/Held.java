@@ -25,13 +25,13 @@ public interface Held {
     return true;
   }
 
-  /** Whether the monitor has heard of this event, which ends the off before it. */
-  default boolean endsOff(int agent, int seq) {
-    return event(agent, seq);
+  /** Whether this off is taken at its word. No proof may do that. */
+  default boolean trustsOff(int agent, int seq, boolean isLast) {
+    return false;
   }
 
-  /** The same evidence, for a monitor that has heard of only these early returns. */
-  default Held withReturns(Held returns) {
+  /** The same evidence, if every off keeps its promise unless one of these events follows it. */
+  default Held withPromises(Held returns) {
     Held all = this;
     return new Held() {
       @Override
@@ -50,13 +50,13 @@ public interface Held {
       }
 
       @Override
-      public boolean endsOff(int agent, int seq) {
-        return returns.event(agent, seq);
+      public boolean trustsOff(int agent, int seq, boolean isLast) {
+        return isLast || !returns.event(agent, seq + 1);
       }
     };
   }
 
-  /** This evidence without what late records hold. Any early return ends its off. */
+  /** This evidence without what late records hold. */
   static Held timely(Held events) {
     return new Held() {
       @Override
@@ -77,11 +77,6 @@ public interface Held {
       @Override
       public boolean lateRecords() {
         return false;
-      }
-
-      @Override
-      public boolean endsOff(int agent, int seq) {
-        return true;
       }
     };
   }

@@ -47,7 +47,10 @@ final class Leeways {
   /** No monitor need know of that record for earlier instants. */
   private long sureFromMs;
 
-  /** {@code sureOfLate} is false for a monitor that may not have the late records yet. */
+  /**
+   * {@code sureOfLate} is false for a monitor that may not have the late records yet, nor the early
+   * returns from offs.
+   */
   Leeways(Trace trace, int agent, OracleRule rule, boolean sureOfLate) {
     this.sureOfLate = sureOfLate;
     this.trace = trace;
@@ -227,14 +230,15 @@ final class Leeways {
       addAtAnyHeight(
           event, event.type() == EventType.OFF ? Math.max(nextMs, event.value()) : nextMs);
     }
+    boolean off = event.type() == EventType.OFF;
+    // Only a return with a fix surely ends what the off excuses, so that a monitor awaits its seal.
+    boolean returned = sureOfLate && next != null && next.hasFix();
+    long promisedMs = off && !returned ? event.value() : 0;
     if (tolerance.isNone()) {
-      addStay(event, nextMs);
+      addStay(event, nextMs, promisedMs);
       return;
     }
-    boolean off = event.type() == EventType.OFF;
-    if (off) {
-      nextMs = Math.max(nextMs, event.value());
-    }
+    nextMs = Math.max(nextMs, promisedMs);
     double travelM =
         !off
             ? metresPerMs * (double) Math.min(nextMs - t, tolerance.silenceMs())
@@ -270,17 +274,18 @@ final class Leeways {
 
   /** For a layer, an offender's fix with no height may be taken for a lost fix. */
   private void addAtAnyHeight(Event fix, long untilMs) {
-    double reachM = mission.positionErrorM() + metresPerMs * (double) (untilMs - fix.timeMs());
+    double errorM =
+        Math.max(mission.positionErrorM(), tolerance.fixM() + 2 * metresPerMs * (double) clockMs);
+    double reachM = errorM + metresPerMs * (double) (untilMs - fix.timeMs());
     placesWithin(1.02 * reachM + 10, fix).stream()
         .filter(rule.terms()::isLayered)
         .forEach(cell -> addPossible(cell, fix.timeMs(), untilMs + 1, agent, 1));
   }
 
   /** Without a tolerance, the agent is exactly at the fix. An off may outlast an unheard return. */
-  private void addStay(Event event, long nextMs) {
+  private void addStay(Event event, long nextMs, long promisedMs) {
     long t = event.timeMs();
     long untilMs = Loss.names(event, "position") ? t + 1 : Math.max(t + 1, nextMs);
-    long promisedMs = event.type() == EventType.OFF ? event.value() : 0;
     for (int cell : placesWithin(OUTWARD_M, event)) {
       if (rule.shape(cell).holds(event.latE7(), event.lonE7()) && surelyHigh(cell, event, 0)) {
         addSure(cell, Math.max(t, mission.startsMs()), untilMs, agent, 1);

@@ -62,23 +62,30 @@ public final class Pieces {
   }
 
   /**
-   * Whether the held evidence proves the window broken at that time. A stay that an off promises
-   * breaks nothing before it has happened, since the agent may leave first.
+   * If the held evidence breaks the window only with the promises of offs, the agents whose promise
+   * bears on it. An off that one of {@code returns} follows promises nothing.
    */
-  public boolean provedAt(int place, long window, Held held, long atMs) {
-    return breaches(place, window, window, held).stream()
-        .filter(
-            span -> span.toMs() > mission.startOf(window) && span.fromMs() < mission.endOf(window))
-        .anyMatch(span -> span.fromMs() <= atMs || !isPromised(place, window, held, span.fromMs()));
+  public IntStream parked(int place, long window, Held held, Held returns) {
+    Held promised = held.withPromises(returns);
+    List<Visit> offs =
+        near(place, window, window)
+            .filter(visit -> !visit.late && held.event(visit.agent, visit.lastSeq))
+            .filter(visit -> promisesMore(visit, window, held, promised))
+            .toList();
+    boolean needed =
+        !offs.isEmpty()
+            && broken(place, window, window, promised).get(0)
+            && !broken(place, window, window, held).get(0);
+    return needed ? offs.stream().mapToInt(Visit::agent).distinct() : IntStream.empty();
   }
 
-  private boolean isPromised(int place, long window, Held held, long timeMs) {
-    return near(place, window, window)
-        .filter(visit -> held.event(visit.agent, visit.lastSeq))
-        .map(visit -> trace.log(visit.agent).event(visit.lastSeq))
+  private boolean promisesMore(Visit visit, long window, Held held, Held promised) {
+    return trace.log(visit.agent).events(visit.firstSeq, visit.lastSeq).stream()
+        .filter(event -> event.type() == EventType.OFF && rule.type() == OracleRule.Type.OCCUPANCY)
         .anyMatch(
-            last ->
-                last.type() == EventType.OFF && last.timeMs() < timeMs && timeMs <= last.value());
+            off ->
+                stayedUntilMs(visit, off, held)
+                    < Math.min(mission.endOf(window), stayedUntilMs(visit, off, promised)));
   }
 
   private List<WeightedSpans.Span> breaches(
@@ -198,7 +205,7 @@ public final class Pieces {
 
   private void addBounded(int place, Visit visit, List<Bounded> visits) {
     WeightedSpans alone = new WeightedSpans();
-    weigh(place, visit, Held.EVERYTHING.withReturns(Held.NOTHING), alone);
+    weigh(place, visit, Held.EVERYTHING.withPromises(Held.NOTHING), alone);
     long fromMs = Long.MAX_VALUE;
     long toMs = Long.MIN_VALUE;
     for (WeightedSpans.Span span : alone.spans()) {
@@ -292,7 +299,7 @@ public final class Pieces {
       }
       if (event.type() == EventType.OFF
           && held.sealed(agent, w)
-          && !(fixSeq < trace.log(agent).size() && held.endsOff(agent, fixSeq + 1))) {
+          && held.trustsOff(agent, fixSeq, fixSeq == trace.log(agent).size())) {
         untilMs = Math.max(untilMs, event.value());
       }
     }

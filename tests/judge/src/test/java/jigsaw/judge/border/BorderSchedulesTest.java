@@ -391,8 +391,8 @@ class BorderSchedulesTest {
   }
 
   private static void finalized(Runnable test) {
-    Release release = new Release("test", 3);
-    release.use(3);
+    Release release = new Release("test", 4);
+    release.use(4);
     release.run(test);
   }
 
@@ -556,14 +556,39 @@ class BorderSchedulesTest {
       scene.west.amend(Amendment.end(scene.west.mission(), "e-2", at(20), false).mission());
     }
     scene.runTo(58);
+    if (!retired) {
+      assertThat(scene.owners(CELL, "border", 45)).startsWith("unknown lost e-2");
+      wake("e-2", 72);
+    }
     assertThat(scene.owners(CELL, "border", 45)).isEqualTo(expected);
   }
 
   /** Its permit ends at 18 s, and w-2 comes just before. */
   @ParameterizedTest
-  @CsvSource({"true, clear complete", "false, violation complete w-2 e-2"})
-  void aParkedGuestThatLeavesEarlyUnderItsPermitMakesNoCrowd(boolean leaves, String expected) {
-    Mission mission = BorderScene.mission();
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aParkedGuestThatLeavesEarlyUnderItsPermitMakesNoCrowd(boolean leaves, boolean tolerant) {
+    finalized(
+        () -> {
+          parkUnderAPermit(tolerant);
+          scene.robot("e-2").jam(true);
+          for (int step = 0; leaves && step < 4; step++) {
+            scene.robot("e-2").comeBack().moveTo(BORDER_M + 3 + 9 * step);
+            scene.runTo(12 + step);
+          }
+          fly("w-2", -1, 15);
+          scene.runTo(35);
+          assertThat(scene.owners(CELL, "border", 18)).isEqualTo("unknown lost e-2 parked");
+
+          scene.robot("e-2").jam(false);
+          wake("e-2", 55);
+          assertThat(scene.owners(CELL, "border", 18))
+              .isEqualTo(leaves ? CLEAR : "violation complete w-2 e-2");
+        });
+  }
+
+  private void parkUnderAPermit(boolean tolerant) {
+    Mission mission =
+        BorderScene.mission().withTolerance(tolerant ? Tolerance.DEFAULT : Tolerance.NONE);
     List<Permit> permits = List.of(new Permit("work", List.of("e-2"), at(0), at(18)));
     List<RuleSpec> rules = new ArrayList<>(mission.rules());
     rules.set(CELL, rules.get(CELL).withEachPlace(place -> place.withPermits(permits)));
@@ -571,13 +596,11 @@ class BorderSchedulesTest {
     fly("e-2", 1, 1);
     scene.robot("e-2").offUntil(3600);
     scene.runTo(11);
-    for (int step = 0; leaves && step < 4; step++) {
-      scene.robot("e-2").comeBack().moveTo(BORDER_M + 3 + 9 * step);
-      scene.runTo(12 + step);
-    }
-    fly("w-2", -1, 15);
-    scene.runTo(35);
-    assertThat(scene.owners(CELL, "border", 18)).isEqualTo(expected);
+  }
+
+  private void wake(String robot, double untilSecond) {
+    scene.robot(robot).comeBack();
+    scene.runTo(untilSecond);
   }
 
   @Test

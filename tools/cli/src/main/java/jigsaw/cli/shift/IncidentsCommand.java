@@ -39,7 +39,7 @@ public final class IncidentsCommand implements Callable<Integer> {
       names = "--kind",
       paramLabel = "KINDS",
       description =
-          "Some of breach, limits, contradiction, blocked, lost and too_close, with commas.")
+          "Some of breach, limits, contradiction, blocked, lost, too_close and parked, with commas.")
   private String kinds = "";
 
   @Option(names = "--rule", paramLabel = "R", description = "Only this rule's.")

@@ -5,11 +5,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -28,7 +31,7 @@ import jigsaw.core.spec.StandDowns;
 import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
-/** Every agent's proved stays in one cell. */
+/** Every agent's stays in one cell. Only their proved parts can break its rule. */
 final class CellState implements PlaceState, Outlook {
   private Rule rule;
   private Mission mission;
@@ -37,6 +40,9 @@ final class CellState implements PlaceState, Outlook {
 
   /** Each agent's stays, in order of their ends. */
   private final NavigableMap<Integer, List<Stay>> agents = new TreeMap<>();
+
+  /** At least the agents that have a stay with a promise. Most cells have none. */
+  private final Set<Integer> parked = new TreeSet<>();
 
   record Visit(int agent, Stay stay) {}
 
@@ -71,8 +77,13 @@ final class CellState implements PlaceState, Outlook {
           // Or an agent that comes and goes within one instant would pile up stays.
           held.removeIf(stay::eclipses);
         }
-        changed.accept(newFromMs(held, stay), stay.toMs() - 1);
+        changed.accept(
+            Math.min(newFromMs(held, stay), newlyProvedFromMs(presence.agent(), stay)),
+            stay.toMs() - 1);
         Stay.addTo(held, stay);
+        if (stay.hasPromise()) {
+          parked.add(presence.agent());
+        }
         revision++;
       }
     }
@@ -93,17 +104,48 @@ final class CellState implements PlaceState, Outlook {
   }
 
   @Override
-  public boolean isShortenedBy(Fact fact) {
+  public void findPromisesSettledBy(Fact fact, Span ended, Span proved) {
     Presence presence = (Presence) fact;
-    List<Stay> held = agents.getOrDefault(presence.agent(), List.of());
-    for (Stay stay : presence.stays()) {
-      for (int i = held.size() - 1; i >= 0 && held.get(i).toMs() > stay.toMs(); i--) {
-        if (held.get(i).isCutShortBy(stay)) {
-          return true;
+    for (Stay held : promisesOf(presence.agent())) {
+      for (Stay stay : presence.stays()) {
+        Stay both = held.beside(stay);
+        if (both.lastSeq() > held.lastSeq() || both.toMs() < held.toMs()) {
+          ended.accept(held.provedToMs(), held.toMs() - 1);
+        } else if (both.provedToMs() > held.provedToMs()) {
+          proved.accept(held.provedToMs(), both.provedToMs() - 1);
         }
       }
     }
-    return false;
+  }
+
+  @Override
+  public void endPromises(IntToLongFunction sealedSeqs, Span ended) {
+    for (Visit visit : promises()) {
+      Stay stay = visit.stay();
+      if (stay.lastSeq() < sealedSeqs.applyAsLong(visit.agent())) {
+        List<Stay> held = Objects.requireNonNull(agents.get(visit.agent()));
+        held.remove(stay);
+        Stay.addTo(held, stay.proved());
+        revision++;
+        ended.accept(stay.provedToMs(), stay.toMs() - 1);
+      }
+    }
+    parked.removeIf(agent -> promisesOf(agent).isEmpty());
+  }
+
+  /** The whole stays that have a promise. */
+  List<Visit> promises() {
+    return parked.isEmpty()
+        ? List.of()
+        : parked.stream()
+            .flatMap(agent -> promisesOf(agent).stream().map(stay -> new Visit(agent, stay)))
+            .toList();
+  }
+
+  private List<Stay> promisesOf(int agent) {
+    return parked.contains(agent)
+        ? agents.getOrDefault(agent, List.of()).stream().filter(Stay::hasPromise).toList()
+        : List.of();
   }
 
   @Override
@@ -195,7 +237,9 @@ final class CellState implements PlaceState, Outlook {
   @Override
   public @Nullable Finding judge(long window) {
     List<Visit> crowd =
-        firstCrowd(atMost, mission.startOf(window), mission.endOf(window), Set.of());
+        agents.size() <= atMost
+            ? List.of()
+            : firstCrowd(atMost, provedVisits(mission.startOf(window), mission.endOf(window)));
     if (crowd.isEmpty()) {
       return null;
     }
@@ -209,25 +253,11 @@ final class CellState implements PlaceState, Outlook {
                 .toList()));
   }
 
-  @Override
-  public long promisedBreachMs(long window) {
-    return hasPromiseIn(window)
-        ? firstCrowd(atMost, mission.startOf(window), mission.endOf(window), Set.of()).stream()
-            .mapToLong(visit -> visit.stay().fromMs())
-            .reduce(0, Math::max)
-        : 0;
-  }
-
-  boolean hasPromiseIn(long window) {
-    return wholeVisits(mission.startOf(window), mission.endOf(window), Set.of()).stream()
-        .anyMatch(visit -> visit.stay().provedToMs() < visit.stay().toMs());
-  }
-
   /** The same stays overlap all those windows. */
   @Override
   public long alikeTo(long window) {
     long to = Long.MAX_VALUE;
-    for (Visit visit : wholeVisits(mission.startOf(window), Long.MAX_VALUE, Set.of())) {
+    for (Visit visit : wholeProvedVisits(mission.startOf(window), Long.MAX_VALUE)) {
       if (rule.narrowing().narrows(cell)) {
         long changeMs = rule.narrowing().nextChangeMs(visit.agent(), cell, mission.startOf(window));
         to = Math.min(to, Math.max(window + 1, mission.windowOf(changeMs)));
@@ -320,6 +350,7 @@ final class CellState implements PlaceState, Outlook {
             ahead.agents.put(agent, new ArrayList<>(stays.subList(first, stays.size())));
           }
         });
+    ahead.parked.addAll(parked);
   }
 
   @Override
@@ -337,12 +368,16 @@ final class CellState implements PlaceState, Outlook {
     return facts;
   }
 
+  /** A promise stays until it ends, since that says which settled windows to weigh again. */
   @Override
   public void forget(long fromMs, long toMs) {
     revision++;
     agents
         .values()
-        .forEach(stays -> stays.removeIf(stay -> stay.fromMs() >= fromMs && stay.toMs() < toMs));
+        .forEach(
+            stays ->
+                stays.removeIf(
+                    stay -> stay.fromMs() >= fromMs && stay.toMs() < toMs && !stay.hasPromise()));
     agents.values().removeIf(List::isEmpty);
   }
 
@@ -379,7 +414,12 @@ final class CellState implements PlaceState, Outlook {
     revision++;
     Columns columns = new Columns();
     for (int left = in.count(); left > 0; left--) {
-      agents.put(in.index(), in.list(from -> Stay.read(columns, from)));
+      int agent = in.index();
+      List<Stay> stays = in.list(from -> Stay.read(columns, from));
+      agents.put(agent, stays);
+      if (stays.stream().anyMatch(Stay::hasPromise)) {
+        parked.add(agent);
+      }
     }
   }
 
@@ -387,7 +427,18 @@ final class CellState implements PlaceState, Outlook {
   private static long newFromMs(List<Stay> held, Stay stay) {
     return held.isEmpty() || held.getLast().fromMs() > stay.fromMs()
         ? stay.fromMs()
-        : Math.max(stay.fromMs(), held.getLast().toMs());
+        : Math.max(stay.fromMs(), held.getLast().provedToMs());
+  }
+
+  /** A stay that begins with the event after an off proves all of the promise before it, too. */
+  private long newlyProvedFromMs(int agent, Stay stay) {
+    long fromMs = Long.MAX_VALUE;
+    for (Stay held : promisesOf(agent)) {
+      if (held.beside(stay).provedToMs() > held.provedToMs()) {
+        fromMs = Math.min(fromMs, held.provedToMs());
+      }
+    }
+    return fromMs;
   }
 
   private static boolean covered(List<Stay> held, Stay stay) {
@@ -414,8 +465,25 @@ final class CellState implements PlaceState, Outlook {
 
   /** The parts of stays that count in {@code [fromMs, toMs)}. Some may go on outside it. */
   List<Visit> visits(long fromMs, long toMs, Set<Integer> ignored) {
-    List<Visit> whole = wholeVisits(fromMs, toMs, ignored);
+    return ifCounted(wholeVisits(fromMs, toMs, ignored), fromMs, toMs);
+  }
+
+  /** The same without what is only promised. */
+  List<Visit> provedVisits(long fromMs, long toMs) {
+    return ifCounted(wholeProvedVisits(fromMs, toMs), fromMs, toMs);
+  }
+
+  private List<Visit> ifCounted(List<Visit> whole, long fromMs, long toMs) {
     return rule.narrowing().narrows(cell) ? counted(whole, fromMs, toMs) : whole;
+  }
+
+  private List<Visit> wholeProvedVisits(long fromMs, long toMs) {
+    List<Visit> visits = wholeVisits(fromMs, toMs, Set.of());
+    if (!parked.isEmpty()) {
+      visits.replaceAll(visit -> new Visit(visit.agent(), visit.stay().proved()));
+      visits.removeIf(visit -> visit.stay().toMs() <= fromMs);
+    }
+    return visits;
   }
 
   /** It differs whenever its visits may. */

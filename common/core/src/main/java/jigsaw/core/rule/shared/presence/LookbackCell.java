@@ -13,7 +13,6 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.TolerantState;
 import jigsaw.core.rule.UnplacedPiece;
 import jigsaw.core.rule.shared.presence.CellState.Visit;
-import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
@@ -101,30 +100,12 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
     return run;
   }
 
-  @Override
-  public long promisedBreachMs(long window) {
-    if (!logged.hasPromiseIn(window)) {
-      return 0;
-    }
-    Survey known = surveyOf(window, window + 1);
-    if (known.broken.isEmpty()) {
-      return 0;
-    }
-    // A measure may date a breach by the start of its second, and count presence up to the end.
-    long firstMs = known.broken.first(0);
-    Collection<RangeSet> soFar = known.visits.inside();
-    soFar.forEach(times -> times.remove(firstMs + 1, Mission.NO_END));
-    return measure.breaches(soFar, rule.bound(cell), firstMs, firstMs + 1).isEmpty()
-        ? measure.restsToMs(firstMs) - 1
-        : firstMs;
-  }
-
   /** It ends where the hours change, since a long span has too many of those to list. */
   private Survey surveyOf(long from, long end) {
     long fromMs = mission.startOf(from);
     long to = Math.clamp(mission.windowOf(logged.nextChangeOfHoursMs(fromMs)), from + 1, end);
     long toMs = mission.startOf(to);
-    Visits visits = new Visits(bearingOn(logged, fromMs, toMs));
+    Visits visits = new Visits(logged.provedVisits(fromMs - rule.withinMs(), toMs));
     return new Survey(logged.revision(), from, to, visits, breaches(visits, fromMs, toMs));
   }
 
@@ -179,10 +160,24 @@ final class LookbackCell extends TolerantState<CellState> implements Outlook {
   @Override
   public void tooClose(
       long fromWindow, long toWindow, List<UnplacedPiece> unplaced, CloseWindows found) {
-    long fromMs = mission.startOf(fromWindow);
-    long toMs = mission.startOf(toWindow);
-    Visits visits = new Visits(possible(fromMs, toMs, unplaced));
-    RangeSet broken = breaches(visits, fromMs, toMs);
+    List<Visit> visits = possible(mission.startOf(fromWindow), mission.startOf(toWindow), unplaced);
+    nameBreaches(visits, fromWindow, toWindow, found);
+  }
+
+  @Override
+  public RangeSet promisedWindows(long fromWindow, long toWindow) {
+    return new PromisedStays(rule, logged, near).windows(fromWindow, toWindow);
+  }
+
+  @Override
+  public void brokenIfParked(long fromWindow, long toWindow, CloseWindows found) {
+    new PromisedStays(rule, logged, near)
+        .nameParked(fromWindow, toWindow, this::nameBreaches, found);
+  }
+
+  private void nameBreaches(List<Visit> all, long fromWindow, long toWindow, CloseWindows found) {
+    Visits visits = new Visits(all);
+    RangeSet broken = breaches(visits, mission.startOf(fromWindow), mission.startOf(toWindow));
     for (int i = 0; i < broken.rangeCount(); i++) {
       for (Visit one : behind(broken.first(i), broken.last(i), visits)) {
         Stay stay = one.stay();

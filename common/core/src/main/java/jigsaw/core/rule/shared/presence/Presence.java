@@ -9,6 +9,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Hindsight;
+import jigsaw.core.report.Near;
 import jigsaw.core.report.Renumbering;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
@@ -120,24 +121,36 @@ record Presence(int rule, int place, int agent, List<Stay> stays, int changeNumb
     return with(each(stay -> stay.inService(mission, agent)));
   }
 
+  /**
+   * A promise that the rows cut goes as a near fact. The other region cuts that by its own copy of
+   * them, and it proves nothing if the copy is wrong.
+   */
   @Override
-  public @Nullable Fact countedByRoster(Narrowing narrowing, long exportedMs) {
+  public List<Fact> countedByRoster(Narrowing narrowing) {
     List<Stay> counted = new ArrayList<>();
+    List<Stay> promised = new ArrayList<>();
     for (Stay stay : stays) {
-      long lastMs = stay.toMs() - 1;
-      RangeSet times =
-          narrowing.timesByRoster(agent, place, stay.fromMs(), Math.max(lastMs, exportedMs));
-      // An off may be promised into time that counts again. An early return must find that stay.
-      if (times.nextPresent(times.nextAbsent(stay.fromMs())) != Long.MAX_VALUE) {
+      RangeSet times = narrowing.timesByRoster(agent, place, stay.fromMs(), stay.toMs() - 1);
+      if (times.containsAll(stay.fromMs(), stay.toMs() - 1)) {
         Stay.addTo(counted, stay);
         continue;
       }
-      times = times.within(0, lastMs);
+      if (times.nextPresent(stay.provedToMs()) < stay.toMs()) {
+        Stay.addTo(promised, stay.promised());
+      }
+      times = times.within(0, stay.provedToMs() - 1);
       for (int i = 0; i < times.rangeCount(); i++) {
         Stay.addTo(counted, stay.cutTo(times.first(i), times.last(i) + 1));
       }
     }
-    return counted.isEmpty() ? null : with(counted);
+    List<Fact> facts = new ArrayList<>();
+    if (!counted.isEmpty()) {
+      facts.add(with(counted));
+    }
+    if (!promised.isEmpty()) {
+      facts.add(new Near(with(promised)));
+    }
+    return facts;
   }
 
   /** With each stay that much longer at its end, or if it is negative at its start. */

@@ -15,11 +15,13 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.StandDowns;
 
 /**
- * An agent's proved presence in a cell during {@code [fromMs, toMs)}. An instant lasts 1 ms.
+ * An agent's presence in a cell during {@code [fromMs, toMs)}. An instant lasts 1 ms.
  *
  * @param seenToMs the end of what its events show. The rest rests on a marker or on an `off`
- * @param provedToMs the end of what no later event can take back. The rest is the word of an `off`
- * @param open whether the agent was still inside at the last of the events
+ * @param provedToMs the end of what no later event can take back. The rest is only the promise of
+ *     an `off`, which can prevent a Clear and proves no Violation
+ * @param open whether the agent was still inside at the last of the events. A near stay with a
+ *     promise is open only if the log itself puts the agent inside
  * @param vouchedIn see {@link jigsaw.core.rule.Promise}
  */
 record Stay(
@@ -77,6 +79,20 @@ record Stay(
         lastSeq,
         open,
         vouchedIn);
+  }
+
+  boolean hasPromise() {
+    return provedToMs < toMs;
+  }
+
+  /** Without its promise. */
+  Stay proved() {
+    return promisedOnlyUntil(provedToMs);
+  }
+
+  /** Its promise, with the last proved instant, since no stay can be without one. */
+  Stay promised() {
+    return cutTo(provedToMs - 1, toMs);
   }
 
   Stay prolongedTo(long untilMs) {
@@ -165,9 +181,9 @@ record Stay(
     return promisedOnlyUntil(Math.min(endMs, hindsight.revokedFromMs(agent, vouchedIn)));
   }
 
-  /** Whether the other shows that the agent came back before its off was over. */
-  boolean isCutShortBy(Stay other) {
-    return provedToMs < toMs && touches(other) && joined(other).toMs < toMs;
+  /** What it becomes once the other is known too. */
+  Stay beside(Stay other) {
+    return touches(other) ? joined(other) : this;
   }
 
   /** A sealed event is older than its marker, and the last one is no later than the anchor. */
@@ -216,7 +232,7 @@ record Stay(
   void write(Columns columns, ByteWriter out) {
     columns.timeMs.write(fromMs, out);
     columns.seq.write(firstSeq, out);
-    if (provedToMs < toMs || vouchedIn > 0) {
+    if (hasPromise() || vouchedIn > 0) {
       out.varint(TWO_LENGTHS)
           .varint(THREE_LENGTHS)
           .varint(vouchedIn)

@@ -190,32 +190,10 @@ final class StayTrack implements Track {
               promise.untilMs(),
               last.seq(),
               last.seq(),
-              true,
+              !near,
               promise.vouchedIn()),
           true);
     }
-  }
-
-  /** The stay names the missing event, since only a later event ends what an off has promised. */
-  @Override
-  public void returned(Event off, Promise promise) {
-    if (unsure != null) {
-      unsure.returned(off, promise);
-    }
-    long seenToMs = off.timeMs() + 1;
-    long toMs = Math.max(seenToMs, promise.untilMs());
-    report(
-        cellsAround(off),
-        new Stay(
-            off.timeMs(),
-            seenToMs,
-            toMs,
-            toMs,
-            off.seq(),
-            off.seq() + 1,
-            false,
-            promise.vouchedIn()),
-        false);
   }
 
   /**

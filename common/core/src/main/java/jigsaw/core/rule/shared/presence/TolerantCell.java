@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.TolerantState;
 import jigsaw.core.rule.UnplacedPiece;
@@ -35,6 +36,16 @@ final class TolerantCell extends TolerantState<CellState> {
     List<Visit> visits = possibleVisits(mission.startOf(fromWindow), mission.startOf(toWindow));
     unplaced.forEach(one -> visits.add(visitOf(one)));
     nameCrowds(visits, fromWindow, toWindow, found);
+  }
+
+  @Override
+  public RangeSet promisedWindows(long fromWindow, long toWindow) {
+    return new PromisedStays(rule, logged, near).windows(fromWindow, toWindow);
+  }
+
+  @Override
+  public void brokenIfParked(long fromWindow, long toWindow, CloseWindows found) {
+    new PromisedStays(rule, logged, near).nameParked(fromWindow, toWindow, this::nameCrowds, found);
   }
 
   private static Visit visitOf(UnplacedPiece one) {

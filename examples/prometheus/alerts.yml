@@ -21,6 +21,9 @@ groups:
       - alert: JigsawDiskFilling
         expr: jigsaw_disk_days_left < 3 or jigsaw_disk_full == 1
         annotations: {summary: "The disk of {{ $labels.instance }} is full, or will be within three days"}
+      - alert: JigsawNodeShortOfResources
+        expr: jigsaw_short_of_resources == 1
+        annotations: {summary: "{{ $labels.instance }} lacks open files, memory or threads; jigsaw status names the limit to raise"}
       - alert: JigsawNodeClockOff
         expr: abs(jigsaw_node_clock_offset_seconds) >= 1
         for: 1m

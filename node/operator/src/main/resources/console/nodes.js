@@ -8,7 +8,10 @@ import { counted, someOf } from "./words.js";
 
 /** A node that was drained is meant to be gone. @param {Status} status */
 export function faultyNodes({ nodes }) {
-  return nodes.filter((node) => !node.drained && (node.state !== "serving" || node.disk_full));
+  return nodes.filter(
+    (node) =>
+      !node.drained && (node.state !== "serving" || node.disk_full || node.shortages?.length),
+  );
 }
 
 /** @param {boolean} [covered] whether the other nodes hold all that this one did */
@@ -43,6 +46,7 @@ export function nodeRows(status, own) {
         text:
           (node.reason && node.reason + restartWords(node.others_hold_all)) ||
           node.awaited?.join("; ") ||
+          node.shortages?.join("; ") ||
           counted(node.agents_connected ?? 0, "agent") + days,
       };
     }),

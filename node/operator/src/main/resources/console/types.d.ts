@@ -186,6 +186,7 @@ export interface Status {
     region?: string;
     others_hold_all?: boolean;
     disk_full?: boolean;
+    shortages?: string[];
     days_left?: number;
     restore_doubt?: string;
   }[];

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A listening port. Handshakes run on its own loop, so a storm of them stalls no other. Until its
- * first frame, a connection is bounded in time and size, and such connections in number.
+ * first frame, a connection is bounded in time and size, and such connections in number. A node
+ * that has no room for a connection ({@link ResourceGuard}) closes it before the handshake.
  */
 final class Acceptor {
   static final int DEADLINE_S = 10;
@@ -48,6 +49,7 @@ final class Acceptor {
 
   private final NettyLoop loop;
   private final Supplier<SslContext> tls;
+  private final ResourceGuard.Caller caller;
   private final int maxFrameBytes;
   private final Admission admission;
   private final SecureRandom random = new SecureRandom();
@@ -58,7 +60,8 @@ final class Acceptor {
   private int opening;
   private long arrivals;
 
-  Acceptor(NettyLoop loop, Supplier<SslContext> tls, int maxFrameBytes, Admission admission) {
+  Acceptor(NettyLoop loop, Supplier<SslContext> tls, ResourceGuard.Caller caller, int maxFrameBytes, Admission admission) {
+ this.caller = caller;
     this.loop = loop;
     this.tls = tls;
     this.maxFrameBytes = maxFrameBytes;
@@ -134,7 +137,11 @@ final class Acceptor {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                new Visitor(channel).begin();
+if (ResourceGuard.ofProcess().admits(caller)) {
+new Visitor(channel).begin();
+} else {
+ChannelFuture _ = channel.close();
+}
               }
             })
         .bind(address);

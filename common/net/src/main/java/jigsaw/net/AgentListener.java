@@ -36,12 +36,21 @@ public final class AgentListener {
     return new Acceptor(
             NettyLoop.requireSockets(host.newLoop("agent-door")),
             new RenewedContext(identity, Tls::fromAgents),
+ ResourceGuard.Caller.AGENT,
             Link.MAX_FRAME_BYTES,
             (connection, _, hello) ->
                 connection.moveTo(
                     NettyLoop.requireSockets(loopFor.apply(hello)),
-                    () -> accept.apply(connection, hello)))
+                    () -> accept.apply(counted(connection), hello)))
         .alsoOn(address, () -> ready.getAsBoolean() ? otherPorts.get() : Set.of())
         .openWhen(ready, address);
+  }
+
+  /** Call it on the loop at which the connection stays. */
+  private static Link counted(Connection connection) {
+    Runnable close = () -> connection.loop().execute(connection::breakOff);
+    ResourceGuard.ofProcess().add(close);
+    connection.channel().closeFuture().addListener(_ -> ResourceGuard.ofProcess().remove(close));
+    return connection;
   }
 }

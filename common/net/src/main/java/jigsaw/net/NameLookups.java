@@ -1,5 +1,6 @@
 package jigsaw.net;
 
+import java.io.IOException;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -46,7 +47,10 @@ final class NameLookups {
     CompletableFuture<List<InetAddress>> fresh = new CompletableFuture<>();
     CompletableFuture<List<InetAddress>> shared = underWay.putIfAbsent(name, fresh);
     if (shared == null) {
-      Thread.ofPlatform().daemon().name("look-up").start(() -> lookUp(name, fresh));
+      ResourceGuard.start(Thread.ofPlatform().daemon().name("look-up").unstarted(() -> lookUp(name, fresh)), refusal -> {
+ underWay.remove(name);
+ fresh.completeExceptionally(new IOException("no thread is left to look up " + name, refusal));
+ });
     }
     return (shared == null ? fresh : shared).thenApply(all -> choose(named, all));
   }

@@ -120,7 +120,7 @@ class TlsPeersTest {
     new Acceptor(
             NettyLoop.requireSockets(sockets.newHost().newLoop("silent")),
             () -> Tls.fromPeers(sockets.authority.issue("n2", LOOPBACK)),
-            16,
+ ResourceGuard.Caller.PEER,           16,
             (connection, _, _) -> {
               connection.send(new byte[0]);
               calls.add(connection);
@@ -143,7 +143,7 @@ class TlsPeersTest {
     new Acceptor(
             busy,
             () -> Tls.fromPeers(sockets.authority.issue("n2", LOOPBACK)),
-            16,
+ ResourceGuard.Caller.PEER,           16,
             (connection, arrival, frame) -> {
               PeerHello hello = PeerHello.decode(frame);
               calls.add(hello.topic());

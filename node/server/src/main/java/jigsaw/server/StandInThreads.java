@@ -1,5 +1,7 @@
 package jigsaw.server;
 
+import jigsaw.host.Loop;
+import jigsaw.net.ResourceGuard;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -40,14 +41,14 @@ final class StandInThreads implements StandInHost, AutoCloseable {
   private final NodeFolder own;
   private final Control control;
   private final LongSupplier machineMs;
-  private final Executor starter;
+  private final Loop starter;
   private final Map<String, Thread> running = new ConcurrentHashMap<>();
 
   /**
    * {@code starter} must be no background worker. A thread has the priority of the one that made
    * it, and only root may raise that.
    */
-  StandInThreads(NodeFolder own, Control control, LongSupplier machineMs, Executor starter) {
+  StandInThreads(NodeFolder own, Control control, LongSupplier machineMs, Loop starter) {
     this.starter = starter;
     this.control = control;
     this.own = own;
@@ -70,7 +71,11 @@ final class StandInThreads implements StandInHost, AutoCloseable {
         Thread.ofPlatform().daemon().name(name).unstarted(() -> keepRunning(standIn, folder));
     running.put(folder, thread);
     useReservedHeap();
-    thread.start();
+    ResourceGuard.start(thread, _ -> starter.schedule(RESTART_PAUSE.toNanos() / 1000, () -> {
+ if (thread.equals(running.get(folder))) {
+ start(name, standIn, folder);
+}
+}));
   }
 
   @Override
@@ -144,6 +149,9 @@ final class StandInThreads implements StandInHost, AutoCloseable {
       LOG.info("{} has stopped", standIn.name());
     } catch (IOException | RuntimeException e) {
       LOG.warn("{} cannot run: {}", standIn.name(), e.toString());
+    } catch (OutOfMemoryError noThread) {
+      // A full heap ends the process, so this is a loop that the system has refused a thread.
+      ResourceGuard.ofProcess().noteNoThread();
     }
   }
 

@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import jigsaw.net.ResourceGuard;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Iterator;
@@ -107,11 +108,11 @@ final class FeedEndpoints {
 
   /**
    * Virtual threads are never preempted, so on one of them a Violation could wait behind other
-   * requests' long answers.
+   * requests' long answers. It runs on the caller's only if the system allows no more threads.
    */
   private static void onPlatformThread(Callable<?> stream) throws IOException {
     FutureTask<?> task = new FutureTask<>(stream);
-    Thread.ofPlatform().daemon().name("feed").start(task);
+    ResourceGuard.start(Thread.ofPlatform().daemon().name("feed").unstarted(task), _ -> task.run());
     try {
       task.get();
     } catch (InterruptedException e) {

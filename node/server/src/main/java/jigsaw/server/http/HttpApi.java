@@ -315,6 +315,7 @@ public final class HttpApi implements AutoCloseable {
     connector.setPort(node.latestPlacement().nodes().get(node.index()).httpPort());
     connector.setAcceptedTcpNoDelay(true);
     connector.setIdleTimeout(IDLE_TIMEOUT_MS);
+    connector.addEventListener(new OperatorAdmission());
     return connector;
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import jigsaw.net.ResourceGuard;
 import io.javalin.http.Context;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.io.IOException;
@@ -161,6 +162,7 @@ final class MonitoringEndpoints {
 
   private void addStorage(TierStatus tier, Exposition out) {
     out.flag("disk_full", "1 while it refuses evidence for lack of space.", tier.diskFull());
+    out.flag("short_of_resources", "1 while it lacks open files, memory or threads.", !ResourceGuard.ofProcess().shortages().isEmpty());
     out.gauge("disk_free_bytes", "Free space in its data folder.", disk.freeBytes());
     disk.daysLeft()
         .ifPresent(days -> out.gauge("disk_days_left", "Days until its disk is full.", days));

@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import jigsaw.net.ResourceGuard;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -142,6 +143,7 @@ final class NodeEndpoints {
         .put("release", release.name())
         .put("format", release.formatInUse())
         .put("newest_format", release.newestFormat());
+    ResourceGuard.ofProcess().shortages().forEach(document.putArray("shortages")::add);
     document.set("process", ProcessFigures.now());
     return document;
   }

@@ -308,6 +308,7 @@ public final class StatusText {
     if (node.path("disk_full").asBoolean(false)) {
       notes.add("its disk is full, so it refuses evidence");
     }
+    node.path("shortages").forEach(shortage -> notes.add("IT IS " + shortage.asString()));
     long offsetMs = node.path("clock_offset_ms").asLong(0);
     if (Math.abs(offsetMs) >= 1000) {
       notes.add("ITS CLOCK is %+d ms from the cluster's time".formatted(offsetMs));

@@ -1,0 +1,95 @@
+package jigsaw.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.net.ResourceGuard.Caller;
+import org.junit.jupiter.api.Test;
+
+class ResourceGuardTest {
+  private static final long HEAP_BYTES = 96 << 20;
+
+  private final List<Integer> closed = new ArrayList<>();
+  private long openFiles = 200;
+  private long liveBytes;
+  private long nowMs;
+  private ResourceGuard guard = withFiles(1000);
+
+  @Test
+  void agentsAreRefusedFirstThenOperatorsThenPeersAndTheDiskKeepsSomeFiles() {
+    assertThat(admitAll(Caller.AGENT)).isEqualTo(550);
+    assertThat(guard.shortages()).singleElement().asString().contains("open files", "1000");
+
+    assertThat(admitAll(Caller.OPERATOR)).isPositive();
+    assertThat(admitAll(Caller.PEER)).isPositive();
+    assertThat(openFiles).isLessThan(1000 - 25);
+  }
+
+  @Test
+  void agentsComeBackOnceFilesAreFreeAndTheShortageIsThenNoLongerShown() {
+    admitAll(Caller.AGENT);
+    openFiles = 200;
+    nowMs += 60_000;
+
+    assertThat(guard.admits(Caller.AGENT)).isTrue();
+    assertThat(guard.shortages()).isEmpty();
+  }
+
+  @Test
+  void theNewestAgentsGiveWayWhenOthersHaveTakenTheReserve() {
+    admitAll(Caller.AGENT);
+    openFiles += 200;
+    nowMs += 1000;
+
+    assertThat(guard.admits(Caller.AGENT)).isFalse();
+    assertThat(closed).hasSize(200).allMatch(agent -> agent >= 350);
+  }
+
+  @Test
+  void aSmallOrFullHeapRefusesOnlyAgents() {
+    guard = withFiles(1_000_000);
+    liveBytes = HEAP_BYTES * 9 / 10;
+    assertThat(guard.admits(Caller.AGENT)).isFalse();
+    assertThat(guard.admits(Caller.OPERATOR)).isTrue();
+    assertThat(guard.shortages()).singleElement().asString().contains("memory", "96 MiB");
+
+    liveBytes = 0;
+    nowMs += 1000;
+    assertThat(admitAll(Caller.AGENT)).isEqualTo(2048);
+  }
+
+  @Test
+  void aThreadThatTheSystemRefusesIsNamedAndStopsNothing() {
+    List<Error> refusals = new ArrayList<>();
+    Thread refused =
+        new Thread() {
+          @Override
+          public void start() {
+            throw new OutOfMemoryError("unable to create native thread");
+          }
+        };
+
+    ResourceGuard.start(refused, refusals::add);
+
+    assertThat(refusals).hasSize(1);
+    assertThat(ResourceGuard.ofProcess().shortages()).singleElement().asString().contains("threads");
+  }
+
+  private ResourceGuard withFiles(long most) {
+    return new ResourceGuard(
+        new Gauges(() -> most, () -> openFiles, HEAP_BYTES, () -> liveBytes, () -> nowMs));
+  }
+
+  private int admitAll(Caller caller) {
+    int admitted = 0;
+    while (guard.admits(caller)) {
+      int number = admitted++;
+      openFiles++;
+      if (caller == Caller.AGENT) {
+        guard.add(() -> closed.add(number));
+      }
+    }
+    return admitted;
+  }
+}

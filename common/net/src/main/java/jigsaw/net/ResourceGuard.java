@@ -20,8 +20,11 @@ import org.slf4j.LoggerFactory;
 public final class ResourceGuard {
   private static final Logger LOG = LoggerFactory.getLogger(ResourceGuard.class);
 
-  /** What an agent's connection may take of the heap, with its TLS state and its waiting frames. */
-  private static final long HEAP_BYTES_PER_AGENT = 48 << 10;
+  /** What a connected agent may take of the heap: its TLS state, frames and recent evidence. */
+  private static final long HEAP_BYTES_PER_AGENT = 64 << 10;
+
+  /** What the node needs of it with no agent connected. */
+  private static final long OWN_HEAP_BYTES = 160 << 20;
 
   private static final double FULL_HEAP_SHARE = 0.85;
 
@@ -93,7 +96,7 @@ public final class ResourceGuard {
       return false;
     }
     if (caller == Caller.AGENT
-        && (isHeapFull || agents.size() >= gauges.mostHeapBytes() / HEAP_BYTES_PER_AGENT)) {
+        && (isHeapFull || agents.size() >= mostAgentsInHeap())) {
       note(Shortage.MEMORY);
       return false;
     }
@@ -133,6 +136,12 @@ public final class ResourceGuard {
   /** For a person: what it has lately been short of, and which limit to raise. */
   public synchronized List<String> shortages() {
     return lastMetMs.keySet().stream().filter(this::isRecent).map(this::describe).toList();
+  }
+
+  /** The collector shows a full heap too late for a fleet that connects all at once. */
+  private long mostAgentsInHeap() {
+    long heapBytes = gauges.mostHeapBytes();
+    return Math.max(heapBytes - OWN_HEAP_BYTES, heapBytes / 8) / HEAP_BYTES_PER_AGENT;
   }
 
   private void recountIfDue() {

@@ -8,7 +8,7 @@ import jigsaw.net.ResourceGuard.Caller;
 import org.junit.jupiter.api.Test;
 
 class ResourceGuardTest {
-  private static final long HEAP_BYTES = 96 << 20;
+  private static final long HEAP_BYTES = 288 << 20;
 
   private final List<Integer> closed = new ArrayList<>();
   private long openFiles = 200;
@@ -52,7 +52,7 @@ class ResourceGuardTest {
     liveBytes = HEAP_BYTES * 9 / 10;
     assertThat(guard.admits(Caller.AGENT)).isFalse();
     assertThat(guard.admits(Caller.OPERATOR)).isTrue();
-    assertThat(guard.shortages()).singleElement().asString().contains("memory", "96 MiB");
+    assertThat(guard.shortages()).singleElement().asString().contains("memory", "288 MiB");
 
     liveBytes = 0;
     nowMs += 1000;

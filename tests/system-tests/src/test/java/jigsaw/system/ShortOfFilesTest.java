@@ -42,7 +42,7 @@ class ShortOfFilesTest {
           }
         }
         // An order is written to each node's disk.
-        Jigsaw.succeed("retention", "30d", "--cluster", cluster.dir());
+        Jigsaw.succeed("retention", "30d", "--reason", "a test", "--cluster", cluster.dir());
         assertThat(Jigsaw.run("status", "--cluster", cluster.dir()).out().lines())
             .filteredOn(line -> line.contains("short of open files"))
             .hasSize(3)

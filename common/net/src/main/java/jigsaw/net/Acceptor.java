@@ -60,8 +60,13 @@ final class Acceptor {
   private int opening;
   private long arrivals;
 
-  Acceptor(NettyLoop loop, Supplier<SslContext> tls, ResourceGuard.Caller caller, int maxFrameBytes, Admission admission) {
- this.caller = caller;
+  Acceptor(
+      NettyLoop loop,
+      Supplier<SslContext> tls,
+      ResourceGuard.Caller caller,
+      int maxFrameBytes,
+      Admission admission) {
+    this.caller = caller;
     this.loop = loop;
     this.tls = tls;
     this.maxFrameBytes = maxFrameBytes;
@@ -137,11 +142,11 @@ final class Acceptor {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-if (ResourceGuard.ofProcess().admits(caller)) {
-new Visitor(channel).begin();
-} else {
-ChannelFuture _ = channel.close();
-}
+                if (ResourceGuard.ofProcess().admits(caller)) {
+                  new Visitor(channel).begin();
+                } else {
+                  ChannelFuture _ = channel.close();
+                }
               }
             })
         .bind(address);

@@ -36,7 +36,7 @@ public final class AgentListener {
     return new Acceptor(
             NettyLoop.requireSockets(host.newLoop("agent-door")),
             new RenewedContext(identity, Tls::fromAgents),
- ResourceGuard.Caller.AGENT,
+            ResourceGuard.Caller.AGENT,
             Link.MAX_FRAME_BYTES,
             (connection, _, hello) ->
                 connection.moveTo(

@@ -1,7 +1,7 @@
 package jigsaw.net;
 
-import java.io.IOException;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -47,10 +47,13 @@ final class NameLookups {
     CompletableFuture<List<InetAddress>> fresh = new CompletableFuture<>();
     CompletableFuture<List<InetAddress>> shared = underWay.putIfAbsent(name, fresh);
     if (shared == null) {
-      ResourceGuard.start(Thread.ofPlatform().daemon().name("look-up").unstarted(() -> lookUp(name, fresh)), refusal -> {
- underWay.remove(name);
- fresh.completeExceptionally(new IOException("no thread is left to look up " + name, refusal));
- });
+      ResourceGuard.start(
+          Thread.ofPlatform().daemon().name("look-up").unstarted(() -> lookUp(name, fresh)),
+          refusal -> {
+            underWay.remove(name);
+            fresh.completeExceptionally(
+                new IOException("no thread is left to look up " + name, refusal));
+          });
     }
     return (shared == null ? fresh : shared).thenApply(all -> choose(named, all));
   }

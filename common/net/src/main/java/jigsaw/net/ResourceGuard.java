@@ -95,8 +95,7 @@ public final class ResourceGuard {
       note(Shortage.FILES);
       return false;
     }
-    if (caller == Caller.AGENT
-        && (isHeapFull || agents.size() >= mostAgentsInHeap())) {
+    if (caller == Caller.AGENT && (isHeapFull || agents.size() >= mostAgentsInHeap())) {
       note(Shortage.MEMORY);
       return false;
     }

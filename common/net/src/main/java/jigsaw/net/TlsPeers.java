@@ -75,7 +75,7 @@ public final class TlsPeers implements Peers {
         new Acceptor(
             NettyLoop.requireSockets(host.newLoop("peer-door")),
             new RenewedContext(identity, Tls::fromPeers),
- ResourceGuard.Caller.PEER,
+            ResourceGuard.Caller.PEER,
             MAX_MESSAGE_BYTES,
             this::admit);
     far =

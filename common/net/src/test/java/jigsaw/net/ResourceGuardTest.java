@@ -73,7 +73,10 @@ class ResourceGuardTest {
     ResourceGuard.start(refused, refusals::add);
 
     assertThat(refusals).hasSize(1);
-    assertThat(ResourceGuard.ofProcess().shortages()).singleElement().asString().contains("threads");
+    assertThat(ResourceGuard.ofProcess().shortages())
+        .singleElement()
+        .asString()
+        .contains("threads");
   }
 
   private ResourceGuard withFiles(long most) {

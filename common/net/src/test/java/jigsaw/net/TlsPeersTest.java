@@ -120,7 +120,8 @@ class TlsPeersTest {
     new Acceptor(
             NettyLoop.requireSockets(sockets.newHost().newLoop("silent")),
             () -> Tls.fromPeers(sockets.authority.issue("n2", LOOPBACK)),
- ResourceGuard.Caller.PEER,           16,
+            ResourceGuard.Caller.PEER,
+            16,
             (connection, _, _) -> {
               connection.send(new byte[0]);
               calls.add(connection);
@@ -143,7 +144,8 @@ class TlsPeersTest {
     new Acceptor(
             busy,
             () -> Tls.fromPeers(sockets.authority.issue("n2", LOOPBACK)),
- ResourceGuard.Caller.PEER,           16,
+            ResourceGuard.Caller.PEER,
+            16,
             (connection, arrival, frame) -> {
               PeerHello hello = PeerHello.decode(frame);
               calls.add(hello.topic());

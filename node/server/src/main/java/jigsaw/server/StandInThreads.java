@@ -1,7 +1,5 @@
 package jigsaw.server;
 
-import jigsaw.host.Loop;
-import jigsaw.net.ResourceGuard;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,9 +21,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.NodeHeap;
+import jigsaw.host.Loop;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.Lineage;
 import jigsaw.net.NettyHost;
+import jigsaw.net.ResourceGuard;
 import jigsaw.server.takeover.StandInHost;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,11 +71,16 @@ final class StandInThreads implements StandInHost, AutoCloseable {
         Thread.ofPlatform().daemon().name(name).unstarted(() -> keepRunning(standIn, folder));
     running.put(folder, thread);
     useReservedHeap();
-    ResourceGuard.start(thread, _ -> starter.schedule(RESTART_PAUSE.toNanos() / 1000, () -> {
- if (thread.equals(running.get(folder))) {
- start(name, standIn, folder);
-}
-}));
+    ResourceGuard.start(
+        thread,
+        _ ->
+            starter.schedule(
+                RESTART_PAUSE.toNanos() / 1000,
+                () -> {
+                  if (thread.equals(running.get(folder))) {
+                    start(name, standIn, folder);
+                  }
+                }));
   }
 
   @Override

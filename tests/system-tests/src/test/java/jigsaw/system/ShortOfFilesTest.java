@@ -25,7 +25,8 @@ class ShortOfFilesTest {
   void theNodesGoOnAndNameTheLimitAndThenServeTheFleet() throws Exception {
     Path fleet = temp.resolve("fleet");
     Jigsaw.succeed("generate", fleet, "--duration", "60s", "--start", "past");
-    try (RunningCluster cluster = new RunningCluster(temp.resolve("c"), fleet.resolve("mission.yaml"))) {
+    try (RunningCluster cluster =
+        new RunningCluster(temp.resolve("c"), fleet.resolve("mission.yaml"))) {
       cluster.up();
       List<Placement.Node> nodes = ClusterFolder.open(cluster.dir()).latestPlacement().nodes();
       for (Placement.Node node : nodes) {
@@ -62,7 +63,8 @@ class ShortOfFilesTest {
   }
 
   private static void limitFiles(long pid) throws IOException, InterruptedException {
-    Process prlimit = new ProcessBuilder("prlimit", "--pid=" + pid, "--nofile=" + MOST_FILES).start();
+    Process prlimit =
+        new ProcessBuilder("prlimit", "--pid=" + pid, "--nofile=" + MOST_FILES).start();
     assertThat(prlimit.waitFor()).isZero();
   }
 }

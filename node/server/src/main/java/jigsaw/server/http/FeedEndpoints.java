@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.net.ResourceGuard;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Iterator;
@@ -20,6 +19,7 @@ import jigsaw.files.text.Json;
 import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.MissionStatus;
+import jigsaw.net.ResourceGuard;
 import jigsaw.operator.incident.IncidentTracker;
 import jigsaw.operator.merge.RegionPart;
 import jigsaw.server.far.FarFeed;

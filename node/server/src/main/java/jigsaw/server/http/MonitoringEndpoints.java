@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.net.ResourceGuard;
 import io.javalin.http.Context;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.files.text.Json;
 import jigsaw.mission.control.Configuration;
+import jigsaw.net.ResourceGuard;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentTracker;
 import jigsaw.operator.status.Overview;
@@ -162,7 +162,10 @@ final class MonitoringEndpoints {
 
   private void addStorage(TierStatus tier, Exposition out) {
     out.flag("disk_full", "1 while it refuses evidence for lack of space.", tier.diskFull());
-    out.flag("short_of_resources", "1 while it lacks open files, memory or threads.", !ResourceGuard.ofProcess().shortages().isEmpty());
+    out.flag(
+        "short_of_resources",
+        "1 while it lacks open files, memory or threads.",
+        !ResourceGuard.ofProcess().shortages().isEmpty());
     out.gauge("disk_free_bytes", "Free space in its data folder.", disk.freeBytes());
     disk.daysLeft()
         .ifPresent(days -> out.gauge("disk_days_left", "Days until its disk is full.", days));

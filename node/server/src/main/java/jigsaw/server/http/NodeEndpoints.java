@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.net.ResourceGuard;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -17,6 +16,7 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.RetentionSetting;
+import jigsaw.net.ResourceGuard;
 import jigsaw.server.Pairs;
 import jigsaw.squad.query.AgentProblem;
 import jigsaw.squad.query.AgentStatus;

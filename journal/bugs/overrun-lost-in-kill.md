@@ -1,6 +1,6 @@
 # An action that overran left no doubt if its program was killed
 
-- **Found by** an independent tester (a model). **Fixed in Java; open in Python and C.**
+- **Found by** an independent tester (a model). **Fixed in 0.8.0:** [the source now says what it does and who it is](../sources-show-intent-and-identity.md). The rest of this page is about 0.7.0.
 - **Showed.** A function given to `act` stalled for 6 s and took its picture, and the program was killed. The picture's window was Clear for good, with the Python client and with the Java library. The C client has the same code.
 - **Cause.** The overrun is noticed only when the function returns.
 - **Fix in Java.** A timer notes on disk that the action is overdue. The next run records a `blind` from the action until its own start. It costs a thread.

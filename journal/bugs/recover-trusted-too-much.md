@@ -13,7 +13,7 @@
 
 **Cost.** A program that never recovers sees `crashed_after_ms` at every start. A `blind` may be recorded twice.
 
-**Not fixed.** None was tried in code.
+**Not fixed in 0.7.0.** None was tried in code. Since 0.8.0 [the source now says what it does and who it is](../sources-show-intent-and-identity.md), which leaves only the first row, the third and the last.
 
 | case | why |
 |---|---|

@@ -8,4 +8,4 @@
 - **Cost.** A program with a client of 0.6.0 that is restarted cleanly, outside an `off`, is in doubt for that time until its client is upgraded.
 - **Options.** Doubt for every connection would also cover a death that the agent did not see. But each restart of an agent would then cost every client of 0.6.0 a lookback, and so would the upgrade itself.
 
-Both remainders are open bugs. A return to a new run of the agent is still a false Clear (`soDoesOneThatReturnsToANewRunOfTheAgent`), and the cost above has the script `sources/old_client_restart_is_doubt`.
+In 0.7.0 a return to a new run of the agent was still a false Clear. Since 0.8.0 [the source now says what it does and who it is](../sources-show-intent-and-identity.md), and the cost above is by design.

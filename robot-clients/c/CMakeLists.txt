@@ -7,6 +7,8 @@ add_library(jigsaw-robot forks.c link.c outbox.c source.c text.c)
 add_library(jigsaw::robot ALIAS jigsaw-robot)
 target_compile_features(jigsaw-robot PRIVATE c_std_11)
 target_compile_definitions(jigsaw-robot PRIVATE _DEFAULT_SOURCE)
+# So that an action ends also if it throws a C++ exception.
+target_compile_options(jigsaw-robot PRIVATE -fexceptions)
 target_include_directories(jigsaw-robot PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 set_target_properties(jigsaw-robot PROPERTIES

@@ -19,7 +19,7 @@ static void unlock_list(void) { pthread_mutex_unlock(&mutex); }
 static void release_in_child(void) {
   for (jr_forks *forks = watched; forks; forks = forks->next) {
     forks->in_child = true;
-    for (int i = 0; i < 2; i++) {
+    for (int i = 0; i < 3; i++) {
       if (*forks->descriptors[i] >= 0) close(*forks->descriptors[i]);
       *forks->descriptors[i] = -1;
     }
@@ -37,7 +37,8 @@ static void *map_flag(int file) {
   return mmap(NULL, sizeof(jr_loss), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
 }
 
-int jr_forks_watch(jr_forks *forks, int folder, const char *name, int *lock, int *socket) {
+int jr_forks_watch(jr_forks *forks, int folder, const char *name, int *lock, int *socket,
+                   int *left_socket) {
   char path[NAME_MAX];
   snprintf(path, sizeof path, "%s.lost", name);
   int file = openat(folder, path, O_RDWR | O_CREAT | O_CLOEXEC, 0600);
@@ -47,7 +48,7 @@ int jr_forks_watch(jr_forks *forks, int folder, const char *name, int *lock, int
   close(file);
   if (lost == MAP_FAILED) return -error;
   lock_list();
-  *forks = (jr_forks){.next = watched, .descriptors = {lock, socket}, .lost = lost};
+  *forks = (jr_forks){.next = watched, .descriptors = {lock, socket, left_socket}, .lost = lost};
   watched = forks;
   error = has_handlers ? 0 : pthread_atfork(lock_list, unlock_list, release_in_child);
   has_handlers = !error;

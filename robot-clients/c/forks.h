@@ -13,13 +13,14 @@ typedef struct {
 
 typedef struct jr_forks {
   struct jr_forks *next;
-  int *descriptors[2];
+  int *descriptors[3];
   volatile jr_loss *lost; /* In a file, since a child may outlive its parent's run. */
   bool in_child;
 } jr_forks;
 
-/* Each fork closes the lock and the socket in the child. Returns 0 or a negated errno. */
-int jr_forks_watch(jr_forks *forks, int folder, const char *name, int *lock, int *socket);
+/* Each fork closes the lock and both sockets in the child. Returns 0 or a negated errno. */
+int jr_forks_watch(jr_forks *forks, int folder, const char *name, int *lock, int *socket,
+                   int *left_socket);
 /* Also for one that is all zeros. */
 void jr_forks_unwatch(jr_forks *forks);
 /* In a child: an event has gone unrecorded. */

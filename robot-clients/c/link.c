@@ -15,7 +15,11 @@ bool jr_link_is_idle(const jr_link *link) {
 }
 
 void jr_link_hang_up(jr_link *link) {
-  if (link->socket >= 0) close(link->socket);
+  if (link->socket >= 0 && link->acting_ms) {
+    link->left_socket = link->socket;
+  } else if (link->socket >= 0) {
+    close(link->socket);
+  }
   link->socket = -1;
   link->promised = false;
   link->awaited_count = 0;
@@ -25,7 +29,8 @@ void jr_link_hang_up(jr_link *link) {
 }
 
 /* Ends the line whose fields have been added. */
-static void finish(jr_link *link, const jr_line *dated_by, jr_sent sent) {
+static void finish(jr_link *link, const jr_line *dated_by, jr_sent sent, int64_t acting_ms) {
+  link->told_acting_ms = acting_ms;
   if (dated_by && dated_by->of_this_boot) {
     int64_t set_ms = jr_now().lead_ms - dated_by->time.lead_ms;
     if (set_ms >= -JR_JITTER_MS && set_ms <= JR_JITTER_MS) set_ms = 0;
@@ -39,7 +44,8 @@ static void finish(jr_link *link, const jr_line *dated_by, jr_sent sent) {
 }
 
 /* With a line, it vouches for what came before that; otherwise for everything until now. */
-static void sign(jr_link *link, const char *type, const jr_line *before, bool greets) {
+static void sign(jr_link *link, const char *type, const jr_line *before, bool greets,
+                 bool may_be_still) {
   jr_text *out = &link->unwritten;
   int64_t number = before ? before->number - 1 : link->outbox->last;
   /* The promise would excuse a skipped number, so it waits until the agent has seen that. */
@@ -49,38 +55,49 @@ static void sign(jr_link *link, const char *type, const jr_line *before, bool gr
   jr_text_add(out, link->concerns.bytes, link->concerns.size);
   jr_text_format(out, ",\"source_seq\":%" PRId64 ",\"t\":%" PRId64 "%s", number,
                  before ? before->time.ms : jr_now().ms, promises ? ",\"records_first\":true" : "");
-  if (strcmp(type, "alive") == 0 && !link->has_fix) jr_text_format(out, ",\"still\":false");
-  if (greets) jr_text_format(out, ",\"shows_crashes\":%s", link->outbox->is_new ? "false" : "true");
+  if (strcmp(type, "alive") == 0 && !(link->has_fix && may_be_still))
+    jr_text_format(out, ",\"still\":false");
+  int64_t acting_ms = before ? jr_line_acting_ms(before) : 0;
+  if (!acting_ms) acting_ms = link->acting_ms;
+  if (acting_ms) jr_text_format(out, ",\"acting\":%" PRId64, acting_ms);
+  if (greets) jr_text_format(out, ",\"numbers_id\":\"%s\"", link->outbox->numbers_id);
+  if (greets && link->outbox->interrupted) jr_text_format(out, ",\"interrupted\":true");
   /* Or the agent may take this time for a kept line's. */
   if (greets && !before) jr_text_format(out, ",\"clock_set\":0");
-  finish(link, before, (jr_sent){.number = number, .promises = promises});
+  finish(link, before, (jr_sent){.number = number, .promises = promises, .greets = greets},
+         acting_ms);
 }
 
-void jr_link_say(jr_link *link, const char *type) {
+static void say(jr_link *link, const char *type, bool may_be_still) {
   jr_outbox *box = link->outbox;
   bool caught_up = !box->first || box->newest->number <= link->queued_through;
   if (link->socket >= 0 && caught_up && link->awaited_count < JR_WINDOW &&
       jr_outbox_may_tell_last(box)) {
-    sign(link, type, NULL, false);
+    sign(link, type, NULL, false, may_be_still);
   }
 }
 
+void jr_link_say(jr_link *link, const char *type) { say(link, type, true); }
+
 void jr_link_send_once(jr_link *link, int64_t number, const jr_text *text) {
   jr_text_add(&link->unwritten, text->bytes, text->size - 1);
-  finish(link, NULL, (jr_sent){.number = number});
+  finish(link, NULL, (jr_sent){.number = number}, link->acting_ms);
 }
 
 static void dial(jr_link *link) {
-  if (jr_uptime_ms() < link->dials_at_ms) return;
+  /* It can keep only one socket open for an action. The agent waits for that action's end anyway.
+   */
+  if (link->left_socket >= 0 || jr_uptime_ms() < link->dials_at_ms) return;
   link->dials_at_ms = jr_uptime_ms() + REDIAL_MS;
   if (!link->outbox->first && !jr_outbox_may_tell_last(link->outbox)) return;
   link->socket = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (link->socket < 0) return;
   if (connect(link->socket, (const struct sockaddr *)&link->address, sizeof link->address)) {
-    jr_link_hang_up(link);
+    close(link->socket);
+    link->socket = -1;
   } else {
     link->waited_through = link->outbox->last;
-    sign(link, "alive", link->outbox->first, true);
+    sign(link, "alive", link->outbox->first, true, true);
   }
 }
 
@@ -89,9 +106,11 @@ static bool write_lines(jr_link *link) {
   for (; line && link->awaited_count < JR_WINDOW; line = line->next) {
     if (line->number <= link->queued_through) continue;
     jr_text_add(&link->unwritten, line->text, line->size - 1);
-    finish(link, line, (jr_sent){.number = line->number, .kept = true});
+    finish(link, line, (jr_sent){.number = line->number, .kept = true}, jr_line_acting_ms(line));
     link->queued_through = line->number;
   }
+  /* The program has not asked for this line, so it says nothing of the position. */
+  if (link->told_acting_ms && link->told_acting_ms != link->acting_ms) say(link, "alive", false);
   if (link->unwritten.failed) return false;
   if (link->unwritten.size == 0) return true;
   ssize_t size = send(link->socket, link->unwritten.bytes, link->unwritten.size, MSG_NOSIGNAL);
@@ -113,7 +132,7 @@ static bool take_reply(jr_link *link, const char *reply, int64_t *answered) {
   link->oldest = (link->oldest + 1) % JR_WINDOW;
   link->awaited_count--;
   link->accepted = accepted;
-  if (accepted) jr_outbox_note_heard(link->outbox);
+  if (accepted && sent.greets) jr_outbox_note_interruption_heard(link->outbox);
   link->promised |= accepted && sent.promises;
   if ((accepted || sent.kept) && sent.number > *answered) *answered = sent.number;
   if (!accepted) {
@@ -139,6 +158,12 @@ static bool read_replies(jr_link *link) {
   }
   jr_outbox_forget_through(link->outbox, answered);
   return goes_on;
+}
+
+void jr_link_tell_actions_over(jr_link *link) {
+  if (link->left_socket >= 0) close(link->left_socket);
+  link->left_socket = -1;
+  jr_link_exchange(link, 0);
 }
 
 void jr_link_exchange(jr_link *link, int wait_ms) {

@@ -42,14 +42,17 @@ static void frame_line(jr_text *out, const jr_outbox *box, const jr_line *line) 
 
 static void frame_state(jr_text *out, const jr_outbox *box) {
   jr_text body = {0};
+  jr_text_format(&body, "A %d", box->acting || box->interrupted);
+  frame(out, &body);
+  body = (jr_text){0};
   jr_text_format(&body, "S %" PRId64 " %" PRId64 " %" PRId64 " %d %" PRId64, box->last,
                  box->answered, box->lost, box->exposed, box->latest_ms);
   frame(out, &body);
 }
 
-static void frame_newness(jr_text *out, const jr_outbox *box) {
+static void frame_id(jr_text *out, const jr_outbox *box) {
   jr_text body = {0};
-  jr_text_format(&body, "N %d", box->is_new);
+  jr_text_format(&body, "I %s", box->numbers_id);
   frame(out, &body);
 }
 
@@ -67,6 +70,7 @@ static void frame_recovery(jr_text *out, const jr_recovery *recovery) {
 
 static void load_recovery(jr_recovery *recovery, const char *numbers) {
   char *rest;
+  free(recovery->keys);
   *recovery = (jr_recovery){.since_ms = strtoll(numbers, &rest, 10)};
   recovery->after_ms = strtoll(rest, &rest, 10);
   recovery->older = strtoll(rest, &rest, 10);
@@ -148,10 +152,9 @@ static void hold(jr_outbox *box, jr_line *line, bool dated) {
   if (line->number > box->last) box->last = line->number;
   int64_t bound_ms = bounds_recovery_ms(line);
   if (bound_ms > box->latest_ms) box->latest_ms = bound_ms;
+  box->before_birth += bound_ms > 0 && line->time.ms < box->recovery.since_ms;
   if (has_type(line, "blind")) {
     jr_recovery_remember_blind(&box->recovery, bound_ms);
-  } else if (has_type(line, "recovered")) {
-    box->recovery.owed = false;
   } else if (bound_ms) {
     jr_recovery_remember(&box->recovery, jr_recovery_key(line->time.ms, line->text));
     /* The program's log has another time for it. */
@@ -194,6 +197,18 @@ static int load_record(jr_outbox *box, const char *body, size_t size, int64_t da
   return 0;
 }
 
+static int draw_id(jr_outbox *box, int64_t born_ms) {
+  uint64_t random;
+  /* Unlike getrandom, this does not wait for entropy early in a boot. */
+  int file = open("/dev/urandom", O_RDONLY | O_CLOEXEC);
+  if (file < 0) return -errno;
+  ssize_t size = read(file, &random, sizeof random);
+  close(file);
+  if (size != sizeof random) return -EIO;
+  snprintf(box->numbers_id, sizeof box->numbers_id, "%" PRId64 "-%016" PRIx64, born_ms, random);
+  return 0;
+}
+
 /* Leaves out damaged records. The numbers that are then missing tell the agent. */
 static int load(jr_outbox *box) {
   int file = openat(box->folder, box->path, O_RDONLY | O_CLOEXEC);
@@ -208,6 +223,7 @@ static int load(jr_outbox *box) {
   size_t room = 0;
   int result = 0;
   bool ends_damaged = true, has_recovery = false, damaged = false, has_hole = false;
+  bool was_unheard = false;
   int64_t dated_number = 0;
   box->exposed = true; /* Until a record says otherwise. */
   for (ssize_t size; !result && (size = getline(&record, &room, in)) > 0;) {
@@ -224,7 +240,9 @@ static int load(jr_outbox *box) {
     const char *body = record + SUM_BYTES;
     result = load_record(box, body, body_size, dated_number);
     dated_number = body[0] == 'T' ? strtoll(body + 1, NULL, 10) : 0;
-    if (body[0] == 'N') box->is_new = strcmp(body, "N 1") == 0;
+    if (body[0] == 'I') sscanf(body, "I %39s", box->numbers_id);
+    if (body[0] == 'A') box->interrupted = strcmp(body, "A 1") == 0;
+    if (body[0] == 'N') was_unheard = strcmp(body, "N 1") == 0; /* Only 0.7.0 wrote it. */
     if (body[0] == 'R') load_recovery(&box->recovery, body + 1);
     has_recovery |= body[0] == 'R';
   }
@@ -235,6 +253,9 @@ static int load(jr_outbox *box) {
    * many as the clock has milliseconds. */
   if (ends_damaged && box->exposed) box->last += jr_now().ms;
   if (!result && !feof(in)) result = -EIO;
+  box->interrupted |= damaged;
+  /* An earlier release made the file, at a time not known. */
+  if (!result && !*box->numbers_id && !damaged && !was_unheard) result = draw_id(box, 0);
   free(record);
   fclose(in);
   return result;
@@ -273,7 +294,7 @@ int jr_outbox_open(jr_outbox *box, const char *folder, const char *name, size_t 
   return result ? result : load(box);
 }
 
-void jr_outbox_begin_run(jr_outbox *box, int64_t now_ms) {
+int jr_outbox_begin_run(jr_outbox *box, int64_t now_ms) {
   jr_recovery *recovery = &box->recovery;
   if (!box->exposed && !recovery->owed) {
     jr_recovery_start_clean(recovery, now_ms);
@@ -287,6 +308,7 @@ void jr_outbox_begin_run(jr_outbox *box, int64_t now_ms) {
     box->lost = ++box->last;
     recovery->owed = true;
   }
+  return *box->numbers_id ? 0 : draw_id(box, now_ms);
 }
 
 int jr_outbox_rewrite(jr_outbox *box) {
@@ -294,8 +316,10 @@ int jr_outbox_rewrite(jr_outbox *box) {
   if (file < 0) return -errno;
   jr_text content = {0};
   for (const jr_line *line = box->first; line; line = line->next) frame_line(&content, box, line);
-  if (box->is_new) frame_newness(&content, box);
+  frame_id(&content, box);
+  size_t before = content.size;
   frame_recovery(&content, &box->recovery);
+  box->recovery_bytes = content.size - before;
   frame_state(&content, box);
   int result = write_at(file, &content, 0);
   if (!result && (fsync(file) || renameat(box->folder, box->draft, box->folder, box->path))) {
@@ -337,13 +361,31 @@ int jr_outbox_keep(jr_outbox *box, jr_time time, bool of_this_boot, bool dated,
   return result;
 }
 
-/* A failure costs only doubt at the next start. */
-void jr_outbox_note_heard(jr_outbox *box) {
-  if (!box->is_new) return;
-  box->is_new = false;
-  jr_text record = {0};
-  frame_newness(&record, box);
-  append(box, &record, false);
+/* A note that stays costs doubt only if the agent, too, has missed the action's end. */
+void jr_outbox_note_interruption_heard(jr_outbox *box) {
+  if (!box->interrupted) return;
+  box->interrupted = false;
+  append_state(box, false);
+}
+
+void jr_outbox_note_actions_over(jr_outbox *box) {
+  box->acting = false;
+  append_state(box, false);
+}
+
+/* A failure only asks for the recovery again. */
+void jr_outbox_note_recovered(jr_outbox *box) {
+  box->recovery.owed = false;
+  jr_outbox_rewrite(box);
+}
+
+int64_t jr_line_acting_ms(const jr_line *line) {
+  static const char name[] = ",\"acting\":";
+  const char *field = strrchr(line->text, ',');
+  if (!field || strncmp(field, name, strlen(name)) != 0) return 0;
+  char *rest;
+  int64_t acting_ms = strtoll(field + strlen(name), &rest, 10);
+  return strcmp(rest, "}") == 0 ? acting_ms : 0;
 }
 
 void jr_outbox_skip(jr_outbox *box) {
@@ -361,7 +403,7 @@ void jr_outbox_forget_through(jr_outbox *box, int64_t number) {
   if (number > box->answered) box->answered = number;
   size_t count = drop_through(box, number);
   box->unsynced_answers += count;
-  if (box->file_bytes > 3 * box->kept_bytes + SLACK_BYTES) {
+  if (box->file_bytes > 3 * (box->kept_bytes + box->recovery_bytes) + SLACK_BYTES) {
     jr_outbox_rewrite(box);
   } else if (count > 0) {
     append_state(box, box->unsynced_answers >= JR_WINDOW);
@@ -372,6 +414,7 @@ int jr_outbox_save(jr_outbox *box) { return append_state(box, true); }
 
 void jr_outbox_close(jr_outbox *box) {
   drop_through(box, INT64_MAX);
+  free(box->recovery.keys);
   if (box->file >= 0) close(box->file);
   if (box->lock >= 0) close(box->lock);
   if (box->folder >= 0) close(box->folder);

@@ -5,9 +5,11 @@
 #include <ctype.h>
 #include <stdbool.h>
 #include <stdint.h>
+#include <stdlib.h>
 #include <string.h>
 
-enum { JR_MOST_KEYS = 256, JR_MOST_AHEAD_MS = 100 };
+/* The second bound keeps a program that never recovers from filling its memory. */
+enum { JR_MOST_KEYS = 256, JR_MOST_KEYS_WHILE_OWED = 1 << 16, JR_MOST_AHEAD_MS = 100 };
 
 typedef struct {
   int64_t t_ms;
@@ -17,12 +19,12 @@ typedef struct {
 typedef struct {
   int64_t since_ms, after_ms;
   int64_t older;       /* So many actions lie between those times. The keys have each one since. */
-  bool owed;           /* A crash has had no `recovered`. */
+  bool owed;           /* A crash awaits its jigsaw_recover. */
   int64_t blind_ms;    /* The end of the program's own latest blind. */
   int64_t acted_ms;    /* No kept action is later. */
   uint64_t blind_ends; /* Their sum, which tells whether a log has just the same. */
-  int count;
-  jr_key keys[JR_MOST_KEYS + 1];
+  int count, room;
+  jr_key *keys; /* Its owner frees them. */
 } jr_recovery;
 
 /* The two clients end a fraction differently, so its last zeros are left out. */
@@ -86,18 +88,45 @@ static inline void jr_recovery_remember_blind(jr_recovery *recovery, int64_t unt
   if (until_ms > recovery->since_ms) recovery->blind_ends += (uint64_t)until_ms;
 }
 
+static inline int jr_recovery_by_time(const void *left, const void *right) {
+  int64_t one_ms = ((const jr_key *)left)->t_ms, other_ms = ((const jr_key *)right)->t_ms;
+  return (one_ms > other_ms) - (one_ms < other_ms);
+}
+
+static inline bool jr_recovery_make_room(jr_recovery *recovery) {
+  if (recovery->count < recovery->room) return true;
+  int room = 2 * recovery->room + JR_MOST_KEYS + 1;
+  jr_key *keys = realloc(recovery->keys, (size_t)room * sizeof *keys);
+  if (!keys) return false;
+  recovery->keys = keys;
+  recovery->room = room;
+  return true;
+}
+
 static inline void jr_recovery_remember(jr_recovery *recovery, jr_key key) {
   if (key.t_ms > recovery->acted_ms) recovery->acted_ms = key.t_ms;
+  /* With no memory for its key, the action is only counted. */
+  if (!jr_recovery_make_room(recovery)) jr_recovery_count_through(recovery, key.t_ms);
   if (key.t_ms > recovery->after_ms) {
     recovery->keys[recovery->count++] = key;
   } else if (key.t_ms > recovery->since_ms) {
     recovery->older++;
   }
-  if (recovery->count <= JR_MOST_KEYS) return;
-  for (int i = 0; i < recovery->count; i++) {
-    if (recovery->keys[i].t_ms < key.t_ms) key = recovery->keys[i];
-  }
-  jr_recovery_count_through(recovery, key.t_ms);
+  int most = recovery->owed ? JR_MOST_KEYS_WHILE_OWED : JR_MOST_KEYS;
+  if (recovery->count <= most) return;
+  /* Of many, half go at once, or each new action would have to sort them all. */
+  int staying = recovery->owed ? most / 2 : most;
+  qsort(recovery->keys, (size_t)recovery->count, sizeof key, jr_recovery_by_time);
+  jr_recovery_count_through(recovery, recovery->keys[recovery->count - staying - 1].t_ms);
+}
+
+/* The copy has keys of its own. Returns false if there is no memory for them. */
+static inline bool jr_recovery_copy(jr_recovery *copy, const jr_recovery *recovery) {
+  *copy = *recovery;
+  copy->room = copy->count + 1;
+  copy->keys = calloc((size_t)copy->room, sizeof(jr_key));
+  for (int i = 0; copy->keys && i < copy->count; i++) copy->keys[i] = recovery->keys[i];
+  return copy->keys != NULL;
 }
 
 /* Whether it had that key. Each stands for one action. */

@@ -12,7 +12,7 @@
 #include "link.h"
 
 /* The agent takes lines of 64 KiB. The client's own fields need the rest. */
-enum { MAX_FIELD_BYTES = 64800, MAX_TYPE_BYTES = 64, ALIVE_MS = 250, FIRST_REPLY_MS = 500 };
+enum { MAX_FIELD_BYTES = 64800, MAX_TYPE_BYTES = 64, ALIVE_MS = 250 };
 
 /* The agent widens a span a little, which must not reach a blind before it. */
 enum { CLEARANCE_MS = 300 };
@@ -21,7 +21,9 @@ struct jigsaw_source {
   jr_outbox outbox;
   jr_link link;
   int tolerance_ms;
-  int64_t crashed_after_ms;
+  bool crashed;
+  bool closed; /* From within an action's function, so it is freed only after that. */
+  int open_actions;
   int64_t opened_at_ms; /* As an uptime. */
   jr_forks forks;
 };
@@ -99,17 +101,17 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
   if (!source) return -ENOMEM;
   jr_outbox *box = &source->outbox;
   source->link.outbox = box;
-  source->link.socket = -1;
+  source->link.socket = source->link.left_socket = -1;
   source->tolerance_ms = options->tolerance_ms ? options->tolerance_ms : 250;
   size_t max_bytes = options->max_bytes ? options->max_bytes : 16 << 20;
   int result = jr_outbox_open(box, options->folder, options->name, max_bytes);
-  jr_outbox_begin_run(box, jr_now().ms);
-  if (box->recovery.owed) source->crashed_after_ms = box->latest_ms;
+  if (!result) result = jr_outbox_begin_run(box, jr_now().ms);
+  source->crashed = box->recovery.owed;
   box->exposed = !options->records_first;
   source->opened_at_ms = jr_uptime_ms();
   if (!result) {
     result = jr_forks_watch(&source->forks, box->folder, options->name, &box->lock,
-                            &source->link.socket);
+                            &source->link.socket, &source->link.left_socket);
   }
   if (!result) result = describe(&source->link, options);
   if (!result) result = jr_outbox_rewrite(box);
@@ -130,22 +132,19 @@ static bool is_own(jigsaw_source *source) {
   return true;
 }
 
-static bool await_reply(jr_link *link, int64_t until_ms);
-
 int jigsaw_close(jigsaw_source *source) {
   if (!source) return 0;
   int result = 0;
   if (is_own(source)) {
     source->outbox.exposed = false;
     result = jr_outbox_save(&source->outbox);
-    /* Or the next start is doubt, if the agent has heard. */
-    if (source->outbox.is_new) await_reply(&source->link, jr_uptime_ms() + FIRST_REPLY_MS);
   }
-  release(source);
+  source->closed = true;
+  if (!source->open_actions) release(source); /* Or the last of them does it, as it ends. */
   return result;
 }
 
-int64_t jigsaw_crashed_after_ms(const jigsaw_source *source) { return source->crashed_after_ms; }
+bool jigsaw_crashed(const jigsaw_source *source) { return source->crashed; }
 
 static int write_fields(jr_text *fields, const jigsaw_event *event) {
   if (!jr_text_event(fields, event) || strlen(event->type) > MAX_TYPE_BYTES) return -EINVAL;
@@ -159,6 +158,8 @@ static int write_line(jr_text *line, const jigsaw_source *source, const char *ty
   jr_text_add(line, source->link.source.bytes, source->link.source.size);
   jr_text_format(line, ",\"source_seq\":%" PRId64 ",\"t\":%" PRId64, number, t_ms);
   jr_text_add(line, fields->bytes, fields->size);
+  int64_t acting_ms = source->link.acting_ms;
+  if (acting_ms) jr_text_format(line, ",\"acting\":%" PRId64, acting_ms);
   jr_text_add(line, "}", 1);
   return line->failed || fields->failed ? -ENOMEM : 0;
 }
@@ -212,23 +213,57 @@ int jigsaw_record(jigsaw_source *source, const jigsaw_event *event) {
   return result;
 }
 
-int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms) {
-  if (!is_own(source)) return -ECHILD;
-  /* The crash came within a blind of the program's own, which still lasts. */
-  if (from_ms > until_ms && from_ms == source->crashed_after_ms) return 0;
-  if (from_ms <= 0 || from_ms > until_ms) return -EINVAL;
+static int keep_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms) {
   int64_t blind_ms = source->outbox.recovery.blind_ms;
-  bool spares_blind = from_ms >= blind_ms || from_ms == source->crashed_after_ms;
-  if (blind_ms && spares_blind && from_ms < blind_ms + CLEARANCE_MS) {
+  if (blind_ms && from_ms >= blind_ms && from_ms < blind_ms + CLEARANCE_MS) {
     from_ms = blind_ms + CLEARANCE_MS;
   }
-  if (from_ms > until_ms) return 0;
+  if (from_ms > until_ms) return 0; /* Its own blind still lasts. */
   jr_text fields = {0};
   jr_text_format(&fields, ",\"from\":%" PRId64 ",\"until\":%" PRId64, from_ms, until_ms);
   jr_text_add(&fields, source->link.concerns.bytes, source->link.concerns.size);
   /* The agent knows this line by `from`, so a greeting that borrows its time needs that. */
   int result = keep(source, "recovered", from_ms, &fields);
   jr_text_free(&fields);
+  jr_link_exchange(&source->link, 0);
+  return result;
+}
+
+static void tell_trouble(jigsaw_source *source, const char *message) {
+  source->link.on_trouble(source->link.context, message);
+}
+
+int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms) {
+  if (!is_own(source)) return -ECHILD;
+  if (from_ms <= 0 || from_ms > until_ms) return -EINVAL;
+  int64_t opened_ms = source->opened_at_ms + jr_now().lead_ms;
+  if (from_ms < opened_ms - JR_JITTER_MS) {
+    tell_trouble(source,
+                 "jigsaw_recovered leaves out the time before this run; see jigsaw_recover");
+  }
+  int64_t clear_ms = opened_ms + (source->outbox.recovery.owed ? CLEARANCE_MS : -JR_JITTER_MS);
+  return keep_recovered(source, from_ms > clear_ms ? from_ms : clear_ms, until_ms);
+}
+
+/* It records none itself, since a file that is now lost may have recorded them already. */
+static int recover_first_start(jigsaw_source *source, const jigsaw_event *own_log, size_t count) {
+  size_t earlier = 0;
+  for (const jigsaw_event *one = own_log; count--; one++) {
+    if (!one->type) return -EINVAL;
+    bool counts = is_action(one->type) || strcmp(one->type, "blind") == 0;
+    earlier += counts && one->t_ms < source->outbox.recovery.since_ms;
+  }
+  if (earlier != source->outbox.before_birth) {
+    tell_trouble(source,
+                 "the doubt about the time before this source's first start stays: record each"
+                 " action of that time, and then give jigsaw_recover a log that has just those");
+    return -ENOENT;
+  }
+  jr_text fields = {0};
+  jr_text_format(&fields, ",\"first_start\":true");
+  int result = keep(source, "recovered", 0, &fields);
+  jr_text_free(&fields);
+  if (!result) source->outbox.is_new = false;
   jr_link_exchange(&source->link, 0);
   return result;
 }
@@ -287,10 +322,16 @@ static int by_time(const void *left, const void *right) {
 
 int jigsaw_recover(jigsaw_source *source, const jigsaw_event *own_log, size_t count) {
   if (!is_own(source)) return -ECHILD;
-  if (!source->crashed_after_ms) return 0;
+  if (source->outbox.is_new && !source->link.records_first) {
+    return recover_first_start(source, own_log, count);
+  }
+  if (!source->crashed) return 0;
   const jigsaw_event **missing = (const jigsaw_event **)calloc(count + 1, sizeof(jigsaw_event *));
-  if (!missing) return -ENOMEM;
-  jr_recovery kept = source->outbox.recovery;
+  jr_recovery kept;
+  if (!missing || !jr_recovery_copy(&kept, &source->outbox.recovery)) {
+    free((void *)missing);
+    return -ENOMEM;
+  }
   jr_time now = jr_now();
   if (!has_kept_blinds(&kept, own_log, count)) kept.blind_ms = 0; /* All are then recorded. */
   bool is_pending = false; /* One of this run may be on its way to jigsaw_record. */
@@ -306,17 +347,19 @@ int jigsaw_recover(jigsaw_source *source, const jigsaw_event *own_log, size_t co
   qsort((void *)missing, found, sizeof(jigsaw_event *), by_time);
   if (!result && kept.older < 0) result = doubt_older(source, own_log, count);
   if (!result && (kept.count || kept.older || is_pending)) {
-    source->link.on_trouble(source->link.context,
-                            "the log cannot be matched with what was kept, so the doubt stays:"
-                            " record each missing action, and then call recovered");
+    tell_trouble(source,
+                 "the log cannot be matched with what was kept, so the doubt stays: it must have"
+                 " each action since the last clean start, just as jigsaw_record got it");
     result = -ENOENT;
   }
   for (size_t i = 0; i < found && !result; i++) result = jigsaw_record(source, missing[i]);
   free((void *)missing);
+  free(kept.keys);
   int64_t from_ms = source->outbox.recovery.blind_ms;
   if (from_ms < kept.after_ms) from_ms = kept.after_ms;
-  /* Its own blind may still last. */
-  return result || from_ms > now.ms ? result : jigsaw_recovered(source, from_ms, now.ms);
+  if (!result) result = keep_recovered(source, from_ms, now.ms);
+  if (!result) jr_outbox_note_recovered(&source->outbox);
+  return result;
 }
 
 void jigsaw_alive(jigsaw_source *source) {
@@ -365,9 +408,16 @@ int jigsaw_end(jigsaw_source *source, int timeout_ms) {
   return await_reply(&source->link, jr_uptime_ms() + timeout_ms) ? 0 : -ETIMEDOUT;
 }
 
-/* Gives the recorded line's time as an uptime. */
+/* An action of which the agent may know. */
+typedef struct {
+  jigsaw_source *source; /* NULL until its record has been sent. */
+  int64_t began_ms;      /* Its time as an uptime. */
+  bool runs;
+} open_action;
+
+/* Returns 0 if the action may be done. */
 static int record_first(jigsaw_source *source, const char *type, const jr_text *fields,
-                        int64_t *began_ms) {
+                        open_action *action) {
   jr_link *link = &source->link;
   int64_t until_ms = jr_uptime_ms() + source->tolerance_ms;
   /* Only a greeting can make the promise and not say "not moved". */
@@ -375,40 +425,59 @@ static int record_first(jigsaw_source *source, const char *type, const jr_text *
   if (!jr_link_is_idle(link)) return -ENOTCONN;
   /* Only the number is kept. If no reply comes the action is not done, so it is never resent. */
   int64_t number = ++source->outbox.last;
+  source->outbox.acting = true;
   int result = jr_outbox_save(&source->outbox);
   jr_time time = jr_now();
+  if (!source->open_actions) link->acting_ms = time.ms;
   jr_text line = {0};
   if (!result) result = write_line(&line, source, type, number, time.ms, fields);
   if (result) {
     source->outbox.last--;
+    source->outbox.acting = source->open_actions > 0;
+    if (!source->open_actions) link->acting_ms = 0;
   } else {
-    *began_ms = time.ms - time.lead_ms;
+    *action = (open_action){.source = source, .began_ms = time.ms - time.lead_ms};
+    source->open_actions++;
     jr_link_send_once(link, number, &line);
-    result = await_reply(link, *began_ms + source->tolerance_ms) ? 0 : -ECANCELED;
+    result = await_reply(link, action->began_ms + source->tolerance_ms) ? 0 : -ECANCELED;
   }
   jr_text_free(&line);
   return result;
+}
+
+/* Tells the agent that the action is over. One within another's function ends before that. */
+static void finish(open_action *action) {
+  jigsaw_source *source = action->source;
+  if (!source) return;
+  bool overran = action->runs && jr_uptime_ms() - action->began_ms > source->tolerance_ms;
+  bool is_last = --source->open_actions == 0;
+  if (is_last) source->link.acting_ms = 0;
+  if (is_own(source)) {
+    jr_time now = jr_now();
+    if (overran && keep_blind(source, action->began_ms + now.lead_ms, now.ms)) {
+      jr_outbox_skip(&source->outbox);
+    }
+    if (is_last) jr_outbox_note_actions_over(&source->outbox);
+    if (is_last) jr_link_tell_actions_over(&source->link);
+    if (overran) tell_trouble(source, "an action overran its time, so is in doubt");
+  }
+  if (is_last && source->closed) release(source);
 }
 
 int jigsaw_act(jigsaw_source *source, const jigsaw_event *event, void (*action)(void *context),
                void *context) {
   if (!is_own(source)) return -ECHILD;
   if (!source->link.records_first || event->t_ms || !action) return -EINVAL;
+  __attribute__((cleanup(finish))) open_action opened = {0};
   jr_text fields = {0};
-  int64_t began_ms = 0;
   int result = write_fields(&fields, event);
-  if (!result) result = record_first(source, event->type, &fields, &began_ms);
+  if (!result) result = record_first(source, event->type, &fields, &opened);
   jr_text_free(&fields);
   if (result) return result;
   source->link.has_fix |= is_fix(event);
   /* The last fifth of the tolerance is left for the action. */
-  if (jr_uptime_ms() - began_ms > (int64_t)source->tolerance_ms * 4 / 5) return -ECANCELED;
+  if (jr_uptime_ms() - opened.began_ms > (int64_t)source->tolerance_ms * 4 / 5) return -ECANCELED;
+  opened.runs = true;
   action(context);
-  if (jr_uptime_ms() - began_ms > source->tolerance_ms) {
-    jr_time now = jr_now();
-    jigsaw_event doubt = {.type = "blind", .t_ms = began_ms + now.lead_ms, .until_ms = now.ms};
-    jigsaw_record(source, &doubt);
-    source->link.on_trouble(source->link.context, "an action overran its time, so is in doubt");
-  }
   return 0;
 }

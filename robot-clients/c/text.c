@@ -95,7 +95,8 @@ static bool is_among(const char *word, const char *const *words) {
 
 bool jr_text_event(jr_text *text, const jigsaw_event *event) {
   static const char *const own_types[] = {"alive", "end", "recovered", NULL};
-  static const char *const own_fields[] = {"type", "t", "source", "source_seq", "clock_set", NULL};
+  static const char *const own_fields[] = {"type",      "t",      "source",     "source_seq",
+                                           "clock_set", "acting", "numbers_id", NULL};
   if (!event->type || is_among(event->type, own_types)) return false;
   bool fixed = !isnan(event->lat) && !isnan(event->lon) && (event->lat != 0 || event->lon != 0);
   if (fixed && !(add_degrees(text, "lat", event->lat) && add_degrees(text, "lon", event->lon))) {

@@ -4,15 +4,18 @@ Each case has a robot of its own for each of them, and is judged by what the clu
 """
 
 import argparse
+import contextlib
+import shutil
 import subprocess
 import sys
 import tempfile
+import time
 import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from program import DRIVERS, Program, now_ms, wait_until
+from program import DRIVERS, DiedError, Program, now_ms, wait_until
 from rig import Agent, Cluster, Json, doubts_actions, java_and_jars
 
 TEXT = 'a "quote", a \\, a\nnew line, ","type":"off, żółw 🐢'
@@ -27,11 +30,13 @@ class Robot:
         self.home = cluster.homes[name]
         self.agent = None if embeds_agent else Agent(cluster, name)
 
-    def start(self, first: bool = False, idle_ms: int = 0) -> None:
+    def start(self, first: bool = False, idle_ms: int = 0, by_act: bool = False) -> None:
+        """`by_act`: the Java program records first by the library's `act`, not by numbers."""
         if self.agent and not self.agent.process:
             self.agent.start()
         places = self.agent.places if self.agent else [self.cluster.folder, self.spool()]
-        self.program = Program(self.driver, places, self.name, first=first)
+        concerns = "library" if by_act and not self.agent else "position collect emit"
+        self.program = Program(self.driver, places, self.name, concerns, first)
         self.program.flush()
         if idle_ms:
             self.program.do("idle", idle_ms)
@@ -43,6 +48,25 @@ class Robot:
 
     def record(self, type: str, note: str, t: int = 0) -> None:
         assert self.program.report("record", type, note, self.home, t)
+
+    def kill_within_an_action(self, after_s: float, agent_too: bool = False) -> int:
+        """Returns a time at which the action's function still ran."""
+
+        def act() -> None:
+            with contextlib.suppress(DiedError):
+                while not self.program.report("act", "collect", "slow", self.home, delay_ms=60_000):
+                    began.append(time.monotonic())
+
+        began = [time.monotonic()]
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(act)
+            wait_until(lambda: time.monotonic() > began[-1] + after_s, "an action")
+            if agent_too and self.agent:
+                self.agent.kill()
+                self.agent.process = None
+            ran_ms = now_ms()
+            self.program.process.kill()
+        return ran_ms
 
     def act(self, name: str) -> str:
         """Tries until the action is done, and returns the note of that attempt."""
@@ -70,7 +94,7 @@ def only(log: list[Json], note: str) -> Json:
 
 
 def doubts_since(log: list[Json], time_ms: int) -> list[Json]:
-    """The library, which numbers nothing, doubts the time before its first start."""
+    """The time before a first start is in doubt, unless a numbered source records first."""
     return [event for event in log if doubts_actions(event) and event["until"] > time_ms]
 
 
@@ -121,7 +145,11 @@ def a_crash_is_doubt_until_recovered(robot: Robot) -> None:
     missed_ms = now_ms()
     robot.start()
     robot.record("collect", "missed", t=missed_ms)
-    robot.program.do("recovered", before_ms, now_ms())
+    if robot.agent:
+        robot.program.report("note", "collect", "missed", robot.home, missed_ms)
+        robot.program.do("recover")
+    else:
+        robot.program.do("recovered", before_ms, now_ms())
     log = robot.log()
     only(log, "missed")
     assert covers(doubts_since(log, before_ms), "t", missed_ms)
@@ -163,6 +191,55 @@ def a_crash_raises_no_doubt_if_it_records_first(robot: Robot) -> None:
     assert not doubts_since(log, 0)
 
 
+def a_kill_after_act_has_returned_raises_no_doubt(robot: Robot) -> None:
+    robot.start(first=True, by_act=True)
+    robot.program.do("idle", 300)
+    began_ms = now_ms()
+    robot.act("done")
+    robot.program.kill()
+    time.sleep(1)
+    robot.start(first=True, by_act=True)
+    assert not doubts_since(robot.log(), began_ms)
+
+
+def an_overrun_that_a_kill_ends_is_doubt(robot: Robot, agent_too: bool = False) -> None:
+    robot.start(first=True, by_act=True)
+    ran_ms = robot.kill_within_an_action(3, agent_too)
+    robot.start(first=True, by_act=True)
+    back_ms = now_ms()
+    log = robot.log()
+    assert all(covers(doubts_since(log, 0), "t", ran_ms - ago_ms) for ago_ms in (SLACK_MS, 2500))
+    assert not doubts_since(log, back_ms + SLACK_MS)
+    assert not any(event["type"] == "recovered" for event in log)
+
+
+def so_is_one_that_its_agent_did_not_see_end(robot: Robot) -> None:
+    an_overrun_that_a_kill_ends_is_doubt(robot, agent_too=True)
+
+
+def the_time_before_a_first_start_is_doubt_until_recovered(robot: Robot) -> None:
+    before_ms = now_ms() - SLACK_MS
+    robot.start()
+    robot.program.do("recover")
+    log = robot.log()
+    assert covers(doubts_since(log, 0), "t", before_ms)
+    assert covers([event for event in log if event["type"] == "recovered"], "from", before_ms)
+
+
+def a_lost_folder_is_doubt_that_a_first_start_does_not_lift(robot: Robot) -> None:
+    assert robot.agent
+    robot.start()
+    robot.program.kill()
+    time.sleep(1)
+    lost_ms = now_ms() - 500
+    shutil.rmtree(robot.agent.places[1])
+    robot.start()
+    robot.program.do("recover")
+    log = robot.log()
+    assert covers(doubts_since(log, 0), "t", lost_ms)
+    assert not any(event["type"] == "recovered" for event in log)
+
+
 def a_new_run_repeats_no_fix_of_the_last(robot: Robot) -> None:
     robot.start(first=True)
     robot.program.kill()
@@ -177,6 +254,7 @@ def a_new_run_repeats_no_fix_of_the_last(robot: Robot) -> None:
 def a_crash_of_the_agent_loses_nothing(robot: Robot) -> None:
     assert robot.agent
     robot.start()
+    began_ms = now_ms()
     notes = [f"event {number}" for number in range(600)]
     for number, note in enumerate(notes):
         robot.record("emit", note)
@@ -189,11 +267,13 @@ def a_crash_of_the_agent_loses_nothing(robot: Robot) -> None:
     robot.program.flush()
     log = robot.log()
     assert [event["note"] for event in log if event["type"] == "emit"] == notes
-    assert not doubts_since(log, 0)
+    assert not doubts_since(log, began_ms)
 
 
 SHARED: list[Callable[[Robot], None]] = [
     a_crash_raises_no_doubt_if_it_records_first,
+    a_kill_after_act_has_returned_raises_no_doubt,
+    an_overrun_that_a_kill_ends_is_doubt,
     a_crash_is_doubt_until_recovered,
     a_new_run_repeats_no_fix_of_the_last,
     stores_each_event_as_given,
@@ -202,6 +282,9 @@ SHARED: list[Callable[[Robot], None]] = [
 # The library's agent cannot crash without its program.
 ON_A_SOCKET: list[Callable[[Robot], None]] = [
     a_crash_of_the_agent_loses_nothing,
+    so_is_one_that_its_agent_did_not_see_end,
+    the_time_before_a_first_start_is_doubt_until_recovered,
+    a_lost_folder_is_doubt_that_a_first_start_does_not_lift,
     a_whole_log_is_stored_once_and_lifts_the_doubt,
 ]
 

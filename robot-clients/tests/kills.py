@@ -2,7 +2,9 @@
 
 Each robot has three programs. Its camera and its navigation record first, and are killed. Its radio
 reports afterwards, so it must lose nothing to its agent's crashes, and is itself spared. It passes
-if each action that was done is stored once, at its time, and no action is in doubt.
+if each action that was done is stored once, at its time, and no action is in doubt. Two doubts
+are allowed: before the radio's first start, which it lifts, and from an action in which both the
+camera and its agent were killed.
 """
 
 import argparse
@@ -13,20 +15,26 @@ import sys
 import tempfile
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 from program import DRIVERS, DiedError, Program, now_ms, wait_until
 from rig import WINDOW_MS, Agent, Cluster, Json, doubts_actions
 
 TOLERANCE_MS = 250
+DOUBLE_KILL_MS = 500
 CLEAR = "clear", "complete"
 JOBS = {
     "camera": ("collect:imagery", "act", "collect"),
     "navigation": ("position", "record", "position"),
     "radio": ("emit", "record", "emit"),
 }
+
+
+def ms_of(text: str) -> int:
+    return round(datetime.fromisoformat(text).timestamp() * 1000)
 
 
 class Robot:
@@ -38,6 +46,8 @@ class Robot:
         self.done: dict[str, int] = {}  # When each of the camera's actions happened.
         self.kept: list[str] = []  # What `record` has confirmed.
         self.kills: Counter[str] = Counter()
+        self.kills_ms: dict[str, list[int]] = defaultdict(list)
+        self.started_ms = 0  # By then each program has made its file.
         self.calm = threading.Event()
 
     def run(self, seconds: float) -> None:
@@ -45,6 +55,7 @@ class Robot:
             jobs = [pool.submit(self.work, job) for job in JOBS]
             try:
                 wait_until(lambda: len(self.programs) == len(JOBS), "the programs")
+                self.started_ms = now_ms()
                 self.agent.start()
                 self.await_action()
                 until = time.monotonic() + seconds
@@ -65,6 +76,7 @@ class Robot:
         for victim in self.random.sample(victims, len(victims)):
             time.sleep(self.random.uniform(0, 1.5))
             self.kills[victim] += 1
+            self.kills_ms[victim].append(now_ms())
             if victim != "agent":
                 self.programs[victim].process.kill()
                 continue
@@ -84,6 +96,8 @@ class Robot:
         while True:
             program = Program(DRIVERS[self.name], self.agent.places, job, concerns, job != "radio")
             assert program.opened
+            if job == "radio":
+                program.do("recover")
             self.programs[job] = program
             try:
                 while not self.calm.is_set():
@@ -116,14 +130,25 @@ class Robot:
             self.programs[job].flush()
             self.programs[job].close()
         log = self.cluster.evidence_through(self.name, "last")
-        return self.faults_of(log) or self.unclear_windows(ended_ms)
+        excused = [event for event in log if self.is_of_double_kill(event)]
+        return self.faults_of(log) or self.unclear_windows(ended_ms, excused)
+
+    def is_of_double_kill(self, event: Json) -> bool:
+        return doubts_actions(event) and all(
+            any(abs(ms - event["t"]) <= DOUBLE_KILL_MS for ms in self.kills_ms[victim])
+            for victim in ("camera", "agent")
+        )
+
+    def is_needless_doubt(self, event: Json) -> bool:
+        is_of_start = event.get("concerns") == ["emit"] and event["until"] <= self.started_ms + 100
+        return doubts_actions(event) and not is_of_start and not self.is_of_double_kill(event)
 
     def faults_of(self, log: list[Json]) -> list[str]:
         stored = Counter(event["note"] for event in log if "note" in event)
         stamps = {event["note"]: event["t"] for event in log if "note" in event}
         faults = [f"lost: {note}" for note in [*self.done, *self.kept] if note not in stored]
         faults += [f"stored {count} times: {note}" for note, count in stored.items() if count > 1]
-        faults += [f"in doubt: {event}" for event in log if doubts_actions(event)]
+        faults += [f"in doubt: {event}" for event in log if self.is_needless_doubt(event)]
         lags = {note: at - stamps[note] for note, at in self.done.items() if note in stamps}
         faults += [f"{ms} ms off: {note}" for note, ms in lags.items() if abs(ms) > TOLERANCE_MS]
         undone = sum(note.startswith("camera") and note not in self.done for note in stored)
@@ -134,7 +159,7 @@ class Robot:
         )
         return faults
 
-    def unclear_windows(self, until_ms: int) -> list[str]:
+    def unclear_windows(self, until_ms: int, excused: list[Json]) -> list[str]:
         """Nobody collects the rule's other kind, so only doubt can keep the site from Clear."""
         unclear: list[Json] = []
 
@@ -145,7 +170,15 @@ class Robot:
             return all(verdict["evidence"] != "incomplete" for verdict in unclear)
 
         wait_until(is_settled, f"{self.name}'s verdicts")
-        return [f"not Clear: {verdict}" for verdict in unclear]
+
+        def is_excused(verdict: Json) -> bool:
+            from_ms, to_ms = (ms_of(verdict[end]) for end in ("from", "to"))
+            return verdict["answer"] == "unknown" and any(
+                blind["t"] - 2 * WINDOW_MS <= from_ms and to_ms <= blind["until"] + 3 * WINDOW_MS
+                for blind in excused
+            )
+
+        return [f"not Clear: {verdict}" for verdict in unclear if not is_excused(verdict)]
 
     def stop(self) -> None:
         self.agent.kill()

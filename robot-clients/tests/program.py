@@ -8,7 +8,7 @@ A driver takes one command a line, with tabs between its words, and answers `ok`
     fork record ...                                          in a child, which lives on for 10 s
     orphan record ...                                        the same, once its parent has closed
     reopen                                                   closes the source and opens it again
-    crashed                                                  answers with a time, or 0
+    crashed                                                  answers 1 or 0
 
 Before the answer it may print `did NOTE_IN_HEX TIME` from within an action, or `trouble MESSAGE`.
 It closes its source at the end of its input.

@@ -113,7 +113,7 @@ class Life:
             assert stored[action.note] <= 1, f"{action} counts twice"
             if not stored[action.note]:
                 assert action not in self.vouched, f"{action} was passed over"
-                for span in (line for line in lines if line["type"] == "recovered"):
+                for span in (line for line in lines if "from" in line):
                     assert not span["from"] < action.t_ms <= span["until"], f"{action} is cleared"
 
 

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from program import CLIENTS, DRIVERS, Program, now_ms
+from program import CLIENTS, DRIVERS, DiedError, Program, now_ms
 
 Json = dict[str, Any]
 RECORDED = b'{"recorded":true}\n'
@@ -118,14 +118,13 @@ class Cases(unittest.TestCase):
         agent = self.accept()
         first = agent.take()
         self.assertEqual(first["concerns"], ["emit", "collect:imagery"])
-        self.assertIs(first["shows_crashes"], False)  # Its file is new.
         program.record("emit", "a", "b", "c")
         sent = [agent.take(reply) for reply in (RECORDED, b"", RECORDED[:5])]
         agent.close()
         flushed = self.pool.submit(program.flush)
         again = self.accept()
         greeting, _, _ = again.take(), again.take(), again.take()
-        self.assertTrue(greeting["shows_crashes"])
+        self.assertEqual(greeting["numbers_id"], first["numbers_id"])
         flushed.result()
         self.assert_numbers([*sent, greeting], 1, 2, 3, 1)
         self.assertEqual((greeting["type"], greeting["t"]), ("alive", sent[1]["t"]))
@@ -173,22 +172,20 @@ class Cases(unittest.TestCase):
             program.record("position" if first else "emit", "a")
             program.kill()
         program = self.start(first=True)
-        crashed_after_ms = int(program.ask("crashed"))
+        self.assertEqual(program.ask("crashed"), "1")
         lines = self.drain(program, 2)
         self.assert_numbers(lines, 0, 1, 2, 3)
-        self.assertEqual(crashed_after_ms, lines[2]["t"])
         # A promise would excuse the skip, which comes from a run that made none.
         self.assertFalse(any(line.get("records_first") for line in lines))
 
     def test_a_recovery_leaves_a_blind_that_was_declared_ahead(self) -> None:
-        now_ms = time.time_ns() // 1_000_000
-        until_ms = now_ms + 3_600_000
+        until_ms = now_ms() + 3_600_000
         program = self.start()
         self.assertTrue(program.report("record", "blind", "a", until=until_ms))
         program.kill()
         program = self.start()
-        self.assertEqual(int(program.ask("crashed")), until_ms)
-        self.assertEqual(program.ask("recovered", until_ms, now_ms), "ok")
+        program.do("recover")
+        self.assertEqual(self.types(program, 1), ["blind", "alive"])
 
     def test_it_promises_again_before_it_acts(self) -> None:
         self.start().kill()
@@ -269,12 +266,17 @@ class Cases(unittest.TestCase):
 
     def test_a_recovery_begins_after_the_latest_action_and_not_the_latest_fix(self) -> None:
         program = self.start()
+        time.sleep(0.02)
+        began_ms = now_ms()
         program.record("emit", "a")
         time.sleep(0.02)
         program.record("position", "later")
         program.kill()
         program = self.start()
-        self.assertEqual(int(program.ask("crashed")), self.drain(program, 2)[1]["t"])
+        program.report("note", "emit", "a", t=began_ms)
+        program.do("recover")
+        _, action, _, span, _ = self.drain(program, 3)
+        self.assertEqual(span["from"], action["t"])
 
     def test_a_recovery_adds_just_the_actions_that_others_have_overtaken(self) -> None:
         program = self.start()
@@ -295,7 +297,7 @@ class Cases(unittest.TestCase):
         self.assertEqual([(line["note"], line["t"]) for line in lines], kept + missing)
         self.assertEqual(span["from"], last_ms - 256)
 
-    def recover(self, kept: list[str], given: list[str], whole: bool) -> tuple[list[str], bool]:
+    def recover(self, kept: list[str], own_log: list[str]) -> tuple[list[str], bool]:
         """The notes that are sent, and whether doubt stays. All but `early` share a millisecond."""
         program = self.start()
         time.sleep(0.05)
@@ -312,9 +314,8 @@ class Cases(unittest.TestCase):
             self.start(language).kill()
         program = self.start()
         began_ms = now_ms()
-        give("note" if whole else "record", given)
-        call = ("recover",) if whole else ("recovered", program.ask("crashed"), now_ms())
-        lifts = [program.ask(*call) for _ in range(2)].count("ok")
+        give("note", own_log)
+        lifts = [program.ask("recover") for _ in range(2)].count("ok")
         self.assertEqual(len(program.troubles), 2 - lifts)
         program.record("position", "last")
         self.listen()
@@ -329,24 +330,27 @@ class Cases(unittest.TestCase):
         self.assertTrue(all(span["from"] <= t_ms < began_ms <= span["until"] for span in spans))
         return [line["note"] for line in lines if line["type"] == "emit"], not lifts
 
-    def test_record_keeps_an_equal_twin_of_every_kept_action(self) -> None:
-        self.assertEqual(self.recover(["a"], ["a"], whole=False), (["a", "a"], False))
-
-    def test_record_keeps_a_twin_with_other_fields(self) -> None:
-        self.assertEqual(self.recover(["a"], ["b"], whole=False), (["a", "b"], False))
+    def test_record_keeps_every_twin_of_a_kept_action(self) -> None:
+        program, t_ms = self.crash_after(lambda _: None)
+        for notes in "a", "ab":
+            for note in notes:
+                program.report("record", "emit", note, t=t_ms)
+            program.kill()
+            program = self.start()
+        self.assertEqual([line["note"] for line in self.drain(program, 3)[1:-1]], ["a", "a", "b"])
 
     def test_a_log_with_other_fields_than_were_kept_lifts_nothing(self) -> None:
-        self.assertEqual(self.recover(["a"], ["b"], whole=True), (["a"], True))
+        self.assertEqual(self.recover(["a"], ["b"]), (["a"], True))
 
     def test_a_log_that_leaves_kept_actions_out_lifts_nothing(self) -> None:
-        self.assertEqual(self.recover(["early", "a"], ["a"], whole=True), (["early", "a"], True))
+        self.assertEqual(self.recover(["early", "a"], ["a"]), (["early", "a"], True))
 
     def test_a_twin_that_is_recovered_first_is_stored(self) -> None:
-        self.assertEqual(self.recover(["a"], ["b", "c", "a"], whole=True), (["a", "b", "c"], False))
+        self.assertEqual(self.recover(["a"], ["b", "c", "a"]), (["a", "b", "c"], False))
 
     def test_a_whole_recovery_stores_twins_and_leaves_no_doubt(self) -> None:
         own_log = ["early", "a", "a", "b"]
-        self.assertEqual(self.recover(["early", "a"], own_log, whole=True), (own_log, False))
+        self.assertEqual(self.recover(["early", "a"], own_log), (own_log, False))
 
     def test_a_recovery_leaves_the_doubt_about_a_damaged_line(self) -> None:
         program = self.start()
@@ -430,13 +434,21 @@ class Cases(unittest.TestCase):
     def test_a_recovery_repeats_no_blind_if_all_were_kept(self) -> None:
         self.assertEqual(self.logged_blinds(is_first_kept=True), [1, 9])
 
-    def test_the_span_since_the_crash_leaves_a_blind_of_the_new_run(self) -> None:
+    def test_a_recovery_leaves_a_blind_of_the_new_run(self) -> None:
         program, _ = self.crash_after(lambda _: None)
         until_ms = now_ms() + 5
         program.report("record", "blind", "b", until=until_ms)
         time.sleep(0.35)
-        program.do("recovered", program.ask("crashed"), now_ms())
+        program.do("recover")
         self.assertEqual(self.drain(program, 2)[2]["from"], until_ms + 300)
+
+    def test_recovered_speaks_only_for_its_own_run_and_leaves_the_crash_owed(self) -> None:
+        program, t_ms = self.crash_after(lambda _: None)
+        time.sleep(0.35)
+        program.do("recovered", t_ms, now_ms())
+        self.assertEqual(len(program.troubles), 1)
+        self.assertGreaterEqual(self.drain(program, 1)[1]["from"], t_ms + 300)
+        self.assertEqual(self.start().ask("crashed"), "1")
 
     @unittest.expectedFailure  # The agent's doubt may begin at the clean run's last word.
     def test_a_recovery_reaches_back_to_a_clean_stop(self) -> None:
@@ -447,7 +459,6 @@ class Cases(unittest.TestCase):
         program.do("recover")
         self.assertLessEqual(self.drain(program, 1)[1]["from"], closed_ms)
 
-    @unittest.expectedFailure  # Only the last 256 have a hash.
     def test_a_recovery_may_follow_any_number_of_new_actions(self) -> None:
         program, t_ms = self.crash_after(lambda _: None)
         program.report("note", "emit", "missed", t=t_ms)
@@ -455,6 +466,9 @@ class Cases(unittest.TestCase):
             for call in "note", "record":
                 program.report(call, "emit", "new", t=t_ms)
         self.assertEqual(program.ask("recover"), "ok")
+        sent = self.drain(program, 302)[1:-1]
+        self.assertEqual([line.get("note") for line in sent], ["new"] * 300 + ["missed", None])
+        self.assertLess(sent[-1]["from"], sent[-2]["t"])
 
     def test_a_recovery_waits_for_the_record_of_this_runs_action(self) -> None:
         program, _ = self.crash_after(lambda _: None)
@@ -483,37 +497,61 @@ class Cases(unittest.TestCase):
         program.close()
         self.assertEqual(self.start().ask("crashed"), "0")
 
-    def test_a_file_is_new_until_an_agent_has_answered(self) -> None:
-        for language in DRIVERS:
-            self.start(language).close()
-        self.assertIs(self.drain(self.start(), 0)[0]["shows_crashes"], False)
-        for language in DRIVERS:
-            program = self.start(language)
-            self.assertIs(self.accept().take()["shows_crashes"], True)
-            program.close()
+    def greeting_of(self, program: Program) -> Json:
+        greeting = self.accept().take(b"")
+        program.kill()
+        return greeting
 
-    def test_a_short_first_run_reads_the_answer_as_it_closes(self) -> None:
+    def test_a_file_keeps_its_id_and_a_new_one_has_its_birth_time_in_another(self) -> None:
         self.listen()
+        ids = []
+        for _ in range(2):
+            began_ms = now_ms()
+            ids.append(self.greeting_of(self.start())["numbers_id"])
+            self.assertTrue(began_ms <= int(ids[-1].split("-")[0]) <= now_ms())
+            for language in DRIVERS:
+                self.assertEqual(self.greeting_of(self.start(language))["numbers_id"], ids[-1])
+            self.file.unlink()
+        self.assertNotEqual(ids[0].split("-")[1], ids[1].split("-")[1])
+
+    def test_a_file_of_the_last_release_is_older_than_all_if_an_agent_has_heard_it(self) -> None:
+        self.listen()
+        for unheard in 0, 1:
+            self.write_file(b"N %d" % unheard, b"R 5 5 0 0 0 0 0", b"S 7 7 0 0 5")
+            greeting = self.greeting_of(self.start())
+            self.assertEqual(greeting["numbers_id"].startswith("0-"), not unheard)
+            self.assert_numbers([greeting], 7)
+
+    def test_a_first_run_vouches_for_the_time_before_it_once_it_has_recorded_that(self) -> None:
+        before_ms = now_ms() - 5000
         program = self.start()
-        self.accept().take()
-        program.close()
-        self.start()
-        self.assertIs(self.accept().take()["shows_crashes"], True)
+        program.report("note", "emit", "earlier", t=before_ms)
+        self.assertEqual(program.ask("recover"), "error")
+        program.report("record", "emit", "earlier", t=before_ms)
+        program.do("recover")
+        _, action, recovered, _ = self.drain(program, 2)
+        self.assertEqual((action["t"], recovered["first_start"]), (before_ms, True))
+
+    def test_a_later_run_does_not(self) -> None:
+        self.start().close()
+        program = self.start()
+        program.do("recover")
+        self.assertEqual(self.types(program, 0), ["alive"])
+
+    def write_file(self, *bodies: bytes) -> None:
+        self.file.parent.mkdir(exist_ok=True)
+        self.file.write_bytes(b"".join(b"\n%08x %s" % (zlib.crc32(one), one) for one in bodies))
 
     def leave_a_fast_clocks_file(self, acted: bool) -> None:
         """As after a clean run under a clock that was an hour fast."""
         fast_ms = now_ms() + 3_600_000
-        self.file.parent.mkdir()
-        bodies = (
-            b"R %d %d 0 0 0 %d 0" % (fast_ms, fast_ms, fast_ms * acted),
-            b"S 0 0 0 0 %d" % fast_ms,
+        self.write_file(
+            b"R %d %d 0 0 0 %d 0" % (fast_ms, fast_ms, fast_ms * acted), b"S 0 0 0 0 %d" % fast_ms
         )
-        self.file.write_bytes(b"".join(b"\n%08x %s" % (zlib.crc32(one), one) for one in bodies))
 
     def test_a_fast_clock_of_an_earlier_run_holds_up_no_recovery(self) -> None:
         self.leave_a_fast_clocks_file(acted=False)
         program, t_ms = self.crash_after(lambda _: None)
-        self.assertLess(int(program.ask("crashed")), t_ms)
         program.report("note", "emit", "missed", t=t_ms)
         program.do("recover")
         self.assertEqual(self.types(program, 2), ["emit", "recovered", "alive"])
@@ -552,12 +590,19 @@ class Cases(unittest.TestCase):
         for language in DRIVERS:
             self.start(language).kill()
         program = self.start()
-        self.assertEqual(int(program.ask("crashed")), until_ms)
-        program.do("recovered", until_ms, now_ms())
         program.do("recover")
+        self.assertEqual(self.drain(program, 2)[2]["from"], until_ms + 300)
+
+    def test_recovered_lifts_the_programs_own_blind_only_if_it_begins_within_that(self) -> None:
+        program = self.start()
+        time.sleep(0.05)
+        until_ms = now_ms()
+        program.report("record", "blind", "a", t=until_ms - 20, until=until_ms)
+        time.sleep(0.35)
+        program.do("recovered", until_ms, now_ms())
         program.do("recovered", until_ms - 20, until_ms)
-        starts = [line["from"] - until_ms for line in self.drain(program, 4)[2:-1]]
-        self.assertEqual(starts, [300, 300, -20])
+        starts = [line["from"] - until_ms for line in self.drain(program, 3)[2:-1]]
+        self.assertEqual(starts, [300, -20])
 
     def test_it_vouches_for_no_clock_and_no_fix_from_before_its_run(self) -> None:
         before_ms = now_ms() - 100
@@ -655,8 +700,10 @@ class Cases(unittest.TestCase):
             if reply in (RETRY, b"nonsense\n"):
                 agent = self.accept()
                 self.assertTrue(agent.take()["records_first"])
-            agent.take(reply)
-            if reply != REFUSED:
+            self.assertEqual(agent.take(reply)["type"], "collect")
+            if reply == REFUSED:
+                self.assertNotIn("acting", agent.take())
+            else:
                 agent.close()
             self.assertFalse(acted.result())
         program.kill()
@@ -673,12 +720,14 @@ class Cases(unittest.TestCase):
         time.sleep(0.5)
         program.process.send_signal(signal.SIGCONT)
         self.assertFalse(acted.result())
+        self.assertNotIn("acting", agent.take())
         acted = self.act(program, "unanswered")
-        agent.take(b"")
+        self.assertEqual(agent.take(b"")["note"], "unanswered")
         self.assertFalse(acted.result())
         acted = self.act(program, "refused")
         agent.reply(RECORDED)
-        agent.take(REFUSED)
+        self.assertNotIn("acting", agent.take())
+        self.assertEqual(agent.take(REFUSED)["note"], "refused")
         self.assertFalse(acted.result())
         self.assertEqual(program.done, {})
         program.close()
@@ -691,6 +740,35 @@ class Cases(unittest.TestCase):
         self.assertEqual((blind["type"], len(program.troubles)), ("blind", 1))
         self.assertAlmostEqual(blind["t"], action["t"], delta=5)
         self.assertGreaterEqual(blind["until"], program.done["slow"])
+        self.assertNotIn("acting", blind)
+        program.close()
+
+    def test_an_action_is_named_until_a_line_at_its_end_that_claims_no_place(self) -> None:
+        program, agent = self.first(20_000)
+        acted = self.act(program, "a", delay_ms=100)
+        action, end = agent.take(), agent.take()
+        self.assertTrue(acted.result())
+        self.assertEqual(action["acting"], action["t"])
+        self.assertEqual((end["type"], end["still"], end["records_first"]), ("alive", False, True))
+        self.assertNotIn("acting", end)
+        self.assertGreaterEqual(end["t"], program.done["a"])
+        program.kill()
+        self.assertNotIn("interrupted", self.greeting_of(self.start(first=True)))
+
+    def test_each_run_tells_of_an_interrupted_action_until_that_is_answered(self) -> None:
+        program, agent = self.first(20_000)
+        acted = self.act(program, "a", delay_ms=20_000)
+        agent.take()
+        program.process.kill()
+        self.assertIsInstance(acted.exception(), DiedError)
+        for language in DRIVERS:
+            self.assertIs(self.greeting_of(self.start(language, first=True))["interrupted"], True)
+        self.drain_again(self.start(first=True))
+        self.assertNotIn("interrupted", self.greeting_of(self.start(first=True)))
+
+    def drain_again(self, program: Program) -> None:
+        self.accept().take()
+        program.flush()
         program.close()
 
     def test_with_no_agent_it_neither_acts_nor_takes_a_number(self) -> None:
@@ -709,15 +787,15 @@ class Cases(unittest.TestCase):
 
     def test_end_follows_the_last_line(self) -> None:
         program = self.start()
-        program.do("recovered", 5, 9)
+        from_ms = now_ms()
+        program.do("recovered", from_ms, from_ms + 4)
         self.listen()
         ended = self.pool.submit(program.do, "end", 20_000)
         agent = self.accept()
         _, recovered, end = agent.take(), agent.take(), agent.take()
         ended.result()
-        self.assertEqual(
-            [recovered[name] for name in ("type", "from", "until")], ["recovered", 5, 9]
-        )
+        span = [recovered[name] for name in ("type", "from", "until")]
+        self.assertEqual(span, ["recovered", from_ms, from_ms + 4])
         self.assertEqual((end["type"], end["source_seq"]), ("end", 1))
         program.close()
 
@@ -792,9 +870,59 @@ class Python(Cases):
         self.listen()
         ran = self.pool.submit(self.run_script, script, first=True)
         agent = self.accept()
-        for type in "alive", "emit", "emit", "blind", "emit", "blind", "end":
+        for type in "alive", "emit", "alive", "emit", "blind", "emit", "blind", "end":
             self.assertEqual(agent.take()["type"], type)
         ran.result()
+
+    def lines_of(self, script: str) -> list[tuple[str, bool]]:
+        """The type of each line until the hang-up, and whether it names an open action."""
+        self.listen()
+        ran = self.pool.submit(self.run_script, script, first=True)
+        agent = self.accept()
+        lines = [agent.take(), agent.take(), *agent.rest()]
+        ran.result()
+        return [(line["type"], "acting" in line) for line in lines[1:]]
+
+    def test_each_line_during_an_action_names_it_and_a_close_waits_for_its_end(self) -> None:
+        lines = self.lines_of("""
+            def deed():
+                source.record("position", lat=1, lon=2)
+                source.alive()
+                source.close()
+
+            source.act(deed, "emit")
+        """)
+        self.assertEqual(
+            lines, [("emit", True), ("position", True), ("alive", True), ("alive", False)]
+        )
+
+    def test_an_action_that_is_cancelled_before_its_first_step_ends(self) -> None:
+        lines = self.lines_of("""
+            async def main():
+                task = asyncio.ensure_future(source.act(lambda: asyncio.sleep(5), "emit"))
+                task.cancel()
+                await asyncio.wait([task])
+
+            asyncio.run(main())
+            os._exit(0)
+        """)
+        self.assertEqual(lines, [("emit", True), ("alive", False)])
+
+    def test_a_connection_that_it_leaves_during_an_action_stays_open_until_the_end(self) -> None:
+        script = """
+            source.act(lambda: source.idle(1.5), "emit")
+            source.flush(20)
+        """
+        self.listen()
+        ran = self.pool.submit(self.run_script, script, first=True)
+        left = self.accept()
+        _, action, _ = left.take(), left.take(), left.take(RETRY)
+        hung_up = self.enterContext(ThreadPoolExecutor(1)).submit(lambda: (left.rest(), now_ms()))
+        again = self.accept()
+        while (line := again.take())["type"] == "alive":
+            self.assertEqual(line["acting"], action["t"])
+        ran.result()
+        self.assertGreaterEqual(hung_up.result()[1], action["t"] + 1500)
 
 
 class C(Cases):

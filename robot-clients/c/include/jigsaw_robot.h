@@ -67,7 +67,8 @@ JIGSAW_API JIGSAW_CHECK int jigsaw_open(jigsaw_source **source, const jigsaw_opt
  *   -ENOTCONN   the agent is not answering, and nothing was recorded
  *   -ECANCELED  it has refused the event, or has not answered in time. If it took it, that counts
  * `action` should only trigger the deed: if it returns after the tolerance has run out, that time
- * is recorded as doubt. */
+ * is recorded as doubt. So is a kill after that. The robot's log waits until it returns or throws,
+ * so it must not leave by longjmp. */
 JIGSAW_API JIGSAW_CHECK int jigsaw_act(jigsaw_source *source, const jigsaw_event *event,
                                        void (*action)(void *context), void *context);
 
@@ -77,17 +78,21 @@ JIGSAW_API JIGSAW_CHECK int jigsaw_act(jigsaw_source *source, const jigsaw_event
  * gives its actions to jigsaw_act. */
 JIGSAW_API int jigsaw_record(jigsaw_source *source, const jigsaw_event *event);
 
-/* 0 at a clean start. After a crash of a run that did not record first, and until jigsaw_recover or
- * jigsaw_recovered ends its doubt, no action after this time was kept. */
-JIGSAW_API int64_t jigsaw_crashed_after_ms(const jigsaw_source *source);
+/* False at a clean start. After a crash of a run that did not record first, it is true in each run
+ * up to the one in which jigsaw_recover succeeds. */
+JIGSAW_API bool jigsaw_crashed(const jigsaw_source *source);
 
-/* After a crash, records what was not kept of the program's whole log, and ends the doubt. Each
- * action has the t_ms and fields that jigsaw_record got or would have got. The log must have all
- * since the last clean start, and this run's must have been recorded. Otherwise this records none
- * of them and returns -ENOENT. */
+/* Records what was not kept of the program's whole log, and ends the doubt of a crash. Each action
+ * has the t_ms and fields that jigsaw_record got or would have got. The log must have all since the
+ * last clean start, and this run's must have been recorded. Otherwise this records none of them and
+ * returns -ENOENT.
+ *
+ * In a source's first run it ends the doubt about the time before that. The log must then have all
+ * since the mission began, and you must give those earlier actions to jigsaw_record first. */
 JIGSAW_API int jigsaw_recover(jigsaw_source *source, const jigsaw_event *own_log, size_t count);
 
-/* Says that each of its actions in that span has now been recorded, which ends doubt. */
+/* Says that each of its actions in that span has now been recorded, which ends doubt. It speaks
+ * only for this run, and leaves out any earlier time. For a crash, call jigsaw_recover. */
 JIGSAW_API int jigsaw_recovered(jigsaw_source *source, int64_t from_ms, int64_t until_ms);
 
 /* Says that all is reported; after a position of this run, also that it has not moved. */

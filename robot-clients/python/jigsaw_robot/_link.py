@@ -25,6 +25,7 @@ class _Sent(NamedTuple):
     number: int
     kept: bool = False
     promises: bool = False
+    greets: bool = False
 
 
 class Link:
@@ -42,6 +43,10 @@ class Link:
         self.accepted = False  # Whether the latest reply said `recorded`.
         self.promised = False  # Whether it has accepted `records_first` on this connection.
         self.has_fix = False  # Only since a fix of this run can it say "not moved".
+        self.acting_ms = 0  # The time of the earliest open action, which each new line names.
+        self._told_acting_ms = 0  # What the last line on this connection has named.
+        # To the agent a hang-up ends the action, so these stay open until that is over.
+        self._left_sockets: list[socket.socket] = []
         self._path = path
         self._outbox = outbox
         self._about = about
@@ -61,15 +66,29 @@ class Link:
     def awaits_reply(self) -> bool:
         return bool(self._awaited)
 
-    def say(self, type: str) -> None:
+    def say(self, type: str, may_be_still: bool = True) -> None:
         """A sign of life vouches for all before it, so it is left out while lines wait."""
         caught_up = self._lines_in_flight == len(self._outbox.lines)
         has_room = len(self._awaited) < WINDOW
         if self._socket and caught_up and has_room and self._outbox.may_tell_last():
-            self._sign(type, self._outbox.last, now_and_lead_ms()[0], None)
+            self._sign(type, self._outbox.last, None, may_be_still)
 
     def send_once(self, number: int, text: str) -> None:
-        self._queue(text, None, _Sent(number))
+        self._queue(text, None, _Sent(number), self.acting_ms)
+
+    def tell_of_actions(self) -> None:
+        """Call it when `acting_ms` has changed because an action is over."""
+        self.exchange()
+        if not self.acting_ms:
+            self._close_left_sockets()
+
+    def close(self) -> None:
+        self.hang_up()
+        self._close_left_sockets()
+
+    def _close_left_sockets(self) -> None:
+        while self._left_sockets:
+            self._left_sockets.pop().close()
 
     def exchange(self, wait_ms: int = 0) -> None:
         try:
@@ -90,7 +109,9 @@ class Link:
             raise
 
     def hang_up(self) -> None:
-        if self._socket:
+        if self._socket and self.acting_ms:
+            self._left_sockets.append(self._socket)
+        elif self._socket:
             self._socket.close()
         self._socket = None
         self.promised = False
@@ -109,32 +130,43 @@ class Link:
             self._socket.setblocking(False)
             self._socket.connect(self._path)
         except OSError:
-            self.hang_up()
+            if self._socket:
+                self._socket.close()
+            self._socket = None
             return
         self._waited_through = self._outbox.last
         self._greeted = False
         if self._outbox.lines:
             first = self._outbox.lines[0]
-            self._sign("alive", first.number - 1, first.t_ms, first)
+            self._sign("alive", first.number - 1, first)
         else:
-            self._sign("alive", self._outbox.last, now_and_lead_ms()[0], None)
+            self._sign("alive", self._outbox.last, None)
 
-    def _sign(self, type: str, number: int, t_ms: int, dated_by: Line | None) -> None:
+    def _sign(
+        self, type: str, number: int, dated_by: Line | None, may_be_still: bool = True
+    ) -> None:
+        t_ms = dated_by.t_ms if dated_by else now_and_lead_ms()[0]
         fields = {"type": type, **self._about, "source_seq": number, "t": t_ms}
         # The promise would excuse a skipped number, so it waits until the agent has seen that.
         promises = self._records_first and self._outbox.answered >= self._outbox.lost
         if promises:
             fields["records_first"] = True
-        if type == "alive" and not self.has_fix:
+        if type == "alive" and not (self.has_fix and may_be_still):
             fields["still"] = False
-        if not self._greeted:
-            fields["shows_crashes"] = not self._outbox.is_new
-        if not dated_by and not self._greeted:
+        if acting_ms := (dated_by and dated_by.acting_ms()) or self.acting_ms:
+            fields["acting"] = acting_ms
+        greets, self._greeted = not self._greeted, True
+        if greets:
+            fields["numbers_id"] = self._outbox.numbers_id
+        if greets and self._outbox.interrupted:
+            fields["interrupted"] = True
+        if greets and not dated_by:
             fields["clock_set"] = 0  # Or the agent may take this time for a kept line's.
-        self._greeted = True
-        self._queue(encode(fields), dated_by, _Sent(number, promises=promises))
+        sent = _Sent(number, promises=promises, greets=greets)
+        self._queue(encode(fields), dated_by, sent, acting_ms)
 
-    def _queue(self, text: str, dated_by: Line | None, sent: _Sent) -> None:
+    def _queue(self, text: str, dated_by: Line | None, sent: _Sent, acting_ms: int) -> None:
+        self._told_acting_ms = acting_ms
         if dated_by and dated_by.boot == self.boot:
             set_ms = now_and_lead_ms()[1] - dated_by.lead_ms
             set_ms = set_ms if abs(set_ms) > JITTER_MS else 0
@@ -146,8 +178,11 @@ class Link:
 
     def _write(self, agent: socket.socket) -> None:
         for line in islice(self._outbox.lines, self._lines_in_flight, WINDOW):
-            self._queue(line.text, line, _Sent(line.number, kept=True))
+            self._queue(line.text, line, _Sent(line.number, kept=True), line.acting_ms())
             self._lines_in_flight += 1
+        if self._told_acting_ms not in (0, self.acting_ms):
+            # The program has not asked for this line, so it says nothing of the position.
+            self.say("alive", may_be_still=False)
         try:
             if self._unwritten:
                 written = agent.send(self._unwritten, socket.MSG_NOSIGNAL)
@@ -170,8 +205,9 @@ class Link:
                 sent = self._awaited.popleft()
                 self._lines_in_flight -= sent.kept
                 self.accepted = reply["recorded"] is True
+                if self.accepted and sent.greets:
+                    self._outbox.note_interruption_heard()
                 if self.accepted:
-                    self._outbox.note_heard()
                     self.promised |= sent.promises
                 else:
                     refusals.append(f"the agent refused line {sent.number}: {reply.get('error')}")

@@ -7,6 +7,7 @@ import errno
 import fcntl
 import json
 import os
+import re
 import zlib
 from collections import deque
 from pathlib import Path
@@ -31,6 +32,11 @@ class Line(NamedTuple):
     def encode(self) -> bytes:
         return _frame("L", *self)
 
+    def acting_ms(self) -> int:
+        """The time of the action that was open when the line was kept, or 0."""
+        named = re.search(r',"acting":(\d+)}$', self.text)
+        return int(named[1]) if named else 0
+
     def has_type(self, type: str) -> bool:
         return self.text.startswith(f'{{"type":"{type}"')
 
@@ -47,6 +53,10 @@ def _frame(*words: object) -> bytes:
     """The newline comes first, so a torn record cannot spoil the next one."""
     body = " ".join(map(str, words)).encode()
     return b"\n%08x %s" % (zlib.crc32(body), body)
+
+
+def _draw_id(born_ms: int) -> str:
+    return f"{born_ms}-{os.urandom(8).hex()}"
 
 
 def _sync_folder(folder: Path) -> None:
@@ -66,12 +76,14 @@ class Outbox:
         self.exposed = False  # Whether a crash now could hide an action.
         self.latest_ms = 0  # Of the latest action or `blind`.
         self.recovery = Recovery()
-        self.is_new = (
-            False  # It cannot know how a last run ended, and the agent has not heard that.
-        )
+        self.numbers_id = ""  # The file's birth time and a random part.
+        self.acting = False  # Whether an action of this run may have begun and not ended.
+        self.interrupted = False  # The same of an earlier run, until the agent has heard that.
+        self.is_new = False  # This run has made the file, and has not vouched for the time before.
+        self.before_birth = 0  # How many of its actions and blinds are from before that.
         self._last_is_stored = True
         self._max_bytes = max_bytes
-        self._kept_bytes = self._file_bytes = self._unsynced_answers = 0
+        self._kept_bytes = self._file_bytes = self._recovery_bytes = self._unsynced_answers = 0
         self._path = folder.absolute() / f"{name}.lines"
         self._file = -1
         folder.mkdir(mode=0o700, exist_ok=True)
@@ -93,7 +105,7 @@ class Outbox:
             return
         lines = []
         dated_number, has_recovery = 0, False
-        damaged = has_hole = False
+        damaged = has_hole = was_unheard = False
         self.exposed = ends_damaged = True  # Until a record says otherwise.
         for record in self._path.read_bytes().split(b"\n"):
             ends_damaged = record[:9] != b"%08x " % zlib.crc32(record[9:])
@@ -109,14 +121,21 @@ class Outbox:
             elif kind == "T":
                 dated_number = int(words[0])
                 continue
-            elif kind == "N":
-                self.is_new = words == ["1"]
+            elif kind == "I":
+                self.numbers_id = words[0]
+            elif kind == "A":
+                self.interrupted = words == ["1"]
+            elif kind == "N":  # Only 0.7.0 wrote it.
+                was_unheard = words == ["1"]
             elif kind == "R":
                 self.recovery, has_recovery = Recovery([*map(int, record[11:].split())]), True
             elif kind == "S":
                 self.last, self.answered, self.lost, exposed, self.latest_ms = map(int, words)
                 self.exposed = bool(exposed)
             dated_number = 0
+        self.interrupted |= damaged
+        if not self.numbers_id and not (damaged or was_unheard):
+            self.numbers_id = _draw_id(0)  # An earlier release made the file, at a time not known.
         if has_hole:  # An action that counts as kept may be gone, so its doubt must stay.
             self.recovery.blind_ms = self.latest_ms
         if has_hole or not has_recovery:
@@ -130,6 +149,7 @@ class Outbox:
 
     def begin_run(self, now_ms: int) -> None:
         recovery = self.recovery
+        self.numbers_id = self.numbers_id or _draw_id(now_ms)
         if not self.exposed and not recovery.owed:
             recovery.start_clean(now_ms)
             self.latest_ms = max(recovery.after_ms, recovery.blind_ms)
@@ -155,20 +175,32 @@ class Outbox:
         self.last = max(self.last, line.number)
         bound_ms = line.bounds_recovery_ms()
         self.latest_ms = max(self.latest_ms, bound_ms)
+        self.before_birth += bound_ms > 0 and line.t_ms < self.recovery.since_ms
         if line.has_type("blind"):
             self.recovery.remember_blind(bound_ms)
-        elif line.has_type("recovered"):
-            self.recovery.owed = 0
         elif bound_ms:
             self.recovery.remember(key_of(line.t_ms, line.text))
             if not dated:  # The program's log has another time for it.
                 self.recovery.count_through(line.t_ms)
 
-    def note_heard(self) -> None:
-        if self.is_new:
-            self.is_new = False
-            with contextlib.suppress(OSError):  # A failure costs only doubt at the next start.
-                self._append(_frame("N", 0), sync=False)
+    def note_interruption_heard(self) -> None:
+        if self.interrupted:
+            self.interrupted = False
+            self._store_acting()
+
+    def note_actions_over(self) -> None:
+        self.acting = False
+        self._store_acting()
+
+    def _store_acting(self) -> None:
+        # A note that stays costs doubt only if the agent, too, has missed the action's end.
+        with contextlib.suppress(OSError):
+            self._append(self._state(), sync=False)
+
+    def note_recovered(self) -> None:
+        self.recovery.owed = 0
+        with contextlib.suppress(OSError):  # A failure only asks for the recovery again.
+            self.rewrite()
 
     def skip(self) -> None:
         """Leaves a number out, for which the agent records doubt since the source's last word."""
@@ -191,7 +223,7 @@ class Outbox:
         self._unsynced_answers += count - len(self.lines)
         # A failure costs only repeats, which the agent knows.
         with contextlib.suppress(OSError):
-            if self._file_bytes > 3 * self._kept_bytes + _SLACK_BYTES:
+            if self._file_bytes > 3 * (self._kept_bytes + self._recovery_bytes) + _SLACK_BYTES:
                 self.rewrite()
             elif count != len(self.lines):
                 self._append(self._state(), sync=self._unsynced_answers >= WINDOW)
@@ -201,8 +233,8 @@ class Outbox:
 
     def rewrite(self) -> None:
         content = b"".join(line.encode() for line in self.lines)
-        content += _frame("N", 1) if self.is_new else b""
-        content += _frame("R", *self.recovery.numbers()) + self._state()
+        recovery = _frame("R", *self.recovery.numbers())
+        content += _frame("I", self.numbers_id) + recovery + self._state()
         draft = self._path.with_suffix(".draft")
         file = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
         try:
@@ -213,7 +245,7 @@ class Outbox:
         finally:
             if file >= 0:
                 os.close(file)
-        self._file_bytes = len(content)
+        self._file_bytes, self._recovery_bytes = len(content), len(recovery)
         _sync_folder(self._path.parent)
         self._unsynced_answers = 0
 
@@ -224,7 +256,8 @@ class Outbox:
         self._file = self._lock = -1
 
     def _state(self) -> bytes:
-        return _frame("S", self.last, self.answered, self.lost, int(self.exposed), self.latest_ms)
+        numbers = self.last, self.answered, self.lost, int(self.exposed), self.latest_ms
+        return _frame("A", int(self.acting or self.interrupted)) + _frame("S", *numbers)
 
     def _append(self, record: bytes, sync: bool) -> None:
         try:

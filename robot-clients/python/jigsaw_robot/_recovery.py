@@ -7,6 +7,7 @@ from typing import Iterable, NamedTuple, Sequence
 
 MOST_AHEAD_MS = 100
 _MOST_KEYS = 256
+_MOST_KEYS_WHILE_OWED = 1 << 16  # A program that never recovers must not fill its memory.
 
 
 class Key(NamedTuple):
@@ -29,7 +30,7 @@ def key_of(t_ms: int, text: str) -> Key:
 class Recovery:
     def __init__(self, numbers: Sequence[int] = (0,) * 7) -> None:
         # `older` actions lie between the first two times, and `keys` has each one since. The
-        # program's latest `blind` ends at the third. `owed`: a crash has had no `recovered`.
+        # program's latest `blind` ends at the third. `owed`: a crash awaits its `recover`.
         self.since_ms, self.after_ms, self.older, self.blind_ms, self.owed = numbers[:5]
         self.acted_ms = numbers[5]  # No kept action is later.
         self.blind_ends = numbers[6]  # Their sum, which tells whether a log has just the same.
@@ -73,5 +74,8 @@ class Recovery:
             self.keys.append(key)
         elif key.t_ms > self.since_ms:
             self.older += 1
-        if len(self.keys) > _MOST_KEYS:
-            self.count_through(min(self.keys).t_ms)
+        most = _MOST_KEYS_WHILE_OWED if self.owed else _MOST_KEYS
+        if len(self.keys) > most:
+            # Of many, half go at once, or each new action would have to sort them all.
+            staying = most // 2 if self.owed else most
+            self.count_through(sorted(self.keys)[-staying - 1].t_ms)

@@ -12,32 +12,59 @@ import time
 import weakref
 from collections import deque
 from pathlib import Path
-from typing import Any, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence, TypeVar, cast
+from typing import (
+    Any,
+    Awaitable,
+    Callable,
+    Iterable,
+    Iterator,
+    Mapping,
+    NamedTuple,
+    Sequence,
+    TypeVar,
+    cast,
+)
 
 from ._clock import now_and_lead_ms, uptime_ms
+from ._events import NOT_ACTIONS, check, is_fix, text_of
 from ._forks import LOSS, map_loss_flag
-from ._link import JITTER_MS, Link, encode
+from ._link import JITTER_MS, Link
 from ._outbox import Line, Outbox
-from ._recovery import MOST_AHEAD_MS, key_of
+from ._own_log import compare
+from ._recovery import MOST_AHEAD_MS
 
 _T = TypeVar("_T")
 _ALIVE_MS = 250
-_FIRST_REPLY_MS = 500
-_MAX_LINE_BYTES = 65_000  # The agent takes 64 KiB, and `clock_set` may be added.
 _MAX_PATH_BYTES = 107
 _CLEARANCE_MS = 300  # The agent widens a span a little, which must not reach a `blind` before it.
-_NOT_ACTIONS = ("position", "off", "blind")
-_OWN_TYPES = ("alive", "end", "recovered")
-_OWN_FIELDS = {"type", "t", "source", "source_seq", "clock_set"}
 _UNMATCHED = (
-    "the log cannot be matched with what was kept, so the doubt stays:"
-    " record each missing action, and then call recovered"
+    "the log cannot be matched with what was kept, so the doubt stays: it must have each action"
+    " since the last clean start, just as `record` got it"
+)
+_UNRECORDED = (
+    "the doubt about the time before this source's first start stays: `record` each action of"
+    " that time, and then give `recover` a log that has just those"
 )
 _LOADED_MS, _LOADED_LEAD_MS = now_and_lead_ms()
 
 
 class NotRecordedError(Exception):
     """The action was not done, since the agent did not confirm its record in time."""
+
+
+class _OpenAction(NamedTuple):
+    t_ms: int
+    began_ms: int  # The same as an uptime.
+
+
+class _Held:
+    """Lives as long as the coroutine that it is given to, and then calls the function."""
+
+    def __init__(self, at_end: Callable[[], None]) -> None:
+        self._at_end = at_end
+
+    def __del__(self) -> None:
+        self._at_end()
 
 
 class Source:
@@ -50,9 +77,9 @@ class Source:
     `recovered` and `close` then take effect as that call ends, and it cannot wait for the agent.
     """
 
-    #: None at a clean start. After a crash of a run that did not record first, and until `recover`
-    #: or `recovered` ends its doubt, no action after this time was kept.
-    crashed_after_ms: int | None
+    #: False at a clean start. After a crash of a run that did not record first, it is True in each
+    #: run up to the one in which `recover` succeeds.
+    crashed: bool
 
     def __init__(
         self,
@@ -93,13 +120,13 @@ class Source:
         self._lock = threading.RLock()
         self._closed = self._busy = False
         self._deferred: deque[Callable[[], None]] = deque()
-        self._unfinished_actions = 0
+        self._open_actions: list[_OpenAction] = []
         self._pid = os.getpid()
         self._opened_at_ms = uptime_ms()
         self._outbox = outbox = Outbox(Path(folder), name, max_bytes)
         try:
             outbox.begin_run(now_and_lead_ms()[0])
-            self.crashed_after_ms = outbox.latest_ms if outbox.recovery.owed else None
+            self.crashed = bool(outbox.recovery.owed)
             outbox.exposed = not records_first
             self._lost_in_fork = map_loss_flag(Path(folder) / f"{name}.lost")
             outbox.rewrite()
@@ -119,35 +146,33 @@ class Source:
         again. A record that the agent took counts even so. `action` should only trigger the deed:
         if it returns after the tolerance has run out, that time is recorded as doubt. If it returns
         a future or something to await, as an `async def` does, its time runs until that is done.
+        Until then the robot's log waits, and a kill after the tolerance is doubt too.
         """
         if not self._records_first:
             raise ValueError("act needs a source that is opened with records_first=True")
-        self._check(type, fields)
-        with self._turn() as free:
-            if not free:
-                raise NotRecordedError("it has interrupted another call of the source")
-            t_ms, began_ms = self._record_first(type, fields)
-            # The last fifth of the tolerance is left for the action.
-            if uptime_ms() - began_ms > self._tolerance_ms * 4 // 5:
-                raise NotRecordedError("the agent's reply came too late")
-            self._unfinished_actions += 1
+        check(type, fields)
+        opened: list[_OpenAction] = []
+        runs = False
 
         def finish(*_: object) -> None:
-            took_ms = uptime_ms() - began_ms
-            if took_ms > self._tolerance_ms and not self._closed:
-                now_ms = now_and_lead_ms()[0]
-                self.record("blind", t=now_ms - took_ms, until=now_ms)
-                self._on_trouble(f"the action of {t_ms} ended {took_ms} ms later, so is in doubt")
-            with self._lock:
-                self._unfinished_actions -= 1
+            ended_ms = uptime_ms()
+            with contextlib.suppress(IndexError):  # Only the first call counts.
+                over = opened.pop()
+                if os.getpid() == self._pid:
+                    self._in_turn(lambda: self._finish(over, ended_ms if runs else over.began_ms))
 
-        async def finish_after(rest: Awaitable[object]) -> object:
+        async def finish_after(rest: Awaitable[object], _: _Held) -> object:
             try:
                 return await rest
             finally:
                 finish()
 
         try:
+            with self._turn() as free:
+                if not free:
+                    raise NotRecordedError("it has interrupted another call of the source")
+                self._record_first(type, fields, opened)
+            runs = True
             result: Any = action()
         except BaseException:
             finish()
@@ -155,7 +180,8 @@ class Source:
         if hasattr(result, "add_done_callback"):
             result.add_done_callback(finish)
         elif inspect.isawaitable(result):
-            result = finish_after(result)
+            # A coroutine that is cancelled or dropped before its first step runs no `finally`.
+            result = finish_after(result, _Held(finish))
         else:
             finish()
         return cast(_T, result)
@@ -178,8 +204,8 @@ class Source:
             self._require_open()
             last = self._outbox.last
             try:
-                self._check(type, fields)
-                if self._records_first and type not in _NOT_ACTIONS:
+                check(type, fields)
+                if self._records_first and type not in NOT_ACTIONS:
                     raise ValueError(f"a source that records first gives a '{type}' to act")
                 if type == "blind":
                     fields.setdefault("concerns", self._concerns)
@@ -194,16 +220,21 @@ class Source:
         self._in_turn(keep)
 
     def recover(self, own_log: Iterable[Mapping[str, Any]]) -> bool:
-        """After a crash, records what was not kept of the program's whole log, and ends the doubt.
+        """Records what was not kept of the program's whole log, and ends the doubt of a crash.
 
         Each action has its `type`, and the `t` and fields that `record` got or would have got.
         The log must have all since the last clean start, and this run's must have been recorded.
         Otherwise this records none of them, tells `on_trouble` and returns False.
+
+        In a source's first run it ends the doubt about the time before that. The log must then
+        have all since the mission began, and you must `record` those earlier actions first.
         """
         with self._turn() as free:
             self._require_open()
             known = self._outbox.recovery
-            if not free or not self.crashed_after_ms:
+            if free and self._outbox.is_new and not self._records_first:
+                return self._recover_first_start(own_log)
+            if not free or not self.crashed:
                 return free
             now = now_and_lead_ms()
             missing = self._missing_from(own_log, now)
@@ -213,28 +244,26 @@ class Source:
             from_ms = known.after_ms
             for event in missing:
                 self._keep(*event, now)
-            from_ms = max(from_ms, known.blind_ms)
-            if from_ms <= now[0]:  # Or its own `blind` still lasts.
-                self.recovered(from_ms, now[0])
+            self._keep_recovered(max(from_ms, known.blind_ms), now[0])
+            self._outbox.note_recovered()
+            self._link.exchange()
         return True
 
     def recovered(self, from_ms: int, until_ms: int) -> None:
-        """Says that each of its actions in that span has now been recorded, which ends doubt."""
-        if until_ms < from_ms == self.crashed_after_ms:
-            return  # The crash came within a `blind` of the program's own, which still lasts.
+        """Says that each of its actions in that span has now been recorded, which ends doubt.
+
+        It speaks only for this run, and leaves out any earlier time. For a crash, call `recover`.
+        """
         if not 0 < from_ms <= until_ms:
             raise ValueError("from_ms must be a time, and not after until_ms")
-        blind_ms = self._outbox.recovery.blind_ms
-        if blind_ms and (from_ms >= blind_ms or from_ms == self.crashed_after_ms):
-            from_ms = max(from_ms, blind_ms + _CLEARANCE_MS)
-        if from_ms > until_ms:
-            return
 
         def keep() -> None:
             self._require_open()
-            span = {"from": from_ms, "until": until_ms, "concerns": self._concerns}
-            # The agent knows this line by `from`, so a greeting that borrows its time needs that.
-            self._keep("recovered", from_ms, span, now_and_lead_ms())
+            opened_ms = self._opened_at_ms + now_and_lead_ms()[1]
+            if from_ms < opened_ms - JITTER_MS:
+                self._on_trouble("`recovered` leaves out the time before this run; see `recover`")
+            clear_ms = opened_ms + (_CLEARANCE_MS if self._outbox.recovery.owed else -JITTER_MS)
+            self._keep_recovered(max(from_ms, clear_ms), until_ms)
             self._link.exchange()
 
         self._in_turn(keep)
@@ -278,7 +307,10 @@ class Source:
             return self._await_reply(uptime_ms() + round(seconds * 1000))
 
     def close(self) -> None:
-        """Says that every action has been recorded. What is unanswered waits for the next run."""
+        """Says that every action has been recorded. What is unanswered waits for the next run.
+
+        While a function given to `act` still runs, the source keeps its connection and its lock.
+        """
         self._stop(cleanly=True)
 
     def __enter__(self) -> Source:
@@ -291,18 +323,42 @@ class Source:
     def _stop(self, cleanly: bool) -> None:
         def stop() -> None:
             try:
-                if self._unfinished_actions and not self._closed:
-                    self._outbox.skip()  # Nothing could tell if one of them overruns.
                 if cleanly and not self._closed:
                     self._outbox.exposed = False
                     self._outbox.save()
-                    if self._outbox.is_new:  # Or the next start is doubt, if the agent has heard.
-                        self._await_reply(uptime_ms() + _FIRST_REPLY_MS)
             finally:
-                self._release()
+                self._closed = True
+                if not self._open_actions:  # Or the last of them does it, as it ends.
+                    self._release()
 
         if not self._closed:
             self._in_turn(stop)
+
+    def _finish(self, action: _OpenAction, ended_ms: int) -> None:
+        """Tells the agent that the action was over at that uptime."""
+        took_ms = ended_ms - action.began_ms
+        self._open_actions.remove(action)
+        self._link.acting_ms = self._open_actions[0].t_ms if self._open_actions else 0
+        try:
+            if took_ms > self._tolerance_ms:
+                self._doubt_overrun(action, ended_ms)
+        finally:
+            if not self._open_actions:
+                self._outbox.note_actions_over()
+            self._link.tell_of_actions()
+            if self._closed and not self._open_actions:
+                self._release()
+        if took_ms > self._tolerance_ms:
+            self._on_trouble(f"the action of {action.t_ms} took {took_ms} ms, so is in doubt")
+
+    def _doubt_overrun(self, action: _OpenAction, ended_ms: int) -> None:
+        _, lead_ms = now = now_and_lead_ms()
+        span = {"until": ended_ms + lead_ms, "concerns": self._concerns}
+        try:
+            self._keep("blind", action.began_ms + lead_ms, span, now)
+        except BaseException:
+            self._outbox.skip()
+            raise
 
     @contextlib.contextmanager
     def _turn(self) -> Iterator[bool]:
@@ -350,26 +406,12 @@ class Source:
 
     def _release(self) -> None:
         self._closed = True
-        self._link.hang_up()
+        self._link.close()
         self._outbox.close()
 
     def _require_open(self) -> None:
         if self._closed:
             raise ValueError("the source is closed")
-
-    @staticmethod
-    def _check(type: str, fields: dict[str, object]) -> None:
-        if type in _OWN_TYPES or not _OWN_FIELDS.isdisjoint(fields):
-            raise ValueError(f"the client writes {_OWN_TYPES} and {sorted(_OWN_FIELDS)} itself")
-
-    def _text(self, type: str, number: int, t_ms: int, fields: dict[str, object]) -> str:
-        if any(fields.get(name) != fields.get(name) for name in ("lat", "lon")):  # NaN is no fix.
-            fields = {name: value for name, value in fields.items() if name not in ("lat", "lon")}
-        own = {"type": type, "source": self._name, "source_seq": number, "t": t_ms}
-        text = encode({**own, **fields})
-        if len(text) > _MAX_LINE_BYTES:
-            raise ValueError(f"an event has at most {_MAX_LINE_BYTES} bytes")
-        return text
 
     def _keep(
         self, type: str, t_ms: int | None, fields: dict[str, object], called: tuple[int, int]
@@ -380,34 +422,40 @@ class Source:
         if not isinstance(t_ms, int) or not 0 < t_ms <= now_ms + MOST_AHEAD_MS:
             raise ValueError("t is whole epoch milliseconds, and not in the future")
         number = self._outbox.last + 1
-        text = self._text(type, number, t_ms, fields)
+        text = text_of(self._name, type, number, t_ms, fields, self._link.acting_ms)
         of_this_run = t_ms - lead_ms >= self._opened_at_ms - JITTER_MS
         unchanged = t_ms >= _LOADED_MS and abs(lead_ms - _LOADED_LEAD_MS) <= JITTER_MS
         # How the clock stood at any other time is not known, as if on another boot.
         boot = self._link.boot if of_this_run or unchanged else "-"
         self._outbox.keep(Line(number, t_ms, lead_ms, boot, text), dated)
-        self._link.has_fix |= of_this_run and _is_fix(type, fields)
+        self._link.has_fix |= of_this_run and is_fix(type, fields)
+
+    def _recover_first_start(self, own_log: Iterable[Mapping[str, Any]]) -> bool:
+        """It records none itself, since a file that is now lost may have recorded them already."""
+        born_ms = self._outbox.recovery.since_ms
+        earlier = sum(e["t"] < born_ms and e["type"] not in ("position", "off") for e in own_log)
+        if earlier != self._outbox.before_birth:
+            self._on_trouble(_UNRECORDED)
+            return False
+        self._keep("recovered", None, {"first_start": True}, now_and_lead_ms())
+        self._outbox.is_new = False
+        self._link.exchange()
+        return True
+
+    def _keep_recovered(self, from_ms: int, until_ms: int) -> None:
+        blind_ms = self._outbox.recovery.blind_ms
+        if blind_ms and from_ms >= blind_ms:
+            from_ms = max(from_ms, blind_ms + _CLEARANCE_MS)
+        if from_ms <= until_ms:  # Or its own `blind` still lasts.
+            span = {"from": from_ms, "until": until_ms, "concerns": self._concerns}
+            # The agent knows this line by `from`, so a greeting that borrows its time needs that.
+            self._keep("recovered", from_ms, span, now_and_lead_ms())
 
     def _missing_from(
         self, own_log: Iterable[Mapping[str, Any]], now: tuple[int, int]
     ) -> list[tuple[str, int, dict[str, object]]] | None:
         known = self._outbox.recovery
-        kept, older_ms, missing = list(known.keys), [], []
-        events = sorted(map(dict, own_log), key=lambda event: event["t"])
-        blinds_ms = known.blinds_kept_through_ms(e["until"] for e in events if e["type"] == "blind")
-        for fields in events:
-            type, t_ms = fields.pop("type"), fields.pop("t")
-            self._check(type, fields)
-            if type == "blind" and fields["until"] > blinds_ms:
-                missing.append((type, t_ms, {"concerns": self._concerns, **fields}))
-            elif type in _NOT_ACTIONS or t_ms <= known.since_ms:
-                continue
-            elif t_ms <= known.after_ms:
-                older_ms.append(t_ms)
-            elif (key := key_of(t_ms, self._text(type, 0, t_ms, fields))) in kept:
-                kept.remove(key)
-            else:
-                missing.append((type, t_ms, fields))
+        missing, older_ms, has_all_kept = compare(own_log, known, self._name, self._concerns)
         if len(older_ms) > known.older:  # Nothing tells which of them was not kept.
             span = {"until": older_ms[-1] + 1, "concerns": self._concerns}
             self._keep("blind", older_ms[0], span, now)
@@ -415,30 +463,40 @@ class Source:
         is_pending = any(
             type != "blind" and t_ms - now[1] > self._opened_at_ms for type, t_ms, _ in missing
         )
-        return None if kept or is_pending or len(older_ms) != known.older else missing
+        return missing if has_all_kept and not is_pending and len(older_ms) == known.older else None
 
-    def _record_first(self, type: str, fields: dict[str, object]) -> tuple[int, int]:
-        """Returns the recorded line's time, by the system clock and as an uptime."""
+    def _record_first(
+        self, type: str, fields: dict[str, object], opened: list[_OpenAction]
+    ) -> None:
+        """Returns if the action may be done. One that the agent may know of is left in `opened`."""
         link, number = self._link, self._outbox.last + 1
-        self._text(type, number, now_and_lead_ms()[0], fields)  # A bad event takes no number.
+        text_of(
+            self._name, type, number, now_and_lead_ms()[0], fields
+        )  # A bad event takes no number.
         until_ms = uptime_ms() + self._tolerance_ms
         while self._flush_by(until_ms) and not link.promised:
             link.hang_up()  # Only a greeting can make the promise and not say "not moved".
         if not link.is_idle():
             raise NotRecordedError("the agent is not answering")
         # Only the number is kept. If no reply comes the action is not done, so it is never resent.
-        self._outbox.last = number
+        self._outbox.last, self._outbox.acting = number, True
         try:
             self._outbox.save()
         except OSError as error:
-            self._outbox.last = number - 1
+            self._outbox.last, self._outbox.acting = number - 1, bool(self._open_actions)
             raise NotRecordedError(f"its number cannot be stored: {error}") from error
         t_ms, lead_ms = now_and_lead_ms()
-        link.send_once(number, self._text(type, number, t_ms, fields))
-        if not self._await_reply(t_ms - lead_ms + self._tolerance_ms):
+        action = _OpenAction(t_ms, t_ms - lead_ms)
+        self._open_actions.append(action)
+        opened.append(action)
+        link.acting_ms = self._open_actions[0].t_ms
+        link.send_once(number, text_of(self._name, type, number, t_ms, fields, link.acting_ms))
+        if not self._await_reply(action.began_ms + self._tolerance_ms):
             raise NotRecordedError("the agent has refused it, or has not answered in time")
-        link.has_fix |= _is_fix(type, fields)
-        return t_ms, t_ms - lead_ms
+        link.has_fix |= is_fix(type, fields)
+        # The last fifth of the tolerance is left for the action.
+        if uptime_ms() - action.began_ms > self._tolerance_ms * 4 // 5:
+            raise NotRecordedError("the agent's reply came too late")
 
     def _await_reply(self, until_ms: int) -> bool:
         """Whether the one line in flight is accepted by then. A new connection cannot tell."""
@@ -447,11 +505,6 @@ class Source:
         while link.awaits_reply() and uptime_ms() < until_ms:
             link.exchange(max(0, until_ms - uptime_ms()))
         return link.accepted
-
-
-def _is_fix(type: str, fields: dict[str, object]) -> bool:
-    lat, lon = fields.get("lat"), fields.get("lon")
-    return type != "blind" and bool(lat or lon) and lat == lat and lon == lon
 
 
 def _release_in_fork() -> None:

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import jigsaw.agent.AgentSettings;
 import jigsaw.agent.Line;
 import jigsaw.agent.Receipt;
@@ -22,19 +23,21 @@ import jigsaw.wire.keys.SigningKey;
  * Calls the Java library as it is told. program.py describes the commands.
  *
  * <p>The library is the agent, so a program needs numbers only to record first, and those may begin
- * again at each start.
+ * again at each start. With the concerns "library" it has none, and uses the library's own act.
  */
 final class Driver {
   private final RobotAgent agent;
   private final Concerns concerns;
   private final boolean recordsFirst;
+  private final boolean usesAct;
   private final long toleranceMs;
   private long number;
 
   private Driver(RobotAgent agent, String[] args) {
     this.agent = agent;
-    concerns = Concerns.of(List.of(args[1].split(" ")));
-    recordsFirst = args[2].equals("1");
+    usesAct = args[1].equals("library");
+    concerns = usesAct ? Concerns.ALL : Concerns.of(List.of(args[1].split(" ")));
+    recordsFirst = args[2].equals("1") && !usesAct;
     toleranceMs = Long.parseLong(args[3]);
   }
 
@@ -47,7 +50,11 @@ final class Driver {
         new RobotAgent.Enrolment(mission, cluster.latestPlacement(), cluster.trust(), args[0], key);
     try (var agent = new RobotAgent(enrolment, Path.of(args[6]), AgentSettings.DEFAULT, _ -> {})) {
       var driver = new Driver(agent, args);
-      driver.signOfLife(Line.Kind.VOUCH);
+      if (driver.usesAct) {
+        agent.recordFirst();
+      } else {
+        driver.signOfLife(Line.Kind.VOUCH);
+      }
       System.out.println("ok");
       var in = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
       for (String line; (line = in.readLine()) != null; ) {
@@ -70,11 +77,19 @@ final class Driver {
 
   private boolean act(String[] words) {
     Event event = event(words);
+    if (usesAct) {
+      return agent.act(event, () -> shoot(words));
+    }
     if (!submit(Line.of(event)) || System.currentTimeMillis() - event.timeMs() > toleranceMs / 2) {
       return false;
     }
-    System.out.println("did " + words[8] + " " + System.currentTimeMillis());
+    shoot(words);
     return true;
+  }
+
+  private static void shoot(String[] words) {
+    LockSupport.parkNanos(Long.parseLong(words[9]) * 1_000_000);
+    System.out.println("did " + words[8] + " " + System.currentTimeMillis());
   }
 
   private boolean idle(long ms) throws InterruptedException {
@@ -86,6 +101,10 @@ final class Driver {
   }
 
   private void signOfLife(Line.Kind kind) {
+    if (usesAct) {
+      agent.alive();
+      return;
+    }
     Line line = Line.of(kind, System.currentTimeMillis()).concerning(concerns);
     agent.tell(recordsFirst ? line.numbered("main", number).recordingFirst() : line);
   }

@@ -109,7 +109,7 @@ int main(int count, char **arguments) {
     if (forks) strsep(&rest, "\t");
     for (int i = 0; i < WORDS; i++) words[i] = strsep(&rest, "\t\n");
     if (strcmp(words[COMMAND], "crashed") == 0) {
-      printf("%" PRId64 "\n", jigsaw_crashed_after_ms(source));
+      printf("%d\n", jigsaw_crashed(source));
     } else if (strcmp(words[COMMAND], "reopen") == 0) {
       puts(jigsaw_close(source) || jigsaw_open(&source, &options) ? "error" : "ok");
     } else {

@@ -44,7 +44,7 @@ def run(source: Source, command: str, words: list[str]) -> object:
     elif command == "recovered":
         source.recovered(int(words[0]), int(words[1]))
     elif command == "crashed":
-        return source.crashed_after_ms or 0
+        return int(source.crashed)
     else:
         wait = {"flush": source.flush, "end": source.end}[command]
         return "ok" if wait(int(words[0]) / 1000) else "error"

@@ -49,6 +49,14 @@ final class Advice {
     }
   }
 
+  void noNumbersId(String source) {
+    if (given.add("id of " + source)) {
+      listener.accept(
+          "the source '%s' gives no 'numbers_id', so the time between two of its connections is in doubt. Upgrade its client"
+              .formatted(source));
+    }
+  }
+
   void unreported(Concerns actions, long timeMs) {
     List<Rule> rules = rulebook.get().rules();
     if (actions.emissions()

@@ -34,7 +34,7 @@ final class FirstLines {
   Line withKernelsWord(Line line) {
     Line.Timing timing = line.timing();
     boolean unset =
-        line.claims().piped()
+        line.claims().has(SourceClaims.Flag.PIPED)
             && timing.own()
             && isFirst(line)
             && unsetSinceMs != Boot.UNTOLD

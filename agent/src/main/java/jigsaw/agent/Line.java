@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import jigsaw.agent.SourceClaims.Flag;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Concerns;
@@ -41,7 +42,7 @@ public record Line(
     VOUCH,
     /** The source reports nothing from now on, and markers need not wait for it. */
     END,
-    /** Anything may have gone unrecorded up to this time. With a source, anything of that one. */
+    /** Anything may have gone unrecorded up to this time. Only 0.7.0 gave it a source. */
     LOST,
     /** An {@link #ALIVE} that says where the robot is. It takes no number of its source. */
     FIX,
@@ -50,7 +51,11 @@ public record Line(
     /** The source has now sent all its actions that this line's event, a blind, would doubt. */
     RECOVERED,
     /** An {@link #ALIVE} of a source whose own fixes are the whole track, so none is repeated. */
-    TRACKED
+    TRACKED,
+    /**
+     * The source's open action is over by this time, and the source cannot say that it was sooner.
+     */
+    HANG_UP
   }
 
   /**
@@ -99,6 +104,11 @@ public record Line(
     return of(Kind.RECOVERED, Event.blind(fromMs, 0, 0, untilMs, concerns));
   }
 
+  /** The source has now sent all its actions from before its first start. */
+  public static Line recoveredFirstStart(long timeMs) {
+    return recovered(timeMs, timeMs, Concerns.ALL).with(Flag.FIRST_START);
+  }
+
   /** The same, happening when the agent takes it. */
   public Line onArrival() {
     return with(Timing.WHEN_TAKEN);
@@ -112,11 +122,6 @@ public record Line(
 
   public Line numbered(String name, long newNumber) {
     return new Line(kind, event, timing, name, newNumber, concerns, claims);
-  }
-
-  /** Says that its source may have been dead between its last word and this line. */
-  public Line absenceBefore() {
-    return of(Kind.LOST, timeMs()).numbered(source, number - (takesOwnNumber() ? 1 : 0));
   }
 
   public Line concerning(Concerns reported) {
@@ -135,22 +140,33 @@ public record Line(
     return new Line(other, event, timing, source, number, concerns, claims);
   }
 
+  /** See {@link Flag#RECORDS_FIRST}. */
   public Line recordingFirst() {
-    return with(claims.recordingFirst());
+    return with(Flag.RECORDS_FIRST);
   }
 
-  /** See {@link SourceClaims#showsLosses}. */
+  /** See {@link Flag#SHOWS_LOSSES}. */
   public Line showingLosses() {
-    return with(claims.showingLosses());
+    return with(Flag.SHOWS_LOSSES);
   }
 
-  /** See {@link SourceClaims#piped}. */
+  /** See {@link Flag#PIPED}. */
   public Line onStandardInput() {
-    return with(claims.onStandardInput());
+    return with(Flag.PIPED);
+  }
+
+  /** The same, whose number belongs to that count. */
+  public Line countedBy(NumbersId id) {
+    return with(new SourceClaims(claims.flags(), id, claims.actingMs()));
+  }
+
+  /** See {@link SourceClaims#actingMs}. */
+  public Line acting(long sinceMs) {
+    return with(new SourceClaims(claims.flags(), claims.numbersId(), sinceMs));
   }
 
   public boolean recordsFirst() {
-    return claims.recordsFirst();
+    return claims.has(Flag.RECORDS_FIRST);
   }
 
   public boolean ownTime() {
@@ -165,9 +181,13 @@ public record Line(
     return kind == Kind.LOST && isNumbered();
   }
 
+  boolean isHangUp() {
+    return kind == Kind.HANG_UP;
+  }
+
   /** Whether its source will not say it again, once it is answered. */
   boolean isToldOnce() {
-    return hasEvent() || takesOwnNumber() || kind == Kind.END || isAbsence();
+    return hasEvent() || takesOwnNumber() || kind == Kind.END || isHangUp();
   }
 
   boolean hasEvent() {
@@ -196,6 +216,12 @@ public record Line(
   /** From the time that its source gave to the one that it has now. */
   long shiftMs() {
     return timeMs() - timing.saidMs;
+  }
+
+  /** When it came to the agent, which is now unless it has waited. */
+  long cameMs(long nowMs) {
+    long latestMs = timing.ageMs == Timing.UNTOLD ? Long.MAX_VALUE : timeMs() + timing.ageMs;
+    return Math.clamp(nowMs, timeMs(), latestMs);
   }
 
   long earliestMs() {
@@ -284,6 +310,10 @@ public record Line(
 
   private Line with(Timing other) {
     return new Line(kind, event, other, source, number, concerns, claims);
+  }
+
+  private Line with(Flag flag) {
+    return with(claims.with(flag));
   }
 
   private Line with(SourceClaims other) {

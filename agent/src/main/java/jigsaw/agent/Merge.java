@@ -91,7 +91,7 @@ final class Merge {
   /** Takes a line that has just come. */
   Receipt take(Line said) {
     Line line = plain(said);
-    if (recorder.hasRoom() || line.kind() == Line.Kind.FINAL || line.isAbsence()) {
+    if (recorder.hasRoom() || line.kind() == Line.Kind.FINAL) {
       return admit(line);
     }
     // A numbered source may send the line again, and its next number shows if it has not, but only
@@ -113,9 +113,14 @@ final class Merge {
   /** Takes a line that has been answered already, and so must not be refused for lack of room. */
   Receipt admit(Line said) {
     Receipt receipt =
-        said.kind() == Line.Kind.LOST || said.kind() == Line.Kind.FINAL
-            ? lose(said)
-            : hear(plain(said));
+        switch (said.kind()) {
+          case LOST, FINAL -> lose(said);
+          case HANG_UP -> {
+            sources.hangUp(said);
+            yield Receipt.NOTED;
+          }
+          default -> hear(plain(said));
+        };
     release();
     return receipt;
   }
@@ -274,7 +279,11 @@ final class Merge {
   }
 
   private void recover(Line line) {
-    doubts.recover(line.source(), line.event());
+    if (line.claims().has(SourceClaims.Flag.FIRST_START)) {
+      doubts.recoverFirstStart(line.source());
+    } else {
+      doubts.recover(line.source(), line.event());
+    }
     long untilMs = Math.min(line.event().value(), clockMs.getAsLong()) + RobotClock.SLACK_MS;
     if (off.lasts() && horizonMs() < untilMs && doubts.haveEndedFrom(off.beganMs())) {
       off.resume();

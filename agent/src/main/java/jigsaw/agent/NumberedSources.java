@@ -3,12 +3,14 @@ package jigsaw.agent;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import jigsaw.agent.spool.OpenAction;
 import jigsaw.agent.spool.OpenDoubt.Cause;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the lines of the sources that number them. Such a source vouches by its numbers, also for
@@ -50,8 +52,9 @@ final class NumberedSources {
    *
    * @param said the line before its time was widened
    * @param showsClock whether it shows how its source's clock stands now
+   * @param action the one that it leaves open, beyond whose time it vouches for nothing
    */
-  boolean count(Line line, Line said, boolean showsClock) {
+  boolean count(Line line, Line said, boolean showsClock, @Nullable OpenAction action) {
     SourceState was = staging.source(line.source());
     if (was == null && !makeRoom()) {
       long fromMs = Math.min(recorder.completeMs(), line.timeMs());
@@ -71,7 +74,10 @@ final class NumberedSources {
     if (before != was.number()) {
       doubtSkip(line, was, concerns, before);
     }
-    long wordMs = Math.max(was.wordMs(), said.hasWrongTime() ? 0 : line.earliestMs());
+    long vouchedMs =
+        action == null ? line.earliestMs() : Math.min(line.earliestMs(), action.sinceMs());
+    long wordMs = Math.max(was.wordMs(), said.hasWrongTime() ? 0 : vouchedMs);
+    NumbersId id = line.claims().numbersId();
     staging.put(
         new SourceState(
             was.name(),
@@ -83,35 +89,16 @@ final class NumberedSources {
             line.isSignOfLife() ? line.recordsFirst() : was.recordsFirst(),
             line.kind() == Line.Kind.END,
             showsClock ? said.shiftMs() : was.shiftMs(),
-            showsClock ? said.timing().setting() : was.setting()));
+            showsClock ? said.timing().setting() : was.setting(),
+            id == null ? was.numbersId() : id.hash(),
+            action));
     open.heard(was.name(), wordMs);
     return true;
   }
 
-  /** A source that records first does nothing while it is dead, and a skip has doubt of its own. */
-  void doubtAbsence(Line absence) {
-    SourceState was = staging.source(absence.source());
-    if (was == null || was.ended() || was.recordsFirst() || absence.number() > was.number()) {
-      return;
-    }
-    long untilMs = Math.min(absence.timeMs(), clockMs.getAsLong());
-    Concerns concerns = reported.reportedBy(was);
-    Event blind = doubts.owed(was.throughMs(), untilMs, 0, concerns);
-    if (blind != null || was.wordMs() < was.throughMs()) {
-      // Its next word would otherwise end the doubt about its silence.
-      Event whole = Event.blind(was.wordMs(), 0, 0, Math.max(untilMs, was.wordMs()), concerns);
-      open.note(Cause.MISSED, was.name(), whole, 0, 0);
-    }
-    if (blind != null) {
-      doubts.raiseNoted(blind);
-    }
-  }
-
   /** A source may report some things later than others, so what it lost may be of any time. */
   private void doubtSkip(Line line, SourceState was, Concerns concerns, long before) {
-    long ageMs = line.timing().ageMs();
-    long cameMs = ageMs == Line.Timing.UNTOLD ? Long.MAX_VALUE : line.timeMs() + ageMs;
-    long untilMs = Math.clamp(clockMs.getAsLong(), line.timeMs(), cameMs);
+    long untilMs = line.cameMs(clockMs.getAsLong());
     long fromMs = line.hasEvent() ? Math.min(was.throughMs(), line.earliestMs()) : was.throughMs();
     Concerns lost = reported.reportedBy(was.name(), concerns);
     lost = was.number() == 0 ? lost : lost.and(reported.reportedBy(was));

@@ -185,6 +185,16 @@ final class OpenDoubts {
     }
   }
 
+  /** The source says that it has now sent all its actions from before its first start. */
+  void recoverFirstStart(String source) {
+    of(Cause.BEFORE_FIRST_START, source).forEach(doubt -> replace(doubt, doubt.as(Cause.ENDED)));
+  }
+
+  /** The source has lost its numbers, so what it takes for its first start is a later one. */
+  void forgetFirstStart(String source) {
+    of(Cause.BEFORE_FIRST_START, source).forEach(doubt -> replace(doubt, doubt.as(Cause.MISSED)));
+  }
+
   /**
    * Takes the spans that are recovered. Every source must have vouched up to that time, or be in
    * doubt for it, and all that they have told of it must be in the log.
@@ -253,7 +263,7 @@ final class OpenDoubts {
   }
 
   private List<OpenDoubt> recoverableBy(String source) {
-    return Stream.of(Cause.MISSED, Cause.SKIP, Cause.OUTDATED_SKIP)
+    return Stream.of(Cause.MISSED, Cause.SKIP, Cause.OUTDATED_SKIP, Cause.BEFORE_FIRST_START)
         .flatMap(cause -> of(cause, source).stream())
         .filter(doubt -> !doubt.isOfOtherClock())
         .toList();

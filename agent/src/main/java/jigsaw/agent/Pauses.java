@@ -67,7 +67,7 @@ final class Pauses {
     if (source != null && line.timeMs() - quietSinceMs() > silenceMs) {
       doubtUntil(source, line.timeMs(), 0);
     }
-    watching = !line.claims().showsLosses();
+    watching = !line.claims().has(SourceClaims.Flag.SHOWS_LOSSES);
     givenUp = false;
     wordMs = Math.max(wordMs, line.timeMs());
     throughMs = Math.max(throughMs, wordMs);

@@ -56,7 +56,7 @@ final class ResentLines {
 
   /** The line's times are on the steady clock. */
   Finding find(Line line) {
-    if (!line.isNumbered()) {
+    if (!line.isNumbered() || line.isHangUp()) {
       return Finding.NEW;
     }
     SequencedMap<Long, SeenLine> seen = staging.seen(line.source());

@@ -33,9 +33,9 @@ import jigsaw.files.trace.ActionLookalikes;
 import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.net.ClusterTrust;
+import jigsaw.net.FileDisk;
 import jigsaw.net.Kernel;
 import jigsaw.net.NettyHost;
-import jigsaw.net.OverrunNotes;
 import jigsaw.net.RawClock;
 import jigsaw.net.SpoolLock;
 import jigsaw.net.TlsDialer;
@@ -124,10 +124,9 @@ public final class RobotAgent implements AutoCloseable {
   private final Loop loop;
   private final AgentGroup group;
   private final Agent agent;
-  private final OverrunNotes overruns;
+  private final Path folder;
   private final TimedActions actions;
   private volatile Kinds kinds;
-  private volatile boolean recordsFirst;
 
   /**
    * Recovers the spool in the folder, or makes one, and starts to connect.
@@ -176,6 +175,7 @@ public final class RobotAgent implements AutoCloseable {
         && !Files.isDirectory(folder.resolve(SPOOL))) {
       throw new IllegalArgumentException("the roster has another key for " + name);
     }
+    this.folder = folder;
     lock = new SpoolLock(folder);
     host =
         new NettyHost(
@@ -185,7 +185,6 @@ public final class RobotAgent implements AutoCloseable {
               listener.trouble(new Trouble(Trouble.Kind.FAILED, index, name + ": " + cause));
             });
     try {
-      overruns = new OverrunNotes(folder);
       loop = host.newLoop("jigsaw-agent");
       Loop own = loop;
       clock = new SteadyClock(own::wallMs, () -> Alarm.nowMs(own), RawClock::nowMs, boot());
@@ -213,8 +212,7 @@ public final class RobotAgent implements AutoCloseable {
       throw e;
     }
     agent = group.agents().getFirst();
-    actions =
-        new TimedActions(clock, line -> join(take(() -> checked(line), true)), overruns::watch);
+    actions = new TimedActions(clock, this::store);
     var _ = stopped.whenComplete((_, _) -> unanswered.values().forEach(this::abandon));
     loop.execute(() -> group.start(0));
   }
@@ -274,32 +272,35 @@ public final class RobotAgent implements AutoCloseable {
 
   /** Says that the robot has not moved and had nothing to record. Call it every idle second. */
   public void alive() {
-    Line alive = Line.of(Line.Kind.ALIVE, 0).onArrival();
-    tell(recordsFirst && !actions.areCutShort() ? alive.recordingFirst() : alive);
+    tell(actions.promising(Line.of(Line.Kind.ALIVE, 0).onArrival()));
   }
 
   /**
    * Promises that the robot does every action through {@link #act}, so that no crash or restart
-   * puts one in doubt. Call it before all else in each run.
+   * between them puts one in doubt. Call it before all else in each run.
    */
   public void recordFirst() {
-    overruns.settle(this::doubtSince);
-    recordsFirst = true;
+    OldOverrunNotes.settle(new FileDisk(folder), this::doubtSince);
+    actions.promiseToRecordFirst();
     seqOf(join(submit(Line.of(Line.Kind.VOUCH, 0).onArrival().recordingFirst())));
   }
 
   /**
    * Records the event as of now, waits for its sync, and then runs the action. If the sync has
    * taken longer than the mission's clock tolerance, the action is not run, though the event
-   * counts. If the action still runs after the tolerance, its time is recorded as doubt.
+   * counts. If the action still runs after the tolerance, its time is recorded as doubt. So is the
+   * time until the next run, if the program is killed or closed before this returns.
    *
    * @return whether it has run
    */
   public boolean act(Event event, Runnable action) {
-    overruns.settle(this::doubtSince);
-    long withinMs = Math.max(RobotClock.SLACK_MS, mission().tolerance().clockMs());
-    return actions.run(
-        event, withinMs, () -> seqOf(join(submit(Line.of(event).onArrival()))), action);
+    Line record;
+    try {
+      record = checked(Line.of(event).onArrival()).onSteadyClock(clock);
+    } catch (IllegalArgumentException e) {
+      throw new NotRecordedException(name + ": " + join(refuse(e)).refusal());
+    }
+    return actions.run(record, OpenActions.allowedMs(mission().tolerance()), action);
   }
 
   /** Any line of any source, with times by the system clock. A refusal is in the receipt. */
@@ -435,9 +436,7 @@ public final class RobotAgent implements AutoCloseable {
   public void close() throws IOException {
     if (closed.compareAndSet(false, true)) {
       try (lock;
-          host;
-          overruns) {
-        actions.close();
+          host) {
         loop.execute(() -> group.close(this::finish));
         stopped.orTimeout(CLOSE_SECONDS, TimeUnit.SECONDS).join();
       } catch (CompletionException e) {
@@ -495,18 +494,34 @@ public final class RobotAgent implements AutoCloseable {
     try {
       line = steady.get();
     } catch (RuntimeException e) {
-      // It may have told of an action, so no later marker may say that the log is whole.
-      Line lost = Line.of(Line.Kind.LOST, 0).onArrival().onSteadyClock(clock);
-      return post(
-          answer -> {
-            agent.take(lost);
-            answer.accept(Receipt.refused(String.valueOf(e.getMessage())));
-          });
+      return refuse(e);
     }
     return post(
         durably
-            ? answer -> agent.takeDurably(line, answer)
-            : answer -> answer.accept(agent.take(line)));
+            ? answer -> agent.takeDurably(actions.stamp(line), answer)
+            : answer -> answer.accept(agent.take(actions.stamp(line))));
+  }
+
+  /** The line may have told of an action, so no later marker may say that the log is whole. */
+  private CompletableFuture<Receipt> refuse(RuntimeException cause) {
+    Line lost = Line.of(Line.Kind.LOST, 0).onArrival().onSteadyClock(clock);
+    return post(
+        answer -> {
+          agent.take(lost);
+          answer.accept(Receipt.refused(String.valueOf(cause.getMessage())));
+        });
+  }
+
+  /** Makes lines on the loop, takes them in one task, and waits until the first is synced. */
+  private void store(Supplier<List<Line>> making) {
+    CompletableFuture<Receipt> first =
+        post(
+            answer -> {
+              List<Line> lines = making.get();
+              agent.takeDurably(lines.getFirst(), answer);
+              lines.stream().skip(1).forEach(agent::take);
+            });
+    seqOf(join(first));
   }
 
   /** Throws IllegalArgumentException with the cause. */

@@ -3,50 +3,71 @@ package jigsaw.agent;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link Line} says of its own source.
  *
- * @param recordsFirst on a sign of life: until its next one, the source acts only once that action
- *     has been answered as recorded and synced
- * @param showsLosses on an unnumbered line: the source sends a blind for all that it may have
- *     missed, so a pause between its lines hides no action
- * @param piped it came on standard input, and so is taken to be written in this boot
+ * @param flags one bit for each {@link Flag}, by its ordinal
+ * @param numbersId of the count that its number belongs to, or null if that is taken on trust
+ * @param actingMs the robot's time of the earliest action that the source has recorded and not
+ *     finished, or {@link #NOT_ACTING}
  */
-public record SourceClaims(boolean recordsFirst, boolean showsLosses, boolean piped) {
-  static final SourceClaims NONE = new SourceClaims(false, false, false);
+public record SourceClaims(int flags, @Nullable NumbersId numbersId, long actingMs) {
+  public static final long NOT_ACTING = 0;
 
-  /** Up to 0.7.0 a spool had only this flag, in the same byte. */
-  private static final int RECORDS_FIRST = 1;
+  static final SourceClaims NONE = new SourceClaims(0, null, NOT_ACTING);
 
-  private static final int SHOWS_LOSSES = 2;
-  private static final int PIPED = 4;
+  /** The spool has these two in the byte of the flags. */
+  private static final int HAS_ID = 0x40;
 
-  SourceClaims recordingFirst() {
-    return new SourceClaims(true, showsLosses, piped);
+  private static final int IS_ACTING = 0x80;
+
+  /** The order is part of the spool's format. Up to 0.7.0 that had only the first. */
+  public enum Flag {
+    /**
+     * On a sign of life: until its next one, the source acts only once that action has been
+     * answered as recorded and synced.
+     */
+    RECORDS_FIRST,
+    /**
+     * On an unnumbered line: the source sends a blind for all that it may have missed, so a pause
+     * between its lines hides no action.
+     */
+    SHOWS_LOSSES,
+    /** It came on standard input, and so is taken to be written in this boot. */
+    PIPED,
+    /** On a recovery: it speaks for all the time before its source's first start, and no other. */
+    FIRST_START
   }
 
-  SourceClaims showingLosses() {
-    return new SourceClaims(recordsFirst, true, piped);
+  boolean has(Flag flag) {
+    return (flags & (1 << flag.ordinal())) != 0;
   }
 
-  SourceClaims onStandardInput() {
-    return new SourceClaims(recordsFirst, showsLosses, true);
+  SourceClaims with(Flag flag) {
+    return new SourceClaims(flags | (1 << flag.ordinal()), numbersId, actingMs);
   }
 
   void write(ByteWriter out) {
-    out.u8(
-        (recordsFirst ? RECORDS_FIRST : 0)
-            | (showsLosses ? SHOWS_LOSSES : 0)
-            | (piped ? PIPED : 0));
+    out.u8(flags | (numbersId == null ? 0 : HAS_ID) | (actingMs == NOT_ACTING ? 0 : IS_ACTING));
+    if (numbersId != null) {
+      out.int64(numbersId.hash()).signed(numbersId.bornMs());
+    }
+    if (actingMs != NOT_ACTING) {
+      out.signed(actingMs);
+    }
   }
 
   static SourceClaims read(ByteReader in) {
-    int flags = in.u8();
-    if (flags >= 2 * PIPED) {
+    int bits = in.u8();
+    int flags = bits & ~(HAS_ID | IS_ACTING);
+    if (flags >= 1 << Flag.values().length) {
       throw new MalformedException("the spool has a line with the unknown flags " + flags);
     }
     return new SourceClaims(
-        (flags & RECORDS_FIRST) != 0, (flags & SHOWS_LOSSES) != 0, (flags & PIPED) != 0);
+        flags,
+        (bits & HAS_ID) == 0 ? null : new NumbersId(in.int64(), in.signed()),
+        (bits & IS_ACTING) == 0 ? NOT_ACTING : in.signed());
   }
 }

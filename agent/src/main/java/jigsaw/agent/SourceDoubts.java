@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import jigsaw.agent.spool.OpenDoubt.Cause;
+import jigsaw.agent.spool.SourceState;
+import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +16,15 @@ final class SourceDoubts {
   /** Lasting doubt covers this much of the future, so that not every event needs a new blind. */
   static final long AHEAD_MS = 2000;
 
+  private final Staging staging;
   private final Recorder recorder;
   private final OffPromise off;
   private final OpenDoubts open;
   private final Consumer<Event> blinds;
   private final List<Event> raised = new ArrayList<>(0);
 
-  SourceDoubts(Recorder recorder, Consumer<Event> blinds) {
+  SourceDoubts(Staging staging, Recorder recorder, Consumer<Event> blinds) {
+    this.staging = staging;
     this.recorder = recorder;
     this.blinds = blinds;
     off = recorder.off();
@@ -36,6 +40,16 @@ final class SourceDoubts {
     }
     boolean endsInOff = timeMs >= off.beganMs() && timeMs <= off.coversMs();
     return Event.blind(fromMs, 0, 0, endsInOff ? off.beganMs() : timeMs + aheadMs, concerns);
+  }
+
+  /** Puts doubt in place of the source's word until that time. Returns whether it took a blind. */
+  boolean doubtSilence(SourceState silent, long timeMs, Concerns concerns) {
+    Event blind = owed(silent.throughMs(), timeMs, AHEAD_MS, concerns);
+    staging.put(silent.through(blind == null ? timeMs : Math.max(timeMs, blind.value())));
+    if (blind != null) {
+      raise(Cause.SILENCE, silent.name(), blind);
+    }
+    return blind != null;
   }
 
   /** Notes who could end the doubt, and keeps its blind for {@link #logRaised}. */

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import jigsaw.agent.spool.OpenDoubt.Cause;
+import jigsaw.agent.spool.OpenAction;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
@@ -31,6 +31,8 @@ final class Sources {
   private final SourceDoubts doubts;
   private final PositionSource locator;
   private final UnreportedActions reported;
+  private final OpenActions actions;
+  private final SourceIdentities identities;
   private final NumberedSources numbered;
   private final UnnumberedSource unnumbered;
   private final Pauses pauses;
@@ -51,11 +53,13 @@ final class Sources {
     off = recorder.off();
     open = recorder.doubts();
     staging = log.staging();
-    doubts = new SourceDoubts(recorder, blinds);
+    doubts = new SourceDoubts(staging, recorder, blinds);
     locator = new PositionSource(staging);
     reported = new UnreportedActions(group, log, recorder, doubts, advice);
+    actions = new OpenActions(group, log, open, doubts, reported);
+    identities = new SourceIdentities(group, log, open, doubts, reported, actions, advice);
     numbered = new NumberedSources(group, log, recorder, doubts, reported, locator);
-    unnumbered = new UnnumberedSource(group, log, recorder, doubts, reported, locator);
+    unnumbered = new UnnumberedSource(group, log, recorder, doubts, reported, locator, actions);
     pauses = new Pauses(group, log, off, doubts, reported);
     clockMs = group.clockMs();
     clockChanges = new ClockChanges(staging.firstSetting(group.robotClock().setting()));
@@ -76,6 +80,7 @@ final class Sources {
     heard = false;
     stuck.clear();
     unnumbered.restart(timeMs);
+    identities.restart(timeMs);
     pauses.restart();
     clockChanges.restart(timeMs);
   }
@@ -98,17 +103,23 @@ final class Sources {
     Line line = open.widenIfOutdated(judged == null ? said : judged.line());
     doubtBefore(line, source, alone);
     boolean firstSeen = shiftMs == SourceState.NO_SHIFT && showsClock(said);
+    OpenAction action = actions.openAfter(line);
     if (judged == null) {
       pauses.hear(line);
-      unnumbered.describe(
-          line, firstSeen || hasOtherClock(line, shiftMs) ? line.shiftMs() : shiftMs);
-    } else if (numbered.count(line, said, judged.isNew())) {
+      boolean newShift = firstSeen || hasOtherClock(line, shiftMs);
+      unnumbered.describe(line, newShift ? line.shiftMs() : shiftMs, action);
+    }
+    if (judged == null || numbered.count(line, said, judged.isNew(), action)) {
       stuck.remove(line.source());
     }
+    actions.doubtIfOverdue(line);
     // What it missed before its clock was first seen may be dated by any.
     if (hasOtherClock(said, shiftMs)
         || (firstSeen && said.isNumbered() && said.timing().corrected())) {
       open.noteOtherClock(said.source(), shiftMs, said.shiftMs());
+    }
+    if (source == null && line.isNumbered()) {
+      identities.doubtBeforeBirth(line, !alone && staging.sources().size() > 1);
     }
     line = open.unsureIfOfOtherClock(line);
     if (line.hasEvent()) {
@@ -123,7 +134,12 @@ final class Sources {
   }
 
   void doubtAbsence(Line absence) {
-    numbered.doubtAbsence(absence);
+    identities.doubtAbsence(absence);
+    doubts.logRaised();
+  }
+
+  void hangUp(Line hangUp) {
+    actions.hangUp(hangUp);
     doubts.logRaised();
   }
 
@@ -157,15 +173,10 @@ final class Sources {
   /** Puts doubt in place of the word of each source that has been given up on. */
   void passStuckSources(long timeMs) {
     for (SourceState silent : staging.sources()) {
-      if (stuck.contains(silent.name()) && !silent.recordsFirst()) {
-        Event blind =
-            doubts.owed(
-                silent.throughMs(), timeMs, SourceDoubts.AHEAD_MS, reported.reportedBy(silent));
-        staging.put(silent.through(blind == null ? timeMs : Math.max(timeMs, blind.value())));
-        if (blind != null) {
-          doubts.raise(Cause.SILENCE, silent.name(), blind);
-          advice.silent(silent, timeMs);
-        }
+      if (stuck.contains(silent.name())
+          && isAwaited(silent)
+          && doubts.doubtSilence(silent, timeMs, reported.reportedBy(silent))) {
+        advice.silent(silent, timeMs);
       }
     }
     pauses.passIfGivenUp(timeMs);
@@ -192,6 +203,9 @@ final class Sources {
       unnumbered.closeGapBetweenRuns(line, alone);
     } else if (!line.isNumbered() && (source == null || source.ended())) {
       unnumbered.doubtBeforeFirstWord(line, alone);
+    }
+    if (source != null && line.isNumbered()) {
+      identities.doubtIfOtherNumbers(line, source);
     }
     long untilMs = Math.min(line.timeMs(), clockMs.getAsLong());
     if (source != null && reportsMore(line, source)) {
@@ -233,7 +247,7 @@ final class Sources {
 
   private void stopAwaiting(long timeMs, long waitedMs) {
     for (SourceState source : staging.sources()) {
-      long patienceMs = source.recordsFirst() ? SHORT_PATIENCE_MS : Merge.PATIENCE_MS;
+      long patienceMs = source.doesNothingUnheard() ? SHORT_PATIENCE_MS : Merge.PATIENCE_MS;
       if (isAwaited(source) && source.throughMs() < timeMs && waitedMs >= patienceMs) {
         stuck.add(source.name());
       }
@@ -241,8 +255,9 @@ final class Sources {
   }
 
   private boolean isAwaited(SourceState source) {
-    return source.isNumbered()
-        && !source.ended()
-        && !(source.recordsFirst() && stuck.contains(source.name()));
+    return source.action() != null
+        || (source.isNumbered()
+            && !source.ended()
+            && !(source.recordsFirst() && stuck.contains(source.name())));
   }
 }

@@ -3,88 +3,86 @@ package jigsaw.agent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import jigsaw.core.log.Event;
+import java.util.function.Supplier;
 
-/** The actions that a program has recorded and is doing. One that overruns becomes doubt. */
+/**
+ * Runs the library's actions, and tells the agent when each begins and ends. {@link OpenActions}
+ * then doubts one that overruns, or that never ends because its program is killed or closed.
+ */
 final class TimedActions {
-  /** Tells the next run of an overrun, if this one is killed before it can. */
-  interface Witness {
-    /** The result is run once the action is over, and any doubt about it is stored. */
-    Runnable watch(long agoMs, long withinMs);
-  }
-
-  private record Action(Event event, long beganMs) {}
-
   private final SteadyClock clock;
-  private final Consumer<Line> store;
-  private final Witness witness;
-  private final List<Action> unfinished = new ArrayList<>();
-  private boolean closed;
-  private volatile boolean cutShort;
+  private final Consumer<Supplier<List<Line>>> store;
 
-  /** {@code store} takes a line by the steady clock, and returns once that is synced. */
-  TimedActions(SteadyClock clock, Consumer<Line> store, Witness witness) {
+  /**
+   * The unfinished actions' times by the system clock, the earliest first. Only the agent's loop
+   * touches it, so no line that was made earlier on another thread can pass for an action's end.
+   */
+  private final List<Long> openMs = new ArrayList<>();
+
+  private volatile boolean recordsFirst;
+
+  /**
+   * {@code store} makes lines on the agent's loop, and gives them to the agent in one go. It
+   * returns once they are synced, or throws {@link NotRecordedException}.
+   */
+  TimedActions(SteadyClock clock, Consumer<Supplier<List<Line>>> store) {
     this.clock = clock;
     this.store = store;
-    this.witness = witness;
   }
 
-  /** Returns whether {@code record} was quick enough for the action to be run. */
-  boolean run(Event event, long withinMs, Runnable record, Runnable deed) {
-    Action action = new Action(event, nowMs());
-    record.run();
-    Runnable release;
-    synchronized (this) {
-      if (closed) {
-        return false;
-      }
-      release = witness.watch(nowMs() - action.beganMs, withinMs);
-      if (nowMs() > action.beganMs + withinMs) {
-        release.run();
-        return false;
-      }
-      unfinished.add(action);
-    }
+  void promiseToRecordFirst() {
+    recordsFirst = true;
+  }
+
+  /** The same sign of life, with the promise if that has been made. */
+  Line promising(Line sign) {
+    return recordsFirst ? sign.recordingFirst() : sign;
+  }
+
+  /** On the agent's loop: the same line, which names the earliest open action if it should. */
+  Line stamp(Line line) {
+    return openMs.isEmpty() || line.isNumbered() ? line : line.acting(openMs.getFirst());
+  }
+
+  /**
+   * Stores the record, which is by the steady clock, and returns whether that was quick enough for
+   * the deed to be run.
+   */
+  boolean run(Line record, long withinMs, Runnable deed) {
+    long saidMs = Math.max(1, record.timing().saidMs());
+    long sleptMs = clock.sleptMs();
+    boolean runs = false;
     try {
-      deed.run();
+      store.accept(
+          () -> {
+            openMs.add(saidMs);
+            return List.of(stamp(record));
+          });
+      runs = clock.nowMs() + clock.sleptMs() - sleptMs <= record.timeMs() + withinMs;
+      if (runs) {
+        deed.run();
+      }
+      return runs;
     } finally {
-      finish(action, nowMs() > action.beganMs + withinMs);
-      release.run();
+      finish(saidMs, runs ? clock.nowMs() : record.timeMs());
     }
-    return true;
   }
 
-  /** An action that is not over may come at any time, so its program no longer records first. */
-  synchronized void close() {
-    closed = true;
-    cutShort = !unfinished.isEmpty();
+  private void finish(long saidMs, long endMs) {
+    Line end = at(Line.Kind.HANG_UP, endMs).acting(saidMs);
+    Line sign = promising(at(Line.Kind.VOUCH, endMs));
     try {
-      if (cutShort) {
-        unfinished.forEach(this::doubt);
-        store.accept(Line.of(Line.Kind.VOUCH, clock.nowMs()));
-      }
+      store.accept(
+          () -> {
+            openMs.remove(Long.valueOf(saidMs));
+            return openMs.isEmpty() ? List.of(end) : List.of(end, stamp(sign));
+          });
     } catch (NotRecordedException _) {
-      // The agent has failed, and says so as it is closed.
-    }
-    unfinished.clear();
-  }
-
-  boolean areCutShort() {
-    return cutShort;
-  }
-
-  private synchronized void finish(Action action, boolean overran) {
-    if (unfinished.remove(action) && overran) {
-      doubt(action);
+      // The agent is closed or has failed. Its next run finds the action open, and doubts it.
     }
   }
 
-  private void doubt(Action action) {
-    long fromMs = Math.max(0, action.beganMs - clock.sleptMs());
-    store.accept(Line.of(StandIns.of(action.event, fromMs, clock.nowMs() + 1)));
-  }
-
-  private long nowMs() {
-    return clock.nowMs() + clock.sleptMs();
+  private Line at(Line.Kind kind, long steadyMs) {
+    return Line.of(kind, 0).writtenBetween(steadyMs, steadyMs).onSteadyClock(clock);
   }
 }

@@ -150,7 +150,7 @@ final class Timekeeper {
       timed = timed.at(Math.max(0, timed.timeMs() - lagMs));
     }
     timed = firstLines.withKernelsWord(timed);
-    boolean losesTime = !isSure() && !line.isAbsence() && firstLines.losesTime(timed);
+    boolean losesTime = !isSure() && !line.isHangUp() && firstLines.losesTime(timed);
     Receipt receipt = pass(timed);
     if (receipt.refusal() == null) {
       if ((losesTime || receipt.undated()) && isRefusedIfUndated(line)) {
@@ -241,17 +241,19 @@ final class Timekeeper {
   private Receipt pass(Line steady) {
     Line line = steady.shifted(clock.offsetMs());
     boolean sure = clock.isSure();
-    boolean renames = namesOtherConcerns(line);
+    boolean needsNoRoom = namesOtherConcerns(line) || line.isHangUp();
     if (sure && room.isEmpty() && !recorder.isMemoryFull()) {
       doubtIfLoose(line, clock.looseByMs());
-      return renames ? merge.admit(line) : merge.take(line);
+      return needsNoRoom ? merge.admit(line) : merge.take(line);
     }
     noteStart();
     if (overflowed && recorder.hasRoomToWait()) {
       overflowed = false;
       stage(Line.of(Line.Kind.LOST, clock.nowMs()), sure);
     }
-    if (line.kind() != Line.Kind.FINAL && !renames && (overflowed || !recorder.hasRoomToWait())) {
+    if (line.kind() != Line.Kind.FINAL
+        && !needsNoRoom
+        && (overflowed || !recorder.hasRoomToWait())) {
       if (!overflowed) {
         overflowed = true;
         // It ends any off, so that the loss shows even if this run never learns the time.

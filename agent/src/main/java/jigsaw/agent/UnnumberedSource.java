@@ -2,6 +2,7 @@ package jigsaw.agent;
 
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import jigsaw.agent.spool.OpenAction;
 import jigsaw.agent.spool.OpenDoubt.Cause;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;
@@ -23,6 +24,7 @@ final class UnnumberedSource {
   private final SourceDoubts doubts;
   private final UnreportedActions reported;
   private final PositionSource locator;
+  private final OpenActions actions;
   private final LongSupplier clockMs;
   private final long silenceMs;
   private final long countsFromMs;
@@ -38,7 +40,9 @@ final class UnnumberedSource {
       Recorder recorder,
       SourceDoubts doubts,
       UnreportedActions reported,
-      PositionSource locator) {
+      PositionSource locator,
+      OpenActions actions) {
+    this.actions = actions;
     this.log = log;
     this.recorder = recorder;
     this.doubts = doubts;
@@ -56,8 +60,8 @@ final class UnnumberedSource {
     startMs = timeMs;
   }
 
-  /** Stores what the line says of the source. The shift is as in {@link SourceState}. */
-  void describe(Line line, long shiftMs) {
+  /** Stores what the line says of the source. The rest is as in {@link SourceState}. */
+  void describe(Line line, long shiftMs, @Nullable OpenAction action) {
     SourceState was = staging.source(Line.UNNUMBERED);
     boolean ends = line.kind() == Line.Kind.END;
     Concerns concerns = was == null || was.ended() ? Concerns.ALL : was.concerns();
@@ -68,16 +72,32 @@ final class UnnumberedSource {
         || ends
         || shiftMs != was.shiftMs()
         || first != was.recordsFirst()
+        || !Objects.equals(action, was.action())
         || !concerns.equals(was.concerns())) {
-      long timeMs = line.timeMs();
+      long timeMs = action == null ? line.timeMs() : action.sinceMs();
       staging.put(
           new SourceState(
-              Line.UNNUMBERED, 0, 0, timeMs, timeMs, concerns, first, ends, shiftMs, 0));
+              Line.UNNUMBERED,
+              0,
+              0,
+              timeMs,
+              timeMs,
+              concerns,
+              first,
+              ends,
+              shiftMs,
+              0,
+              SourceState.NO_ID,
+              action));
+    }
+    if (action == null) {
+      recorder.doubts().heard(Line.UNNUMBERED, line.earliestMs());
     }
   }
 
   /** Takes a run's first line, of whatever source. {@code alone} is as in {@link Sources#hear}. */
   void closeGapBetweenRuns(Line first, boolean alone) {
+    actions.endBy(Line.UNNUMBERED, heardFromMs(first));
     SourceState earlier = staging.source(Line.UNNUMBERED);
     boolean wasOpen = earlier != null && !earlier.ended();
     if (!first.isNumbered()) {

@@ -7,8 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -208,45 +206,6 @@ class RecoveryTest {
           .isInstanceOf(NotRecordedException.class);
     }
     assertThat(done).containsExactly(5L);
-  }
-
-  @Test
-  void theLibraryDoubtsTheTimeOfAnActionThatOverruns(@TempDir Path folder) throws IOException {
-    RobotAgent.Enrolment enrolment =
-        new RobotAgent.Enrolment(
-            robot.mission, Rig.PLACEMENT, Authority.create().trust(), "robot", Rig.KEY);
-    try (RobotAgent agent = new RobotAgent(enrolment, folder, AgentSettings.DEFAULT, _ -> {})) {
-      agent.recordFirst();
-      Runnable slow =
-          () -> new CompletableFuture<>().completeOnTimeout(0, 300, TimeUnit.MILLISECONDS).join();
-      long seq;
-      do {
-        seq = agent.position(1, 1);
-      } while (!agent.act(Event.emit(0, 1, 1, 5), slow));
-
-      assertThat(agent.position(1, 1)).as("after the emit and a blind").isEqualTo(seq + 3);
-    }
-  }
-
-  @Test
-  void theLibraryDoubtsAnActionThatGoesOnAsItIsClosed() {
-    Rig rig = robot.rig;
-    SteadyClock clock = SteadyClock.following(rig::systemMs);
-    TimedActions actions = new TimedActions(clock, robot::tell, (_, _) -> () -> {});
-    robot.work(10, _ -> robot.alive().recordingFirst());
-    long beganMs = robot.world.wallMs();
-    Runnable slow =
-        () -> {
-          robot.work(3, _ -> robot.alive().recordingFirst());
-          actions.close();
-          robot.restart(10_000, true);
-        };
-    actions.run(robot.picture(0).event(), 250, () -> robot.tell(robot.picture(0)), slow);
-    robot.work(20, _ -> robot.alive().recordingFirst());
-
-    assertThat(blindsAt(beganMs + 1500)).isNotEmpty();
-    assertThat(blindsAt(beganMs + 9000)).isNotEmpty();
-    assertThat(blindsAt(beganMs + 20_000)).isEmpty();
   }
 
   @Test

@@ -58,6 +58,21 @@ class ReleasedSpoolTest {
     assertThat(robot.doubtsPictureAt(robot.world.wallMs() - 5000)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSourcesFirstIdGoesOnWithItsNumbersIfItIsOlderThanItsLastWord(boolean older)
+      throws IOException {
+    upgrade("numbered-stopped");
+    NumbersId id = NumbersId.parse((older ? 0 : STOPPED_MS + 1000) + "-a");
+    robot.number = 12;
+    for (int second = 0; second < 15; second++) {
+      robot.tell(robot.alive().numbered("camera", 12).countedBy(id));
+      robot.work(1, robot::numbered);
+    }
+
+    assertThat(robot.doubtsPictureAt(STOPPED_MS)).isEqualTo(!older);
+  }
+
   private void upgrade(String spool) throws IOException {
     Disk disk = robot.rig.robot.host().disk("spool");
     disk.list().forEach(disk::delete);

@@ -1,5 +1,16 @@
 package jigsaw.robot;
 
+import static jigsaw.robot.RobotLineFields.count;
+import static jigsaw.robot.RobotLineFields.lacking;
+import static jigsaw.robot.RobotLineFields.nameField;
+import static jigsaw.robot.RobotLineFields.parse;
+import static jigsaw.robot.RobotLineFields.sourceName;
+import static jigsaw.robot.RobotLineFields.statedMs;
+import static jigsaw.robot.RobotLineFields.takeActingMs;
+import static jigsaw.robot.RobotLineFields.takeFlag;
+import static jigsaw.robot.RobotLineFields.tellsOfNothing;
+import static jigsaw.robot.RobotLineFields.timeMs;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,17 +18,16 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.agent.Line;
+import jigsaw.agent.NumbersId;
 import jigsaw.agent.Receipt;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
@@ -27,14 +37,13 @@ import jigsaw.core.spec.Roster;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
-import jigsaw.files.text.Times;
 import jigsaw.files.trace.ConcernsJson;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceReader;
+import jigsaw.robot.StreamSources.Speaker;
 import jigsaw.robot.TimedLines.Timed;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -46,7 +55,7 @@ public final class LineInput {
   /** After its last line, a client that takes no reply for so long does not read them. */
   private static final Duration UNREAD_AFTER = Duration.ofSeconds(15);
 
-  private static final String DEFAULT_SOURCE = "main";
+  private static final Concerns NOTHING = Concerns.action("");
 
   /** The doubt for a refused line covers its own time too, if that is no longer ago than this. */
   private static final long PROMPT_MS = 100;
@@ -66,7 +75,7 @@ public final class LineInput {
   private final Supplier<Mission> latest;
   private final LongSupplier steadyMs;
   private final Function<Line, CompletableFuture<Receipt>> agent;
-  private final Returns returns;
+  private final StreamSources sources = new StreamSources();
   private volatile Known known;
 
   /** The last three are a {@link jigsaw.agent.RobotAgent}'s mission, steady clock and submit. */
@@ -79,7 +88,6 @@ public final class LineInput {
     this.latest = latest;
     this.steadyMs = steadyMs;
     this.agent = agent;
-    returns = new Returns();
     known = know(latest.get(), name);
   }
 
@@ -89,7 +97,6 @@ public final class LineInput {
     latest = other.latest;
     steadyMs = other.steadyMs;
     agent = other.agent;
-    returns = other.returns;
     known = other.known;
   }
 
@@ -119,6 +126,11 @@ public final class LineInput {
           }
         }
       }
+      hangUp();
+    } catch (IOException e) {
+      // That is how the death of a client shows that had not read all its replies.
+      hangUp();
+      throw e;
     } finally {
       replies.finish(UNREAD_AFTER);
     }
@@ -166,22 +178,25 @@ public final class LineInput {
       if (!lacking.isEmpty()) {
         throw new IllegalArgumentException("on a socket, add " + String.join("; ", lacking));
       }
-      boolean saysWhether = place == Place.GREETING && fields.hasNonNull("shows_crashes");
-      boolean showsCrashes = takeFlag(fields, "shows_crashes", false);
-      Line line = line(fields, timed, reply);
-      CompletableFuture<Receipt> absence =
-          onSocket && (returns.isReturn(line, this) || saysWhether) && !showsCrashes
-              ? agent.apply(line.absenceBefore().writtenBetween(timed.untilMs(), timed.untilMs()))
-              : CompletableFuture.completedFuture(Receipt.of(0));
+      Speaker speaker = sources.speaker(sourceName(fields), onSocket);
+      CompletableFuture<Receipt> interruption = introduce(speaker, fields, timed);
+      long actingMs = takeActingMs(fields);
+      boolean begins = speaker.act(actingMs);
+      Line line = speaker.stamp(line(fields, timed, reply, speaker.isBelieved()));
       line =
           place == Place.GREETING && line.kind() == Line.Kind.ALIVE
               ? line.as(Line.Kind.VOUCH)
               : line;
-      line = onSocket ? line : line.onStandardInput();
-      // Once it is answered, a client no longer says that it may have crashed unseen.
-      return submit(line)
-          .thenCombine(absence, (own, doubt) -> doubt.mayRetry() ? doubt : own)
-          .handle((receipt, stop) -> tell(reply, receipt, stop).toString());
+      // Once it is answered, a client no longer says that an action was interrupted.
+      CompletableFuture<String> answer =
+          agent
+              .apply(onSocket ? line : line.onStandardInput())
+              .thenCombine(interruption, (own, doubt) -> doubt.mayRetry() ? doubt : own)
+              .handle((receipt, stop) -> tell(reply, receipt, stop).toString());
+      if (begins && line.kind() == Line.Kind.EVENT && line.event().timeMs() == actingMs) {
+        speaker.awaits(answer);
+      }
+      return answer;
     } catch (InputException e) {
       cause = e.problems().getFirst().cause();
     } catch (JacksonException e) {
@@ -193,7 +208,7 @@ public final class LineInput {
     limitsIn(timed, onSocket)
         .ifPresent(
             limits -> {
-              var _ = agent.apply(limits);
+              var _ = agent.apply(sources.speaker(limits.source(), onSocket).stamp(limits));
             });
     if (harmless) {
       return CompletableFuture.completedFuture(reply.toString());
@@ -211,14 +226,23 @@ public final class LineInput {
                     .toString());
   }
 
-  private CompletableFuture<Receipt> submit(Line line) {
-    return agent
-        .apply(line)
-        .thenApply(
-            receipt -> {
-              returns.answered(line, receipt, this);
-              return receipt;
-            });
+  /** Takes the fields with which a source says who it is, and how its last run ended. */
+  private CompletableFuture<Receipt> introduce(Speaker speaker, ObjectNode fields, Timed timed) {
+    JsonNode id = fields.remove("numbers_id");
+    if (id != null) {
+      speaker.identify(NumbersId.parse(id.isString() ? id.asString() : ""));
+    }
+    return fields.path("type").asString("").equals("alive")
+            && takeFlag(fields, "interrupted", false)
+        ? agent.apply(speaker.interruption(timed.untilMs()))
+        : CompletableFuture.completedFuture(Receipt.of(0));
+  }
+
+  /** The stream has ended, and with it each action that its sources had left open. */
+  void hangUp() {
+    for (Line end : sources.hangUps(steadyMs.getAsLong())) {
+      var _ = agent.apply(end);
+    }
   }
 
   /**
@@ -247,11 +271,11 @@ public final class LineInput {
         fields.put("until", until.isNumber() ? (long) Math.ceil(until.asDouble()) : timeMs(until));
         // The reader wants a start that is not after its end.
         boolean dated = fields.putIfAbsent("t", fields.get("until")) != null;
-        Line blind = line(fields, refused, unread);
+        Line blind = line(fields, refused, unread, false);
         return Optional.of(
             dated ? blind : blind.writtenBetween(refused.fromMs(), refused.untilMs()));
       } else if (type.equals("alive") && !concerns.isMissingNode() && !concerns.isNull()) {
-        Line alive = line(fields.put("still", false), refused, unread);
+        Line alive = line(fields.put("still", false), refused, unread, false);
         // Kept lines may follow on a socket, so with no time of its own it vouches for none.
         alive =
             alive.ownTime() || !onSocket
@@ -267,60 +291,13 @@ public final class LineInput {
 
   /** A word that the mission does not know speaks for nothing, until it does. */
   private static Concerns unchecked(JsonNode words) {
-    Concerns nothing = Concerns.action("");
     Concerns all =
         words
             .valueStream()
             .map(word -> word.isString() ? word.asString() : "")
             .map(word -> new Concerns(word).isAll() ? Concerns.action(word) : new Concerns(word))
-            .reduce(nothing, Concerns::and);
-    return all.isAll() ? nothing : all;
-  }
-
-  private static List<String> lacking(ObjectNode fields) {
-    List<String> lacking = new ArrayList<>();
-    String name = nameField(fields);
-    if (!fields.hasNonNull(name)) {
-      lacking.add("'%s', a name that this program keeps".formatted(name));
-    }
-    if (!fields.hasNonNull(name + "_seq")) {
-      lacking.add(
-          "'%s_seq', which counts its events from 1, also across restarts (an 'alive' or 'end' has the last one's, or 0)"
-              .formatted(name));
-    }
-    if (!fields.hasNonNull("t")) {
-      lacking.add("'t', the time in epoch milliseconds");
-    }
-    return lacking;
-  }
-
-  /** Programs may also say {@code feed} and {@code feed_seq}. */
-  private static String nameField(ObjectNode fields) {
-    return fields.has("feed_seq") && !fields.has("source_seq") ? "feed" : "source";
-  }
-
-  private static boolean tellsOfNothing(ObjectNode fields) {
-    return Set.of("alive", "end").contains(fields.path("type").asString(""))
-        && Stream.of("lat", "lon", "kind", "site", "amount", "until").noneMatch(fields::has);
-  }
-
-  /** The time of a line that is refused, if that much can be read. */
-  private static OptionalLong statedMs(byte[] line) {
-    try {
-      return statedMs(parse(line));
-    } catch (JacksonException | IllegalArgumentException e) {
-      return OptionalLong.empty();
-    }
-  }
-
-  private static OptionalLong statedMs(ObjectNode fields) {
-    try {
-      return fields.hasNonNull("t")
-          ? OptionalLong.of(Times.inRange(timeMs(fields.get("t"))))
-          : OptionalLong.empty();
-    } catch (JacksonException | IllegalArgumentException e) {
-      return OptionalLong.empty();
-    }
+            .reduce(NOTHING, Concerns::and);
+    return all.isAll() ? NOTHING : all;
   }
 
   private static ObjectNode tell(ObjectNode reply, Receipt receipt, @Nullable Throwable stop) {
@@ -341,24 +318,32 @@ public final class LineInput {
     return receipt.seq() == 0 ? reply : reply.put("seq", receipt.seq());
   }
 
-  private Line line(ObjectNode fields, Timed timed, ObjectNode reply) {
+  /** Unless its source is believed, it neither records first nor ends any doubt. */
+  private Line line(ObjectNode fields, Timed timed, ObjectNode reply, boolean believed) {
     boolean ownTime = fields.hasNonNull("t");
     JsonNode setByMs = fields.remove("clock_set");
     String field = nameField(fields);
+    String source = sourceName(fields);
     JsonNode number = fields.remove(field + "_seq");
-    JsonNode source = number == null ? null : fields.remove(field);
+    if (number != null) {
+      fields.remove(field);
+    }
+    String type = fields.path("type").asString("");
+    if (!believed
+        && (type.equals("recovered")
+            || (type.equals("alive") && takeFlag(fields, "records_first", false)))) {
+      reply.put(
+          "note", "with no 'numbers_id', neither 'records_first' nor 'recovered' is believed");
+    }
     Line line =
-        switch (fields.path("type").asString("")) {
+        switch (type) {
           case "alive" -> signOfLife(Line.Kind.ALIVE, fields, reply);
           case "end" -> signOfLife(Line.Kind.END, fields, reply);
-          case "recovered" -> recovered(fields);
+          case "recovered" -> believed ? recovered(fields) : forNothing(recovered(fields));
           default -> Line.of(event(fields, reply));
         };
     if (number != null) {
-      line =
-          line.numbered(
-              sourceName(source, field),
-              count(number, "'" + field + "_seq' must be a whole number"));
+      line = line.numbered(source, count(number, "'" + field + "_seq' must be a whole number"));
     }
     if (setByMs != null) {
       line =
@@ -399,15 +384,16 @@ public final class LineInput {
             ConcernsJson.read(concerns, Names.kindsOf(mission()), mission().ownActions()));
   }
 
-  private static boolean takeFlag(ObjectNode fields, String name, boolean byDefault) {
-    JsonNode flag = fields.remove(name);
-    if (flag != null && !flag.isBoolean()) {
-      throw new IllegalArgumentException("'" + name + "' must be true or false");
-    }
-    return flag == null ? byDefault : flag.asBoolean();
+  /** The same recovery, which still takes its number, but is of no action at all. */
+  private static Line forNothing(Line recovery) {
+    return Line.recovered(recovery.event().timeMs(), recovery.event().value(), NOTHING);
   }
 
   private Line recovered(ObjectNode fields) {
+    if (takeFlag(fields, "first_start", false)) {
+      return Line.recoveredFirstStart(
+          fields.hasNonNull("t") ? timeMs(fields.get("t")) : InstantSource.system().millis());
+    }
     if (!fields.hasNonNull("from")
         || !fields.hasNonNull("until")
         || Stream.of("kind", "site", "amount").anyMatch(fields::hasNonNull)) {
@@ -426,38 +412,6 @@ public final class LineInput {
         concerns == null
             ? Concerns.ALL
             : ConcernsJson.read(concerns, Names.kindsOf(mission()), mission().ownActions()));
-  }
-
-  private static String sourceName(@Nullable JsonNode source, String field) {
-    if (source != null && (!source.isString() || source.asString().isEmpty())) {
-      throw new IllegalArgumentException("'" + field + "' must be a name");
-    }
-    return source == null ? DEFAULT_SOURCE : source.asString();
-  }
-
-  private static long timeMs(JsonNode time) {
-    return time.isString()
-        ? Times.parse(time.asString())
-        : count(time, "a time must be RFC 3339 or an integer of epoch milliseconds");
-  }
-
-  private static long count(JsonNode value, String complaint) {
-    if (!value.isIntegralNumber() || !value.canConvertToLong()) {
-      throw new IllegalArgumentException(complaint);
-    }
-    return value.asLong();
-  }
-
-  private static ObjectNode parse(byte[] line) {
-    if (line.length > TimedLines.MAX_LINE_BYTES) {
-      throw new IllegalArgumentException(
-          "the line is longer than " + TimedLines.MAX_LINE_BYTES + " bytes");
-    }
-    if (Json.MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION).readTree(line)
-        instanceof ObjectNode fields) {
-      return fields;
-    }
-    throw new IllegalArgumentException("expected one JSON object on each line");
   }
 
   private Event event(ObjectNode fields, ObjectNode reply) {

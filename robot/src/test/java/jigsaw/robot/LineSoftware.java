@@ -281,6 +281,9 @@ final class LineSoftware implements Software {
 
     final List<Said> kept = new ArrayList<>();
 
+    /** No program here crashes or loses its count. */
+    final String numbersId = Math.max(0, agent.systemMs()) + "-a";
+
     /** Written, and not yet read by the agent. */
     final Deque<Said> pipe = new ArrayDeque<>();
 
@@ -433,6 +436,9 @@ final class LineSoftware implements Software {
           way != Way.SOCKET
               ? LineInput.Place.ONLY_STREAM
               : greeted ? LineInput.Place.CONNECTION : LineInput.Place.GREETING;
+      if (place == LineInput.Place.GREETING && text.endsWith("}")) {
+        text = "{\"numbers_id\":\"" + numbersId + "\"," + text.substring(1);
+      }
       greeted = true;
       TimedLines.Timed read =
           new TimedLines.Timed(

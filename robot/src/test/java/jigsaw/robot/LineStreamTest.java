@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import jigsaw.agent.Line;
+import jigsaw.agent.NumbersId;
 import jigsaw.agent.Receipt;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.EventType;
@@ -63,7 +64,7 @@ class LineStreamTest {
             {"type":"alive"}
             {"type":"collect","kind":"imagery","source":"c","source_seq":1}
             {"type":"alive","feed_seq":0,"t":5}
-            {"type":"alive","feed":"c","feed_seq":0,"t":5,"records_first":true}
+            {"type":"alive","feed":"c","feed_seq":0,"t":5,"records_first":true,"numbers_id":"1-a"}
             {"type":"recovered","source":"c","source_seq":1,"t":9,"from":2,"until":4,"concerns":["emit"]}
             """),
         replies);
@@ -76,10 +77,11 @@ class LineStreamTest {
             reply -> assertThat(reply).contains("\"recorded\":true"),
             reply -> assertThat(reply).contains("\"recorded\":true"));
     assertThat(told.getFirst().kind()).isEqualTo(Line.Kind.LOST);
+    NumbersId id = NumbersId.parse("1-a");
     assertThat(told.subList(1, told.size()))
         .containsExactly(
-            Line.of(Line.Kind.ALIVE, 5).numbered("c", 0).recordingFirst(),
-            Line.recovered(2, 4, Concerns.EMIT).numbered("c", 1));
+            Line.of(Line.Kind.ALIVE, 5).numbered("c", 0).recordingFirst().countedBy(id),
+            Line.recovered(2, 4, Concerns.EMIT).numbered("c", 1).countedBy(id));
   }
 
   @Test

@@ -2,97 +2,129 @@ package jigsaw.robot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import jigsaw.agent.AgentSettings;
-import jigsaw.agent.SimAgent;
-import jigsaw.core.log.Concerns;
-import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
-import jigsaw.core.log.LateRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A client whose file is new cannot know whether an earlier run of its source has crashed. */
+/** A source's numbers show a crash only if it has kept them, which its id tells. */
 class LostNumbersTest {
-  private static final String GREETING =
-      "'type':'alive','clock_set':0,'concerns':['%s'],'shows_crashes':%b";
+  private static final String FIRST = ",'records_first':true";
+  private static final String FIRST_START = "'type':'recovered','first_start':true";
 
-  private final SimAgent agent =
-      new SimAgent(1, AgentSettings.DEFAULT, RobotTruth.mission(List.of(RobotTruth.IMAGERY)));
-  private long fixes;
+  private final SocketRobot robot = new SocketRobot();
+  private final String id = robot.newId();
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void itsAbsenceIsDoubtAlsoInANewRunOfTheAgent(boolean fileIsKept) {
-    work(false);
-    assertThat(agent.log()).isNotEmpty().noneMatch(event -> event.type() == EventType.BLIND);
-    long awayMs = agent.systemMs() + 2000;
-    agent.close(() -> agent.world().after(0, agent.machine()::kill));
-    agent.world().runFor(5000);
-    agent.machine().restart();
-    work(fileIsKept);
+  @CsvSource({"same,false", "same,true", "other,false", "other,true", "none,false", "none,true"})
+  void anotherIdOrNoneIsDoubtSinceTheLastWordInAnyRunOfTheAgent(String next, boolean newRun) {
+    work(next.equals("none") ? "" : id, "");
+    assertThat(robot.blindsOfPictures()).isEmpty();
+    long leftMs = robot.nowMs();
+    if (newRun) {
+      robot.killAgentFor(5000);
+    } else {
+      robot.fly(5);
+    }
+    work(next.equals("same") ? id : next.equals("other") ? robot.newId() : "", "");
 
-    assertThat(blindsAt(awayMs)).hasSize(fileIsKept ? 0 : 1);
+    assertThat(robot.doubtsPictureAt(leftMs - 3000)).isFalse();
+    assertThat(robot.doubtsPictureAt(leftMs)).isEqualTo(!next.equals("same"));
+    assertThat(robot.doubtsPictureAt(leftMs + 4900)).isEqualTo(!next.equals("same"));
+    assertThat(robot.doubtsPictureAt(leftMs + 7000)).isFalse();
   }
 
   @Test
-  void andOutlastsAKillJustAfterTheGreetingIsAnswered() {
-    work(false);
-    long awayMs = agent.systemMs() + 1000;
-    agent.world().runFor(2000);
-    agent.machine().disk().holdSyncs(500);
-    CompletableFuture<String> answer =
-        say(connect(), "camera", 0, GREETING.formatted("collect", false));
+  void thatDoubtOutlastsAPowerCutJustAfterTheGreetingIsAnswered() {
+    work(id, "");
+    long awayMs = robot.nowMs() + 1000;
+    robot.agent.world().runFor(2000);
+    robot.agent.machine().disk().holdSyncs(500);
+    String other = robot.newId();
+    CompletableFuture<String> answer = robot.greet(other);
     for (int step = 0; step < 1000 && !answer.isDone(); step++) {
-      agent.world().runFor(1);
+      robot.agent.world().runFor(1);
     }
     assertThat(answer).isCompletedWithValue("{\"recorded\":true}");
-    agent.machine().crash();
-    agent.machine().restart();
-    work(true);
+    robot.agent.machine().crash();
+    robot.killAgentFor(0);
+    work(other, "");
 
-    assertThat(blindsAt(awayMs)).isNotEmpty();
+    assertThat(robot.doubtsPictureAt(awayMs)).isTrue();
   }
 
-  private List<Event> blindsAt(long timeMs) {
-    return agent.log().stream()
-        .map(LateRecord::unwrapped)
-        .filter(event -> event.type() == EventType.BLIND)
-        .filter(blind -> Concerns.of(blind).collectionOf(RobotTruth.IMAGERY))
-        .filter(blind -> blind.timeMs() <= timeMs && timeMs < blind.value())
-        .toList();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordingFirstIsBelievedOnlyWithAnId(boolean hasId) {
+    work(hasId ? id : "", FIRST);
+    long leftMs = robot.nowMs();
+    robot.fly(40);
+    assertThat(robot.doubtsPictureAt(leftMs + 5000)).isEqualTo(!hasId);
+    work(hasId ? robot.newId() : "", FIRST);
+
+    assertThat(robot.doubtsPictureAt(leftMs + 5000)).isEqualTo(!hasId);
   }
 
-  private LineInput connect() {
-    return new LineInput("robot", agent::mission, agent::steadyMs, agent::submit);
-  }
-
-  private void work(boolean showsCrashes) {
-    agent.world().runFor(1000);
-    LineInput input = connect();
-    var _ = say(input, "gps", fixes, GREETING.formatted("position", true));
-    var _ = say(input, "camera", 0, GREETING.formatted("collect", showsCrashes));
-    for (int second = 0; second < 20; second++) {
-      var _ = say(input, "gps", ++fixes, "'type':'position','lat':50,'lon':10");
-      var _ = say(input, "camera", 0, "'type':'alive'");
-      agent.world().runFor(980);
-    }
-  }
-
-  private CompletableFuture<String> say(
-      LineInput input, String source, long number, String fields) {
-    String line =
-        "{%s,'source':'%s','source_seq':%d,'t':%d}"
-            .formatted(fields, source, number, agent.systemMs());
-    byte[] text = line.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+  @Test
+  void aRecoveryWithNoIdTakesItsNumberAndEndsNoDoubt() {
+    work("", "");
+    long leftMs = robot.nowMs();
+    robot.fly(5);
+    work("", "");
+    long toldMs = robot.nowMs();
     CompletableFuture<String> answer =
-        input.answer(
-            new TimedLines.Timed(text, agent.steadyMs(), agent.steadyMs(), true, true),
-            fields.contains("concerns") ? LineInput.Place.GREETING : LineInput.Place.CONNECTION);
-    agent.world().runFor(10);
-    return answer;
+        robot.cameraRecords(
+            "'type':'recovered','from':%d,'until':%d".formatted(leftMs - 3000, toldMs));
+    robot.watch(10, "");
+
+    assertThat(answer.join()).contains("\"recorded\":true", "numbers_id");
+    assertThat(robot.doubtsPictureAt(leftMs + 2000)).isTrue();
+    assertThat(robot.doubtsPictureAt(toldMs)).isFalse();
+    assertThat(robot.agent.takeTroubles()).anyMatch(one -> one.message().contains("numbers_id"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "records first", "recovers", "is older than the mission"})
+  void aSourceThatWasNeverHeardVouchesOnlyFromItsBirth(String source) {
+    robot.killAgentFor(20_000);
+    long bornMs = robot.nowMs();
+    String born = source.equals("is older than the mission") ? id : robot.newId();
+    robot.killAgentFor(10_000);
+    String promise = source.equals("records first") ? FIRST : "";
+    work(born, promise);
+    if (source.equals("recovers")) {
+      var _ = robot.cameraRecords(FIRST_START);
+    }
+    robot.watch(10, promise);
+
+    assertThat(robot.doubtsPictureAt(RobotTruth.STARTS_MS + 100)).isEqualTo(source.equals("plain"));
+    assertThat(robot.doubtsPictureAt(bornMs - 100)).isEqualTo(source.equals("plain"));
+    assertThat(robot.doubtsPictureAt(bornMs + 100)).isFalse();
+  }
+
+  @Test
+  void aLostFileIsNoFirstStart() {
+    robot.killAgentFor(20_000);
+    work(robot.newId(), "");
+    long leftMs = robot.nowMs();
+    robot.fly(5);
+    work(robot.newId(), "");
+    var _ = robot.cameraRecords(FIRST_START);
+    robot.watch(10, "");
+
+    assertThat(robot.doubtsPictureAt(RobotTruth.STARTS_MS + 100)).isTrue();
+    assertThat(robot.doubtsPictureAt(leftMs + 2000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'a'", "5", "'5-'", "'5-a b'"})
+  void anIdOfAnotherFormIsRefused(String text) {
+    assertThat(robot.greet(",'numbers_id':" + text).join()).contains("false", "'numbers_id' must");
+  }
+
+  private void work(String identity, String promise) {
+    var _ = robot.greet(identity + promise);
+    robot.watch(20, promise);
   }
 }

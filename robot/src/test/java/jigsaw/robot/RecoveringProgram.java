@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * A program that crashes, and recovers by the three steps of robot-clients/README.md. Its sensors
- * go on meanwhile, and keep a log of their own. It speaks as the Python and C clients do.
+ * A program that crashes, and recovers as the clients' {@code recover} does. Its sensors go on
+ * meanwhile, and keep a log of their own. It speaks as the Python and C clients do.
  */
 final class RecoveringProgram implements Software {
   private static final List<String> DEEDS = List.of(RobotTruth.IMAGERY, RobotTruth.EMIT);
@@ -30,6 +30,7 @@ final class RecoveringProgram implements Software {
 
   private final Story story;
   private final SimAgent agent;
+  private final String numbersId;
   private final List<Noted> ownLog = new ArrayList<>();
   private final List<Kept> kept = new ArrayList<>();
   private @Nullable LineInput connection;
@@ -49,6 +50,7 @@ final class RecoveringProgram implements Software {
     this.story = story;
     agent = story.agent;
     crashedAfterMs = agent.systemMs();
+    numbersId = Math.max(0, agent.systemMs()) + "-a";
   }
 
   @Override
@@ -186,7 +188,9 @@ final class RecoveringProgram implements Software {
             ? new Kept(line("", agent.systemMs()).put("source_seq", number + 1), boot, setMs, null)
             : kept.getFirst();
     ObjectNode alive = concerning(line("alive", next.fields.path("t").asLong()));
-    alive.put("source_seq", next.fields.path("source_seq").asLong() - 1);
+    alive
+        .put("numbers_id", numbersId)
+        .put("source_seq", next.fields.path("source_seq").asLong() - 1);
     send(new Kept(alive, next.boot, next.setMs, null), true, LineInput.Place.GREETING);
     List.copyOf(kept).forEach(line -> send(line, true, LineInput.Place.CONNECTION));
   }

@@ -1,7 +1,6 @@
 package jigsaw.robot;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -19,8 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A line that is refused, or taken for a repeat, must not leave its source vouching for more. */
 class SocketLinesTest {
@@ -136,14 +133,14 @@ class SocketLinesTest {
   @ParameterizedTest
   @CsvSource({"12,false", "45,false", "12,true"})
   void aProgramThatReturnsWithTheSameNumberLeavesDoubtUntilItRecovers(int seconds, boolean waits) {
-    watch("");
+    watch(",'numbers_id':'%d-a'".formatted(agent.systemMs()));
     long leftMs = agent.systemMs();
     fly(seconds);
     if (waits) {
       agent.machine().radio().jam();
       agent.machine().stepClock(200);
     }
-    watch("");
+    watch(",'numbers_id':'%d-b'".formatted(agent.systemMs()));
     agent.machine().radio().up();
     watchOn("");
 
@@ -161,9 +158,6 @@ class SocketLinesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new run of the agent does not know that the program had left",
-      withExceptions = MultipleFailuresError.class)
   void soDoesOneThatReturnsToANewRunOfTheAgent() {
     watch("");
     long leftMs = agent.systemMs();
@@ -175,15 +169,16 @@ class SocketLinesTest {
     watchOn("");
 
     assertThat(agent.log()).anyMatch(event -> event.timeMs() > leftMs + 20_000);
-    assertSoftly(bug -> bug.assertThat(doubtsPictureAt(leftMs + 6000)).isTrue());
+    assertThat(doubtsPictureAt(leftMs + 6000)).isTrue();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {",'shows_crashes':true", ",'records_first':true"})
+  @ValueSource(strings = {",'numbers_id':'%2$d-a'", ",'numbers_id':'%1$d-a','records_first':true"})
   void oneWhoseCrashCanHideNothingReturnsWithNoDoubt(String promise) {
-    watch(promise);
+    long bornMs = agent.systemMs();
+    watch(promise.formatted(bornMs, bornMs));
     fly(12);
-    watch(promise);
+    watch(promise.formatted(agent.systemMs(), bornMs));
 
     assertThat(agent.log()).isNotEmpty().noneMatch(event -> event.type() == EventType.BLIND);
   }
@@ -202,7 +197,7 @@ class SocketLinesTest {
   /** Two sources speak on a new connection. Only the camera may have died since the last. */
   private void watch(String promise) {
     input = new LineInput(input);
-    String rest = "'type':'alive','concerns':['position','emit'],'shows_crashes':true";
+    String rest = "'type':'alive','concerns':['position','emit'],'numbers_id':'0-main'";
     say("main", number, agent.systemMs(), rest);
     say("camera", pictures, agent.systemMs(), "'type':'alive','concerns':['collect']" + promise);
     watchOn(promise);

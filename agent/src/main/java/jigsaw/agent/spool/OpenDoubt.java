@@ -33,7 +33,9 @@ public record OpenDoubt(
      * A {@link #SKIP} since which the source's clock was set, so those lines' times are not known.
      * With no numbers, its span is by the robot's clock: the times that a missed action may bear.
      */
-    OUTDATED_SKIP
+    OUTDATED_SKIP,
+    /** A {@link #MISSED} from before the source was first started, whose span it need not know. */
+    BEFORE_FIRST_START
   }
 
   public boolean isOfOtherClock() {

@@ -1,0 +1,120 @@
+package jigsaw.robot;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import jigsaw.agent.AgentSettings;
+import jigsaw.agent.SimAgent;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
+import jigsaw.core.log.RecoveredSpan;
+
+/** A simulated agent with two programs on its socket: one gives fixes, and one is a camera. */
+final class SocketRobot {
+  final SimAgent agent =
+      new SimAgent(1, AgentSettings.DEFAULT, RobotTruth.mission(List.of(RobotTruth.IMAGERY)));
+
+  /** The number of the camera's last event. */
+  long pictures;
+
+  private final String gpsId = newId();
+  private LineInput gps = connect();
+  private LineInput camera = connect();
+  private boolean gpsHasGreeted;
+  private long fixes;
+
+  /** A greeting's field for numbers that begin now. */
+  String newId() {
+    return ",'numbers_id':'%d-a'".formatted(agent.systemMs());
+  }
+
+  long nowMs() {
+    return agent.systemMs();
+  }
+
+  /** The camera opens a new connection. Each further field has a comma before it. */
+  CompletableFuture<String> greet(String fields) {
+    camera = connect();
+    String greeting = "'type':'alive','clock_set':0,'concerns':['collect']" + fields;
+    return say(camera, "camera", pictures, greeting, LineInput.Place.GREETING);
+  }
+
+  CompletableFuture<String> cameraSays(String fields) {
+    return say(camera, "camera", pictures, fields, LineInput.Place.CONNECTION);
+  }
+
+  CompletableFuture<String> cameraRecords(String fields) {
+    pictures++;
+    return cameraSays(fields);
+  }
+
+  /** Returns what ends the camera's present connection, also once it has opened another. */
+  Runnable cameraHangUp() {
+    return camera::hangUp;
+  }
+
+  /** A fix each second, while the camera is silent. */
+  void fly(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      if (!gpsHasGreeted) {
+        gpsHasGreeted = true;
+        String greeting = "'type':'alive','clock_set':0,'concerns':['position']" + gpsId;
+        var _ = say(gps, "gps", fixes, greeting, LineInput.Place.GREETING);
+      }
+      String fix = "'type':'position','lat':50,'lon':10";
+      var _ = say(gps, "gps", ++fixes, fix, LineInput.Place.CONNECTION);
+      agent.world().runFor(980);
+    }
+  }
+
+  /** The same, while the camera says that it is alive. */
+  void watch(int seconds, String fields) {
+    for (int second = 0; second < seconds; second++) {
+      var _ = cameraSays("'type':'alive'" + fields);
+      fly(1);
+    }
+  }
+
+  void killAgentFor(long downMs) {
+    agent.machine().kill();
+    agent.world().runFor(downMs);
+    agent.machine().restart();
+    gps = connect();
+    gpsHasGreeted = false;
+  }
+
+  List<Event> blindsOfPictures() {
+    return agent.log().stream()
+        .map(LateRecord::unwrapped)
+        .filter(event -> event.type() == EventType.BLIND)
+        .filter(blind -> Concerns.of(blind).collectionOf(RobotTruth.IMAGERY))
+        .toList();
+  }
+
+  /** Whether a blind covers a picture of that time, and no recovery does. */
+  boolean doubtsPictureAt(long timeMs) {
+    return blindsOfPictures().stream()
+            .anyMatch(one -> one.timeMs() <= timeMs && timeMs <= one.value())
+        && agent.log().stream()
+            .map(RecoveredSpan::of)
+            .noneMatch(span -> span != null && span.fromMs() <= timeMs && timeMs <= span.untilMs());
+  }
+
+  private LineInput connect() {
+    return new LineInput("robot", agent::mission, agent::steadyMs, agent::submit);
+  }
+
+  private CompletableFuture<String> say(
+      LineInput input, String source, long number, String fields, LineInput.Place place) {
+    String line =
+        "{%s,'source':'%s','source_seq':%d,'t':%d}".formatted(fields, source, number, nowMs());
+    byte[] text = line.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+    CompletableFuture<String> answer =
+        input.answer(
+            new TimedLines.Timed(text, agent.steadyMs(), agent.steadyMs(), true, true), place);
+    agent.world().runFor(10);
+    return answer;
+  }
+}

@@ -91,9 +91,9 @@ public final class Judge {
     return new Judgement(findings, new TreeMap<>(answers), Timing.sum(timings));
   }
 
-  /** A Clear that a late record or a region's totals contradict names the events itself. */
+  /** A Clear that a late record, a stood-down agent's fix or a region's totals contradict names the events itself. */
   private Stream<Verdict.Subject> explainedBy(Verdict verdict) {
-    return verdict.contradicted() && (needsLateRecord(verdict) || sumsUpAnOffender(verdict))
+    return verdict.contradicted() && (needsUnawaited(verdict) || sumsUpAnOffender(verdict))
         ? Stream.of(verdict.subject())
         : verdict.contradicts().stream();
   }
@@ -106,12 +106,17 @@ public final class Judge {
             .anyMatch(agent -> oracle.isToBlame(agent, clear.subject(), named));
   }
 
-  /** Whether its events prove it only with what a late record holds, in one window at least. */
-  private boolean needsLateRecord(Verdict clear) {
+  private boolean wasStoodDown(EventRange range) {
+    return !Delegates.isOne(mission, range.agent())
+        && !mission.service(range.agent()).standDowns().isEmpty();
+  }
+
+  /** Whether its events prove it only with what no Clear waits for, in one window at least. */
+  private boolean needsUnawaited(Verdict clear) {
     Held named = Delegates.named(oracle.trace(), clear.events());
     long from = mission.windowOf(clear.fromMs());
     long through = mission.windowOf(clear.toMs() - 1);
-    return oracle.anyLateRecord(named)
+    return (oracle.anyLateRecord(named) || clear.events().stream().anyMatch(this::wasStoodDown))
         && oracle
                 .pieces(clear.rule())
                 .broken(clear.place(), from, through, Held.timely(named))

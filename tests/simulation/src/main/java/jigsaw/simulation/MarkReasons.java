@@ -136,8 +136,8 @@ final class MarkReasons {
   }
 
   /**
-   * Whether the proof needs a late record, or what an agent wrote by itself after it had left.
-   * Neither breaks a limit.
+   * Whether the proof needs a late record, a stood-down agent's fix, or what an agent wrote by
+   * itself after it had left. None breaks a limit.
    */
   boolean needsNoOffender(Verdict clear) {
     Held named = Held.named(clear.events());
@@ -149,6 +149,7 @@ final class MarkReasons {
                         .anyMatch(
                             event ->
                                 LateRecord.heldBy(event) != null
+                                    || mission.service(range.agent()).standDowns().holds(event.timeMs())
                                     || isLeaversOwn(range.agent(), event)))
         && truth
             .cellsOf(clear.subject())

@@ -3,6 +3,8 @@ package jigsaw.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import jigsaw.mission.query.Selection;
+import java.util.NavigableMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,16 +89,42 @@ class BorderOrdersTest {
         .isEqualTo(revision);
   }
 
+  private static StintOrders stintOrdersFor(String agent) {
+    return new StintOrders(
+        List.of(agent),
+        "",
+        MissionChanges.SOON,
+        _ -> {
+          throw new IllegalStateException("no shard is asked");
+        });
+  }
+
+  /** The cell has room for f-1 alone, and lies far beyond the range of w-1. */
+  @Test
+  void aStoodDownRobotIsCarriedPastAFarCellFreelyAndCountsInsideIt() {
+    regions.order("west", stintOrdersFor("w-1").standDown(true, 0));
+    world.runFor(2 * WINDOW_MS);
+    long carriedMs = regions.intoNextWindow(0);
+    for (double eastM = 100; eastM < Borderland.FAR_M; eastM += 1000) {
+      regions.robot("w-1").jumpTo(eastM);
+      world.runFor(500);
+    }
+    long enteredMs = regions.intoNextWindow(1000) ;
+    regions.robot("w-1").jumpTo(Borderland.FAR_M);
+    world.runFor(3 * WINDOW_MS);
+
+    NavigableMap<Long, Verdict> cell = regions.place(regions.any("far"), 2, "far");
+    assertThat(cell.subMap(carriedMs, enteredMs).values()).hasSize(2).allMatch(Verdict::isAllClear);
+    assertThat(cell.subMap(enteredMs, enteredMs + 3 * WINDOW_MS).values())
+        .extracting(Verdict::answer)
+        .containsExactly(Answer.VIOLATION, Answer.VIOLATION, Answer.VIOLATION);
+    assertThat(regions.scan(regions.any("west"), new Selection(Verdict.LIMITS, "w-1", 0, Mission.NO_END)))
+        .noneMatch(record -> record.answer() == Answer.VIOLATION);
+  }
+
   @Test
   void anAgentIsStoodDownDuringACutButResumedOnlyOnceItsNewNeighbourHasHeard() {
-    StintOrders orders =
-        new StintOrders(
-            List.of("w-1"),
-            "",
-            MissionChanges.SOON,
-            _ -> {
-              throw new IllegalStateException("no shard is asked");
-            });
+    StintOrders orders = stintOrdersFor("w-1");
     Administration.Change resume =
         orders.resume(new Fix(0, Field.lat(0), Field.lon(Borderland.EAST_M)), 100);
     regions.cutOff("west");

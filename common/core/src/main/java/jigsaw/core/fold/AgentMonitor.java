@@ -74,6 +74,7 @@ public final class AgentMonitor {
     if (!LatePieces.isExcused(event, late, RecoveredSpan.of(event), rosterHistory.service())) {
       limits.accept(event);
     }
+    limits.checkLate(event, late);
     boolean lateAction = late != null && late.type() != EventType.POSITION;
     Urgency urgency =
         lateAction || breachedWindows.max() > lastBreached ? Urgency.NOW : Urgency.LATER;

@@ -52,11 +52,28 @@ final class AgentTracks {
     boolean closes = after != null && cutBetween(run.last(), after);
     if (!standDowns.holds(countedMs(run.first()))) {
       foldInStint(run, opens ? null : before, closes ? null : after);
+      foldIfCarried(before, run.first());
+      foldIfCarried(run.last(), after);
     } else if (counts(run.first())) {
-      for (int rule = presence.nextClearBit(0);
-          rule < tracks.length;
-          rule = presence.nextClearBit(rule + 1)) {
-        tracks[rule].fold(run, null, null);
+      for (int rule = 0; rule < tracks.length; rule++) {
+        if (presence.get(rule)) {
+          tracks[rule].carried(ifCounted(before), run, ifCounted(after));
+        } else {
+          tracks[rule].fold(run, null, null);
+        }
+      }
+    }
+  }
+
+  /** Folds the way between two consecutive events, if the agent was stood down at either. */
+  private void foldIfCarried(@Nullable EventView earlier, @Nullable EventView later) {
+    if (earlier != null
+        && later != null
+        && counts(earlier)
+        && counts(later)
+        && (standDowns.holds(earlier.timeMs()) || standDowns.holds(later.timeMs()))) {
+      for (Track track : tracks) {
+        track.carried(earlier, null, later);
       }
     }
   }

@@ -48,10 +48,13 @@ final class Excursions {
   /** Those that it reports for. */
   private final List<Rule> rules;
 
+  private final boolean readsPositions;
+
   private boolean anyReported;
 
   private Excursions(Rulebook rulebook, int agent, int firstRule, FoldSink sink) {
     rules = rulebook.rules().subList(firstRule, rulebook.rules().size());
+    readsPositions = rules.stream().anyMatch(rule -> rule.filter().reads().position());
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.agent = agent;
@@ -117,6 +120,13 @@ final class Excursions {
         report(run.action(i), run.action(i).timeMs(), false, null);
       }
     }
+    if (readsPositions && mission.service(agent).standDowns().holds(run.first().timeMs())) {
+      // A robot that is carried leaves its bound and breaks no limit, but its fixes still count.
+      for (int i = 0; i < run.size(); i++) {
+        EventView fix = run.get(i);
+        note(fix, fix.timeMs() + mission.tolerance().longestPromptGapMs(), null);
+      }
+    }
     Event held = run.late();
     if (held != null && held.timeMs() >= mission.countsFromMs(agent)) {
       // Only with no tolerance can a late fix begin a stay that lasts up to its record.
@@ -146,8 +156,7 @@ final class Excursions {
     long throughMs = Math.min(stayedThroughMs, standDowns.nextFromMs(event.timeMs()) - 1);
     for (Rule rule : rules) {
       Filter filter = rule.filter();
-      if (filter.takes(event)
-          && !(standDowns.holds(event.timeMs()) && rule.filter().reads().position())) {
+      if (filter.takes(event)) {
         if (beyond) {
           report(rule, event, filter.lastsThroughMs(event, throughMs), "", origin);
         }

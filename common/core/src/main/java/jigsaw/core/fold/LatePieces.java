@@ -1,5 +1,6 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.spec.Tolerance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -156,7 +157,7 @@ final class LatePieces {
                 sink.doubt(Doubt.ofLatePiece(rule.index(), place, agent, 1, fromMs, fromMs + 999)));
   }
 
-  /** Takes an action that no Clear has waited for, since its agent was stood down. */
+  /** Takes a deed that no Clear has waited for, since its agent was stood down. */
   void noteUnawaited(Event action) {
     noteRuledOut(action, action.timeMs());
     announce(rulebook, agent, action, action.timeMs(), tracks, sink);
@@ -185,11 +186,8 @@ final class LatePieces {
   }
 
   private static List<Rule> rulesCounting(Rulebook rulebook, int agent, EventView event) {
-    if (isEarly(rulebook, agent, event)) {
-      return InheritedCollects.rulesCounting(rulebook, agent, event);
-    }
-    return rulebook.mission().service(agent).standDowns().holds(event.timeMs())
-        ? rulebook.rules().stream().filter(rule -> !rule.filter().reads().position()).toList()
+    return isEarly(rulebook, agent, event)
+        ? InheritedCollects.rulesCounting(rulebook, agent, event)
         : rulebook.rules();
   }
 

@@ -1,5 +1,6 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.spec.Tolerance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -250,13 +251,7 @@ final class LimitsCheck {
       report(Limit.RETIRED, event, 0);
     }
     checkClock(event);
-    if (!standDowns.isEmpty()
-        && actsWhileStoodDown(
-            rulebook,
-            agent,
-            event.type() == EventType.OTHER ? LateRecord.unwrapped(event.toEvent()) : event)) {
-      report(Limit.STOOD_DOWN, event, 0);
-    }
+    checkStoodDown(event, event);
     if (standDowns.holds(event.timeMs())) {
       return;
     }
@@ -290,11 +285,30 @@ final class LimitsCheck {
     }
   }
 
-  /** Whether it is an action, and its agent was stood down at its time. */
-  static boolean actsWhileStoodDown(Rulebook rulebook, int agent, EventView event) {
-    return rulebook.mission().service(agent).standDowns().holds(event.timeMs())
-        && event.timeMs() >= rulebook.mission().countsFromMs(agent)
-        && switch (event.type()) {
+  /** Checks the event that a late record holds, if it holds one. Only a stand-down binds that. */
+  void checkLate(EventView record, @Nullable Event held) {
+    if (held != null) {
+      checkStoodDown(record, held);
+    }
+  }
+
+  private void checkStoodDown(EventView logged, EventView deed) {
+    if (!standDowns.isEmpty()
+        && standDowns.holds(deed.timeMs())
+        && deed.timeMs() >= mission.countsFromMs(agent)
+        && (isAloft(deed) || isAction(deed))) {
+      report(Limit.STOOD_DOWN, logged, 0);
+    }
+  }
+
+  /** A blind only repeats the height of the fix before it. */
+  private boolean isAloft(EventView event) {
+    return event.type() != EventType.BLIND
+        && event.height().aglM() > mission.tolerance().heightM();
+  }
+
+  private boolean isAction(EventView event) {
+    return switch (event.type()) {
           case EMIT, COLLECT -> true;
           case OTHER ->
               rulebook.rules().stream()

@@ -133,6 +133,7 @@ final class OrderedChecks {
       if (!isExcused(run)) {
         limits.accept(run);
       }
+      limits.checkLate(first, run.late());
       // No marker of a retired agent proves its stays, so its next event can prove a long one.
       Event stayedAt = first.timeMs() >= leavesMs ? positionTracker.lastCountedFix() : null;
       if (stayedAt != null) {
@@ -156,6 +157,7 @@ final class OrderedChecks {
         limits.inspect(run.get(i));
         strayCheck.inspect(run.get(i));
       }
+      limits.checkLate(run.first(), run.late());
       if (excursions != null) {
         excursions.inspect(run);
       }

@@ -29,6 +29,15 @@ public interface Track {
     fold(run, null, null);
   }
 
+  /**
+   * For a rule that reads positions, takes the place of {@link #fold} and {@link #moved} for the
+   * time in which the agent is stood down.
+   *
+   * @param run null if {@code after} follows {@code before} at once
+   */
+  default void carried(
+      @Nullable EventView before, @Nullable DecodedRun run, @Nullable EventView after) {}
+
   /** Without a tolerance: a late fix holds until the agent's next event, at that time or before. */
   default void mayHaveStayed(Event late, long untilMs) {}
 

@@ -43,6 +43,14 @@ public record Tolerance(long clockMs, double fixM, long silenceMs, double height
     return new Tolerance(clockMs, fixM, silenceMs, newHeightM);
   }
 
+  /**
+   * A longer gap between two events of an agent that is stood down is a silence, across which they
+   * prove no stay. With no tolerance it is the default's {@code silenceMs}.
+   */
+  public long longestPromptGapMs() {
+    return isNone() ? DEFAULT.silenceMs : silenceMs;
+  }
+
   /** The clock error, rounded up to whole seconds. */
   public long clockSeconds() {
     return Math.ceilDiv(clockMs, 1000);

@@ -13,7 +13,7 @@ public enum Limit {
   /** It acted after the time from which an operator had stated that it could do nothing more. */
   RETIRED,
   RANGE,
-  /** It acted while it was stood down. */
+  /** It acted or flew while it was stood down. */
   STOOD_DOWN,
   /** It cannot have been within the radius in which it was said to resume. */
   RESUME_RADIUS,

@@ -10,6 +10,12 @@ import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.log.LateRecord;
+import jigsaw.core.log.Height;
+import java.util.Objects;
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.change.StintChanges;
@@ -88,6 +94,91 @@ class StandDownTest {
     shard.decide(604);
     assertThat(shard.verdict(ZONES, 30).contradicted()).isTrue();
     assertThat(brokenLimits(shard)).containsOnly(Limit.STOOD_DOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsFixesMeanwhileCountInACellAndMarkAClearIfTheyComeLate(boolean late) {
+    ScriptedShard shard = withOneStoodDownAndOneInTheCell(true);
+    if (late) {
+      shard.run(20, 600, 1);
+    }
+    shard.record(0, Event.position(at(15), lat(0), lon(0)));
+    shard.run(20, 20, 1);
+    shard.restart();
+    shard.decide(604);
+
+    assertThat(shard.verdict(CELLS, 10).answer()).isEqualTo(late ? Answer.CLEAR : Answer.VIOLATION);
+    assertThat(shard.verdict(CELLS, 10).contradicted()).isEqualTo(late);
+    assertThat(shard.verdict(CELLS, 10).events()).extracting(EventRange::agent).contains(0, 1);
+    assertThat(brokenLimits(shard)).isEmpty();
+  }
+
+  @Test
+  void oneJustOutsideAFullCellPutsItsClearInQuestion() {
+    ScriptedShard shard = withOneStoodDownAndOneInTheCell(true);
+    shard.run(20, 30, 1);
+    shard.record(0, Event.position(at(15), lat(0), lon(13)));
+    shard.decide(34);
+
+    assertThat(shard.verdict(CELLS, 10).evidence()).isEqualTo(Evidence.LOST);
+    assertThat(shard.verdict(CELLS, 20).isAllClear()).isTrue();
+  }
+
+  /** It is in the cell at 19 s, and next heard so much later. Only then could it fill the next. */
+  @ParameterizedTest
+  @CsvSource({"3, true, true", "3, false, true", "12, true, false", "12, false, false"})
+  void theyProveAStayOnlyUpToAPromptNextEvent(int gapS, boolean tolerant, boolean stayed) {
+    ScriptedShard shard = withOneStoodDownAndOneInTheCell(tolerant);
+    shard.record(0, Event.off(at(19), lat(0), lon(0), at(500)));
+    shard.seal(20, 0);
+    if (!stayed) {
+      shard.seal(30, 0);
+    }
+    shard.record(0, Event.position(at(19 + gapS), lat(0), lon(2000)));
+    shard.run(20, 40, 1);
+
+    assertThat(shard.verdict(CELLS, 10).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(shard.verdict(CELLS, 20).answer())
+        .isEqualTo(stayed ? Answer.VIOLATION : Answer.CLEAR);
+    assertThat(shard.verdict(CELLS, 30).isAllClear()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false,", "5, false,", "6, false, STOOD_DOWN", "1, true,", "80, true, STOOD_DOWN"})
+  void aRideInAVanBreaksNoLimitAndAFlightDoes(int aglM, boolean late, @Nullable Limit broken) {
+    ScriptedShard shard =
+        new ScriptedShard(
+            Edits.endless(agent("a", 100).withTether(new Tether(lat(0), lon(100), 200)))
+                .withTolerance(Tolerance.DEFAULT));
+    shard.record(0, Event.off(at(0), lat(0), lon(100), at(10)));
+    standDown(shard, 10);
+    shard.run(10, 10, 0);
+    for (int second = 10; second < 50; second++) {
+      // It is far faster than the robot, soon out of its range, and climbs a hill.
+      Event fix =
+          Event.position(at(second), lat(500), lon(40 * second)).at(new Height(aglM, 20 * second));
+      Event nowhere = Event.position(at(second) + 500, 0, 0);
+      shard.record(0, late ? Objects.requireNonNull(LateRecord.holding(fix, nowhere)) : fix);
+    }
+    shard.run(50, 50, 0);
+
+    assertThat(brokenLimits(shard).stream().distinct())
+        .containsExactlyElementsOf(Stream.ofNullable(broken).toList());
+    assertThat(shard.feed())
+        .filteredOn(record -> record.rule() != Verdict.LIMITS)
+        .allMatch(Verdict::isAllClear);
+  }
+
+  private static ScriptedShard withOneStoodDownAndOneInTheCell(boolean tolerant) {
+    Mission mission = Edits.endless(agent("a", 3000), agent("b", 0));
+    ScriptedShard shard =
+        new ScriptedShard(tolerant ? mission.withTolerance(Tolerance.DEFAULT) : mission);
+    shard.record(1, Event.off(at(0), lat(0), lon(0), at(3600)));
+    standDown(shard, 10);
+    shard.run(10, 10, 0, 1);
+    shard.seal(40, 1);
+    return shard;
   }
 
   @Test

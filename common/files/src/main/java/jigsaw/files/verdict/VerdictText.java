@@ -240,7 +240,7 @@ public final class VerdictText {
       case MAX_EMIT -> "it emitted more than its max_emit of " + agent.maxEmit() + " in a window";
       case CLOCK -> "its clock ran backwards";
       case TWO_ACCOUNTS -> "it gave two accounts of one event or window";
-      case STOOD_DOWN -> "it acted while it was stood down";
+      case STOOD_DOWN -> "it acted or flew while it was stood down";
       case RESUME_RADIUS -> "it was beyond the radius in which it was resumed";
       case RETIRED -> "it recorded an event after it was retired or declared lost";
       case OFF -> "it recorded an event while it had promised to be off";

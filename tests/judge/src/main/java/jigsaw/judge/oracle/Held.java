@@ -12,8 +12,8 @@ public interface Held {
 
   boolean event(int agent, int seq);
 
-  /** Whether what its late records hold counts. */
-  default boolean lateRecords() {
+  /** Whether what no Clear waits for counts: late records, and the fixes of a stand-down. */
+  default boolean unawaited() {
     return true;
   }
 
@@ -56,7 +56,7 @@ public interface Held {
     };
   }
 
-  /** This evidence without what late records hold. */
+  /** This evidence without what no Clear waits for. */
   static Held timely(Held events) {
     return new Held() {
       @Override
@@ -75,7 +75,7 @@ public interface Held {
       }
 
       @Override
-      public boolean lateRecords() {
+      public boolean unawaited() {
         return false;
       }
     };

@@ -1,5 +1,6 @@
 package jigsaw.judge.oracle;
 
+import jigsaw.core.spec.StandDown;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,9 @@ final class Leeways {
       if (rule.type() == OracleRule.Type.OCCUPANCY && event.hasFix()) {
         int next = trace.nextAboutPosition(agent, seq);
         addPresence(event, next <= log.size() ? log.event(next) : null, counts);
+        if (counts) {
+          addWhileStoodDown(seq, event, OracleStint.isCarriedTo(trace, agent, seq + 1));
+        }
       } else if (mayBeInMission(event) && rule.type() == OracleRule.Type.BUDGET) {
         addEmit(event);
       } else if (mayBeInMission(event) && rule.type() == OracleRule.Type.COLLECTION) {
@@ -118,6 +122,7 @@ final class Leeways {
       addEmit(late);
     } else if (rule.type() == OracleRule.Type.OCCUPANCY && late.hasFix()) {
       addPresence(late, Event.position(tolerance.isNone() ? stampMs : late.timeMs(), 0, 0), true);
+      addWhileStoodDown(seq, late, false);
     }
     lateSeq = 0;
     sureFromMs = 0;
@@ -269,6 +274,30 @@ final class Leeways {
           && surelyHigh(cell, next, tolerance.fixM() - INWARD_M)) {
         addDetour(event, next, cell);
       }
+    }
+  }
+
+  /** No Clear waits for such a fix, so like a late record it may mark one. */
+  private void addWhileStoodDown(int seq, Event fix, boolean goesOn) {
+    long t = fix.timeMs();
+    long nextMs = goesOn ? log.timeMs(seq + 1) : t;
+    double radiusM = tolerance.fixM() + metresPerMs * (double) (clockMs + nextMs - t);
+    double outwardM = tolerance.isNone() ? 0 : radiusM * 1.001 + OUTWARD_M;
+    for (StandDown standDown : mission.service(agent).standDowns().all()) {
+      within = new OracleStint(standDown.fromMs(), standDown.untilMs(), null);
+      long fromMs = inStint(t - clockMs);
+      long toMs = inStint(nextMs + clockMs + 1);
+      if (fromMs == toMs) {
+        continue;
+      }
+      lateSeq = seq;
+      for (int cell : placesWithin(outwardM, fix)) {
+        double upwardM = outwardM - tolerance.fixM() + tolerance.heightM();
+        if (rule.terms().mayHold(agent, cell, fix, outwardM, upwardM)) {
+          addPossible(cell, fromMs, toMs, agent, 1);
+        }
+      }
+      lateSeq = 0;
     }
   }
 

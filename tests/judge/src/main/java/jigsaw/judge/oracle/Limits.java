@@ -72,12 +72,7 @@ public final class Limits {
         offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
         continue;
       }
-      Event deed = LateRecord.unwrapped(event);
-      if ((deed.type() == EventType.EMIT
-              || deed.type() == EventType.COLLECT
-              || rules.stream().anyMatch(rule -> rule.mostAmount(deed) > 0))
-          && deed.timeMs() >= mission.startsMs()
-          && OracleStint.at(mission, index, deed.timeMs()) == null) {
+      if (worksWhileStoodDown(event) || worksWhileStoodDown(LateRecord.unwrapped(event))) {
         add(Limit.STOOD_DOWN, event, true);
       }
       if (!serves(event)) {
@@ -117,6 +112,16 @@ public final class Limits {
       latestMs = Math.max(latestMs, event.timeMs());
     }
     return breaches;
+  }
+
+  private boolean worksWhileStoodDown(Event deed) {
+    return deed.timeMs() >= mission.startsMs()
+        && OracleStint.at(mission, index, deed.timeMs()) == null
+        && (deed.type() == EventType.EMIT
+            || deed.type() == EventType.COLLECT
+            || rules.stream().anyMatch(rule -> rule.mostAmount(deed) > 0)
+            || (deed.type() != EventType.BLIND
+                && deed.height().aglM() > mission.tolerance().heightM()));
   }
 
   /** Whether the agent serves at the event's time. Nothing of an earlier stint binds it. */

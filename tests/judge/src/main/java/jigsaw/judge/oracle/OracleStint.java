@@ -39,12 +39,30 @@ public record OracleStint(long fromMs, long toMs, @Nullable Fix base) {
   }
 
   /**
-   * The end of what an event of that time says about where its agent is. It says nothing while that
-   * is stood down.
+   * The end of the time in service for which an event of that time says where its agent is. There
+   * is none if that is stood down.
    */
   public static long endOf(Mission mission, int agent, long stampMs) {
     OracleStint stint = at(mission, agent, stampMs);
     return stint == null ? stampMs : stint.toMs;
+  }
+
+  /**
+   * Whether that event exists, follows the one before with no silence between them, and the agent
+   * is stood down at either.
+   */
+  static boolean isCarriedTo(Trace trace, int agent, int seq) {
+    OracleLog log = trace.log(agent);
+    if (seq > log.size()) {
+      return false;
+    }
+    Mission mission = trace.mission();
+    long silenceMs = mission.tolerance().isNone() ? 3000 : mission.tolerance().silenceMs();
+    long gapMs = log.timeMs(seq) - log.timeMs(seq - 1);
+    return gapMs >= 0
+        && gapMs <= silenceMs
+        && (at(mission, agent, log.timeMs(seq - 1)) == null
+            || at(mission, agent, log.timeMs(seq)) == null);
   }
 
   /** The fix, unless the agent has been resumed since. */

@@ -1,5 +1,6 @@
 package jigsaw.judge.oracle;
 
+import jigsaw.core.spec.StandDown;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -239,7 +240,7 @@ public final class Pieces {
     for (int seq = visit.firstSeq; seq <= visit.lastSeq; seq++) {
       Event event = visit.late ? LateRecord.unwrapped(log.event(seq)) : log.event(seq);
       if ((rule.type() == OracleRule.Type.BUDGET && rule.leastAmount(event) == 0)
-          || (visit.late && !held.lateRecords())
+          || (visit.late && !held.unawaited())
           || !held.event(visit.agent, seq)
           || !counts(visit.agent, place, event)) {
         continue;
@@ -264,7 +265,33 @@ public final class Pieces {
               WeightedSpans.ADDS_UP,
               rule.leastAmount(event));
         }
-        case OCCUPANCY -> addStay(visit.agent, place, t, stayedUntilMs(visit, event, held), tally);
+        case OCCUPANCY -> {
+          addStay(visit.agent, place, t, stayedUntilMs(visit, event, held), tally);
+          if (held.unawaited()) {
+            addStayWhileStoodDown(place, visit, event, held, tally);
+          }
+        }
+      }
+    }
+  }
+
+  /** In a stand-down only a prompt next event proves more than the instant. */
+  private void addStayWhileStoodDown(
+      int place, Visit visit, Event event, Held held, WeightedSpans tally) {
+    int agent = visit.agent;
+    int next = (int) event.seq() + 1;
+    long untilMs = event.timeMs() + 1;
+    for (StandDown standDown : mission.service(agent).standDowns().all()) {
+      if (!visit.late
+          && !Loss.names(event, "position")
+          && OracleStint.isCarriedTo(trace, agent, next)
+          && held.event(agent, next)) {
+        untilMs = Math.max(untilMs, trace.log(agent).timeMs(next));
+      }
+      long fromMs = Math.max(event.timeMs(), standDown.fromMs());
+      long toMs = Math.min(untilMs, standDown.untilMs());
+      if (fromMs < toMs) {
+        addStay(agent, place, fromMs, toMs, tally);
       }
     }
   }

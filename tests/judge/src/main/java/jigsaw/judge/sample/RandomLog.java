@@ -141,9 +141,10 @@ public final class RandomLog {
     heightM = cheats() ? random.nextInt(60) : heightM + Math.clamp(goalM - heightM, -mostM, mostM);
     heightMs = Math.max(event.timeMs(), nowMs);
     int given = random.nextInt(flaky ? 4 : 24);
+    boolean isInAVan = honest && OracleStint.at(mission, agent, event.timeMs()) == null;
     return event.at(
         new Height(
-            given < 2 ? Double.NaN : heightM,
+            given < 2 ? Double.NaN : isInAVan ? 0 : heightM,
             given % 2 == 0 && given < 4 ? Double.NaN : heightM + RandomTerms.GROUND_M));
   }
 

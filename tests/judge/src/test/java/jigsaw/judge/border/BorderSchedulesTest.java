@@ -7,6 +7,7 @@ import static jigsaw.judge.border.BorderScene.ZONE;
 import static jigsaw.judge.border.BorderScene.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import jigsaw.core.change.StintChanges;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -584,6 +585,22 @@ class BorderSchedulesTest {
           assertThat(scene.owners(CELL, "border", 18))
               .isEqualTo(leaves ? CLEAR : "violation complete w-2 e-2");
         });
+  }
+
+  @Test
+  void aGuestThatIsStoodDownStillMakesACrowdByItsFixes() {
+    scene.runTo(5);
+    // West has not heard of the order.
+    List<Integer> guest = List.of(new Roster(scene.east.mission()).agentNamed("e-2"));
+    scene.east.amend(
+        new StintChanges(scene.east.mission(), at(10), 0).standDown(guest).orElseThrow().mission());
+    scene.runTo(11);
+    fly("w-2", -1, 11);
+    fly("e-2", 1, 21);
+    scene.runTo(45);
+
+    assertThat(scene.owners(CELL, "border", 5)).isEqualTo(CLEAR);
+    assertThat(scene.owners(CELL, "border", 35)).isEqualTo(JOINT);
   }
 
   private void parkUnderAPermit(boolean tolerant) {

@@ -55,7 +55,7 @@ final class StintCommands {
   @Command(
       name = "stand-down",
       description =
-          "Takes agents out of service until they are resumed. They may be carried anywhere.")
+          "Takes agents out of service until they are resumed. They may be carried anywhere, and what they still report counts.")
   static final class Suspend implements Callable<Integer> {
     @Mixin private OrderOptions order = new OrderOptions();
     @Mixin private Chosen chosen = new Chosen();

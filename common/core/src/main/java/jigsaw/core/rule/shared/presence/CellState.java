@@ -216,14 +216,19 @@ final class CellState implements PlaceState, Outlook {
     return standDowns.isEmpty()
         ? stays
         : stays.stream()
-            .map(stay -> near ? stay.inEachStint(standDowns) : stay.inFirstStint(standDowns))
+            .map(
+                stay ->
+                    stay.carried()
+                        ? List.of(stay)
+                        : near ? stay.inEachStint(standDowns) : stay.inFirstStint(standDowns))
             .flatMap(List::stream)
             .toList();
   }
 
   /** Whether the agent may still be inside after this stay. */
   private boolean isOpen(int agent, Stay stay) {
-    return stay.open() && !mission.service(agent).standDowns().holds(stay.toMs());
+    return stay.open()
+        && (stay.carried() || !mission.service(agent).standDowns().holds(stay.toMs()));
   }
 
   private int countInside() {

@@ -1,5 +1,6 @@
 package jigsaw.core.rule.shared.presence;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.filter.Airspace;
@@ -29,14 +30,14 @@ final class NearStays {
   private final Rule rule;
   private final Mission mission;
   private final Tolerance tolerance;
-  private final FoldSink sink;
+  private final Consumer<Presence> found;
 
-  NearStays(StaySummary summary, FoldSink sink) {
+  NearStays(StaySummary summary, Consumer<Presence> found) {
     this.summary = summary;
     this.rule = summary.rule();
     this.mission = rule.mission();
     this.tolerance = mission.tolerance();
-    this.sink = sink;
+    this.found = found;
   }
 
   /** How far from the nearer of two fixes, so long apart, the agent can have been. */
@@ -92,7 +93,7 @@ final class NearStays {
     for (int cell : rule.places().touching(flown, firstMs)) {
       List<Stay> stays = new Walk(agent, cell, limits, radiusM).along(events, untilMs, opening);
       if (!stays.isEmpty() && !summary.isFencedOff(cell, limits, events)) {
-        sink.fact(new Near(Presence.of(rule, cell, agent, stays)));
+        found.accept(Presence.of(rule, cell, agent, stays));
       }
     }
   }

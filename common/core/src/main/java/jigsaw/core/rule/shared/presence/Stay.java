@@ -23,6 +23,8 @@ import jigsaw.core.spec.StandDowns;
  * @param open whether the agent was still inside at the last of the events. A near stay with a
  *     promise is open only if the log itself puts the agent inside
  * @param vouchedIn see {@link jigsaw.core.rule.Promise}
+ * @param carried whether it is one of {@link CarriedStays}. Any other ends at a stand-down, since
+ *     its squad may not have heard of that, and may have proved it across a silence
  */
 record Stay(
     long fromMs,
@@ -32,12 +34,32 @@ record Stay(
     long firstSeq,
     long lastSeq,
     boolean open,
-    int vouchedIn) {
+    int vouchedIn,
+    boolean carried) {
   /** No stay is this long, so in place of a length it says that two follow. */
   private static final int TWO_LENGTHS = 0;
 
   /** Nor is the first of those two, so there it says that a version and three lengths follow. */
   private static final int THREE_LENGTHS = 0;
+
+  /**
+   * In place of a version, it marks a carried stay. Release 0.7.0 reads it as a version, and then
+   * drops the stay for lying within a stand-down.
+   */
+  private static final int CARRIED = Integer.MAX_VALUE - 1;
+
+  /** One of an agent in service. */
+  Stay(
+      long fromMs,
+      long seenToMs,
+      long provedToMs,
+      long toMs,
+      long firstSeq,
+      long lastSeq,
+      boolean open,
+      int vouchedIn) {
+    this(fromMs, seenToMs, provedToMs, toMs, firstSeq, lastSeq, open, vouchedIn, false);
+  }
 
   /** One that events show from end to end. */
   Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
@@ -78,7 +100,8 @@ record Stay(
         firstSeq,
         lastSeq,
         open,
-        vouchedIn);
+        vouchedIn,
+        carried);
   }
 
   boolean hasPromise() {
@@ -95,8 +118,12 @@ record Stay(
     return cutTo(provedToMs - 1, toMs);
   }
 
+  Stay closed() {
+    return new Stay(fromMs, seenToMs, provedToMs, toMs, firstSeq, lastSeq, false, vouchedIn, carried);
+  }
+
   Stay prolongedTo(long untilMs) {
-    return new Stay(fromMs, seenToMs, untilMs, untilMs, firstSeq, lastSeq, open, vouchedIn);
+    return new Stay(fromMs, seenToMs, untilMs, untilMs, firstSeq, lastSeq, open, vouchedIn, carried);
   }
 
   /** Without what was only promised for that time or later. */
@@ -112,12 +139,26 @@ record Stay(
             firstSeq,
             lastSeq,
             open,
-            vouchedIn);
+            vouchedIn,
+            carried);
   }
 
   /** Without what was promised for a time outside the agent's service. */
   Stay inService(Mission mission, int agent) {
     return promisedOnlyUntil(mission.service(agent).leavesMs());
+  }
+
+  /** The parts in which the agent was stood down, as carried stays. */
+  List<Stay> whileStoodDown(StandDowns standDowns) {
+    RangeSet times = RangeSet.of(fromMs, toMs - 1).minus(servingIn(standDowns));
+    List<Stay> parts = new ArrayList<>(times.rangeCount());
+    for (int i = 0; i < times.rangeCount(); i++) {
+      long endMs = times.last(i) + 1;
+      parts.add(
+          new Stay(
+              times.first(i), endMs, endMs, endMs, firstSeq, lastSeq, open && endMs == toMs, 0, true));
+    }
+    return parts;
   }
 
   /** The part in the stint in which it begins, unless the agent was stood down then. */
@@ -152,7 +193,8 @@ record Stay(
         firstSeq,
         lastSeq,
         open,
-        vouchedIn);
+        vouchedIn,
+        carried);
   }
 
   Stay stretchedBy(long ms) {
@@ -165,11 +207,12 @@ record Stay(
         firstSeq,
         lastSeq,
         open,
-        vouchedIn);
+        vouchedIn,
+        carried);
   }
 
   Stay vouchedIn(int version) {
-    return new Stay(fromMs, seenToMs, provedToMs, toMs, firstSeq, lastSeq, open, version);
+    return new Stay(fromMs, seenToMs, provedToMs, toMs, firstSeq, lastSeq, open, version, carried);
   }
 
   /** Without the word of a revoked key, or of an off whose end the shard has been told. */
@@ -188,7 +231,7 @@ record Stay(
 
   /** A sealed event is older than its marker, and the last one is no later than the anchor. */
   Stay seenWithin(Coverage sealed) {
-    if (lastSeq > sealed.sealedSeq() || sealed.fault() != null) {
+    if (carried || lastSeq > sealed.sealedSeq() || sealed.fault() != null) {
       return this;
     }
     Fix anchor = sealed.anchor();
@@ -206,7 +249,8 @@ record Stay(
             firstSeq,
             lastSeq,
             open,
-            vouchedIn);
+            vouchedIn,
+            carried);
   }
 
   /**
@@ -215,6 +259,7 @@ record Stay(
    */
   boolean eclipses(Stay other) {
     return !touches(other)
+        && carried == other.carried
         && fromMs <= other.fromMs
         && other.toMs <= provedToMs
         && other.seenToMs <= seenToMs
@@ -232,10 +277,10 @@ record Stay(
   void write(Columns columns, ByteWriter out) {
     columns.timeMs.write(fromMs, out);
     columns.seq.write(firstSeq, out);
-    if (hasPromise() || vouchedIn > 0) {
+    if (hasPromise() || vouchedIn > 0 || carried) {
       out.varint(TWO_LENGTHS)
           .varint(THREE_LENGTHS)
-          .varint(vouchedIn)
+          .varint(carried ? CARRIED : vouchedIn)
           .varint(toMs - provedToMs)
           .varint(provedToMs - seenToMs);
     } else if (seenToMs < toMs) {
@@ -270,7 +315,8 @@ record Stay(
         firstSeq,
         firstSeq + (rest >>> 1),
         (rest & 1) != 0,
-        vouchedIn);
+        vouchedIn == CARRIED ? 0 : vouchedIn,
+        vouchedIn == CARRIED);
   }
 
   private boolean endsAfter(Stay other) {
@@ -278,7 +324,8 @@ record Stay(
   }
 
   private boolean touches(Stay other) {
-    return fromMs <= other.toMs
+    return carried == other.carried
+        && fromMs <= other.toMs
         && other.fromMs <= toMs
         && firstSeq <= other.lastSeq + 1
         && other.firstSeq <= lastSeq + 1;
@@ -305,6 +352,7 @@ record Stay(
         Math.min(firstSeq, other.firstSeq),
         Math.max(lastSeq, other.lastSeq),
         (open && lastSeq >= other.lastSeq) || (other.open && other.lastSeq >= lastSeq),
-        Math.max(vouchedIn, other.vouchedIn));
+        Math.max(vouchedIn, other.vouchedIn),
+        carried);
   }
 }

@@ -108,19 +108,61 @@ final class StayTrack implements Track {
 
   @Override
   public void foldLate(DecodedRun run) {
+    EventView event = run.first();
+    if (rule.mission().service(agent).standDowns().holds(event.timeMs())) {
+      foldCarried(List.of(event), true);
+      return;
+    }
     if (unsure != null) {
       unsure.foldLate(run);
     }
-    EventView event = run.first();
     if (event.hasFix()) {
       report(
           cellsOf(event),
           new Stay(event.timeMs(), event.timeMs() + 1, event.seq(), event.seq(), false),
           false);
       if (!rule.mission().tolerance().isNone()) {
-        new NearStays(summary, sink).fold(agent, List.of(event), 0, false);
+        nearStays().fold(agent, List.of(event), 0, false);
       }
     }
+  }
+
+  private NearStays nearStays() {
+    return new NearStays(summary, found -> sink.fact(new Near(found)));
+  }
+
+  @Override
+  public void carried(
+      @Nullable EventView before, @Nullable DecodedRun run, @Nullable EventView after) {
+    if (run == null || after != null || !isFarFromAllCells(before, run)) {
+      foldCarried(pathOf(before, run, after), false);
+    }
+  }
+
+  /** A fleet in store whose agents run then costs no more than one in service. */
+  private boolean isFarFromAllCells(@Nullable EventView before, DecodedRun run) {
+    EventView first = before != null ? before : run.first();
+    if (!leadsInto(first, run) || first.timeMs() < amendedMs) {
+      return false;
+    }
+    Tolerance tolerance = rule.mission().tolerance();
+    double radiusM = NearStays.radiusM(tolerance, metresPerMs, tolerance.silenceMs());
+    int[] cells = locator.holdingAll(first, run, radiusM);
+    return cells != null && cells.length == 0;
+  }
+
+  /** No coverage is awaited of the agent, so none of its facts may wait for that. */
+  private void foldCarried(List<EventView> events, boolean late) {
+    if (unsure != null) {
+      unsure.foldCarried(events, late);
+    }
+    CarriedStays stays = new CarriedStays(summary, agent, sink);
+    stays
+        .proved(events, this::cellsOf)
+        .forEach(
+            (cell, all) ->
+                all.forEach(stay -> report(new int[] {cell}, late ? stay.closed() : stay, false)));
+    stays.foldNear(events);
   }
 
   @Override
@@ -212,8 +254,10 @@ final class StayTrack implements Track {
       if (stay.toMs() <= sinceMs) {
         continue;
       }
-      Fact fact = Presence.of(rule, cell, agent, List.of(stay));
-      if (near) {
+      Presence fact = Presence.of(rule, cell, agent, List.of(stay));
+      if (near && stay.carried()) {
+        new CarriedStays(summary, agent, sink).reportNear(fact);
+      } else if (near) {
         sink.fact(new Near(fact));
       } else if (continues && stay.fromMs() >= sinceMs && !mayBreakWithTime(cell, stay)) {
         sink.continuation(fact);
@@ -261,6 +305,11 @@ final class StayTrack implements Track {
         && hold(before != null ? before : run.first(), run)) {
       return;
     }
+    nearStays().fold(agent, pathOf(before, run, after), 0, opens);
+  }
+
+  private static List<EventView> pathOf(
+      @Nullable EventView before, @Nullable DecodedRun run, @Nullable EventView after) {
     List<EventView> path = new ArrayList<>(run == null ? 2 : run.size() + 2);
     if (before != null) {
       path.add(before);
@@ -271,7 +320,7 @@ final class StayTrack implements Track {
     if (after != null) {
       path.add(after);
     }
-    new NearStays(summary, sink).fold(agent, path, 0, opens);
+    return path;
   }
 
   /**
@@ -320,6 +369,6 @@ final class StayTrack implements Track {
         return;
       }
     }
-    new NearStays(summary, sink).fold(agent, List.of(last), untilMs, opens);
+    nearStays().fold(agent, List.of(last), untilMs, opens);
   }
 }

@@ -91,7 +91,10 @@ public final class Judge {
     return new Judgement(findings, new TreeMap<>(answers), Timing.sum(timings));
   }
 
-  /** A Clear that a late record, a stood-down agent's fix or a region's totals contradict names the events itself. */
+  /**
+   * A Clear that a late record, a stood-down agent's fix or a region's totals contradict names the
+   * events itself.
+   */
   private Stream<Verdict.Subject> explainedBy(Verdict verdict) {
     return verdict.contradicted() && (needsUnawaited(verdict) || sumsUpAnOffender(verdict))
         ? Stream.of(verdict.subject())

@@ -149,7 +149,10 @@ final class MarkReasons {
                         .anyMatch(
                             event ->
                                 LateRecord.heldBy(event) != null
-                                    || mission.service(range.agent()).standDowns().holds(event.timeMs())
+                                    || mission
+                                        .service(range.agent())
+                                        .standDowns()
+                                        .holds(event.timeMs())
                                     || isLeaversOwn(range.agent(), event)))
         && truth
             .cellsOf(clear.subject())

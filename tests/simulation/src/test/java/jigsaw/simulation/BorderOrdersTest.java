@@ -3,11 +3,10 @@ package jigsaw.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import jigsaw.mission.query.Selection;
-import java.util.NavigableMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -41,6 +40,7 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.StintOrders;
+import jigsaw.mission.query.Selection;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,7 +109,7 @@ class BorderOrdersTest {
       regions.robot("w-1").jumpTo(eastM);
       world.runFor(500);
     }
-    long enteredMs = regions.intoNextWindow(1000) ;
+    long enteredMs = regions.intoNextWindow(1000);
     regions.robot("w-1").jumpTo(Borderland.FAR_M);
     world.runFor(3 * WINDOW_MS);
 
@@ -118,7 +118,9 @@ class BorderOrdersTest {
     assertThat(cell.subMap(enteredMs, enteredMs + 3 * WINDOW_MS).values())
         .extracting(Verdict::answer)
         .containsExactly(Answer.VIOLATION, Answer.VIOLATION, Answer.VIOLATION);
-    assertThat(regions.scan(regions.any("west"), new Selection(Verdict.LIMITS, "w-1", 0, Mission.NO_END)))
+    assertThat(
+            regions.scan(
+                regions.any("west"), new Selection(Verdict.LIMITS, "w-1", 0, Mission.NO_END)))
         .noneMatch(record -> record.answer() == Answer.VIOLATION);
   }
 

@@ -1,6 +1,5 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.spec.Tolerance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

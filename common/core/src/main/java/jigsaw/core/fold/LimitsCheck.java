@@ -1,6 +1,5 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.spec.Tolerance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +14,6 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
 import jigsaw.core.log.Height;
-import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
@@ -303,19 +301,17 @@ final class LimitsCheck {
 
   /** A blind only repeats the height of the fix before it. */
   private boolean isAloft(EventView event) {
-    return event.type() != EventType.BLIND
-        && event.height().aglM() > mission.tolerance().heightM();
+    return event.type() != EventType.BLIND && event.height().aglM() > mission.tolerance().heightM();
   }
 
   private boolean isAction(EventView event) {
     return switch (event.type()) {
-          case EMIT, COLLECT -> true;
-          case OTHER ->
-              rulebook.rules().stream()
-                  .anyMatch(
-                      rule -> !rule.filter().reads().position() && rule.filter().takes(event));
-          case POSITION, BLIND, OFF -> false;
-        };
+      case EMIT, COLLECT -> true;
+      case OTHER ->
+          rulebook.rules().stream()
+              .anyMatch(rule -> !rule.filter().reads().position() && rule.filter().takes(event));
+      case POSITION, BLIND, OFF -> false;
+    };
   }
 
   private void checkBase(EventView fix, boolean next) {

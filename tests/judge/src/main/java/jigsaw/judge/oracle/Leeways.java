@@ -1,6 +1,5 @@
 package jigsaw.judge.oracle;
 
-import jigsaw.core.spec.StandDown;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.StandDown;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;

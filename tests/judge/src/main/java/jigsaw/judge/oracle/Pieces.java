@@ -1,6 +1,5 @@
 package jigsaw.judge.oracle;
 
-import jigsaw.core.spec.StandDown;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.StandDown;
 import jigsaw.core.spec.Unicode;
 import org.locationtech.jts.geom.Envelope;
 

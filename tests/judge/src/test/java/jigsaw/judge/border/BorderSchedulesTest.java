@@ -7,7 +7,6 @@ import static jigsaw.judge.border.BorderScene.ZONE;
 import static jigsaw.judge.border.BorderScene.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import jigsaw.core.change.StintChanges;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.KeyTheft;
+import jigsaw.core.change.StintChanges;
 import jigsaw.core.log.Event;
 import jigsaw.core.region.MissionParts;
 import jigsaw.core.sample.Borderland;

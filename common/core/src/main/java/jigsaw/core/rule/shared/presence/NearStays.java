@@ -1,16 +1,14 @@
 package jigsaw.core.rule.shared.presence;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import jigsaw.core.filter.Airspace;
 import jigsaw.core.geo.Box;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.geo.Shape;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
-import jigsaw.core.report.FoldSink;
-import jigsaw.core.report.Near;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;

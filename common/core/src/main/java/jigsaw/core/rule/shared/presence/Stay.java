@@ -119,11 +119,13 @@ record Stay(
   }
 
   Stay closed() {
-    return new Stay(fromMs, seenToMs, provedToMs, toMs, firstSeq, lastSeq, false, vouchedIn, carried);
+    return new Stay(
+        fromMs, seenToMs, provedToMs, toMs, firstSeq, lastSeq, false, vouchedIn, carried);
   }
 
   Stay prolongedTo(long untilMs) {
-    return new Stay(fromMs, seenToMs, untilMs, untilMs, firstSeq, lastSeq, open, vouchedIn, carried);
+    return new Stay(
+        fromMs, seenToMs, untilMs, untilMs, firstSeq, lastSeq, open, vouchedIn, carried);
   }
 
   /** Without what was only promised for that time or later. */
@@ -156,7 +158,15 @@ record Stay(
       long endMs = times.last(i) + 1;
       parts.add(
           new Stay(
-              times.first(i), endMs, endMs, endMs, firstSeq, lastSeq, open && endMs == toMs, 0, true));
+              times.first(i),
+              endMs,
+              endMs,
+              endMs,
+              firstSeq,
+              lastSeq,
+              open && endMs == toMs,
+              0,
+              true));
     }
     return parts;
   }

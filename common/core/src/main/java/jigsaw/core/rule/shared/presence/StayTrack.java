@@ -10,7 +10,6 @@ import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
 import jigsaw.core.report.Doubt;
-import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Near;
 import jigsaw.core.rule.Promise;

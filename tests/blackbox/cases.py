@@ -266,7 +266,7 @@ class Cases(ThreeAgents):
         self.assertNotEqual(self.cluster.status()["answer"], "clear")
 
     def test_a_routine_acknowledgement_is_held_a_second_at_most(self) -> None:
-        self.connect(self.a, version=4)
+        self.connect(self.a)
         time.sleep(4)
         for agent in self.a, self.b:
             self.assertLess(self.ack_wait_ms(agent, urgent=True), 500, "urgent")
@@ -380,7 +380,7 @@ class Cases(ThreeAgents):
         self.assertEqual(exit_code_with(new), 0)
 
     def test_a_version_that_is_not_served_is_refused(self) -> None:
-        for version in 3, 6:
+        for version in 4, 8:
             with self.assertRaises(Refused) as refusal:
                 self.connect(self.a, version)
             self.assertEqual(refusal.exception.args, (PROTOCOL,))
@@ -388,7 +388,7 @@ class Cases(ThreeAgents):
     def test_pieces_on_a_polled_link_are_judged(self) -> None:
         t = now_ms() - 2000
         for agent, kind in (self.a, "x"), (self.b, "y"):
-            self.connect(agent, version=4)
+            self.connect(agent)
             agent.allow_polling()
             agent.send(*pieces(t, kind), urgent=False)
         wait_until(lambda: self.answers(t, t + 1) == {"violation"}, "Violations", DEADLINE_S)

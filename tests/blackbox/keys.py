@@ -46,7 +46,7 @@ class Guard:
         agent, called = self.agent(key, node), now_ms()
         with (
             suppress(OSError, Refused, RuntimeError),
-            agent.connected(self._cluster.folder / "ca.pem", self._cluster.port(node), 4),
+            agent.connected(self._cluster.folder / "ca.pem", self._cluster.port(node), 5),
         ):
             welcomed.append(called)
             agent.mark(self._starts, marked := now_ms())
@@ -63,7 +63,7 @@ class Guard:
         agent = self.agent("new", NODES[0])
         with (
             suppress(OSError, Refused),
-            agent.connected(self._cluster.folder / "ca.pem", self._cluster.port(NODES[0]), 4),
+            agent.connected(self._cluster.folder / "ca.pem", self._cluster.port(NODES[0]), 5),
         ):
             agent.send_markers(ends - WINDOW_MS, ends)
             agent.await_marker_ack()

@@ -354,7 +354,7 @@ class Agent:
         signature = self.key.sign(
             text("jigsaw hello 1") + self._identity + blob(self._receive()[1:])
         )
-        self._send(b"\1\4" + self._identity + varint(now()) + signature)
+        self._send(b"\1\5" + self._identity + varint(now()) + signature)
         while self._receive()[0] != 0x11:
             pass
 

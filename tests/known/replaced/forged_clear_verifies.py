@@ -11,6 +11,8 @@ import base64
 import sys
 from pathlib import Path
 
+import protocol_5
+
 sys.path.insert(0, str(Path("../shared/bugs/readers").resolve()))
 
 from alerts import (

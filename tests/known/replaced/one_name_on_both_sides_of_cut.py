@@ -11,6 +11,8 @@ Expected: no answer says only Clear, and the cluster can read its own export, if
 import sys
 from pathlib import Path
 
+import protocol_5
+
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path("../shared/bugs/suspects").resolve()))
 

@@ -7,6 +7,8 @@ import runpy
 import sys
 from pathlib import Path
 
+import protocol_5
+
 READERS = Path("../shared/bugs/readers").resolve()
 sys.path.insert(0, str(READERS))
 

@@ -21,5 +21,6 @@ A second tester found that this refused a `tz` of 0.35, a `timezone` of `NA` and
 Windows' names, `cest`, `+2h`. It now lists what is harmless instead. `Time (not UTC)` had been read as UTC, and a zone's name or a bare offset in a heading or a title was passed over. Twelve rows of `SavedTracksTest` failed before that fix.
 That at first took any zone's name in a title, or beside `UTC`, for the times' zone, and `time_est` too, as the same tester showed.
 
-**What stays.** Letters such as `CEST`, or a bare count such as `2`, are held only against UTC, since they have several readings. Any other `--time-zone` is believed.
-Headings such as `Time Europe/Berlin` do not stop a wrong `--time-zone UTC` either, as in 0.6.0. By reading, the last narrowing opened that again: `files/import_zone_beside_utc`.
+**What stayed in 0.7.0.** Letters such as `CEST`, or a bare count such as `2`, were held only against UTC. Headings such as `Time Europe/Berlin` did not stop a wrong `--time-zone UTC`.
+
+**The last fix** lists no shapes of headings: see [what files say](../what-files-say.md). `WhatTablesSayTest` puts each zone's word in each position, against each option.

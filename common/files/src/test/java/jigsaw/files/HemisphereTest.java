@@ -60,7 +60,11 @@ class HemisphereTest {
 
   private Event fix(Map<String, String> columns, String headings, String... rows)
       throws IOException {
-    String text = "time;lat;lon;" + headings + "\n1814443200;" + String.join("\n1814443201;", rows);
+    String text =
+        "time;lat;lon;"
+            + headings
+            + "\n2027-07-01T12:00:00Z;"
+            + String.join("\n2027-07-01T12:00:01Z;", rows);
     Path file = Files.writeString(folder.resolve("a.csv"), text + "\n");
     return new TrackCsv(columns, null, null)
         .read(file, _ -> {}, _ -> {})

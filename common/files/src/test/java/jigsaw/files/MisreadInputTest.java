@@ -146,7 +146,8 @@ class MisreadInputTest {
   @Test
   void compressedTracksAreReadOrNamedAsSuch() throws IOException {
     Path file =
-        Files.write(folder.resolve("bus.csv.gz"), gzip(bytes("time,lat,lon\n1814443200,1,2\n")));
+        Files.write(
+            folder.resolve("bus.csv.gz"), gzip(bytes("time,lat,lon\n2027-07-01T12:00:00Z,1,2\n")));
     assertThat(tracks(file, Map.of())).containsOnlyKeys("bus");
     Files.write(file, bytes("BZh91AY"));
     assertThatThrownBy(() -> tracks(file, Map.of())).hasMessageContaining("compressed with bzip2");
@@ -240,7 +241,7 @@ class MisreadInputTest {
       })
   void aTrackWhoseRowsHaveAnotherReadingIsRefused(String rows, String cause) throws IOException {
     Path file = Files.writeString(folder.resolve("a.csv"), rows.replace('/', '\n'));
-    assertThatThrownBy(() -> tracks(file, Map.of())).hasMessageContaining(cause);
+    assertThatThrownBy(() -> tracks(file, Map.of("time", "time:s"))).hasMessageContaining(cause);
   }
 
   @Test
@@ -409,7 +410,7 @@ class MisreadInputTest {
   private Path twoRows(String heading, String first, String second) throws IOException {
     return Files.writeString(
         folder.resolve("a.csv"),
-        "time,lat,lon,%s\n1814443200,1,2,%s\n1814443201,1,2,%s\n"
+        "time,lat,lon,%s\n2027-07-01T12:00:00Z,1,2,%s\n2027-07-01T12:00:01Z,1,2,%s\n"
             .formatted(heading, first, second));
   }
 

@@ -223,7 +223,7 @@ class PlacesReaderTest {
   void publishedZoneFilesLoadWhole() throws IOException {
     Path zones = Samples.realData("zones");
     assertThatThrownBy(() -> read(zones.resolve("faa-facility-map.geojson")))
-        .hasMessageContainingAll("('2')", "CEILING", "heights: ignore");
+        .hasMessageContainingAll("('1')", "CEILING", "heights: ignore");
     keys = "heights: ignore, during: always";
     Map.of(
             "ed269-interuss-sample.json", List.of("LSXX"),

@@ -170,13 +170,13 @@ class TwoReadingsOfTracksTest {
 
   @Test
   void anotherLatitudeIsAskedAbout() {
-    assertThatThrownBy(() -> read("time,lat,lon,latitude\n" + START_S + ",47,8,47.1\n", Map.of()))
+    assertThatThrownBy(() -> read("time,lat,lon,latitude\n2027-01-05 06:00,47,8,47.1\n", Map.of()))
         .hasMessageContaining("--column lat=latitude or --column lat=lat");
   }
 
   @Test
   void andSoIsOneUnderALongerHeading() {
-    assertThatThrownBy(() -> read("time,lat,lon,drone_lat\n" + START_S + ",47,8,47.1\n", Map.of()))
+    assertThatThrownBy(() -> read("time,lat,lon,drone_lat\n2027-01-05 06:00,47,8,47.1\n", Map.of()))
         .hasMessageContaining("--column lat=drone_lat");
   }
 

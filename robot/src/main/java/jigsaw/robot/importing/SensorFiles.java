@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import jigsaw.agent.SensorRecord;
@@ -27,11 +28,14 @@ public final class SensorFiles {
   private final String kind;
   private final List<Event> collects = new ArrayList<>();
   private final RangeSet complete;
+  private final LongPredicate isExpected;
 
   /** Their user says that they hold all that was collected between these times. */
   public SensorFiles(String kind, long fromMs, long untilMs) {
     this.kind = kind;
     complete = RangeSet.of(fromMs, untilMs);
+    // A span from the very start holds any misread time too.
+    isExpected = timeMs -> fromMs > 0 && fromMs <= timeMs && timeMs <= untilMs;
   }
 
   /** Takes a table with one row for each collect. */
@@ -41,7 +45,7 @@ public final class SensorFiles {
       String agent,
       Predicate<String> isAgent,
       Consumer<FileProblem> notes) {
-    List<Event> rows = CollectTable.read(file, reader, agent, isAgent, kind, notes);
+    List<Event> rows = CollectTable.read(file, reader, agent, isAgent, kind, isExpected, notes);
     if (rows.size() > 2 && rows.stream().allMatch(row -> row.timeMs() % MINUTE_MS == 0)) {
       throw new InputException(
           file.toString(), 0, "its times have no seconds; save it again with them");

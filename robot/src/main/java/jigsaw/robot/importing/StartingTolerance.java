@@ -24,11 +24,12 @@ public final class StartingTolerance {
    * The default, widened for times and positions that are rounded and for fixes that are rare.
    *
    * @param maxGapMs the longest silence that the user accepts, if that was stated
+   * @param statedErrorM the greatest error that the files give for any of their fixes, or 0
    */
-  public static Tolerance of(Tracks tracks, OptionalLong maxGapMs) {
+  public static Tolerance of(Tracks tracks, OptionalLong maxGapMs, double statedErrorM) {
     Tolerance usual = Tolerance.DEFAULT;
     long clockMs = usual.clockMs();
-    double fixM = usual.fixM();
+    double fixM = Math.max(usual.fixM(), Math.ceil(statedErrorM));
     long silenceMs = usual.silenceMs();
     for (List<Event> track : tracks.byAgent().values()) {
       List<Event> fixes = track.stream().filter(Event::hasFix).toList();

@@ -19,10 +19,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SensorFilesTest {
   private static final long START_MS = 1_800_000_000_000L;
 
-  private final SensorFiles files = new SensorFiles("imagery", 0, Event.MAX_TIME_MS);
+  private SensorFiles files = new SensorFiles("imagery", START_MS, START_MS + 60_000);
 
   @Test
   void aLogVouchesForNoTimeThatItDoubtsOrIsSilentFor() {
+    files = new SensorFiles("imagery", 0, Event.MAX_TIME_MS);
     files.addLog(
         List.of(
             Event.position(1000, 1, 1),
@@ -36,6 +37,12 @@ class SensorFilesTest {
     assertThat(files.record().spans())
         .map(span -> span.fromMs() + "-" + span.untilMs())
         .containsExactly("1000-1999", "2501-3999", "20001-21000");
+  }
+
+  @Test
+  void aFewBareNumbersOutsideTheStatedSpanMayCountFromABoot(@TempDir Path folder) {
+    assertThatThrownBy(() -> add(folder, "a.jpg,1200000000,54.5,-1.5\n"))
+        .hasMessageContaining("from when");
   }
 
   @Test

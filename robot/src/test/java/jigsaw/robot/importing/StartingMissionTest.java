@@ -140,7 +140,7 @@ class StartingMissionTest {
             Map.of(),
             3,
             false,
-            StartingTolerance.of(tracks, OptionalLong.empty()),
+            StartingTolerance.of(tracks, OptionalLong.empty(), 0),
             StartingMission.UNBOUNDED_MPS)
         .write(tracks, folder, notes::add, _ -> {});
     return MissionFiles.read(folder.resolve(StartingMission.MISSION));

@@ -130,7 +130,8 @@ public final class MissionSplit {
         mission.agents().stream().collect(Collectors.groupingBy(AgentSpec::region));
     for (String region : regions) {
       if (!rows.containsKey(region)) {
-        throw unknownRegion("there are nodes for", region, regionsOf(mission));
+        throw new IllegalArgumentException(
+            unknownRegion("there are nodes for", region, regionsOf(mission)));
       }
     }
     RosterPositions served =
@@ -173,7 +174,9 @@ public final class MissionSplit {
           }
           int region = Unicode.indexOf(named, place.region());
           if (region < 0) {
-            throw unknownRegion("the place '" + place.name() + "' has", place.region(), named);
+            throw new IllegalArgumentException(
+                unknownRegion("the place '" + place.name() + "' has", place.region(), named)
+                    + ". Add 'ignore: [region]' to the rule if it means another sort of region");
           }
           return place.inRegion(named.get(region));
         };
@@ -181,10 +184,8 @@ public final class MissionSplit {
         mission.rules().stream().map(rule -> rule.withEachPlace(homed)).toList());
   }
 
-  private static IllegalArgumentException unknownRegion(
-      String subject, String region, List<String> named) {
-    return new IllegalArgumentException(
-        "%s the region '%s', but the roster's regions are %s"
-            .formatted(subject, region, String.join(", ", named)));
+  private static String unknownRegion(String subject, String region, List<String> named) {
+    return "%s the region '%s', but the roster's regions are %s"
+        .formatted(subject, region, String.join(", ", named));
   }
 }

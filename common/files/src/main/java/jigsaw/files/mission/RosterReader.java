@@ -29,7 +29,9 @@ import jigsaw.files.text.Leftovers;
 import jigsaw.files.text.Lengths;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.TableNumbers;
+import jigsaw.files.text.Topic;
 import jigsaw.files.text.Values;
+import jigsaw.files.text.Words;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the roster. */
@@ -101,7 +103,7 @@ final class RosterReader {
       return List.of();
     }
     for (int i = 0; i < table.above().size(); i++) {
-      if (Leftovers.namesOtherUnit(table.above().get(i))) {
+      if (Lengths.namesOtherUnit(table.above().get(i))) {
         findings.error(
             file,
             i + 1,
@@ -217,8 +219,8 @@ final class RosterReader {
         missing.remove(meant);
         usable = false;
       } else if (!table.isRemark(i)
-          && Leftovers.holdsUnits(header.cell(i))
-          && table.column(i).anyMatch(Leftovers::namesOtherUnit)) {
+          && Topic.UNIT.isNamedBy(Words.of(header.cell(i)))
+          && table.column(i).anyMatch(Lengths::namesOtherUnit)) {
         findings.error(file, header.line(), "the " + table.nameOf(i) + OTHER_UNIT);
       } else {
         findings.note(file, header.line(), "the " + table.nameOf(i) + " is ignored");

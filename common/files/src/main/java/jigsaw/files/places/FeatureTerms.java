@@ -95,7 +95,6 @@ public final class FeatureTerms {
     if (StatedBounds.isStated(own)) {
       return List.of(new PlaceTerms.Layer(HeightsJson.read(own), null));
     }
-    StatedBounds.refuseOtherHeights(feature, choices.ignored());
     List<Map.Entry<JsonNode, JsonNode>> parts = new ArrayList<>();
     addParts(feature.path("geometry"), feature.path("geometry").path(LAYER), parts);
     if (parts.stream().noneMatch(part -> StatedBounds.isStated(part.getValue()))) {
@@ -130,10 +129,6 @@ public final class FeatureTerms {
       return HoursJson.read(properties.get(Settings.DURING));
     }
     List<String> ignored = choices.ignored();
-    StatedBounds.refuseOtherHours(
-        feature, Stream.concat(ignored.stream(), Stream.of("properties")).toList());
-    StatedBounds.refuseOtherHours(
-        properties, Stream.concat(ignored.stream(), APPLICABILITY.stream()).toList());
     List<Hours> stated =
         APPLICABILITY.stream()
             .map(properties::path)

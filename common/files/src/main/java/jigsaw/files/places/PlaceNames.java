@@ -40,7 +40,15 @@ final class PlaceNames {
   void claim(Name name, JsonNode feature, int number) {
     Integer earlier = numberOfName.putIfAbsent(Unicode.composed(name.text), number);
     if (earlier != null) {
-      throw new IllegalArgumentException("a duplicate name: feature " + earlier + " has it too");
+      // Some states publish one zone as several features.
+      boolean hasOwnId = !name.property.isEmpty() && feature.hasNonNull("id");
+      throw new IllegalArgumentException(
+          "a duplicate name: feature %d has it too%s"
+              .formatted(
+                  earlier,
+                  hasOwnId
+                      ? ". Add 'named_by: id' to the rule to make each feature a place, named by its own id"
+                      : ""));
     }
     if (namedBy == PlaceChoices.NamedBy.ASK) {
       askIfShared(name.text, number, numberOfOtherName.get(Unicode.composed(name.text)));
@@ -62,10 +70,11 @@ final class PlaceNames {
     }
   }
 
-  private static @Nullable Name first(JsonNode feature, boolean ownId) {
+  private @Nullable Name first(JsonNode feature, boolean ownId) {
     List<String> sources =
         new ArrayList<>(ownId ? List.of("", "id", "name") : List.of("id", "name"));
-    sources.add(Geozones.isZone(feature) ? 0 : sources.size(), "identifier");
+    int ofZone = namedBy == PlaceChoices.NamedBy.ID ? 1 : 0;
+    sources.add(Geozones.isZone(feature) ? ofZone : sources.size(), "identifier");
     // What ArcGIS, which many authorities publish from, calls a feature's number.
     sources.add("OBJECTID");
     for (String source : sources) {

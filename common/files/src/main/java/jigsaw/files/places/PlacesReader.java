@@ -106,17 +106,17 @@ public final class PlacesReader {
                         .map(layer -> Objects.requireNonNull(layer.outline()))
                         .toList())
                 : Shapes.widened(shape, feature.datumErrorM());
-        places.add(
-            new PlaceSpec(name.text(), shape, limit)
-                .withTerms(terms)
-                .inRegion(regionOf(properties)));
+        String region = regionOf(feature.json(), choices);
+        PlaceSpec place =
+            new PlaceSpec(name.text(), shape, limit).withTerms(terms).inRegion(region);
+        places.add(place);
         Set<String> used = new HashSet<>(wanted);
         used.addAll(shapes.used());
         used.add(name.property());
-        if (!regionOf(properties).isEmpty()) {
+        if (!region.isEmpty()) {
           used.add(REGION);
         }
-        foreign.ofFeature(feature.json(), used, wanted, !terms.layers().isEmpty());
+        foreign.ofFeature(feature.json(), used, wanted, place);
         if (!choices.axesAsWritten()) {
           unplaced.add(new Unplaced(file, feature.line(), label, shape.getEnvelopeInternal()));
         }
@@ -161,9 +161,12 @@ public final class PlacesReader {
     }
   }
 
-  private static String regionOf(JsonNode properties) {
-    JsonNode region = properties.path(REGION);
-    return region.isString() || region.isNumber() ? region.asString().strip() : "";
+  /** Empty if it has none. In ED-269 and ED-318, a zone's own is a number within its state. */
+  private static String regionOf(JsonNode feature, PlaceChoices choices) {
+    JsonNode value = feature.path("properties").path(REGION);
+    String region = value.isString() || value.isNumber() ? value.asString().strip() : "";
+    boolean isOfState = Geozones.isZone(feature) && (value.isNumber() || region.matches("\\d+"));
+    return isOfState || choices.ignored().contains(REGION) ? "" : region;
   }
 
   private static long limit(JsonNode feature, RuleSyntax rule, long ruleLimit) {

@@ -63,6 +63,12 @@ final class StatedRadius {
     return radiusM;
   }
 
+  /** Whether that key is of the sort that gives a radius or its unit. */
+  static boolean mayRead(String key) {
+    return Spelling.plain(key).startsWith("radius")
+        || UNIT_KEY.matcher(Spelling.plain(key)).matches();
+  }
+
   private static boolean mayBeSize(String key, JsonNode value) {
     String words = Spelling.words(key);
     String text = value.isString() ? value.asString() : value.toString();

@@ -33,7 +33,8 @@ public record CsvTable(
       Pattern.compile("(note|comment|remark|reason|description|purpose)s?\\b");
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final Pattern ANGLE =
-      Pattern.compile("(?i)[(\\[]?(°|deg(rees?)?|rad(ians?)?)[_ ]?(n|e|north|east)?[)\\]]?");
+      Pattern.compile(
+          "(?i)[(\\[]?(°|deg(rees?)?|rad(ians?)?)[_ ]?([nsew]|north|south|east|west)?[)\\]]?");
   private static final int MAX_TITLE_LINES = 50;
   private static final Pattern NUMBER = Pattern.compile("[^\\p{L}]*\\d[^\\p{L}]*[NSEW]?\\s*");
 
@@ -141,11 +142,15 @@ public record CsvTable(
   /** The column's cell in a row of units, or empty. */
   public String unitOf(int column) {
     return above.stream()
-        .map(line -> cellsOf(line, separator))
-        .filter(CsvTable::areUnits)
-        .map(cells -> new Row(0, cells).cell(column).strip())
+        .filter(this::isRowOfUnits)
+        .map(line -> new Row(0, cellsOf(line, separator)).cell(column).strip())
         .findFirst()
         .orElse("");
+  }
+
+  /** For a line above the header. */
+  public boolean isRowOfUnits(String line) {
+    return areUnits(cellsOf(line, separator));
   }
 
   private static boolean areUnits(List<String> cells) {

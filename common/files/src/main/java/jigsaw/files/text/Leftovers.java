@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +12,6 @@ import org.jspecify.annotations.Nullable;
  * and reports the others.
  */
 public final class Leftovers {
-  private static final Pattern UNIT_KEY = Pattern.compile("\\b(units?|uom)\\b");
-  private static final Pattern OTHER_UNIT =
-      Pattern.compile(
-          "\\b(kts?|knots|mph|kph|km ?h|(ft|cm) s|(ft|m) min|fpm|miles|nmi?|dm|yards|yds?)\\b");
-
-  /** In capitals it is Michigan. */
-  private static final Pattern MILES = Pattern.compile("\\bmi\\b");
-
   private final Set<String> names;
 
   public Leftovers(Collection<String> given) {
@@ -52,17 +43,5 @@ public final class Leftovers {
         .filter(each -> Spelling.plain(each).equals(Lengths.withoutUnit(name)))
         .findFirst()
         .orElse(Spelling.misspelt(name, wanted));
-  }
-
-  /** Whether the values under that name are the units of other values. */
-  public static boolean holdsUnits(String name) {
-    return UNIT_KEY.matcher(Spelling.words(name)).find();
-  }
-
-  /** Whether it names a unit of length or speed in which no bare number is read. */
-  public static boolean namesOtherUnit(String text) {
-    return OTHER_UNIT.matcher(Spelling.words(text)).find()
-        || MILES.matcher(text).find()
-        || Lengths.unitsIn(text).stream().anyMatch(unit -> unit != Lengths.Unit.M);
   }
 }

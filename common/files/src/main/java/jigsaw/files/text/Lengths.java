@@ -17,6 +17,13 @@ public final class Lengths {
   private static final Pattern JOINED_FEET =
       Pattern.compile("(?<!cra|dra|le|li|dri|shi|lo|so)ft\\b|feet\\b");
 
+  private static final Pattern OTHER_UNIT =
+      Pattern.compile(
+          "\\b(kts?|knots|mph|kph|km ?h|(ft|cm) s|(ft|m) min|fpm|miles|nmi?|dm|yards|yds?|imperial)\\b");
+
+  /** In capitals it is Michigan. */
+  private static final Pattern MILES = Pattern.compile("\\bmi\\b");
+
   /** A unit of length. */
   public enum Unit {
     M("1", "m|met(er|re)s?"),
@@ -66,6 +73,13 @@ public final class Lengths {
         .flatMap(word -> Unit.named(word).stream())
         .distinct()
         .toList();
+  }
+
+  /** Whether it names a unit of length or speed in which no bare number is read. */
+  public static boolean namesOtherUnit(String text) {
+    return OTHER_UNIT.matcher(Spelling.words(text)).find()
+        || MILES.matcher(text).find()
+        || unitsIn(text).stream().anyMatch(unit -> unit != Unit.M);
   }
 
   /** The heading as {@link Spelling#plain} gives it, without its unit. */

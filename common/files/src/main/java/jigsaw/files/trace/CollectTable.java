@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import jigsaw.core.log.Event;
@@ -30,6 +31,7 @@ public final class CollectTable {
    * The times and positions of that agent's rows. It refuses a table that may say anything else.
    *
    * @param isAgent whether a name is on the roster
+   * @param isExpected whether the user has said that the table covers a time
    */
   public static List<Event> read(
       Path file,
@@ -37,6 +39,7 @@ public final class CollectTable {
       String agent,
       Predicate<String> isAgent,
       String kind,
+      LongPredicate isExpected,
       Consumer<FileProblem> notes) {
     CsvTable table = TrackColumns.readTable(file, reader.headings());
     Map<String, String> headings = new HashMap<>(reader.headings());
@@ -46,7 +49,7 @@ public final class CollectTable {
                 Spelling.plain(cell).equals(Spelling.plain(agent))
                     && cell.chars().anyMatch(Character::isLetter));
     headings.computeIfAbsent("agent", _ -> headingOfAgents(table, mayBeAgent));
-    TrackColumns columns = new TrackColumns(file, table, headings);
+    TrackColumns columns = new TrackColumns(file, table, headings, reader.ignored());
     requireSeconds(file, table, columns);
     boolean mayBeNumbered =
         !reader.headings().containsKey("agent") && columns.of("agent") == TrackColumns.ABSENT;
@@ -60,8 +63,15 @@ public final class CollectTable {
         requireOnlyCollects(file, table, column, kind);
       }
     }
+    // Each row counts at its own place, so the order of those that share a time changes nothing.
     Map<String, List<Event>> tracks =
-        new TrackCsv(headings, reader.zone(), reader.dateOrder()).readWhole(file, notes);
+        new TrackCsv(
+                headings,
+                reader.ignored(),
+                reader.zone(),
+                reader.dateOrder(),
+                RowOrder.OLDEST_FIRST)
+            .readWhole(file, isExpected, notes);
     if (tracks.isEmpty() || "none".equals(headings.get("agent"))) {
       return tracks.values().stream().findAny().orElse(List.of());
     }

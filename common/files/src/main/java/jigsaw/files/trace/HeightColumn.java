@@ -5,12 +5,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.log.Height;
 import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.Json;
-import jigsaw.files.text.Leftovers;
 import jigsaw.files.text.Lengths;
 import jigsaw.files.text.Lengths.Unit;
 import jigsaw.files.text.TableNumbers;
+import jigsaw.files.text.Topic;
+import jigsaw.files.text.Words;
 import org.jspecify.annotations.Nullable;
 
 /** A table's heights above the ground or the sea. Its methods throw IllegalArgumentException. */
@@ -57,6 +59,21 @@ record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
             settled ? decimals : cells(table, coordinates).toList()));
   }
 
+  /**
+   * Opens the topics of what its heights are measured from.
+   *
+   * @param isOnlyHeight if not, a title that speaks of the ground or the sea may mean the other
+   */
+  void openTopics(TableQuestions questions, boolean isOnlyHeight) {
+    String ifSo = "add --column " + role + "=none";
+    Topic opposite = role.equals(Height.AGL) ? Topic.ABOVE_SEA : Topic.ABOVE_GROUND;
+    questions.open(index, Topic.OTHER_ZERO, ifSo);
+    questions.askAboutHeading(index, opposite, ifSo);
+    if (isOnlyHeight) {
+      questions.open(opposite, ifSo);
+    }
+  }
+
   /** NaN if the row gives none. */
   double metres(CsvTable.Row row) {
     String cell = row.cell(index);
@@ -90,7 +107,7 @@ record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
                     || !table.unitOf(index).isEmpty()
                     || Stream.concat(Stream.of(heading), table.cellsAbove(index).stream())
                         .anyMatch(
-                            text -> BRACKETS.matcher(text).find() || Leftovers.namesOtherUnit(text))
+                            text -> BRACKETS.matcher(text).find() || Lengths.namesOtherUnit(text))
                 ? "its own is not known"
                 : signOfOtherUnit(table);
     if (sign == null) {
@@ -106,18 +123,24 @@ record HeightColumn(String role, int index, Unit unit, TableNumbers numbers) {
     List<String> headings = table.header().cells();
     for (int i = 0; i < headings.size(); i++) {
       if (Lengths.unitsIn(headings.get(i)).contains(Unit.FT)
-          || (Leftovers.holdsUnits(headings.get(i))
+          || (Topic.UNIT.isNamedBy(Words.of(headings.get(i)))
               && table
                   .column(i)
                   .distinct()
-                  .flatMap(cell -> Lengths.unitsIn(cell).stream())
-                  .anyMatch(unit -> unit != Unit.M))) {
+                  .anyMatch(
+                      cell ->
+                          cell.equalsIgnoreCase("imperial")
+                              || Lengths.unitsIn(cell).stream()
+                                  .anyMatch(unit -> unit != Unit.M)))) {
         return "the column '" + headings.get(i) + "' names another than metres";
       }
     }
     return table.above().stream()
-            .flatMap(line -> Lengths.unitsIn(line).stream())
-            .anyMatch(unit -> unit != Unit.M && unit != Unit.KM)
+            .anyMatch(
+                line ->
+                    line.matches("(?i).*units?\\W+imperial.*")
+                        || Lengths.unitsIn(line).stream()
+                            .anyMatch(unit -> unit != Unit.M && unit != Unit.KM))
         ? "a line above the header names another than metres"
         : null;
   }

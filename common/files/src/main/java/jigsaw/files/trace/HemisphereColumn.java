@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import jigsaw.files.text.CsvTable;
+import jigsaw.files.text.Topic;
 import org.jspecify.annotations.Nullable;
 
 /** A column that gives the sign of a latitude or a longitude, as GPS loggers and EXIF do. */
@@ -50,6 +51,26 @@ record HemisphereColumn(int index, String heading, Axis axis) {
       return name().toLowerCase(Locale.ROOT);
     }
 
+    /** The role of the column whose sign it gives. */
+    String coordinate() {
+      return this == NS ? "lat" : "lon";
+    }
+
+    Topic negativeSide() {
+      return this == NS ? Topic.SOUTH : Topic.WEST;
+    }
+
+    String negativeWord() {
+      return this == NS ? "south" : "west";
+    }
+
+    /** The option by which the numbers under that heading count towards one side. */
+    String option(String heading, boolean negative) {
+      return "--column "
+          + TableQuestions.quoted(
+              coordinate() + "=" + heading + ":" + name().charAt(negative ? 1 : 0));
+    }
+
     private boolean knows(String word) {
       return word.matches(positive) || word.matches(negative);
     }
@@ -58,22 +79,26 @@ record HemisphereColumn(int index, String heading, Axis axis) {
   /**
    * The table's column for this axis, or null.
    *
-   * @param chosen the heading that the user has named for it, {@code none}, or null
    * @throws IllegalArgumentException with a question, if a column may or may not be it
    */
-  static @Nullable HemisphereColumn in(CsvTable table, Axis axis, @Nullable String chosen) {
+  static @Nullable HemisphereColumn in(CsvTable table, Axis axis, ColumnChoices choices) {
+    String chosen = choices.heading(axis.role());
     List<String> headings = table.header().cells();
     for (int i = 0; i < headings.size(); i++) {
       HemisphereColumn column = new HemisphereColumn(i, headings.get(i), axis);
       String heading = plain(column.heading);
       if (chosen != null
           ? heading.equals(plain(chosen))
-          : heading.matches(axis.headings) && column.isUsed(table)) {
+          : heading.matches(axis.headings)
+              && !choices.ignores(column.heading)
+              && column.isUsed(table)) {
         return column;
       }
     }
     for (int i = 0; i < headings.size() && chosen == null; i++) {
-      new HemisphereColumn(i, headings.get(i), axis).askIfItMayBe(table);
+      if (!choices.ignores(headings.get(i))) {
+        new HemisphereColumn(i, headings.get(i), axis).askIfItMayBe(table);
+      }
     }
     return null;
   }

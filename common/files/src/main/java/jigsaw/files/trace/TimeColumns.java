@@ -2,17 +2,23 @@ package jigsaw.files.trace;
 
 import static jigsaw.files.trace.TrackColumns.ABSENT;
 
+import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.files.text.CsvTable;
+import jigsaw.files.text.InputException;
 import jigsaw.files.text.Spelling;
+import jigsaw.files.text.Topic;
+import jigsaw.files.text.ZoneWords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,13 +51,18 @@ final class TimeColumns {
   private final int date;
   private final int half;
   private final Dates dates;
+  private final ColumnChoices choices;
+  private final @Nullable ZoneId chosenZone;
   private final StatedZones zones;
   private final Map<String, Stamp> lastOfAgent = new HashMap<>();
 
   /** Whether the days are called local, and the times of day UTC. */
   private final boolean hasLocalDays;
 
-  TimeColumns(CsvTable table, int time, int date) {
+  TimeColumns(CsvTable table, ColumnChoices choices, int time, int date) {
+    this.choices = choices;
+    chosenZone =
+        choices.suffix("time", ColumnChoices.ZONE).map(TimeColumns::zoneNamed).orElse(null);
     this.table = table;
     this.time = time;
     this.date = date;
@@ -77,11 +88,11 @@ final class TimeColumns {
               : Dates.MOMENT;
     }
     boolean hasDays = date != ABSENT && dates == Dates.DAYS;
-    zones = new StatedZones(table, hasDays ? List.of(time, date) : List.of(time));
+    zones = new StatedZones(table, hasDays ? List.of(time, date) : List.of(time), choices);
     hasLocalDays =
         hasDays
             && Spelling.words(table.header().cell(date)).matches(".*\\blocal\\b.*")
-            && StatedZones.in(table.header().cell(time)).filter(ZoneOffset.UTC::equals).isPresent();
+            && StatedZones.of(table.header().cell(time)).filter(ZoneOffset.UTC::equals).isPresent();
   }
 
   IntStream columns() {
@@ -94,36 +105,122 @@ final class TimeColumns {
         .collect(Collectors.joining("' and '", "'", "'"));
   }
 
-  /** The given one, or else that of the time's heading or unit. */
-  @Nullable ZoneId zoneOr(@Nullable ZoneId given) {
-    return given != null
-        ? given
-        : StatedZones.in(table.header().cell(time))
-            .or(() -> StatedZones.in(table.unitOf(time)))
+  /**
+   * How its times are read, by the user's options and else by the table.
+   *
+   * @throws IllegalArgumentException with a question, if they are numbers that may not be Unix
+   *     times
+   */
+  TrackTimes reading(
+      @Nullable ZoneId givenZone,
+      TrackTimes.@Nullable DateOrder givenOrder,
+      LongPredicate isExpected) {
+    String heading = table.header().cell(counting());
+    try {
+      TrackTimes.requireUnixTimes(
+          chosenUnit().orElse(heading), table.stream().map(this::text), isExpected);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "%s. If that is right, add --column time=%s:UNIT with s, ms, us or ns; if not, give the table a column of dates and times"
+              .formatted(e.getMessage(), table.header().cell(time)),
+          e);
+    }
+    ZoneId zone =
+        Optional.ofNullable(chosenZone)
+            .or(() -> Optional.ofNullable(givenZone))
+            .or(() -> StatedZones.of(table.header().cell(time)))
+            .or(() -> StatedZones.of(table.unitOf(time)))
             .orElse(null);
+    TrackTimes times = new TrackTimes(zone, givenOrder, table.stream().map(this::text));
+    if (times.order() == null && states(Topic.DAY_FIRST) != states(Topic.MONTH_FIRST)) {
+      times =
+          new TrackTimes(
+              zone,
+              states(Topic.DAY_FIRST) ? TrackTimes.DateOrder.DMY : TrackTimes.DateOrder.MDY,
+              Stream.empty());
+    }
+    return choices.suffix("time", ColumnChoices.BUDDHIST).isPresent()
+        ? times.inBuddhistEra()
+        : times;
   }
 
-  /** Every zone that the table names must give the row that time. */
+  /** Opens each topic that could change its times, and is neither obeyed nor answered. */
+  void openTopics(TableQuestions questions, TrackTimes times) {
+    String rewrite = "give the table a column of dates and times in UTC";
+    questions.open(time, Topic.TIME_SCALE, rewrite);
+    if (table.stream().limit(1).map(this::text).allMatch(TrackTimes::isNumber)) {
+      if (chosenUnit().isEmpty()) {
+        questions.open(Topic.EPOCH, rewrite);
+      }
+      return;
+    }
+    int dated = date == ABSENT ? time : date;
+    questions.open(dated, Topic.DAY_BEFORE_MONTH, "write them as 2027-01-31");
+    if (times.order() == TrackTimes.DateOrder.DMY) {
+      questions.open(dated, Topic.MONTH_FIRST, "give --date-order mdy");
+    } else if (times.order() == TrackTimes.DateOrder.MDY) {
+      questions.open(dated, Topic.DAY_FIRST, "give --date-order dmy");
+    }
+  }
+
+  private boolean states(Topic order) {
+    return columns()
+            .mapToObj(table.header()::cell)
+            .anyMatch(heading -> !choices.ignores(heading) && order.isRaisedByOwnHeading(heading))
+        || (!choices.ignoresTitle() && table.above().stream().anyMatch(order::isRaisedByTitle));
+  }
+
+  private Optional<String> chosenUnit() {
+    return choices.suffix("time", ColumnChoices.TIME_UNIT);
+  }
+
+  private static ZoneId zoneNamed(String name) {
+    try {
+      return ZoneId.of(name);
+    } catch (DateTimeException e) {
+      throw new InputException("--column", 0, "'" + name + "' is no time zone: " + e.getMessage());
+    }
+  }
+
+  /** Every zone that the table names must give the row that time, unless the user has chosen. */
   void requireOneZone(CsvTable.Row row, TrackTimes times, long timeMs) {
+    if (chosenZone != null) {
+      return;
+    }
     if (hasLocalDays && !TrackTimes.looksDated(ownText(row))) {
       throw new IllegalArgumentException(
-          "are %s of two zones? Give both in one, or remove the word 'local'".formatted(source()));
-    }
-    Optional<String> unknown = times.isIn(ZoneOffset.UTC) ? zones.unknown(row) : Optional.empty();
-    if (unknown.isPresent() && timeMs != timeMs(row, times.in(ZoneOffset.MAX))) {
-      throw new IllegalArgumentException(
-          "are its times in the zone of '%s'? If so, give that as --time-zone; if not, remove that zone"
-              .formatted(unknown.get()));
+          "are %s of two zones? If so, give both in one; if not, add %s"
+              .formatted(source(), option("UTC")));
     }
     zones.forEach(
         row,
         (text, stated) -> {
-          if (!times.isIn(stated) && timeMs != timeMs(row, times.in(stated))) {
+          if (!fits(stated, row, times, timeMs)) {
             throw new IllegalArgumentException(
-                "are its times in the zone of '%s'? If so, give --time-zone %s; if not, remove that zone"
-                    .formatted(text, stated));
+                "are its times in the zone of '%s'? If so, give %s. If that is refused too, or they are not, add %s with their zone"
+                    .formatted(
+                        text,
+                        stated
+                            .zone()
+                            .map(zone -> "--time-zone " + zone)
+                            .orElse("that as --time-zone"),
+                        option("ZONE")));
           }
         });
+  }
+
+  /** A time that states its own offset, or is a Unix time, is the same in every zone. */
+  private boolean fits(ZoneWords.Mention stated, CsvTable.Row row, TrackTimes times, long timeMs) {
+    if (stated.readings().isEmpty()) {
+      return !times.isIn(ZoneOffset.UTC) || timeMs == timeMs(row, times.in(ZoneOffset.MAX));
+    }
+    return stated.readings().stream()
+        .anyMatch(zone -> times.isIn(zone) || timeMs == timeMs(row, times.in(zone)));
+  }
+
+  /** The option that gives the time's column that suffix. */
+  String option(String suffix) {
+    return "--column " + TableQuestions.quoted("time=" + table.header().cell(time) + ":" + suffix);
   }
 
   /** Takes each row in order. Throws if an agent's times pass midnight, and its day does not. */
@@ -140,7 +237,7 @@ final class TimeColumns {
   }
 
   /** The column of {@link #text}, if that is a number. */
-  int counting() {
+  private int counting() {
     return dates == Dates.DAYS ? time : date;
   }
 

@@ -1,13 +1,12 @@
 package jigsaw.files.trace;
 
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.regex.Matcher;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,6 +19,7 @@ import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Lengths;
 import jigsaw.files.text.Spelling;
+import jigsaw.files.text.Topic;
 import org.jspecify.annotations.Nullable;
 
 /** Which column of a table of positions holds what, by its heading or by the user's choice. */
@@ -51,10 +51,6 @@ final class TrackColumns {
           "ew",
           List.of());
 
-  private static final Pattern DEGREES = Pattern.compile("[-+]?\\d*[.,]?\\d+([eE][-+]?\\d+)?");
-
-  private static final Pattern WITH_MINUTES = Pattern.compile("[-+]?\\d{4,5}[.,]\\d+");
-
   private static final Pattern BRACKETS =
       Pattern.compile("(?i)[(\\[](°|deg(rees)?|rad(ians)?|(UTC|GMT)([-+][\\d:]+)?)[)\\]]\\s*$");
 
@@ -62,35 +58,23 @@ final class TrackColumns {
   private static final Pattern NO_POSITION =
       Pattern.compile("(?i)(|nan|na|n/a|null) \\1|91([.,]0*)? 181([.,]0*)?");
 
-  /** A chosen heading may end with its column's unit, as in altitude:ft. */
-  private static final Pattern WITH_UNIT = Pattern.compile("(.+):(ft|[kcm]?m|[mun]?s)");
-
   private final Path file;
   private final CsvTable table;
-  private final Map<String, String> chosen = new HashMap<>();
-  private final Map<String, String> chosenUnits = new HashMap<>();
+  private final ColumnChoices choices;
   private final int agent;
   private final int time;
   private final TimeColumns when;
   private final @Nullable HeightColumn agl;
   private final @Nullable HeightColumn amsl;
-  private final Coordinate north;
-  private final Coordinate east;
+  private final DegreesColumn north;
+  private final DegreesColumn east;
   private final List<FixColumn> fixes;
 
   /** Throws InputException with a question if a role has no column. */
-  TrackColumns(Path file, CsvTable table, Map<String, String> chosen) {
+  TrackColumns(Path file, CsvTable table, Map<String, String> chosen, List<String> ignored) {
     this.file = file;
     this.table = table;
-    chosen.forEach(
-        (role, heading) -> {
-          Matcher parts = WITH_UNIT.matcher(heading);
-          boolean hasUnit = parts.matches() && !table.header().cells().contains(heading);
-          this.chosen.put(role, hasUnit ? parts.group(1) : heading);
-          if (hasUnit) {
-            chosenUnits.put(role, parts.group(2));
-          }
-        });
+    choices = new ColumnChoices(chosen, ignored, table.header().cells());
     agent = column("agent", false);
     time = column("time", true);
 
@@ -100,13 +84,14 @@ final class TrackColumns {
     when =
         new TimeColumns(
             table,
+            choices,
             time,
             day == time || (timeHasDate && !isChosen("date"))
                 ? ABSENT
                 : day != ABSENT || timeHasDate || !isChosen("time") ? day : datedColumn());
     north = coordinate(column("lat", true), HemisphereColumn.Axis.NS);
     east = coordinate(column("lon", true), HemisphereColumn.Axis.EW);
-    fixes = optional("fix", heading -> FixColumn.allIn(table, heading));
+    fixes = optional("fix", () -> FixColumn.allIn(table, choices));
     agl = heights(Height.AGL);
     amsl = heights(Height.AMSL);
   }
@@ -118,13 +103,13 @@ final class TrackColumns {
             "--column", 0, Spelling.unknown("role", role, new TreeSet<>(USUAL.keySet())));
       }
     }
+    ColumnChoices choices = new ColumnChoices(chosen, List.of(), List.of());
     List<String> known =
         Stream.concat(
                 USUAL.values().stream().flatMap(List::stream),
-                chosen.values().stream()
-                    .flatMap(
-                        heading ->
-                            Stream.of(heading, WITH_UNIT.matcher(heading).replaceFirst("$1")))
+                chosen.keySet().stream()
+                    .flatMap(role -> Stream.of(chosen.get(role), choices.heading(role)))
+                    .filter(Objects::nonNull)
                     .map(Spelling::plain))
             .toList();
     return CsvTable.readLog(
@@ -139,14 +124,14 @@ final class TrackColumns {
     return switch (role) {
       case "agent" -> agent;
       case "time" -> time;
-      case "lat" -> north.column;
-      case "lon" -> east.column;
+      case "lat" -> north.index();
+      case "lon" -> east.index();
       default -> throw new IllegalArgumentException(role);
     };
   }
 
   boolean isChosen(String role) {
-    return chosen.containsKey(role);
+    return choices.heading(role) != null;
   }
 
   boolean isUsualFor(String role, int column) {
@@ -170,18 +155,43 @@ final class TrackColumns {
     return used().max().orElseThrow();
   }
 
+  /** The columns that are neither read nor named by {@code --ignore}. */
   List<Integer> leftOut() {
+    return unread().stream().filter(column -> !choices.ignores(heading(column))).toList();
+  }
+
+  private List<Integer> unread() {
     return table.leftOver(used().boxed().toList());
+  }
+
+  /** Throws InputException if the table says anything about its numbers that is not obeyed. */
+  void askAboutUnheeded(TrackTimes times) {
+    TableQuestions questions = new TableQuestions(file, table, choices);
+    north.openTopics(questions);
+    east.openTopics(questions);
+    if (north.hasOnlyWholeDegrees() && east.hasOnlyWholeDegrees()) {
+      questions.open(Topic.PART_OF_DEGREE, "add those to them");
+    }
+    when.openTopics(questions, times);
+    heights().forEach(column -> column.openTopics(questions, heights().count() == 1));
+    if (!Set.of("none", "usual").contains(Objects.toString(choices.heading("fix")))) {
+      questions.open(Topic.NO_FIX, "add --column fix=HEADING");
+    }
+    questions.askAboutRest(leftOut());
+  }
+
+  /** The greatest error in metres that the row states for its position, or 0. */
+  double errorM(CsvTable.Row row) {
+    double errorM = 0;
+    for (FixColumn column : fixes) {
+      errorM = Math.max(errorM, column.errorM(row));
+    }
+    return errorM;
   }
 
   /** The last column of a row's position, without its height. */
   int lastOfWhere() {
-    return Math.max(north.column, east.column);
-  }
-
-  /** What the user or the heading says of the unit of times that are numbers. */
-  String wordsOnTime() {
-    return chosenUnits.getOrDefault("time", heading(when.counting()));
+    return Math.max(north.index(), east.index());
   }
 
   private Stream<HeightColumn> heights() {
@@ -194,9 +204,14 @@ final class TrackColumns {
         ? null
         : optional(
             role,
-            _ ->
+            () ->
                 HeightColumn.of(
-                    table, role, column, chosenUnits.get(role), north.column, east.column));
+                    table,
+                    role,
+                    column,
+                    choices.suffix(role, ColumnChoices.LENGTH_UNIT).orElse(null),
+                    north.index(),
+                    east.index()));
   }
 
   private IntStream used() {
@@ -233,7 +248,7 @@ final class TrackColumns {
   }
 
   Event position(long timeMs, CsvTable.Row row) {
-    if (NO_POSITION.matcher(row.cell(north.column) + " " + row.cell(east.column)).matches()) {
+    if (NO_POSITION.matcher(row.cell(north.index()) + " " + row.cell(east.index())).matches()) {
       return Event.position(timeMs, 0, 0);
     }
     double lat = north.degrees(row);
@@ -260,7 +275,7 @@ final class TrackColumns {
   /** Accounts for every column. */
   String account() {
     String leftOut =
-        leftOut().stream()
+        unread().stream()
             .map(column -> heading(column).isEmpty() ? table.nameOf(column) : heading(column))
             .collect(Collectors.joining(", "));
     return "%s; times from %s; positions from %s and %s%s%s%s"
@@ -269,8 +284,8 @@ final class TrackColumns {
                 ? "one agent, as no column names any (see --column)"
                 : "agents from '" + heading(agent) + "'",
             when.source(),
-            north.source(table.header()),
-            east.source(table.header()),
+            north.source(),
+            east.source(),
             fixes.stream()
                 .map(column -> ", if '" + column.heading() + "' allows")
                 .collect(Collectors.joining()),
@@ -289,7 +304,7 @@ final class TrackColumns {
   }
 
   private int column(String role, boolean required) {
-    String heading = chosen.get(role);
+    String heading = choices.heading(role);
     if (!required && "none".equals(heading)) {
       return ABSENT;
     }
@@ -332,25 +347,19 @@ final class TrackColumns {
   }
 
   /** Finds the columns for a role that a table need not have. */
-  private <T> T optional(String role, Function<@Nullable String, T> finder) {
-    String heading = chosen.get(role);
-    if (!(role.equals("fix") && "usual".equals(heading))) {
+  private <T> T optional(String role, Supplier<T> finder) {
+    if (!role.equals("fix")) {
       column(role, false);
     }
     try {
-      return finder.apply(heading);
+      return finder.get();
     } catch (IllegalArgumentException e) {
       throw question(Objects.toString(e.getMessage()));
     }
   }
 
-  private Coordinate coordinate(int column, HemisphereColumn.Axis axis) {
-    boolean inRadians =
-        Stream.concat(Stream.of(heading(column)), table.cellsAbove(column).stream())
-            .anyMatch(text -> Spelling.words(text).matches("(.* )?rad(ians?)?( .*)?"));
-    return optional(
-        axis.role(),
-        heading -> new Coordinate(column, inRadians, HemisphereColumn.in(table, axis, heading)));
+  private DegreesColumn coordinate(int column, HemisphereColumn.Axis axis) {
+    return optional(axis.role(), () -> new DegreesColumn(table, column, axis, choices));
   }
 
   /** As {@link Spelling#plain} gives it, without a zone or a unit of angle in brackets. */
@@ -360,32 +369,5 @@ final class TrackColumns {
 
   private static List<String> words(String text) {
     return List.of(text.split(" ", -1));
-  }
-
-  private record Coordinate(int column, boolean inRadians, @Nullable HemisphereColumn hemisphere) {
-    double degrees(CsvTable.Row row) {
-      String text = row.cell(column).replace('\u2212', '-');
-      if (!DEGREES.matcher(text).matches()) {
-        throw new IllegalArgumentException("'" + text + "' is not a number of degrees");
-      }
-      if (WITH_MINUTES.matcher(text).matches()) {
-        throw new IllegalArgumentException(
-            "is '" + text + "' degrees and minutes, as NMEA writes them? Give decimal degrees");
-      }
-      double angle = Double.parseDouble(text.replace(',', '.'));
-      double degrees = inRadians ? Math.toDegrees(angle) : angle;
-      return hemisphere == null ? degrees : hemisphere.signed(degrees, row);
-    }
-
-    IntStream columns() {
-      return hemisphere == null ? IntStream.of(column) : IntStream.of(column, hemisphere.index());
-    }
-
-    String source(CsvTable.Row header) {
-      return "'%s'%s"
-          .formatted(
-              header.cell(column),
-              hemisphere == null ? "" : " with '" + hemisphere.heading() + "'");
-    }
   }
 }

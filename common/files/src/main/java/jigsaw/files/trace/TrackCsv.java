@@ -3,13 +3,15 @@ package jigsaw.files.trace;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Unicode;
 import jigsaw.files.text.Compression;
@@ -17,6 +19,7 @@ import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.FileProblem;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Spelling;
+import jigsaw.files.text.Times;
 import jigsaw.files.text.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -25,20 +28,42 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headings the user's choice of a column for agent, time, date, lat, lon, agl, amsl, ns, ew
  *     or fix
+ * @param ignored the headings, or {@code title}, whose words the user has said to pass over
  */
 public record TrackCsv(
-    Map<String, String> headings, @Nullable ZoneId zone, TrackTimes.@Nullable DateOrder dateOrder) {
+    Map<String, String> headings,
+    List<String> ignored,
+    @Nullable ZoneId zone,
+    TrackTimes.@Nullable DateOrder dateOrder,
+    @Nullable RowOrder rowOrder) {
   private static final int MAX_PROBLEMS = 20;
+
+  public TrackCsv(
+      Map<String, String> headings,
+      @Nullable ZoneId zone,
+      TrackTimes.@Nullable DateOrder dateOrder) {
+    this(headings, List.of(), zone, dateOrder, null);
+  }
 
   /** Each agent's events in time order. {@code progress} hears each one's time. */
   public Map<String, List<Event>> read(
       Path file, Consumer<FileProblem> notes, LongConsumer progress) {
-    return reading(file, notes).tracks(progress);
+    return read(file, notes, progress, _ -> {});
+  }
+
+  /** The same, and {@code errorM} hears the greatest error that the table states for any fix. */
+  public Map<String, List<Event>> read(
+      Path file, Consumer<FileProblem> notes, LongConsumer progress, DoubleConsumer errorM) {
+    Reading reading = reading(file, _ -> false, notes);
+    Map<String, List<Event>> tracks = reading.tracks(progress);
+    errorM.accept(reading.greatestErrorM);
+    return tracks;
   }
 
   /** The same, but it refuses a file with a row that is cut short. */
-  Map<String, List<Event>> readWhole(Path file, Consumer<FileProblem> notes) {
-    Reading reading = reading(file, notes);
+  Map<String, List<Event>> readWhole(
+      Path file, LongPredicate isExpected, Consumer<FileProblem> notes) {
+    Reading reading = reading(file, isExpected, notes);
     Map<String, List<Event>> tracks = reading.tracks(_ -> {});
     if (reading.tornRows > 0) {
       throw new InputException(file.toString(), 0, "a row is cut short, so others may be missing");
@@ -46,26 +71,25 @@ public record TrackCsv(
     return tracks;
   }
 
-  private Reading reading(Path file, Consumer<FileProblem> notes) {
+  private Reading reading(Path file, LongPredicate isExpected, Consumer<FileProblem> notes) {
     CsvTable table = TrackColumns.readTable(file, headings);
-    TrackColumns columns = new TrackColumns(file, table, headings);
+    TrackColumns columns = new TrackColumns(file, table, headings, ignored);
     notes.accept(new FileProblem(file.toString(), table.header().line(), columns.account()));
     if (table.hasTitle()) {
       notes.accept(
           new FileProblem(
-              file.toString(), table.header().line(), CsvTable.TITLE_NOTE + ", but for units"));
+              file.toString(),
+              table.header().line(),
+              CsvTable.TITLE_NOTE + ", but for what they say of units, zones and the like"));
     }
+    TrackTimes times;
     try {
-      TrackTimes.requireUnixTimes(columns.wordsOnTime(), table.stream().map(columns.when()::text));
+      times = columns.when().reading(zone, dateOrder, isExpected);
     } catch (IllegalArgumentException e) {
-      throw columns.question(
-          "%s. If that is right, add --column time=%s:UNIT with s, ms, us or ns; if not, give the table a column of dates and times"
-              .formatted(e.getMessage(), columns.heading(columns.of("time"))));
+      throw columns.question(String.valueOf(e.getMessage()));
     }
-    TrackTimes times =
-        new TrackTimes(
-            columns.when().zoneOr(zone), dateOrder, table.stream().map(columns.when()::text));
-    return new Reading(file, table, columns, times, notes);
+    columns.askAboutUnheeded(times);
+    return new Reading(file, table, columns, times, rowOrder, notes);
   }
 
   private static final class Reading {
@@ -73,6 +97,7 @@ public record TrackCsv(
     private final CsvTable table;
     private final TrackColumns columns;
     private final TrackTimes times;
+    private final @Nullable RowOrder rowOrder;
     private final Consumer<FileProblem> notes;
     private final List<RivalColumn> rivals;
     private final TornRows torn;
@@ -83,17 +108,20 @@ public record TrackCsv(
     private int rows;
     private int tornRows;
     private int flatRows;
+    private double greatestErrorM;
 
     Reading(
         Path file,
         CsvTable table,
         TrackColumns columns,
         TrackTimes times,
+        @Nullable RowOrder rowOrder,
         Consumer<FileProblem> notes) {
       this.file = file;
       this.table = table;
       this.columns = columns;
       this.times = times;
+      this.rowOrder = rowOrder;
       this.notes = notes;
       rivals = columns.leftOut().stream().map(i -> new RivalColumn(columns, i, times)).toList();
       torn = new TornRows(table);
@@ -124,10 +152,14 @@ public record TrackCsv(
             "'%s' differs in every row. Which column names the agent? Add --column agent=HEADING"
                 .formatted(columns.heading(columns.of("agent"))));
       }
-      tracks
-          .values()
-          .forEach(track -> track.sort(Comparator.comparingLong(each -> each.event().timeMs())));
+      Optional<String> unordered = sortTracks();
+      // Two vehicles under one name are at two places at once too, so that is asked first.
       rivals.forEach(rival -> rival.askIfRival(tracks.values()));
+      if (unordered.isPresent()) {
+        throw columns.question(
+            "%s. Which came last? Add --row-order oldest-first or --row-order newest-first, for how rows of one time are listed"
+                .formatted(unordered.get()));
+      }
       denials.forEach(
           (heading, count) ->
               note(table.header(), "rows with no fix, by the column '" + heading + "': " + count));
@@ -151,6 +183,32 @@ public record TrackCsv(
           (name, track) ->
               events.put(name, track.stream().map(RivalColumn.Numbered::event).toList()));
       return events;
+    }
+
+    /** Returns the first rows of one time whose order matters and is not known, in words. */
+    private Optional<String> sortTracks() {
+      RowOrder.Steps none = new RowOrder.Steps(0, 0);
+      RowOrder.Steps ofTable =
+          tracks.values().stream().map(RowOrder.Steps::of).reduce(none, RowOrder.Steps::plus);
+      Optional<String> unordered = Optional.empty();
+      for (Map.Entry<String, List<RivalColumn.Numbered>> agent : tracks.entrySet()) {
+        List<RivalColumn.Numbered> track = agent.getValue();
+        RowOrder.Steps own = RowOrder.Steps.of(track);
+        Optional<RowOrder> order =
+            Optional.ofNullable(rowOrder).or((own.equals(none) ? ofTable : own)::direction);
+        order.orElse(RowOrder.OLDEST_FIRST).sort(track);
+        if (rowOrder == null
+            && unordered.isEmpty()
+            && (order.isEmpty() || order.get().isBelied(track))) {
+          unordered =
+              RowOrder.firstClashMs(track)
+                  .map(
+                      atMs ->
+                          "'%s' has rows that differ at %s"
+                              .formatted(agent.getKey(), Times.format(atMs)));
+        }
+      }
+      return unordered;
     }
 
     private void take(CsvTable.Row row, boolean ended, LongConsumer progress) {
@@ -186,6 +244,7 @@ public record TrackCsv(
         event = noFix;
       }
       torn.remember(name, row, event);
+      greatestErrorM = Math.max(greatestErrorM, event.hasFix() ? columns.errorM(row) : 0);
       flatRows += event.hasFix() && columns.losesHeight(row, event) ? 1 : 0;
       CsvTable.Row whole =
           shorter && unfinished ? new CsvTable.Row(row.line(), row.cells().subList(0, last)) : row;

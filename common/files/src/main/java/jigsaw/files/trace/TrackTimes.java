@@ -15,13 +15,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import jigsaw.core.spec.TimeZones;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
+import jigsaw.files.text.Topic;
+import jigsaw.files.text.Words;
 import org.jspecify.annotations.Nullable;
 
 /** Times as loggers and spreadsheets write them. Where there are two readings, it asks. */
@@ -47,9 +51,19 @@ public final class TrackTimes {
           "nsec", -6);
 
   /**
-   * No track keeps to such steps. One of 250 rows a second does, if read a million times too slow.
+   * Numbers in a smaller unit than they seem to have make a track's steps a thousand times as long.
    */
-  private static final long LONG_STEP_MS = 3_900_000;
+  private static final long LONG_STEP_MS = 60_000;
+
+  /** Fewer rows than this have too few steps to show that. */
+  private static final int TELLING_ROWS = 4;
+
+  private static final Pattern SAYS_UNIX = Words.phrase("(unix|posix|epoch)\\w*|1970");
+
+  /** Thai computers count years from 543 BC. */
+  private static final int BUDDHIST_LEAD = 543;
+
+  private static final int LAST_YEAR = 2100;
 
   private static final Pattern HALF = Pattern.compile("(?i)[ap]\\.? ?m\\.?");
   private static final long DAY_MS = 86_400_000;
@@ -64,10 +78,30 @@ public final class TrackTimes {
   private final @Nullable ZoneId zone;
   private final @Nullable DateOrder order;
 
+  /** How far its years are ahead of the Gregorian calendar's. */
+  private final int yearsAhead;
+
   /** The samples settle the order of day and month, if it is not given and only one fits. */
   public TrackTimes(@Nullable ZoneId zone, @Nullable DateOrder order, Stream<String> samples) {
+    this(zone, order != null ? order : evidentOrder(samples), 0);
+  }
+
+  private TrackTimes(@Nullable ZoneId zone, @Nullable DateOrder order, int yearsAhead) {
     this.zone = zone;
-    this.order = order != null ? order : evidentOrder(samples);
+    this.order = order;
+    this.yearsAhead = yearsAhead;
+  }
+
+  TrackTimes inBuddhistEra() {
+    return new TrackTimes(zone, order, BUDDHIST_LEAD);
+  }
+
+  @Nullable DateOrder order() {
+    return order;
+  }
+
+  static boolean isNumber(String text) {
+    return NUMBER.matcher(text).matches();
   }
 
   boolean isIn(ZoneId other) {
@@ -76,7 +110,7 @@ public final class TrackTimes {
 
   /** The same reading in another zone. */
   TrackTimes in(ZoneId other) {
-    return new TrackTimes(other, order, Stream.empty());
+    return new TrackTimes(other, order, yearsAhead);
   }
 
   /** The date alone, if it is a date's midnight as written, or UTC's as a Unix time. */
@@ -120,7 +154,7 @@ public final class TrackTimes {
     boolean isDate = false;
     for (DateOrder either : DateOrder.values()) {
       try {
-        long noonMs = new TrackTimes(ZoneOffset.UTC, either, Stream.empty()).parse(noon);
+        long noonMs = new TrackTimes(ZoneOffset.UTC, either, yearsAhead).parse(noon);
         isDate = true;
         if (Math.abs(in(ZoneOffset.UTC).parse(text) - noonMs) <= DAY_MS / 2 + slackMs) {
           return false;
@@ -214,7 +248,7 @@ public final class TrackTimes {
     int second = Integer.parseInt(parts.group(2));
     int third = Integer.parseInt(parts.group(3));
     if (parts.group(1).length() == 4) {
-      return LocalDate.of(first, second, third);
+      return LocalDate.of(year(first), second, third);
     }
     if (parts.group(3).length() != 4) {
       throw new IllegalArgumentException(
@@ -227,8 +261,17 @@ public final class TrackTimes {
               + "' begin with the day or the month? Add --date-order dmy or --date-order mdy");
     }
     return order == DateOrder.MDY
-        ? LocalDate.of(third, first, second)
-        : LocalDate.of(third, second, first);
+        ? LocalDate.of(year(third), first, second)
+        : LocalDate.of(year(third), second, first);
+  }
+
+  private int year(int written) {
+    if (written - yearsAhead > LAST_YEAR) {
+      throw new IllegalArgumentException(
+          "in which calendar is the year %d? If it is %d, as Thai computers write that, add --column time=HEADING:buddhist"
+              .formatted(written, written - BUDDHIST_LEAD));
+    }
+    return written - yearsAhead;
   }
 
   private static long momentMs(String text, LocalDateTime local, @Nullable ZoneId zone) {
@@ -256,8 +299,9 @@ public final class TrackTimes {
    * may be either.
    *
    * @param heading or the unit that the user has given
+   * @param isExpected whether the user has said that the table covers a time, which bears one out
    */
-  static void requireUnixTimes(String heading, Stream<String> cells) {
+  static void requireUnixTimes(String heading, Stream<String> cells, LongPredicate isExpected) {
     List<String> numbers =
         cells
             .limit(SAMPLED_ROWS)
@@ -272,16 +316,22 @@ public final class TrackTimes {
         words.stream().filter(SHIFT_OF_UNIT::containsKey).map(SHIFT_OF_UNIT::get).toList();
     long[] timesMs =
         numbers.stream().mapToLong(TrackTimes::sinceEpoch).sorted().distinct().toArray();
-    long longSteps =
+    long[] stepsMs =
         IntStream.range(1, timesMs.length)
-            .filter(i -> timesMs[i] - timesMs[i - 1] > LONG_STEP_MS)
-            .count();
+            .mapToLong(i -> timesMs[i] - timesMs[i - 1])
+            .sorted()
+            .toArray();
+    boolean unchecked =
+        numbers.size() < TELLING_ROWS
+            || (stepsMs.length > 0 && stepsMs[(stepsMs.length - 1) / 2] > LONG_STEP_MS);
     boolean doubtful =
         stated.isEmpty()
-            ? (longSteps > 2 && 10 * longSteps >= 9L * (timesMs.length - 1))
+            ? (unchecked
+                    && !Words.of(heading).have(SAYS_UNIX)
+                    && LongStream.of(timesMs).noneMatch(isExpected))
                 || numbers.stream().allMatch(Times::isCompactDate)
             : !stated.contains(shiftOf(numbers.getFirst()).orElseThrow());
-    if (doubtful || words.stream().anyMatch(word -> word.matches("boot|uptime|elapsed|gps"))) {
+    if (doubtful || Topic.EPOCH.isRaisedByOwnHeading(heading)) {
       throw new IllegalArgumentException(
           "from when does the time %s count? As Unix times these would run from %s to %s"
               .formatted(

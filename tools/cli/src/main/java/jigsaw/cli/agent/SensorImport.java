@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -72,6 +73,9 @@ final class SensorImport {
   @Option(names = "--column", paramLabel = "ROLE=HEADING", description = "The same.")
   private Map<String, String> headings = new LinkedHashMap<>();
 
+  @Option(names = "--ignore", paramLabel = "HEADING|title", description = "The same.")
+  private List<String> ignored = new ArrayList<>();
+
   @Option(
       names = "--system",
       paramLabel = "ID",
@@ -112,7 +116,7 @@ final class SensorImport {
         } else {
           all.addTable(
               file,
-              new TrackCsv(headings, timeZone, dateOrder),
+              new TrackCsv(headings, ignored, timeZone, dateOrder, null),
               robot.name(),
               roster::contains,
               notes);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.DoubleAccumulator;
 import jigsaw.cli.io.MavlinkOptions;
 import jigsaw.cli.io.Notes;
 import jigsaw.cli.io.ProgressLine;
@@ -23,6 +24,7 @@ import jigsaw.files.text.Durations;
 import jigsaw.files.text.FileProblem;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Times;
+import jigsaw.files.trace.RowOrder;
 import jigsaw.files.trace.TrackCsv;
 import jigsaw.files.trace.TrackTimes;
 import jigsaw.robot.importing.Silences;
@@ -33,9 +35,11 @@ import jigsaw.robot.importing.Tracks;
 import jigsaw.robot.mavlink.Tlog;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
     name = "import",
@@ -85,8 +89,21 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--column",
       paramLabel = "ROLE=HEADING",
       description =
-          "Names the column for agent, time, date, lat, lon, agl, amsl, ns, ew or fix. With agent=none the file is one agent, and with fix=none every row is a fix.")
+          "Names the column for agent, time, date, lat, lon, agl, amsl, ns, ew or fix. A suffix says how to read it, as in amsl=alt:ft, lon=x:W or time=t:Europe/London. With agent=none the file is one agent, and with fix=none every row is a fix.")
   private Map<String, String> headings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--ignore",
+      paramLabel = "HEADING|title",
+      description = "Passes over what that heading, its column or the title says. May be repeated.")
+  private List<String> ignored = new ArrayList<>();
+
+  @Option(
+      names = "--row-order",
+      paramLabel = "oldest-first|newest-first",
+      converter = RowOrders.class,
+      description = "How an agent's rows that share a time are listed. By default, as the others.")
+  private @Nullable RowOrder rowOrder;
 
   @Option(
       names = "--same-name",
@@ -132,7 +149,8 @@ public final class ImportCommand implements Callable<Integer> {
     TrackFiles recorded = new TrackFiles();
     PrintWriter err = new PrintWriter(System.err, true, Charset.defaultCharset());
     ProgressLine read = new ProgressLine(err, "records read");
-    TrackCsv csv = new TrackCsv(headings, timeZone, dateOrder);
+    TrackCsv csv = new TrackCsv(headings, ignored, timeZone, dateOrder, rowOrder);
+    DoubleAccumulator errorM = new DoubleAccumulator(Math::max, 0);
     for (Path file : files) {
       Map<String, List<Event>> found =
           Tlog.isNamedAsOne(file)
@@ -143,7 +161,7 @@ public final class ImportCommand implements Callable<Integer> {
                   vehicles.signing(note -> notes.accept(new FileProblem(file.toString(), 0, note))),
                   notes,
                   read)
-              : csv.read(file, notes, read);
+              : csv.read(file, notes, read, errorM::accumulate);
       if (found.values().stream().allMatch(List::isEmpty)) {
         throw new InputException(file.toString(), 0, "it holds no positions");
       }
@@ -156,7 +174,9 @@ public final class ImportCommand implements Callable<Integer> {
     Tracks tracks = recorded.tracks(sameName, notes);
     OptionalLong maxGapMs = maxGapMs(tracks);
     Tolerance tolerance =
-        "none".equals(maxGap) ? Tolerance.NONE : StartingTolerance.of(tracks, maxGapMs);
+        "none".equals(maxGap)
+            ? Tolerance.NONE
+            : StartingTolerance.of(tracks, maxGapMs, errorM.get());
     maxGapMs.ifPresent(tracks::doubtSilences);
     if (live) {
       tracks.beginAt(InstantSource.system().millis());
@@ -186,6 +206,17 @@ public final class ImportCommand implements Callable<Integer> {
         folder.resolve(StartingMission.MISSION),
         folder.resolve(StartingMission.TRACE));
     return 0;
+  }
+
+  static final class RowOrders implements ITypeConverter<RowOrder> {
+    @Override
+    public RowOrder convert(String word) {
+      return switch (word) {
+        case "oldest-first" -> RowOrder.OLDEST_FIRST;
+        case "newest-first" -> RowOrder.NEWEST_FIRST;
+        default -> throw new TypeConversionException("expected oldest-first or newest-first");
+      };
+    }
   }
 
   private OptionalLong maxGapMs(Tracks tracks) {

@@ -1,2 +1,2 @@
-/** Says why a verdict is what it is, and makes the rows of reports. Start at {@code Explainer}. */
+/** Says why a verdict is what it is. Start at {@code Explainer}. */
 package jigsaw.operator.explain;

@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Nodes' signatures of a {@link ReportPage}. They cover its lines, and stand in one more line after
+ * Nodes' signatures of a report's page. They cover its lines, and stand in one more line after
  * them.
  */
 public final class ReportSignatures {

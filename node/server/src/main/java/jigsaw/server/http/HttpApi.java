@@ -203,8 +203,9 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/feed", () -> feedReaders.around(feed::feed));
     VerdictEndpoint verdicts = new VerdictEndpoint(gateway);
     get.accept("/v1/verdicts", () -> queryReaders.around(verdicts::verdicts));
+    RegionLists lists = new RegionLists(gateway, administration, operator.dispatcher());
     ReportEndpoint report =
-        new ReportEndpoint(gateway, verdicts, services.clusterTimeMs(), node::identity);
+        new ReportEndpoint(gateway, verdicts, lists, services.clusterTimeMs(), node::identity);
     get.accept("/v1/report", () -> queryReaders.around(report::report));
     HomeEvidence evidence =
         new HomeEvidence(
@@ -233,7 +234,6 @@ public final class HttpApi implements AutoCloseable {
         new GateEndpoints(services.groups(), () -> current.get().placement(), tokens);
     getPlain.accept("/v1/gate", () -> gate::waiting);
     config.routes.post("/v1/gate/override", request -> Reply.serve(request, gate::override));
-    RegionLists lists = new RegionLists(gateway, administration, operator.dispatcher());
     get.accept("/v1/plans", () -> lists::plans);
     get.accept("/v1/audit", () -> lists::audit);
     MapEndpoints ground = new MapEndpoints(gateway, confirmed, services.clusterTimeMs());

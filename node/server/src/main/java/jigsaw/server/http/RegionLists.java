@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import io.javalin.http.HttpStatus;
+import java.util.function.Predicate;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Collections;
@@ -146,8 +148,24 @@ final class RegionLists {
     return json;
   }
 
+  /** The audit entries of those regions that answer, or none if the caller may not read them. */
+  List<JsonNode> auditEntries(Parameters request, Predicate<String> regions) {
+    ReaderScope scope = gateway.scope(request).atHome().narrowed(regions);
+    try {
+      return gather(AUDIT, request, scope).path(AUDIT).valueStream().toList();
+    } catch (ApiException e) {
+      if (e.status() != HttpStatus.FORBIDDEN.getCode()) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
   private ObjectNode gather(String list, Parameters parameters) {
-    ReaderScope scope = gateway.scope(parameters).atHome();
+    return gather(list, parameters, gateway.scope(parameters).atHome());
+  }
+
+  private ObjectNode gather(String list, Parameters parameters, ReaderScope scope) {
     if (!list.equals(ROUTES) || !scope.isRegional()) {
       scope
           .regions()

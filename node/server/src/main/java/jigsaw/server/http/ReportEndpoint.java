@@ -1,5 +1,10 @@
 package jigsaw.server.http;
 
+import jigsaw.core.spec.Unicode;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Mission;
+import java.util.TreeSet;
+import java.util.Set;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Instant;
@@ -15,7 +20,7 @@ import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.net.NodeIdentity;
-import jigsaw.operator.proof.ReportPage;
+import jigsaw.operator.report.ReportPage;
 import jigsaw.operator.proof.ReportSignatures;
 import jigsaw.server.far.KnownSlice;
 
@@ -23,6 +28,7 @@ import jigsaw.server.far.KnownSlice;
 record ReportEndpoint(
     Gateway gateway,
     VerdictEndpoint verdicts,
+    RegionLists lists,
     LongSupplier clockMs,
     Supplier<NodeIdentity> identity) {
   void report(Context request, Reply reply) throws IOException {
@@ -41,21 +47,74 @@ record ReportEndpoint(
       throw ApiException.badRequest(
           "a signed report's period must end after it starts, and by now");
     }
-    Signing page =
-        new Signing(
-            reply, ReportPage.head(own.mission().name(), describe(given, places), fromMs, toMs));
+    Mission mission = own.mission();
+    ReportPage page =
+        new ReportPage(
+            mission.startOf(mission.windowOf(fromMs)), mission.endOf(mission.windowOf(toMs - 1)));
+    Set<String> regions = new TreeSet<>();
     for (String place : places) {
       Parameters one =
           given.with("place", place).with("from", fromMs).with("to", toMs).with("missing", false);
-      VerdictEndpoint.Gaps gaps =
-          verdicts.scan(gateway.toPlace(scope, place), one, List.of(), reply, page);
+      ReaderScope its = gateway.toPlace(scope, place);
+      VerdictEndpoint.Gaps gaps = verdicts.scan(its, one, List.of(), reply, new Rows(page));
       if (gaps.unconfirmed() || !gaps.regionsAway().isEmpty()) {
         throw notWhole();
       }
+      regions.addAll(its.regions());
     }
-    page.write(page.rows.foot());
+    List<String> lines = new ArrayList<>(page.head(mission.name(), describe(given, places)));
+    lines.addAll(
+        reply.await(
+            OperatorEndpoints.inBackground(() -> bodyOf(page, given, places, scope, regions))));
+    ReportSignatures signatures = new ReportSignatures();
+    for (String line : lines) {
+      signatures.add(line);
+      reply.line(Json.MAPPER.writeValueAsBytes(Map.of("html", line)));
+    }
     NodeIdentity node = identity.get();
-    reply.end(ReportSignatures.sign(page.signatures.digest(), node.certificate(), node.key()));
+    reply.end(ReportSignatures.sign(signatures.digest(), node.certificate(), node.key()));
+  }
+
+  /** Call it once the page has its verdicts, which came from those regions. It may block. */
+  private List<String> bodyOf(
+      ReportPage page,
+      Parameters given,
+      List<String> places,
+      ReaderScope scope,
+      Set<String> regions) {
+    List<Mission> known = new ArrayList<>();
+    List<Mission> shown = new ArrayList<>();
+    for (String region : regions) {
+      Viewpoint view = gateway.viewpoint(region, scope.outlookOf(region));
+      Mission slice = view.mission();
+      known.add(slice);
+      shown.add(gateway.missionFor(given.caller(), scope.named(), slice));
+      includeAskedPlaces(page, given.text("rule"), Unicode.composed(places), slice, view);
+    }
+    // The entries from before a split are listed under the region that it was made from.
+    boolean split = known.stream().anyMatch(slice -> slice.homes().inherited());
+    return page.body(
+        shown,
+        known,
+        homes ->
+            lists.auditEntries(
+                given, region -> split || homes.contains(region) || regions.contains(region)));
+  }
+
+  private static void includeAskedPlaces(
+      ReportPage page, String ruleName, Set<String> places, Mission slice, Viewpoint view) {
+    for (int rule = 0; rule < slice.rules().size(); rule++) {
+      RuleSpec spec = slice.rules().get(rule);
+      for (int place = 0; place < spec.places().size(); place++) {
+        String name = spec.places().get(place).name();
+        if ((ruleName.isEmpty() || Unicode.same(ruleName, spec.name()))
+            && (places.contains("") || places.contains(Unicode.composed(name)))
+            && !slice.isForeign(rule, place)
+            && view.holds(rule, place)) {
+          page.include(spec.name(), name);
+        }
+      }
+    }
   }
 
   /** A reader must be able to tell what was left out. */
@@ -71,26 +130,14 @@ record ReportEndpoint(
     return ApiException.unavailable("some of its verdicts are unavailable");
   }
 
-  private static final class Signing implements ProofOverlay.Sink {
-    final ReportPage rows = new ReportPage();
-    final ReportSignatures signatures = new ReportSignatures();
-    private final Reply reply;
-
-    /** The head waits here, so that an unknown name can still get its own status. */
-    private final List<String> unwritten;
-
-    Signing(Reply reply, List<String> head) {
-      this.reply = reply;
-      unwritten = new ArrayList<>(head);
-    }
-
+  private record Rows(ReportPage page) implements ProofOverlay.Sink {
     @Override
-    public void verdicts(VerdictJson names, List<Verdict> records) throws IOException {
+    public void verdicts(VerdictJson names, List<Verdict> records) {
       for (Verdict record : records) {
         if (record.isUnavailable()) {
           unavailable(names, record.subject());
         } else if (record.rule() != Verdict.LIMITS) {
-          write(rows.add(names.mission(), record));
+          page.add(names.mission(), record);
         }
       }
     }
@@ -111,15 +158,6 @@ record ReportEndpoint(
                     Instant.ofEpochMilli(windows.fromMs()),
                     Instant.ofEpochMilli(windows.toMs())));
       }
-    }
-
-    void write(List<String> lines) throws IOException {
-      unwritten.addAll(lines);
-      for (String line : unwritten) {
-        signatures.add(line);
-        reply.line(Json.MAPPER.writeValueAsBytes(Map.of("html", line)));
-      }
-      unwritten.clear();
     }
   }
 }

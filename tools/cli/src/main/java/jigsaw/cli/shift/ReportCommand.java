@@ -1,5 +1,6 @@
 package jigsaw.cli.shift;
 
+import jigsaw.operator.report.TimeTotals;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Times;
-import jigsaw.operator.explain.ReportRows;
+import jigsaw.operator.report.ReportRows;
 import jigsaw.operator.proof.ReportSignatures;
 import jigsaw.operator.status.LatestWindow;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "report",
-    description = "Prints a rule's or a place's verdicts over a period, with no holes in time.")
+    description = "Prints the verdicts, terms and orders of a period, with no holes in time.")
 public final class ReportCommand implements Callable<Integer> {
   @Mixin private ReadOptions cluster = new ReadOptions();
 
@@ -67,8 +68,9 @@ public final class ReportCommand implements Callable<Integer> {
     ClusterClient client = cluster.connect().about(places.size() == 1 ? places.getFirst() : "");
     Mission mission = client.mission();
     long fromMs = TimeOption.parse("--from", from, client, mission.startsMs());
+    long nowMs = client.nowMs();
     // The latest windows change too quickly for two nodes to read them alike.
-    long latestMs = signed ? LatestWindow.of(mission, client.nowMs()).toMs() : client.nowMs();
+    long latestMs = signed ? LatestWindow.of(mission, nowMs).toMs() : nowMs;
     long toMs = TimeOption.parse("--to", to, client, Math.min(latestMs, mission.endsMs()));
     toMs = signed ? Math.min(toMs, latestMs) : toMs;
     if (toMs <= fromMs) {
@@ -78,17 +80,22 @@ public final class ReportCommand implements Callable<Integer> {
     if (signed) {
       return writeSigned(client, fromMs, toMs);
     }
-    List<ObjectNode> rows = new ArrayList<>();
+    ReportRows report = new ReportRows(client, fromMs, toMs, nowMs);
     boolean whole = true;
     for (String place : places.isEmpty() ? List.of("") : places) {
-      whole &= ReportRows.of(client, rule, place, fromMs, toMs, rows::add);
+      whole &= report.read(rule, place);
     }
+    List<ObjectNode> rows = report.rows();
     try (Output out = new Output()) {
       if (!json) {
         out.data(ReportRows.csvHeader());
       }
       Names names = Names.withStrangers(mission);
       rows.forEach(row -> out.data(json ? row.toString() : ReportRows.csv(row, names)));
+    }
+    System.err.println("Totals, added up over rules and places:");
+    for (TimeTotals.Total total : ReportRows.totalsOf(rows).all()) {
+      System.err.printf("  %s: %s (%s)%n", total.answer(), total.time(), total.share());
     }
     if (!whole) {
       throw new UnreachableException("a shard cannot be reached, so some verdicts are unavailable");

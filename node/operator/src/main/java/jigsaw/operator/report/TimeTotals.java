@@ -1,0 +1,47 @@
+package jigsaw.operator.report;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import jigsaw.files.text.Durations;
+
+/** A report's time for each answer, added up over its rules and places. */
+public final class TimeTotals {
+  /** One answer's time, and its share of all, in words. */
+  public record Total(String answer, String time, String share) {}
+
+  private static final long HOUR_MS = 3_600_000;
+
+  private final Map<String, Long> totalsMs = new TreeMap<>();
+
+  public void add(String answer, long lengthMs) {
+    totalsMs.merge(answer, lengthMs, Long::sum);
+  }
+
+  public List<Total> all() {
+    long allMs = totalsMs.values().stream().mapToLong(Long::longValue).sum();
+    return totalsMs.entrySet().stream()
+        .map(one -> new Total(one.getKey(), inWords(one.getValue()), share(one.getValue(), allMs)))
+        .toList();
+  }
+
+  /** Hours and the rest, since nobody can read a month in seconds. */
+  private static String inWords(long lengthMs) {
+    long restMs = lengthMs % HOUR_MS;
+    return lengthMs < HOUR_MS || restMs == 0
+        ? Durations.format(lengthMs)
+        : Durations.format(lengthMs - restMs) + Durations.format(restMs);
+  }
+
+  /** Rounding must not make a short Violation vanish, or the rest read as all. */
+  private static String share(long partMs, long allMs) {
+    double percent = 100.0 * (double) partMs / (double) allMs;
+    if (percent < 0.1) {
+      return "under 0.1%";
+    }
+    return percent > 99.9 && partMs < allMs
+        ? "over 99.9%"
+        : String.format(Locale.ROOT, "%.1f%%", percent);
+  }
+}

@@ -37,6 +37,11 @@ public final class Rulebook implements Fact.Reader {
   private volatile @Nullable BorderNames borderNames;
 
   public Rulebook(Mission mission) {
+    this(mission, Mission.NO_END);
+  }
+
+  /** For a mission that lacks some of its places, of which one has had heights since that time. */
+  public Rulebook(Mission mission, long othersHeightsFromMs) {
     this.mission = mission;
     this.roster = new Roster(mission);
     this.reach = new Reach(mission);
@@ -52,7 +57,7 @@ public final class Rulebook implements Fact.Reader {
             .flatMapToLong(
                 rule ->
                     rule.narrowing().layeredPlaces().mapToLong(place -> rule.span(place).fromMs()))
-            .reduce(Mission.NO_END, Math::min);
+            .reduce(othersHeightsFromMs, Math::min);
     this.ownActions = mission.ownActions();
     this.recentMs =
         2 * mission.windowMs()

@@ -261,7 +261,8 @@ public final class MissionCodec {
     return bounded.withKey(in.text());
   }
 
-  static void writePlace(PlaceSpec place, ByteWriter out) {
+  /** Without its region. */
+  public static void writePlace(PlaceSpec place, ByteWriter out) {
     out.text(place.name()).blob(new WKBWriter().write(place.shape()));
     writeAfterShape(place, out);
   }

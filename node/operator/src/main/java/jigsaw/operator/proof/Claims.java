@@ -1,5 +1,7 @@
 package jigsaw.operator.proof;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +70,22 @@ record Claims(List<Verdict> runs) {
       }
     }
     return gaps;
+  }
+
+  /** Its rule and place, unless it is about limits. */
+  NamedPlace.Key key(Mission mission) {
+    RuleSpec rule = mission.rules().get(runs.getFirst().rule());
+    return new NamedPlace.Key(rule.name(), rule.places().get(runs.getFirst().place()).name());
+  }
+
+  /** The names of the permits that its verdicts rest on. */
+  Set<String> permits(Mission mission) {
+    return runs.stream()
+        .filter(run -> run.rule() != Verdict.LIMITS)
+        .flatMap(
+            run ->
+                mission.rules().get(run.rule()).permitsBearingOn(run.place(), run.fromMs(), run.toMs()).stream())
+        .collect(Collectors.toSet());
   }
 
   long toMs() {

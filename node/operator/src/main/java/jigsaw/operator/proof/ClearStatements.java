@@ -1,5 +1,6 @@
 package jigsaw.operator.proof;
 
+import jigsaw.core.spec.Mission;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,15 +64,15 @@ record ClearStatements(Map<String, StandingClears> bySigner) {
   }
 
   /** Throws {@link Verifier.RejectedException} unless each states every Clear of the claims. */
-  void requireFor(Claims claims, ProofTerms terms) {
-    Names names = new Names(terms.mission());
+  void requireFor(Claims claims, Mission mission, String digest) {
+    Names names = new Names(mission);
     Verdict first = claims.runs().getFirst();
-    if (Selector.isForeign(terms.mission(), first.rule(), first.place())) {
+    if (Selector.isForeign(mission, first.rule(), first.place())) {
       throw new Verifier.RejectedException(
           "only the mission of a place's owner has all who could reach it");
     }
     for (StandingClears stated : bySigner.values()) {
-      if (!stated.fingerprint().equals(terms.digest())
+      if (!stated.fingerprint().equals(digest)
           || !stated.rule().equals(names.rule(first.rule()))
           || !stated.place().equals(names.place(first.rule(), first.place()))) {
         throw new Verifier.RejectedException(

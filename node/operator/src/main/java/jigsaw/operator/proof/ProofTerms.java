@@ -57,16 +57,19 @@ public record ProofTerms(Mission mission, KeyRing ring, @Nullable Witnesses witn
     return new Rulebook(mission.withHomes(Homes.NONE));
   }
 
-  /** It pins these terms, and that two nodes have signed any Clear. */
+  /** For whole terms. It pins them, and that two nodes have signed any Clear. */
   public String fingerprint() {
-    byte[] demand = ("two nodes sign " + digest()).getBytes(StandardCharsets.UTF_8);
-    return witnesses == null
-        ? digest()
-        : HexFormat.of().formatHex(Sha256.newDigest().digest(demand));
+    return witnesses == null ? digest() : fingerprintOf(new MissionExcerpts(this).digest());
+  }
+
+  static String fingerprintOf(String digest) {
+    byte[] demand = ("two nodes sign " + digest).getBytes(StandardCharsets.UTF_8);
+    return HexFormat.of().formatHex(Sha256.newDigest().digest(demand));
   }
 
   /**
-   * What nodes' statements name. Up to release 0.6.0 it was the fingerprint, and one node signed.
+   * What nodes' statements name in a proof that has the whole mission, as those up to version 4 do.
+   * Up to release 0.6.0 it was the fingerprint, and one node signed.
    */
   String digest() {
     MessageDigest digest = Sha256.newDigest();

@@ -37,11 +37,11 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Gathers a bundle for one place's verdicts: a header with the mission and the claims, then signed
+ * Gathers a bundle for one place's verdicts: a header with the claims and an {@link MissionExcerpt} of the mission, then signed
  * logs.
  */
 public final class Prover {
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   private static final int LOGS_AT_ONCE = 4;
 
@@ -56,6 +56,7 @@ public final class Prover {
   }
 
   private final ProofTerms terms;
+  private final MissionExcerpts excerpts;
   private final Logs logs;
   private final AbridgedLog.Parts parts;
   private final Witness witness;
@@ -68,6 +69,7 @@ public final class Prover {
 
   Prover(ProofTerms terms, Logs logs, AbridgedLog.Parts parts, Witness witness) {
     this.terms = terms;
+    this.excerpts = new MissionExcerpts(terms);
     this.logs = logs;
     this.parts = parts;
     this.witness = witness;
@@ -128,15 +130,27 @@ public final class Prover {
       header.set(
           "clears",
           witness.clears(
-              terms.digest(),
+              excerpts.digest(),
               names.rule(first.rule()),
               names.place(first.rule(), first.place()),
               first.fromMs(),
               claims.toMs()));
     }
-    terms.addTo(header);
-    lines.accept(header.toString());
-    writeLogs(claims, new Sequels(header, claims.anyClear(), lines));
+    ObjectNode rehearsed = header.deepCopy().put("jigsaw_proof", Verifier.WHOLE_MISSION);
+    terms.addTo(rehearsed);
+    NamedSites sites = new NamedSites(mission, claims);
+    Set<String> named = new HashSet<>();
+    // What the header must show depends on the sites that the logs name, so they wait for it.
+    try (HeldLines held = new HeldLines()) {
+      Consumer<String> note =
+          line ->
+              LogLines.read(
+                  line, mission.agents().size(), batch -> sites.in(batch).forEach(named::add), _ -> {}, _ -> {});
+      writeLogs(claims, new Sequels(rehearsed, claims.anyClear(), note.andThen(held::add)));
+      excerpts.forClaims(claims, named).addTo(header);
+      lines.accept(header.toString());
+      held.giveTo(lines);
+    }
   }
 
   private void writeLogs(Claims claims, Sequels bundle) {

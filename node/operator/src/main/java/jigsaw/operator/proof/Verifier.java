@@ -39,7 +39,15 @@ public final class Verifier {
   /** The version that had one claim, under another name. */
   private static final int ONE_WINDOW = 1;
 
+  /** The last version that had the whole mission. */
+  static final int WHOLE_MISSION = 4;
+
   private final ProofTerms terms;
+
+  /** Null in a proof that has the whole mission. */
+  private final @Nullable MissionExcerpt excerpt;
+
+  private final Consumer<EventBatch> siteCheck;
   private final Rulebook rulebook;
   private final Claims claims;
   private final Predicate<Marker> signed;
@@ -91,9 +99,10 @@ public final class Verifier {
    * @param verdicts in order of time
    * @param unjudged the milliseconds after any of them in which the place was not in force
    * @param orders the operators' orders that it rests on
-   * @param fingerprint of the mission that it rests on, with the keys and limits
-   * @param earlierFingerprint as release 0.6.0 gave it. A Clear that one node has signed has no
-   *     other
+   * @param fingerprints of the mission that it rests on, with the keys and limits, as each release
+   *     that it is good for gives it, the latest first
+   * @param restsOnOneNode whether only one node has signed its Clears, which only a fingerprint of
+   *     release 0.6.0 or before allows
    * @param statedStarts how many logs begin from a position, and a freedom from blindness, that the
    *     cluster has signed and the agent has not
    * @param abridged how many logs have parts left out
@@ -106,26 +115,27 @@ public final class Verifier {
       List<Verdict> verdicts,
       RangeSet unjudged,
       List<String> orders,
-      String fingerprint,
-      String earlierFingerprint,
+      List<String> fingerprints,
+      boolean restsOnOneNode,
       int agents,
       long events,
       int statedStarts,
       int abridged,
       long clearAtMs,
       boolean tooClose) {
-    public boolean restsOnOneNode() {
-      return clearAtMs > 0 && fingerprint.equals(earlierFingerprint);
+    public String fingerprint() {
+      return fingerprints.getFirst();
     }
   }
 
   private Verifier(JsonNode header, boolean checksSignatures) {
     int version = header.path("jigsaw_proof").asInt(0);
     if (version < ONE_WINDOW || version > Prover.VERSION) {
-      throw new MalformedException("it is not a proof of version 1 to 4");
+      throw new MalformedException("it is not a proof of version 1 to " + Prover.VERSION);
     }
-    terms = ProofTerms.read(header);
-    rulebook = terms.rulebook();
+    excerpt = version > WHOLE_MISSION ? MissionExcerpt.read(header) : null;
+    terms = excerpt == null ? ProofTerms.read(header) : excerpt.shown();
+    rulebook = excerpt == null ? terms.rulebook() : excerpt.rulebook();
     signed = checksSignatures ? terms.signatureCheck() : _ -> true;
     VerdictJson json = new VerdictJson(terms.mission());
     Stream<JsonNode> stated =
@@ -133,6 +143,10 @@ public final class Verifier {
             ? Stream.of(header.required("verdict"))
             : header.required("verdicts").valueStream();
     claims = Claims.of(terms.mission(), stated.map(run -> json.read(run).verdict()).toList());
+    if (excerpt != null) {
+      excerpt.requirePermitsOf(claims);
+    }
+    siteCheck = excerpt == null ? _ -> {} : excerpt.siteCheckFor(claims);
     omissions = new Omissions(rulebook, claims.runs());
     violations = retrialOf(Answer.VIOLATION);
     clears = retrialOf(Answer.CLEAR);
@@ -182,23 +196,32 @@ public final class Verifier {
             .flatMap(retrial -> retrial.confirm().stream())
             .sorted(Comparator.comparingLong(Verdict::fromMs))
             .toList();
+    String digest = excerpt == null ? terms.digest() : excerpt.digest();
     if (standing != null) {
-      standing.requireFor(claims, terms);
+      standing.requireFor(claims, terms.mission(), digest);
     }
+    boolean oneNode = standing != null && !standing.areAQuorum();
     return new Proved(
         terms.mission(),
         reached,
         claims.unjudged(terms.mission()),
         ProofOrders.behind(
             rulebook, claims, abridged, agent -> Objects.requireNonNull(clears).coverageOf(agent)),
-        standing == null || standing.areAQuorum() ? terms.fingerprint() : terms.digest(),
-        terms.digest(),
+        oneNode || terms.witnesses() == null ? List.of(digest) : fingerprintsOf(digest),
+        oneNode,
         agents.size(),
         events,
         starts.size(),
         abridged.size(),
         standing == null ? 0 : standing.atMs(),
         clears != null && clears.wasTooClose());
+  }
+
+  /** The whole mission gives the fingerprints of later releases too. */
+  private List<String> fingerprintsOf(String digest) {
+    return excerpt == null
+        ? List.of(terms.fingerprint(), ProofTerms.fingerprintOf(digest), digest)
+        : List.of(ProofTerms.fingerprintOf(digest));
   }
 
   void read(String line) {
@@ -212,6 +235,7 @@ public final class Verifier {
 
   private void accept(EventBatch batch) {
     requireResumed(batch.agent(), batch);
+    siteCheck.accept(batch);
     agents.add(batch.agent());
     Marker start = starts.get(batch.agent());
     boolean forClears = start == null || batch.lastSeq() > start.lastSeq();

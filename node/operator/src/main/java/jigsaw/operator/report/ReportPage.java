@@ -37,6 +37,8 @@ public final class ReportPage {
       <h2>Verdicts</h2><table class="rows"><tr><th>Rule<th>Place<th>From<th>To<th>Verdict<th>Permits<th>Terms
       """;
 
+  private static final String OUTSIDE = "Not in force: outside the mission";
+
   /** Some time with one verdict, in words. */
   private record Run(long fromMs, long toMs, String verdict) {}
 
@@ -90,7 +92,7 @@ public final class ReportPage {
     Map<Key, PlaceTimeline> timelines = PlaceTimeline.allOf(shown);
     timelines.keySet().retainAll(runs.keySet());
     List<String> lines = new ArrayList<>();
-    TimeTotals totals = new TimeTotals();
+    TimeTotals totals = new TimeTotals(OUTSIDE);
     runs.forEach(
         (key, own) -> {
           for (Row row : rowsOf(own, timelines.getOrDefault(key, new PlaceTimeline(known.getFirst())))) {
@@ -105,7 +107,7 @@ public final class ReportPage {
             shown, timelines, fromMs, toMs, audit, own -> new WithheldNames(known, own, agents)),
         lines);
     lines.add(
-        "<h2 id=\"totals\">Totals</h2><table><tr><th>Verdict<th>Time, added up over rules and places<th>Share");
+        "<h2 id=\"totals\">Totals</h2><table><tr><th>Verdict<th>Time, added up over rules and places<th>Share of the time within the mission");
     totals.all().forEach(total -> lines.add(cells(total.answer(), total.time(), total.share())));
     lines.add("</table>");
     return lines;
@@ -127,7 +129,7 @@ public final class ReportPage {
     for (Stretch stretch : stretches) {
       String words =
           switch (stretch.absence()) {
-            case OUTSIDE_MISSION -> "Not in force: outside the mission";
+            case OUTSIDE_MISSION -> OUTSIDE;
             case NOT_IN_FORCE -> "Not in force";
             case NOT_SHOWN -> "Not shown: the verdict is another region's";
           };
@@ -175,7 +177,7 @@ public final class ReportPage {
       return;
     }
     lines.add(
-        "<p>They changed these terms, or were about agents that could reach these places. No verdict waits for an agent that is stood down, retired or lost.</p>");
+        "<p>They changed these terms, or were about agents that could reach these places. An agent need send no evidence while it is stood down, or once it is retired or lost.</p>");
     lines.add("<table class=\"orders\"><tr><th>Applies from<th>Given at<th>By<th>What it did<th>Reason");
     places.forEach((order, byRule) -> lines.add(lineOf(order, byRule)));
     lines.add("</table>");

@@ -223,7 +223,7 @@ public final class ReportRows {
   }
 
   public static TimeTotals totalsOf(List<ObjectNode> rows) {
-    TimeTotals totals = new TimeTotals();
+    TimeTotals totals = new TimeTotals(Json.word(Absence.OUTSIDE_MISSION));
     for (ObjectNode row : rows) {
       String answer = row.path("answer").asString();
       boolean marked =

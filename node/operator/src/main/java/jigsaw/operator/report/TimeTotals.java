@@ -8,21 +8,27 @@ import jigsaw.files.text.Durations;
 
 /** A report's time for each answer, added up over its rules and places. */
 public final class TimeTotals {
-  /** One answer's time, and its share of all, in words. */
+  /** One answer's time, and its share of the time within the mission, in words. */
   public record Total(String answer, String time, String share) {}
 
   private static final long HOUR_MS = 3_600_000;
 
   private final Map<String, Long> totalsMs = new TreeMap<>();
+  private final String outside;
 
-  public void add(String answer, long lengthMs) {
+  /** {@code outside} is the answer for time outside the mission, which has no share. */
+  TimeTotals(String outside) {
+    this.outside = outside;
+  }
+
+  void add(String answer, long lengthMs) {
     totalsMs.merge(answer, lengthMs, Long::sum);
   }
 
   public List<Total> all() {
-    long allMs = totalsMs.values().stream().mapToLong(Long::longValue).sum();
+    long allMs = totalsMs.values().stream().mapToLong(Long::longValue).sum() - totalsMs.getOrDefault(outside, 0L);
     return totalsMs.entrySet().stream()
-        .map(one -> new Total(one.getKey(), inWords(one.getValue()), share(one.getValue(), allMs)))
+        .map(one -> new Total(one.getKey(), inWords(one.getValue()), one.getKey().equals(outside) ? "" : share(one.getValue(), allMs)))
         .toList();
   }
 

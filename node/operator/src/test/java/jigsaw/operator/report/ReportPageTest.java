@@ -99,8 +99,8 @@ class ReportPageTest {
             "50 | ada | put the rule in force: crowding at yard | Put it back");
     assertThat(lines)
         .contains(
-            "<tr><td>Not in force<td>10s<td>0.1%",
-            "<tr><td>Not in force: outside the mission<td>2h<td>99.2%");
+            "<tr><td>Not in force<td>10s<td>16.7%",
+            "<tr><td>Not in force: outside the mission<td>2h<td>");
     assertThat(table(clearPage(40, 50), "crowding<td>yard"))
         .containsExactly("40 | 50 | Not in force |  | ");
   }

@@ -95,7 +95,8 @@ public final class ReportCommand implements Callable<Integer> {
     }
     System.err.println("Totals, added up over rules and places:");
     for (TimeTotals.Total total : ReportRows.totalsOf(rows).all()) {
-      System.err.printf("  %s: %s (%s)%n", total.answer(), total.time(), total.share());
+      String share = total.share().isEmpty() ? "" : " (" + total.share() + ")";
+      System.err.println("  " + total.answer() + ": " + total.time() + share);
     }
     if (!whole) {
       throw new UnreachableException("a shard cannot be reached, so some verdicts are unavailable");

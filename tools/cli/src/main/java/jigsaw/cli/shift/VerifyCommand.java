@@ -91,13 +91,16 @@ public final class VerifyCommand implements Callable<Integer> {
           fingerprint == null
               ? List.of(proved.fingerprint())
               : List.of(fingerprint.toLowerCase(Locale.ROOT).split(",", -1));
-      for (String own : List.of(proved.fingerprint(), proved.earlierFingerprint())) {
+      for (String own : proved.fingerprints()) {
         if (given.contains(own)) {
           print(proved, own);
           return 0;
         }
       }
       System.err.println("Not proved: it rests on the mission " + proved.fingerprint());
+      if (!proved.restsOnOneNode() && proved.fingerprints().size() == 1) {
+        System.err.println("A fingerprint that was taken with a release before 0.8.0 fits no later proof.");
+      }
       if (proved.restsOnOneNode()) {
         System.err.println(
             "Only one node has signed its Clears. Make the proof again, or give the fingerprint that was taken when it was made.");

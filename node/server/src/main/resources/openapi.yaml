@@ -177,7 +177,7 @@ paths:
       responses: {"200": {description: Records, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Record"}}}}, default: {$ref: "#/components/responses/Error"}}
   /v1/evidence:
     get:
-      summary: An agent's durable events, through any node
+      summary: An agent's durable events, through any node. A period includes the later late records of events in it
       parameters:
         - {name: agent, in: query, required: true, schema: {type: string}}
         - {name: log, in: query, description: "Which log of an agent that was enrolled again; by default its latest", schema: {type: integer, minimum: 1}, example: 1}

@@ -16,12 +16,23 @@ sealed interface Block permits OpenBlock, StoredBlock {
   /** The latest event time; 0 for markers. */
   long maxTimeMs();
 
+  /**
+   * No event of it happened earlier. That is before {@link #minTimeMs} if it has a late record, and
+   * 0 if its index does not say.
+   */
+  long earliestMs();
+
   default boolean overlaps(LogKind other, long from, long through) {
     return log() == other && first() <= last() && first() <= through && from <= last();
   }
 
   default boolean isDuring(long fromMs, long toMs) {
     return minTimeMs() < toMs && maxTimeMs() >= fromMs;
+  }
+
+  /** The same, or it may have a late record of an event of that time. */
+  default boolean tellsOf(long fromMs, long toMs) {
+    return maxTimeMs() >= fromMs && (minTimeMs() < toMs || earliestMs() < toMs);
   }
 
   default long distanceTo(long number) {

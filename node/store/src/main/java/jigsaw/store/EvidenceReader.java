@@ -145,7 +145,7 @@ final class EvidenceReader {
   RangeSet eventsOutside(int agent, long fromMs, long toMs) {
     RangeSet unlisted = entryRanges.get(agent).readable(LogKind.EVENTS, 0, Long.MAX_VALUE);
     RangeSet outside = new RangeSet();
-    parts(all(agent, 0), LogKind.EVENTS, unlisted, block -> !block.isDuring(fromMs, toMs))
+    parts(all(agent, 0), LogKind.EVENTS, unlisted, block -> !block.tellsOf(fromMs, toMs))
         .forEach(part -> outside.addAll(part.entries));
     return outside;
   }

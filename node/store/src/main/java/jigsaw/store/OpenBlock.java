@@ -1,5 +1,6 @@
 package jigsaw.store;
 
+import jigsaw.core.log.LateRecord;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -26,6 +27,9 @@ final class OpenBlock implements Block {
 
   private long minTimeMs = Long.MAX_VALUE;
   private long maxTimeMs;
+
+  /** How many batches are known to have no late record. */
+  private int timely;
 
   /** It keeps the view, as {@link #add} does. */
   OpenBlock(EncodedBatch batch) {
@@ -93,6 +97,7 @@ final class OpenBlock implements Block {
     minTimeMs = columns.minTimeMs();
     maxTimeMs = columns.maxTimeMs();
     timed = batches.size();
+    timely = columns.mayHaveLateRecords() ? 0 : batches.size();
   }
 
   @Override
@@ -120,6 +125,16 @@ final class OpenBlock implements Block {
   public long maxTimeMs() {
     findTimes();
     return maxTimeMs;
+  }
+
+  @Override
+  public long earliestMs() {
+    if (log != LogKind.EVENTS || timely == batches.size()) {
+      return minTimeMs();
+    }
+    return events(first, last).events().stream()
+        .mapToLong(event -> LateRecord.unwrapped(event).timeMs())
+        .reduce(minTimeMs(), Math::min);
   }
 
   private void findTimes() {

@@ -71,6 +71,7 @@ final class SegmentWriter {
         block.log(),
         block.first(),
         block.last(),
+        block.earliestMs(),
         block.minTimeMs(),
         block.maxTimeMs(),
         generation,

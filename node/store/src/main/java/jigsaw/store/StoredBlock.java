@@ -1,5 +1,6 @@
 package jigsaw.store;
 
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.LogKind;
@@ -9,6 +10,7 @@ record StoredBlock(
     LogKind log,
     long first,
     long last,
+    long earliestMs,
     long minTimeMs,
     long maxTimeMs,
     long generation,
@@ -16,9 +18,13 @@ record StoredBlock(
     int length)
     implements Block {
   /** Stands where index entries could not be read. It holds nothing. */
-  static final StoredBlock HOLE = new StoredBlock(LogKind.EVENTS, 1, 0, 0, 0, 0, 0, 0);
+  static final StoredBlock HOLE = new StoredBlock(LogKind.EVENTS, 1, 0, 0, 0, 0, 0, 0, 0);
 
   private static final LogKind[] LOGS = LogKind.values();
+
+  /** Stands in place of the log for events whose {@link #earliestMs} is given. */
+  private static final int EVENTS_WITH_EARLIEST = 2;
+
   private static final int MAX_LENGTH = 1 << 20;
 
   boolean isHole() {
@@ -26,18 +32,25 @@ record StoredBlock(
   }
 
   void write(ByteWriter out) {
-    out.choice(log).varint(first).varint(last - first + 1);
+    boolean withEarliest = earliestMs > 0 && FormatChange.INDEXED_LATE_RECORDS.isInUse();
+    out.u8(withEarliest ? EVENTS_WITH_EARLIEST : log.ordinal());
+    out.varint(first).varint(last - first + 1);
     out.varint(minTimeMs).varint(maxTimeMs - minTimeMs);
+    if (withEarliest) {
+      out.varint(minTimeMs - earliestMs);
+    }
     out.varint(generation).varint(offset).varint(length);
   }
 
   static StoredBlock read(ByteReader in) {
-    LogKind log = in.choice(LOGS);
+    int form = in.index(EVENTS_WITH_EARLIEST + 1);
+    LogKind log = form == EVENTS_WITH_EARLIEST ? LogKind.EVENTS : LOGS[form];
     long first = in.varint();
     long last = first + in.index() - 1;
     long minTimeMs = in.varint();
     long maxTimeMs = minTimeMs + in.varint();
+    long earliestMs = form == EVENTS_WITH_EARLIEST ? minTimeMs - in.varint() : 0;
     return new StoredBlock(
-        log, first, last, minTimeMs, maxTimeMs, in.varint(), in.varint(), in.index(MAX_LENGTH));
+        log, first, last, earliestMs, minTimeMs, maxTimeMs, in.varint(), in.varint(), in.index(MAX_LENGTH));
   }
 }

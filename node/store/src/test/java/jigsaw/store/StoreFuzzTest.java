@@ -39,7 +39,7 @@ class StoreFuzzTest {
   @Test
   void indexEntries() {
     ByteWriter out = new ByteWriter();
-    new StoredBlock(LogKind.EVENTS, 1, 400, Logs.START_MS, Logs.START_MS + 9, 3, 70_000, 4096)
+    new StoredBlock(LogKind.EVENTS, 1, 400, 0, Logs.START_MS, Logs.START_MS + 9, 3, 70_000, 4096)
         .write(out);
     ParserFuzzer.fuzz(List.of(out.toBytes()), bytes -> StoredBlock.read(new ByteReader(bytes)));
   }

@@ -81,6 +81,8 @@ public enum FormatChange {
   REPORTED_ACTIONS(4),
   /** A record can name the cause `parked`. Until then such a window is too close to call. */
   PARKED_CAUSE(4),
+  /** An index of evidence says how far back each block's late records reach. */
+  INDEXED_LATE_RECORDS(4),
   ;
 
   private final int format;

@@ -21,6 +21,7 @@ public final class EventColumns {
   private static final int SHAPES_SEARCHED = 16;
 
   private static final byte[] NO_ROWS = {};
+  private static final byte[] LATE = new ByteWriter().text(LateRecord.TYPE).toBytes();
 
   private final RowReader row = new RowReader();
   private final long[] shapeIds = new long[MOST_EVENTS];
@@ -41,6 +42,12 @@ public final class EventColumns {
     boolean isOf(RowReader row) {
       return head == row.head
           && Arrays.equals(texts, 0, texts.length, row.bytes, row.textStart, row.position);
+    }
+
+    /** The texts begin with the type's name. A length of several bytes could be any. */
+    boolean mayBeLateRecord() {
+      return texts.length > LATE.length
+          && (texts[0] < 0 || Arrays.equals(texts, 0, LATE.length, LATE, 0, LATE.length));
     }
   }
 
@@ -90,6 +97,11 @@ public final class EventColumns {
 
   public long maxTimeMs() {
     return maxTimeMs;
+  }
+
+  /** False only if the run holds no {@link LateRecord}. It looks at each shape once. */
+  public boolean mayHaveLateRecords() {
+    return shapes.stream().anyMatch(Shape::mayBeLateRecord);
   }
 
   public void pack(ByteWriter out) {

@@ -25,7 +25,7 @@ public final class EvidenceLines {
             new ClusterClient.Period(fromMs, toMs),
             text -> {
               ObjectNode line = (ObjectNode) Json.MAPPER.readTree(text);
-              if (!ExpiredLine.matches(line)) {
+              if (!ExpiredLine.matches(line) && line.path("t").asLong() < toMs) {
                 events.accept(eventOf(unwrapped(line)));
               }
             });

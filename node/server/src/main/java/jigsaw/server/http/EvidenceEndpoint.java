@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import jigsaw.core.log.LateRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -117,7 +118,7 @@ final class EvidenceEndpoint {
         lastSeq = last;
       } else if (page instanceof EvidencePage.Events(List<Event> events)) {
         for (Event event : events) {
-          if (event.timeMs() >= fromMs && event.timeMs() < toMs) {
+          if (isOfPeriod(event, fromMs, toMs)) {
             trace.writeEvidence(agent, event);
             records++;
           }
@@ -130,6 +131,12 @@ final class EvidenceEndpoint {
     }
     requireWhole(whole);
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
+  }
+
+  /** A late record is stamped when it came, which may be long after the event that it holds. */
+  private static boolean isOfPeriod(Event event, long fromMs, long toMs) {
+    long timeMs = event.timeMs() < toMs ? event.timeMs() : LateRecord.unwrapped(event).timeMs();
+    return fromMs <= timeMs && timeMs < toMs;
   }
 
   /** A period's events, with the last one before it and the first one after. */

@@ -79,7 +79,10 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
    */
   void fetch(List<Wanted> wanted, Consumer<Runnable> fetched);
 
-  /** Held numbers that the index alone shows to be stamped outside {@code [fromMs, toMs)}, and to be no late records of that time. */
+  /**
+   * Held numbers that the index alone shows to be stamped outside {@code [fromMs, toMs)}, and to be
+   * no late records of that time.
+   */
   RangeSet eventsOutside(int agent, long fromMs, long toMs);
 
   /** The windows whose markers are held, or expired. The set is live: do not change it. */

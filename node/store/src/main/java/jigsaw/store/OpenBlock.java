@@ -1,6 +1,5 @@
 package jigsaw.store;
 
-import jigsaw.core.log.LateRecord;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -8,6 +7,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventColumns;
 import jigsaw.core.log.EventRun;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.LogKind;
 
 /** A block in memory: consecutive batches, which stay where they lie until they are read. */

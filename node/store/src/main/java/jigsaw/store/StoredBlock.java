@@ -1,8 +1,8 @@
 package jigsaw.store;
 
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.LogKind;
 
 /** An index entry: what a block holds, and where it lies in the segment of its generation. */
@@ -51,6 +51,14 @@ record StoredBlock(
     long maxTimeMs = minTimeMs + in.varint();
     long earliestMs = form == EVENTS_WITH_EARLIEST ? minTimeMs - in.varint() : 0;
     return new StoredBlock(
-        log, first, last, earliestMs, minTimeMs, maxTimeMs, in.varint(), in.varint(), in.index(MAX_LENGTH));
+        log,
+        first,
+        last,
+        earliestMs,
+        minTimeMs,
+        maxTimeMs,
+        in.varint(),
+        in.varint(),
+        in.index(MAX_LENGTH));
   }
 }

@@ -65,7 +65,14 @@ class EvidencePeriodTest {
 
   private List<Integer> evidence(int from, int to) throws Exception {
     return Jigsaw.succeed(
-            "evidence", "--json", "--from", at(from), "--to", at(to), "--cluster", temp.resolve("c"))
+            "evidence",
+            "--json",
+            "--from",
+            at(from),
+            "--to",
+            at(to),
+            "--cluster",
+            temp.resolve("c"))
         .lines()
         .map(line -> Json.MAPPER.readTree(line).path("seq").asInt())
         .toList();

@@ -43,7 +43,9 @@ class ReportOrdersTest {
         """);
     try (RunningRegions regions =
         new RunningRegions(
-            temp.resolve("c"), MissionFiles.read(mission(RULE.formatted(1))), List.of("west", "east"))) {
+            temp.resolve("c"),
+            MissionFiles.read(mission(RULE.formatted(1))),
+            List.of("west", "east"))) {
       regions.up();
       order(regions, "Raised at yard and acme", "mission", "apply", mission(RULE.formatted(2)));
       order(regions, "Dropped", "mission", "apply", mission(""));
@@ -52,7 +54,11 @@ class ReportOrdersTest {
 
       run("report", "--signed", "--place=yard", "--rule=crowding", "--out", temp.resolve("page"));
       assertThat(Files.readString(temp.resolve("page")))
-          .contains("the 1 allowed", "the 2 allowed", "<td>Not in force<td><td>", "<tr><td>Not in force<td>")
+          .contains(
+              "the 1 allowed",
+              "the 2 allowed",
+              "<td>Not in force<td><td>",
+              "<tr><td>Not in force<td>")
           .contains("changed the terms: crowding at yard<td>Raised at yard and [withheld]")
           .contains("out of force: crowding at yard<td>Dropped")
           .contains("stood down 1 agent<td>[withheld] needs repair")

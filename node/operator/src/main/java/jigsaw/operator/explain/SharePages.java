@@ -16,7 +16,10 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SharePages {
   private SharePages() {}
 
-  /** A page counts the slice's agents. It has the pieces that were made in the period, however late they were recorded. */
+  /**
+   * A page counts the slice's agents. It has the pieces that were made in the period, however late
+   * they were recorded.
+   */
   public static ObjectNode of(
       Rulebook rulebook, ClusterClient cluster, Verdict.Subject period, int offset, int limit) {
     Mission mission = rulebook.mission();
@@ -35,7 +38,8 @@ public final class SharePages {
             ObjectNode event = EvidenceLines.unwrapped((ObjectNode) Json.MAPPER.readTree(line));
             if (ExpiredLine.matches(event)) {
               document.withArray("expired").add(event);
-            } else if (event.path("t").asLong() >= period.fromMs() && rule.tells(agent, EvidenceLines.eventOf(event), period.place())) {
+            } else if (event.path("t").asLong() >= period.fromMs()
+                && rule.tells(agent, EvidenceLines.eventOf(event), period.place())) {
               events.addObject().put("squad", squad).set("event", event);
             }
           });

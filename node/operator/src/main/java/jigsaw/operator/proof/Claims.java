@@ -1,11 +1,11 @@
 package jigsaw.operator.proof;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
@@ -84,7 +84,11 @@ record Claims(List<Verdict> runs) {
         .filter(run -> run.rule() != Verdict.LIMITS)
         .flatMap(
             run ->
-                mission.rules().get(run.rule()).permitsBearingOn(run.place(), run.fromMs(), run.toMs()).stream())
+                mission
+                    .rules()
+                    .get(run.rule())
+                    .permitsBearingOn(run.place(), run.fromMs(), run.toMs())
+                    .stream())
         .collect(Collectors.toSet());
   }
 

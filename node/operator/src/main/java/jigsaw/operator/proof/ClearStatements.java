@@ -1,6 +1,5 @@
 package jigsaw.operator.proof;
 
-import jigsaw.core.spec.Mission;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;

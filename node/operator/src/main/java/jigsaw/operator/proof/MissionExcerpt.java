@@ -92,7 +92,9 @@ record MissionExcerpt(ProofTerms shown, Withheld withheld) {
 
   private Stream<String> hashesOfShownPlaces() {
     Map<NamedPlace.Key, String> salts = new HashMap<>();
-    withheld.salts().forEach(one -> salts.put(new NamedPlace.Key(one.rule(), one.place()), one.salt()));
+    withheld
+        .salts()
+        .forEach(one -> salts.put(new NamedPlace.Key(one.rule(), one.place()), one.salt()));
     return NamedPlace.allOf(shown.mission()).entrySet().stream()
         .map(place -> place.getValue().hash(salts.getOrDefault(place.getKey(), ""), this::aliasOf));
   }
@@ -116,7 +118,9 @@ record MissionExcerpt(ProofTerms shown, Withheld withheld) {
         shown.mission().withHomes(Homes.NONE.withFarSites(others)), withheld.heights());
   }
 
-  /** Throws {@link MalformedException} if it withholds the name of a permit that a claim rests on. */
+  /**
+   * Throws {@link MalformedException} if it withholds the name of a permit that a claim rests on.
+   */
   void requirePermitsOf(Claims claims) {
     if (!withheld.permits().keySet().containsAll(claims.permits(shown.mission()))) {
       throw new MalformedException("it withholds a permit that bears on its claims");

@@ -24,7 +24,9 @@ final class MissionExcerpts {
   private final long heightsFromMs;
   private final Map<Key, NamedPlace> places;
 
-  /** All salts come from it. So whoever has the whole mission gets the same, and nobody else can. */
+  /**
+   * All salts come from it. So whoever has the whole mission gets the same, and nobody else can.
+   */
   private final String secret;
 
   MissionExcerpts(ProofTerms whole) {
@@ -43,7 +45,9 @@ final class MissionExcerpts {
   MissionExcerpt forClaims(Claims claims, Set<String> namedSites) {
     if (claims.runs().getFirst().rule() == Verdict.LIMITS) {
       return showing(
-          key -> namedSites.contains(key.place()) && !timesAsSite(key).isEmpty(), Set.of(), _ -> false);
+          key -> namedSites.contains(key.place()) && !timesAsSite(key).isEmpty(),
+          Set.of(),
+          _ -> false);
     }
     Key own = claims.key(mission);
     // Only all of a rule's names can show that one is not among them.
@@ -55,7 +59,8 @@ final class MissionExcerpts {
         key -> key.rule().equals(own.rule()) && (anyUnknown || namedSites.contains(key.place())));
   }
 
-  private MissionExcerpt showing(Predicate<Key> place, Set<String> permits, Predicate<Key> siteName) {
+  private MissionExcerpt showing(
+      Predicate<Key> place, Set<String> permits, Predicate<Key> siteName) {
     List<String> hidden = new ArrayList<>();
     List<PlaceSalt> salts = new ArrayList<>();
     places.forEach(
@@ -101,7 +106,11 @@ final class MissionExcerpts {
             lists.put(
                 rule,
                 new SiteList(
-                    keys.stream().filter(shown.negate()).map(key -> nameOf(key).hash()).sorted().toList(),
+                    keys.stream()
+                        .filter(shown.negate())
+                        .map(key -> nameOf(key).hash())
+                        .sorted()
+                        .toList(),
                     keys.stream().filter(shown).map(this::nameOf).toList())));
     return lists;
   }

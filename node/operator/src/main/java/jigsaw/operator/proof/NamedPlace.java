@@ -58,7 +58,8 @@ record NamedPlace(List<Version> versions) {
   static PlaceSpec withPermitsRenamed(PlaceSpec place, UnaryOperator<String> rename) {
     return place.withPermits(
         place.terms().permits().stream()
-            .map(one -> new Permit(rename.apply(one.name()), one.agents(), one.fromMs(), one.toMs()))
+            .map(
+                one -> new Permit(rename.apply(one.name()), one.agents(), one.fromMs(), one.toMs()))
             .toList());
   }
 }

@@ -28,7 +28,11 @@ final class NamedSites {
       matters =
           (agent, event) ->
               beyondRange.stream()
-                  .anyMatch(one -> one.agent() == agent && one.first() <= event.seq() && event.seq() <= one.last());
+                  .anyMatch(
+                      one ->
+                          one.agent() == agent
+                              && one.first() <= event.seq()
+                              && event.seq() <= one.last());
       return;
     }
     NamedPlace.Key own = claims.key(mission);
@@ -47,7 +51,8 @@ final class NamedSites {
 
   Stream<String> in(EventBatch batch) {
     return batch.events().stream()
-        .filter(event -> namesASite(LateRecord.unwrapped(event)) && matters.test(batch.agent(), event))
+        .filter(
+            event -> namesASite(LateRecord.unwrapped(event)) && matters.test(batch.agent(), event))
         .map(event -> Unicode.composed(LateRecord.unwrapped(event).site()));
   }
 

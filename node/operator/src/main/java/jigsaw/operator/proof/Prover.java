@@ -37,8 +37,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Gathers a bundle for one place's verdicts: a header with the claims and an {@link MissionExcerpt} of the mission, then signed
- * logs.
+ * Gathers a bundle for one place's verdicts: a header with the claims and an {@link MissionExcerpt}
+ * of the mission, then signed logs.
  */
 public final class Prover {
   static final int VERSION = 5;
@@ -145,7 +145,11 @@ public final class Prover {
       Consumer<String> note =
           line ->
               LogLines.read(
-                  line, mission.agents().size(), batch -> sites.in(batch).forEach(named::add), _ -> {}, _ -> {});
+                  line,
+                  mission.agents().size(),
+                  batch -> sites.in(batch).forEach(named::add),
+                  _ -> {},
+                  _ -> {});
       writeLogs(claims, new Sequels(rehearsed, claims.anyClear(), note.andThen(held::add)));
       excerpts.forClaims(claims, named).addTo(header);
       lines.accept(header.toString());

@@ -42,7 +42,9 @@ record Withheld(
     }
   }
 
-  /** A collect that names another site does not count at this one, so a verdict may rest on that. */
+  /**
+   * A collect that names another site does not count at this one, so a verdict may rest on that.
+   */
   record SiteList(List<String> hidden, List<SiteName> shown) {
     SiteList {
       hidden = List.copyOf(hidden);
@@ -51,7 +53,8 @@ record Withheld(
   }
 
   /**
-   * When a rule had a site of some name. Only a reader who knows or guesses the name can tell which.
+   * When a rule had a site of some name. Only a reader who knows or guesses the name can tell
+   * which.
    *
    * @param name its {@link jigsaw.core.spec.FarSite#hashOf}, in hexadecimal
    */

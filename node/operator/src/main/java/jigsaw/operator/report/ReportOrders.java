@@ -25,8 +25,8 @@ import jigsaw.operator.report.PlaceTimeline.Version;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The orders that bore on a report's places in its period: those that changed their terms, and those
- * about agents that could reach them.
+ * The orders that bore on a report's places in its period: those that changed their terms, and
+ * those about agents that could reach them.
  */
 public final class ReportOrders {
   /** Gives the entries of the audit log that the reader may see. */

@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
@@ -86,25 +86,25 @@ public final class ReportPage {
    * All that follows the head.
    *
    * @param shown the mission or its slices, as far as the reader may see them
-   * @param known all that the node knows, whose other names no reason may give away
+   * @param known the slices of all regions, whose other names no reason may give away
    */
-  public List<String> body(List<Mission> shown, List<Mission> known, ReportOrders.Audit audit) {
+  public List<String> body(
+      List<Mission> shown, Supplier<List<Mission>> known, ReportOrders.Audit audit) {
     Map<Key, PlaceTimeline> timelines = PlaceTimeline.allOf(shown);
     timelines.keySet().retainAll(runs.keySet());
     List<String> lines = new ArrayList<>();
     TimeTotals totals = new TimeTotals(OUTSIDE);
     runs.forEach(
         (key, own) -> {
-          for (Row row : rowsOf(own, timelines.getOrDefault(key, new PlaceTimeline(known.getFirst())))) {
+          for (Row row :
+              rowsOf(own, timelines.getOrDefault(key, new PlaceTimeline(shown.getFirst())))) {
             totals.add(row.verdict, row.stretch.toMs() - row.stretch.fromMs());
             lines.add(lineOf(key, row));
           }
         });
-    List<String> agents =
-        known.stream().flatMap(one -> one.agents().stream()).map(AgentSpec::name).toList();
     addOrders(
         new ReportOrders(
-            shown, timelines, fromMs, toMs, audit, own -> new WithheldNames(known, own, agents)),
+            shown, timelines, fromMs, toMs, audit, own -> new WithheldNames(known, own, true)),
         lines);
     lines.add(
         "<h2 id=\"totals\">Totals</h2><table><tr><th>Verdict<th>Time, added up over rules and places<th>Share of the time within the mission");
@@ -173,12 +173,14 @@ public final class ReportPage {
     orders.aboutAgentsAt(runs.keySet()).forEach(order -> places.put(order, Map.of()));
     lines.add("</table><h2 id=\"orders\">Orders</h2>");
     if (places.isEmpty()) {
-      lines.add("<p>No order changed these terms, or was about an agent that could reach these places.</p>");
+      lines.add(
+          "<p>No order changed these terms, or was about an agent that could reach these places.</p>");
       return;
     }
     lines.add(
         "<p>They changed these terms, or were about agents that could reach these places. An agent need send no evidence while it is stood down, or once it is retired or lost.</p>");
-    lines.add("<table class=\"orders\"><tr><th>Applies from<th>Given at<th>By<th>What it did<th>Reason");
+    lines.add(
+        "<table class=\"orders\"><tr><th>Applies from<th>Given at<th>By<th>What it did<th>Reason");
     places.forEach((order, byRule) -> lines.add(lineOf(order, byRule)));
     lines.add("</table>");
   }

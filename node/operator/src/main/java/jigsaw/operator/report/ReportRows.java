@@ -1,32 +1,32 @@
 package jigsaw.operator.report;
 
-import jigsaw.operator.report.ReportOrders.Order;
-import jigsaw.operator.report.PlaceTimeline.Absence;
-import jigsaw.operator.report.PlaceTimeline.Stretch;
-import jigsaw.operator.report.PlaceTimeline.Key;
-import jigsaw.operator.region.Owners;
-import jigsaw.core.region.RosterRegion;
-import jigsaw.core.spec.Roster;
-import jigsaw.client.UnreachableException;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
+import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
+import jigsaw.core.region.RosterRegion;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Unicode;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
+import jigsaw.operator.region.Owners;
+import jigsaw.operator.report.PlaceTimeline.Absence;
+import jigsaw.operator.report.PlaceTimeline.Key;
+import jigsaw.operator.report.PlaceTimeline.Stretch;
+import jigsaw.operator.report.ReportOrders.Order;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.csv.CsvMapper;
@@ -47,10 +47,11 @@ public final class ReportRows {
           "events",
           "missing",
           "permits",
- "terms",
- "orders");
+          "terms",
+          "orders");
 
-  private static final String LIMITS_TERMS = "Broken if the agent went beyond the limits in its row of the roster";
+  private static final String LIMITS_TERMS =
+      "Broken if the agent went beyond the limits in its row of the roster";
 
   private static final CsvMapper CSV =
       CsvMapper.builder().enable(CsvWriteFeature.STRICT_CHECK_FOR_QUOTING).build();
@@ -99,7 +100,8 @@ public final class ReportRows {
               if (limits) {
                 record.set("place", record.remove("agent"));
               }
-              Key subject = new Key(record.path("rule").asString(), record.path("place").asString());
+              Key subject =
+                  new Key(record.path("rule").asString(), record.path("place").asString());
               // A region's agent may have had a part at a place that its reader's mission lacks.
               List<ObjectNode> own =
                   limits
@@ -111,7 +113,9 @@ public final class ReportRows {
             });
     List<String> regions = cluster.regionsInScope();
     if (!regions.isEmpty()) {
-      byPlace.entrySet().removeIf(one -> one.getValue().isEmpty() && !isOfAny(regions, one.getKey()));
+      byPlace
+          .entrySet()
+          .removeIf(one -> one.getValue().isEmpty() && !isOfAny(regions, one.getKey()));
     }
     records.putAll(byPlace);
     return whole;
@@ -135,7 +139,7 @@ public final class ReportRows {
             mission.startOf(mission.windowOf(fromMs)),
             toMs,
             _ -> audit(),
-            shown -> new WithheldNames(List.of(mission), shown, List.of()));
+            shown -> new WithheldNames(this::knownMissions, shown, false));
     List<ObjectNode> all = new ArrayList<>();
     records.forEach(
         (key, own) -> {
@@ -147,6 +151,11 @@ public final class ReportRows {
           all.addAll(rows);
         });
     return all;
+  }
+
+  /** The client may know only the regions of the place that it was made for. */
+  private List<Mission> knownMissions() {
+    return List.of(mission, cluster.about("").mission());
   }
 
   /** The changes are listed without it. Only who ordered them, and why, is then missing. */
@@ -168,7 +177,8 @@ public final class ReportRows {
         ObjectNode row = over(stretch.fromMs(), stretch.toMs(), record.deepCopy());
         row.remove("permits");
         stretch.permits().forEach(permit -> row.withArrayProperty("permits").add(permit));
-        rows.add(row.put("terms", key.rule().equals(Names.LIMITS) ? LIMITS_TERMS : stretch.terms()));
+        rows.add(
+            row.put("terms", key.rule().equals(Names.LIMITS) ? LIMITS_TERMS : stretch.terms()));
       }
       reachedMs = Math.max(reachedMs, timeOf(record, "to"));
     }
@@ -183,7 +193,9 @@ public final class ReportRows {
         continue;
       }
       boolean limits = key.rule().equals(Names.LIMITS);
-      long endMs = Math.clamp(limits ? leavesMs(key.place()) : Mission.NO_END, stretch.fromMs(), stretch.toMs());
+      long endMs =
+          Math.clamp(
+              limits ? leavesMs(key.place()) : Mission.NO_END, stretch.fromMs(), stretch.toMs());
       long begunMs = Math.clamp(begunToMs, stretch.fromMs(), endMs);
       addAbsence(key, stretch.fromMs(), begunMs, limits ? "not_in_force" : "not_shown", rows);
       addAbsence(key, begunMs, endMs, "not_begun", rows);
@@ -230,7 +242,8 @@ public final class ReportRows {
           answer.equals("clear")
               && (row.path("contradicted").asBoolean(false)
                   || !row.path("evidence").asString().equals("complete"));
-      totals.add(marked ? "clear, but since marked" : answer, timeOf(row, "to") - timeOf(row, "from"));
+      totals.add(
+          marked ? "clear, but since marked" : answer, timeOf(row, "to") - timeOf(row, "from"));
     }
     return totals;
   }
@@ -243,7 +256,9 @@ public final class ReportRows {
   public static String csv(ObjectNode row, Names names) {
     List<String> cells =
         COLUMNS.stream()
-            .map(column -> cell(column, row.path(column), names).replaceFirst("^[=+\\-@\t\r]", "'$0"))
+            .map(
+                column ->
+                    cell(column, row.path(column), names).replaceFirst("^[=+\\-@\t\r]", "'$0"))
             .toList();
     String line = CSV.writeValueAsString(cells);
     return line.substring(0, line.length() - 1);

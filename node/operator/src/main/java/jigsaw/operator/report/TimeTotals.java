@@ -26,9 +26,16 @@ public final class TimeTotals {
   }
 
   public List<Total> all() {
-    long allMs = totalsMs.values().stream().mapToLong(Long::longValue).sum() - totalsMs.getOrDefault(outside, 0L);
+    long allMs =
+        totalsMs.values().stream().mapToLong(Long::longValue).sum()
+            - totalsMs.getOrDefault(outside, 0L);
     return totalsMs.entrySet().stream()
-        .map(one -> new Total(one.getKey(), inWords(one.getValue()), one.getKey().equals(outside) ? "" : share(one.getValue(), allMs)))
+        .map(
+            one ->
+                new Total(
+                    one.getKey(),
+                    inWords(one.getValue()),
+                    one.getKey().equals(outside) ? "" : share(one.getValue(), allMs)))
         .toList();
   }
 

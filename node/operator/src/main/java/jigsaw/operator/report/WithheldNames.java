@@ -8,11 +8,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
-import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Unicode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes out of an order's reason the names that a report must not give. One order may change
@@ -21,28 +22,42 @@ import jigsaw.core.spec.Unicode;
 final class WithheldNames {
   private static final String WITHHELD = "[withheld]";
 
-  /** In small letters, and the longest first, since one name may hold another. */
-  private final List<String> names;
-
+  private final Supplier<List<Mission>> missions;
+  private final Collection<String> shown;
+  private final boolean agentsToo;
   private final Map<String, String> done = new HashMap<>();
 
-  /** Withholds the missions' places and permits but for the shown ones, and the further names. */
-  WithheldNames(List<Mission> missions, Collection<String> shown, Collection<String> further) {
+  /** In small letters, and the longest first, since one name may hold another. */
+  private @Nullable List<String> names;
+
+  /**
+   * Withholds the missions' places and permits but for the shown ones. It asks for the missions
+   * only once there is a reason, since those of other regions may have to be read first.
+   */
+  WithheldNames(Supplier<List<Mission>> missions, Collection<String> shown, boolean agentsToo) {
+    this.missions = missions;
+    this.shown = shown;
+    this.agentsToo = agentsToo;
+  }
+
+  private List<String> findNames() {
     Set<String> all = new HashSet<>();
-    further.forEach(name -> all.add(folded(name)));
-    for (RuleSpec rule : missions.stream().flatMap(one -> one.rules().stream()).toList()) {
-      for (PlaceSpec place : rule.places()) {
+    for (Mission mission : missions.get()) {
+      if (agentsToo) {
+        mission.agents().forEach(agent -> all.add(folded(agent.name())));
+      }
+      for (PlaceSpec place :
+          mission.rules().stream().flatMap(one -> one.places().stream()).toList()) {
         all.add(folded(place.name()));
         place.terms().permits().forEach(permit -> all.add(folded(permit.name())));
       }
     }
     shown.forEach(name -> all.remove(folded(name)));
     // A place may be named 2, and "raised to 2" must stay readable.
-    names =
-        all.stream()
-            .filter(name -> name.codePoints().anyMatch(Character::isLetter))
-            .sorted(Comparator.comparingInt(String::length).reversed().thenComparing(name -> name))
-            .toList();
+    return all.stream()
+        .filter(name -> name.codePoints().anyMatch(Character::isLetter))
+        .sorted(Comparator.comparingInt(String::length).reversed().thenComparing(name -> name))
+        .toList();
   }
 
   String takenOutOf(String reason) {
@@ -50,6 +65,9 @@ final class WithheldNames {
   }
 
   private String without(String reason) {
+    if (names == null) {
+      names = findNames();
+    }
     String text = Unicode.composed(reason);
     String folded = folded(reason);
     for (String name : names) {

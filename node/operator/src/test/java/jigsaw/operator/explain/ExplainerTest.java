@@ -13,9 +13,9 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictJson;
-import jigsaw.operator.report.ReportRows;
 import jigsaw.files.verdict.VerdictText;
 import jigsaw.operator.ScriptedShift;
+import jigsaw.operator.report.ReportRows;
 import org.junit.jupiter.api.Test;
 
 class ExplainerTest {

@@ -15,8 +15,8 @@ import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Marker;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.HeightBand;
@@ -91,7 +91,9 @@ class MissionExcerptTest {
       assertThatThrownBy(() -> Verifier.verify(forged.iterator()))
           .isInstanceOf(Verifier.RejectedException.class);
 
-      edit(forged, new MissionExcerpts(TERMS).forClaims(new Claims(List.of(VIOLATION)), Set.of())::addTo);
+      edit(
+          forged,
+          new MissionExcerpts(TERMS).forClaims(new Claims(List.of(VIOLATION)), Set.of())::addTo);
 
       assertThatThrownBy(() -> Verifier.verify(forged.iterator()))
           .hasMessageContaining("whether a site that an event names exists");
@@ -150,12 +152,10 @@ class MissionExcerptTest {
     assertThat(shownPlaces(tooFar)).containsOnly("acme-far");
     assertThat(textOf(tooFar)).doesNotContain("acme-job");
 
-    List<Event> leap =
-        List.of(
-            flying(START_MS + 1000, 0),
-            flying(START_MS + 2000, 900));
+    List<Event> leap = List.of(flying(START_MS + 1000, 0), flying(START_MS + 2000, 900));
     List<String> tooFast = prove(breach(Limit.CLIMB), leap);
-    assertThat(Verifier.verify(tooFast.iterator()).fingerprints()).containsOnly(TERMS.fingerprint());
+    assertThat(Verifier.verify(tooFast.iterator()).fingerprints())
+        .containsOnly(TERMS.fingerprint());
     assertThat(shownPlaces(tooFast)).isEmpty();
   }
 
@@ -175,8 +175,13 @@ class MissionExcerptTest {
   private static List<String> prove(Verdict claim, List<Event> events) {
     Prover.Witness both =
         (digest, rule, place, fromMs, toMs) ->
-            ((ObjectNode) TestWitness.credulous(TestWitness.NODE).clears(digest, rule, place, fromMs, toMs))
-                .set("second", TestWitness.credulous(TestWitness.SECOND_NODE).clears(digest, rule, place, fromMs, toMs));
+            ((ObjectNode)
+                    TestWitness.credulous(TestWitness.NODE)
+                        .clears(digest, rule, place, fromMs, toMs))
+                .set(
+                    "second",
+                    TestWitness.credulous(TestWitness.SECOND_NODE)
+                        .clears(digest, rule, place, fromMs, toMs));
     List<String> proof = new ArrayList<>();
     TestWitness.writeWhole(TERMS, (_, _) -> logOf(events), both, List.of(claim), proof::add);
     return proof;
@@ -201,7 +206,16 @@ class MissionExcerptTest {
   }
 
   private static Event flying(long timeMs, int aglM) {
-    return new Event(0, timeMs, EventType.POSITION, Field.lat(0), Field.lon(0), 0, "", "", "{\"agl\":" + aglM + "}");
+    return new Event(
+        0,
+        timeMs,
+        EventType.POSITION,
+        Field.lat(0),
+        Field.lon(0),
+        0,
+        "",
+        "",
+        "{\"agl\":" + aglM + "}");
   }
 
   private static Event position(long timeMs) {
@@ -210,7 +224,19 @@ class MissionExcerptTest {
 
   private static Verdict breach(Limit limit) {
     return new Verdict(
-        Verdict.LIMITS, 0, START_MS, END_MS, Answer.VIOLATION, Evidence.COMPLETE, BOTH, List.of(), false, false, limit, List.of(), null);
+        Verdict.LIMITS,
+        0,
+        START_MS,
+        END_MS,
+        Answer.VIOLATION,
+        Evidence.COMPLETE,
+        BOTH,
+        List.of(),
+        false,
+        false,
+        limit,
+        List.of(),
+        null);
   }
 
   private static ObjectNode header(List<String> proof) {
@@ -255,7 +281,8 @@ class MissionExcerptTest {
         site("acme-tower", 9000)
             .withTerms(
                 new PlaceTerms(
-                    List.of(new PlaceTerms.Layer(HeightBand.of(10, 20, HeightBand.Above.GROUND), null)),
+                    List.of(
+                        new PlaceTerms.Layer(HeightBand.of(10, 20, HeightBand.Above.GROUND), null)),
                     null,
                     List.of()));
     List<PlaceSpec> sites =
@@ -269,13 +296,28 @@ class MissionExcerptTest {
             .withAreas(List.of(site("acme-fence", 0)))
             .withRules(
                 List.of(
-                    new RuleSpec("jigsaw", "collection", RuleSpec.Scope.REACH, sites, 10_000, List.of("a", "b")),
-                    new RuleSpec("crowding", "occupancy", RuleSpec.Scope.REACH, List.of(tower), 0, List.of())));
+                    new RuleSpec(
+                        "jigsaw",
+                        "collection",
+                        RuleSpec.Scope.REACH,
+                        sites,
+                        10_000,
+                        List.of("a", "b")),
+                    new RuleSpec(
+                        "crowding",
+                        "occupancy",
+                        RuleSpec.Scope.REACH,
+                        List.of(tower),
+                        0,
+                        List.of())));
     List<Permit> later = List.of(now, permit("job-later", END_MS + 900_000));
     Mission stated = StatedMission.latest(first);
     List<RuleSpec> rules =
         stated.rules().stream()
-            .map(rule -> rule.withEachPlace(one -> one.name().equals("ours") ? one.withPermits(later) : one))
+            .map(
+                rule ->
+                    rule.withEachPlace(
+                        one -> one.name().equals("ours") ? one.withPermits(later) : one))
             .toList();
     return Amendment.apply(first, stated.withRules(rules), END_MS + 100_000).mission();
   }

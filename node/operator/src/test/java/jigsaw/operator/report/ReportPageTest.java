@@ -30,7 +30,9 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The report is of the rule "crowding" at the place "yard", and times are seconds from the start. */
+/**
+ * The report is of the rule "crowding" at the place "yard", and times are seconds from the start.
+ */
 class ReportPageTest {
   private static final String ONE = "Broken if more agents than the 1 allowed were inside at once";
   private static final String TWO = ONE.replace('1', '2');
@@ -112,13 +114,19 @@ class ReportPageTest {
         List.of(
             new Permit("job-1", holders, at(23), at(36)),
             new Permit("job-2", holders, at(900), at(990)));
-    change(20, "job-1, job-2 for Secret-Agent at yard and ACME PLANT", "yard", place -> place.withPermits(permits));
+    change(
+        20,
+        "job-1, job-2 for Secret-Agent at yard and ACME PLANT",
+        "yard",
+        place -> place.withPermits(permits));
 
     List<String> lines = clearPage(0, 50);
 
     assertThat(table(lines, "crowding<td>yard"))
         .containsExactly(
-            "0 | 23 | Clear |  | " + ONE, "23 | 36 | Clear | job-1 | " + ONE, "36 | 50 | Clear |  | " + ONE);
+            "0 | 23 | Clear |  | " + ONE,
+            "23 | 36 | Clear | job-1 | " + ONE,
+            "36 | 50 | Clear |  | " + ONE);
     assertThat(orders(lines))
         .containsExactly(
             "20 | ada | changed the permits: crowding at yard | job-1, [withheld] for [withheld] at yard and [withheld]");
@@ -146,7 +154,11 @@ class ReportPageTest {
                 Stream.of(cell("yard").withLimit(2)))
             .toList();
     Amendment planned = apply(20, List.of(mission.rules().getFirst().withPlaces(places)));
-    log("ada", "mission-apply", "Next week's cells", List.of("plan 1, from " + Times.format(at(20))));
+    log(
+        "ada",
+        "mission-apply",
+        "Next week's cells",
+        List.of("plan 1, from " + Times.format(at(20))));
     log(
         "the cluster",
         "plan",
@@ -200,7 +212,13 @@ class ReportPageTest {
     for (int second = Math.max(0, from); second < to; second += 10) {
       Verdict.Subject window =
           new Names(mission).subjectNamed("crowding", "yard", at(second), at(second + 10));
-      if (mission.rules().get(window.rule()).places().get(window.place()).span().holds(at(second))) {
+      if (mission
+          .rules()
+          .get(window.rule())
+          .places()
+          .get(window.place())
+          .span()
+          .holds(at(second))) {
         page.add(mission, Verdict.clear(window, false));
       }
     }
@@ -208,7 +226,7 @@ class ReportPageTest {
   }
 
   private List<String> bodyOf(ReportPage page) {
-    return page.body(List.of(mission), List.of(mission), _ -> audit);
+    return page.body(List.of(mission), () -> List.of(mission), _ -> audit);
   }
 
   private static List<String> orders(List<String> lines) {
@@ -253,7 +271,11 @@ class ReportPageTest {
 
   private void log(String who, String action, String reason, List<String> changes) {
     ObjectNode entry = Json.MAPPER.createObjectNode().put("revision", audit.size() + 1);
-    entry.put("at", Times.format(at(0))).put("who", who).put("action", action).put("reason", reason);
+    entry
+        .put("at", Times.format(at(0)))
+        .put("who", who)
+        .put("action", action)
+        .put("reason", reason);
     Outcome.abridged(changes).forEach(entry.putArray("changes")::add);
     audit.add(entry);
   }

@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.core.log.LateRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -17,6 +16,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterClient.Period;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;

@@ -1,13 +1,13 @@
 package jigsaw.server.http;
 
-import io.javalin.http.HttpStatus;
-import java.util.function.Predicate;
 import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.region.RosterRegion;
 import jigsaw.files.text.Json;

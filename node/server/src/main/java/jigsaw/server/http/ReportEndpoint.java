@@ -1,27 +1,27 @@
 package jigsaw.server.http;
 
-import jigsaw.core.spec.Unicode;
-import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.spec.Mission;
-import java.util.TreeSet;
-import java.util.Set;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.net.NodeIdentity;
-import jigsaw.operator.report.ReportPage;
 import jigsaw.operator.proof.ReportSignatures;
+import jigsaw.operator.report.ReportPage;
 import jigsaw.server.far.KnownSlice;
 
 /** Writes a report's page from this node's own reading of the verdicts, and signs it. */
@@ -82,23 +82,29 @@ record ReportEndpoint(
       List<String> places,
       ReaderScope scope,
       Set<String> regions) {
-    List<Mission> known = new ArrayList<>();
     List<Mission> shown = new ArrayList<>();
     for (String region : regions) {
       Viewpoint view = gateway.viewpoint(region, scope.outlookOf(region));
       Mission slice = view.mission();
-      known.add(slice);
       shown.add(gateway.missionFor(given.caller(), scope.named(), slice));
       includeAskedPlaces(page, given.text("rule"), Unicode.composed(places), slice, view);
     }
     // The entries from before a split are listed under the region that it was made from.
-    boolean split = known.stream().anyMatch(slice -> slice.homes().inherited());
+    boolean split = regions.stream().anyMatch(region -> sliceOf(region).homes().inherited());
     return page.body(
         shown,
-        known,
+        () ->
+            Stream.concat(regions.stream(), gateway.known().atlas().names().stream())
+                .distinct()
+                .map(this::sliceOf)
+                .toList(),
         homes ->
             lists.auditEntries(
                 given, region -> split || homes.contains(region) || regions.contains(region)));
+  }
+
+  private Mission sliceOf(String region) {
+    return gateway.known().slice(region).mission();
   }
 
   private static void includeAskedPlaces(

@@ -1,6 +1,5 @@
 package jigsaw.cli.shift;
 
-import jigsaw.operator.report.TimeTotals;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.util.ArrayList;
@@ -16,8 +15,9 @@ import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Times;
-import jigsaw.operator.report.ReportRows;
 import jigsaw.operator.proof.ReportSignatures;
+import jigsaw.operator.report.ReportRows;
+import jigsaw.operator.report.TimeTotals;
 import jigsaw.operator.status.LatestWindow;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

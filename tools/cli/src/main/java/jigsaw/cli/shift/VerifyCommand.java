@@ -99,7 +99,8 @@ public final class VerifyCommand implements Callable<Integer> {
       }
       System.err.println("Not proved: it rests on the mission " + proved.fingerprint());
       if (!proved.restsOnOneNode() && proved.fingerprints().size() == 1) {
-        System.err.println("A fingerprint that was taken with a release before 0.8.0 fits no later proof.");
+        System.err.println(
+            "A fingerprint that was taken with a release before 0.8.0 fits no later proof.");
       }
       if (proved.restsOnOneNode()) {
         System.err.println(

@@ -73,9 +73,10 @@ record Claims(List<Verdict> runs) {
   }
 
   /** Its rule and place, unless it is about limits. */
-  NamedPlace.Key key(Mission mission) {
+  NamedPlace.RuleAndPlace key(Mission mission) {
     RuleSpec rule = mission.rules().get(runs.getFirst().rule());
-    return new NamedPlace.Key(rule.name(), rule.places().get(runs.getFirst().place()).name());
+    return new NamedPlace.RuleAndPlace(
+        rule.name(), rule.places().get(runs.getFirst().place()).name());
   }
 
   /** The names of the permits that its verdicts rest on. */

@@ -91,10 +91,11 @@ record MissionExcerpt(ProofTerms shown, Withheld withheld) {
   }
 
   private Stream<String> hashesOfShownPlaces() {
-    Map<NamedPlace.Key, String> salts = new HashMap<>();
+    Map<NamedPlace.RuleAndPlace, String> salts = new HashMap<>();
     withheld
         .salts()
-        .forEach(one -> salts.put(new NamedPlace.Key(one.rule(), one.place()), one.salt()));
+        .forEach(
+            one -> salts.put(new NamedPlace.RuleAndPlace(one.rule(), one.place()), one.salt()));
     return NamedPlace.allOf(shown.mission()).entrySet().stream()
         .map(place -> place.getValue().hash(salts.getOrDefault(place.getKey(), ""), this::aliasOf));
   }
@@ -138,7 +139,7 @@ record MissionExcerpt(ProofTerms shown, Withheld withheld) {
       return _ -> {};
     }
     Mission mission = shown.mission();
-    NamedPlace.Key own = claims.key(mission);
+    NamedPlace.RuleAndPlace own = claims.key(mission);
     SiteList names = withheld.sites().get(own.rule());
     if (names == null || names.hidden().isEmpty()) {
       return _ -> {};

@@ -12,7 +12,7 @@ import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.operator.proof.NamedPlace.Key;
+import jigsaw.operator.proof.NamedPlace.RuleAndPlace;
 import jigsaw.operator.proof.Withheld.PlaceSalt;
 import jigsaw.operator.proof.Withheld.SiteList;
 import jigsaw.operator.proof.Withheld.SiteName;
@@ -22,7 +22,7 @@ final class MissionExcerpts {
   private final ProofTerms whole;
   private final Mission mission;
   private final long heightsFromMs;
-  private final Map<Key, NamedPlace> places;
+  private final Map<RuleAndPlace, NamedPlace> places;
 
   /**
    * All salts come from it. So whoever has the whole mission gets the same, and nobody else can.
@@ -49,10 +49,11 @@ final class MissionExcerpts {
           Set.of(),
           _ -> false);
     }
-    Key own = claims.key(mission);
+    RuleAndPlace own = claims.key(mission);
     // Only all of a rule's names can show that one is not among them.
     boolean anyUnknown =
-        namedSites.stream().anyMatch(site -> timesAsSite(new Key(own.rule(), site)).isEmpty());
+        namedSites.stream()
+            .anyMatch(site -> timesAsSite(new RuleAndPlace(own.rule(), site)).isEmpty());
     return showing(
         own::equals,
         claims.permits(mission),
@@ -60,7 +61,7 @@ final class MissionExcerpts {
   }
 
   private MissionExcerpt showing(
-      Predicate<Key> place, Set<String> permits, Predicate<Key> siteName) {
+      Predicate<RuleAndPlace> place, Set<String> permits, Predicate<RuleAndPlace> siteName) {
     List<String> hidden = new ArrayList<>();
     List<PlaceSalt> salts = new ArrayList<>();
     places.forEach(
@@ -83,10 +84,10 @@ final class MissionExcerpts {
             siteLists(siteName)));
   }
 
-  private RuleSpec cut(RuleSpec rule, Predicate<Key> shown, Set<String> permits) {
+  private RuleSpec cut(RuleSpec rule, Predicate<RuleAndPlace> shown, Set<String> permits) {
     List<PlaceSpec> kept =
         rule.places().stream()
-            .filter(place -> shown.test(new Key(rule.name(), place.name())))
+            .filter(place -> shown.test(new RuleAndPlace(rule.name(), place.name())))
             .map(
                 place ->
                     NamedPlace.withPermitsRenamed(
@@ -95,11 +96,11 @@ final class MissionExcerpts {
     return rule.withPlaces(kept);
   }
 
-  private Map<String, SiteList> siteLists(Predicate<Key> shown) {
-    Map<String, List<Key>> byRule =
+  private Map<String, SiteList> siteLists(Predicate<RuleAndPlace> shown) {
+    Map<String, List<RuleAndPlace>> byRule =
         places.keySet().stream()
             .filter(key -> !timesAsSite(key).isEmpty())
-            .collect(Collectors.groupingBy(Key::rule));
+            .collect(Collectors.groupingBy(RuleAndPlace::rule));
     Map<String, SiteList> lists = new HashMap<>();
     byRule.forEach(
         (rule, keys) ->
@@ -115,7 +116,7 @@ final class MissionExcerpts {
     return lists;
   }
 
-  private SiteName nameOf(Key key) {
+  private SiteName nameOf(RuleAndPlace key) {
     return new SiteName(
         salt("site", key.rule(), key.place()),
         MissionExcerpt.nameOf(key.rule(), key.place()),
@@ -123,7 +124,7 @@ final class MissionExcerpts {
   }
 
   /** When a collect could name it. None unless its rule is about kinds. */
-  private List<Withheld.Times> timesAsSite(Key key) {
+  private List<Withheld.Times> timesAsSite(RuleAndPlace key) {
     return places.getOrDefault(key, new NamedPlace(List.of())).versions().stream()
         .filter(version -> !mission.rules().get(version.rule()).kinds().isEmpty())
         .map(version -> version.place().span())

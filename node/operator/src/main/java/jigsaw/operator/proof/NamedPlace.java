@@ -17,8 +17,8 @@ import jigsaw.core.spec.Unicode;
  * so that no forger can drop one and claim that the place was not in force.
  */
 record NamedPlace(List<Version> versions) {
-  record Key(String rule, String place) {
-    Key {
+  record RuleAndPlace(String rule, String place) {
+    RuleAndPlace {
       rule = Unicode.composed(rule);
       place = Unicode.composed(place);
     }
@@ -27,13 +27,13 @@ record NamedPlace(List<Version> versions) {
   /** {@code rule} is an index in the mission. */
   record Version(int rule, PlaceSpec place) {}
 
-  static Map<Key, NamedPlace> allOf(Mission mission) {
-    Map<Key, NamedPlace> all = new LinkedHashMap<>();
+  static Map<RuleAndPlace, NamedPlace> allOf(Mission mission) {
+    Map<RuleAndPlace, NamedPlace> all = new LinkedHashMap<>();
     for (int rule = 0; rule < mission.rules().size(); rule++) {
       RuleSpec spec = mission.rules().get(rule);
       for (PlaceSpec place : spec.places()) {
         all.computeIfAbsent(
-                new Key(spec.name(), place.name()), _ -> new NamedPlace(new ArrayList<>()))
+                new RuleAndPlace(spec.name(), place.name()), _ -> new NamedPlace(new ArrayList<>()))
             .versions
             .add(new Version(rule, place));
       }

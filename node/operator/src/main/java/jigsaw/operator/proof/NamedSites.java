@@ -35,7 +35,7 @@ final class NamedSites {
                               && event.seq() <= one.last());
       return;
     }
-    NamedPlace.Key own = claims.key(mission);
+    NamedPlace.RuleAndPlace own = claims.key(mission);
     Set<String> kinds =
         Unicode.composed(
             claims.runs().stream()

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The terms and permits that a rule has had at one place, across all changes of the mission. */
 final class PlaceTimeline {
   /** A rule and a place by name, which is all that lasts across changes and regions. */
-  record Key(String rule, String place) {}
+  record RuleAndPlace(String rule, String place) {}
 
   /** The place with one set of terms, by its indexes in that mission. */
   record Version(Mission mission, int ruleIndex, int placeIndex) {
@@ -80,12 +80,14 @@ final class PlaceTimeline {
     }
 
     boolean isContinuedBy(Stretch next) {
-      return toMs == next.fromMs
-          && absence == next.absence
-          && permits.equals(next.permits)
-          && (version == null || next.version == null
-              ? version == null && next.version == null
-              : version.hasTermsOf(next.version) && version.hasOutlineOf(next.version));
+      if (toMs != next.fromMs || absence != next.absence || !permits.equals(next.permits)) {
+        return false;
+      } else if (version == null) {
+        return next.version == null;
+      }
+      return next.version != null
+          && version.hasTermsOf(next.version)
+          && version.hasOutlineOf(next.version);
     }
 
     Stretch until(long endMs) {
@@ -106,15 +108,15 @@ final class PlaceTimeline {
   }
 
   /** Takes the whole mission, or some regions' slices of it. */
-  static Map<Key, PlaceTimeline> allOf(List<Mission> missions) {
-    Map<Key, PlaceTimeline> all = new HashMap<>();
+  static Map<RuleAndPlace, PlaceTimeline> allOf(List<Mission> missions) {
+    Map<RuleAndPlace, PlaceTimeline> all = new HashMap<>();
     for (Mission mission : missions) {
       for (int rule = 0; rule < mission.rules().size(); rule++) {
         for (int place = 0; place < mission.rules().get(rule).places().size(); place++) {
           Version version = new Version(mission, rule, place);
           if (!WithheldMission.isBare(version.place())) {
             all.computeIfAbsent(
-                    new Key(version.rule().name(), version.place().name()),
+                    new RuleAndPlace(version.rule().name(), version.place().name()),
                     _ -> new PlaceTimeline(mission))
                 .add(version);
           }

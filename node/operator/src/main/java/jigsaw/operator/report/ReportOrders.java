@@ -20,7 +20,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.files.mission.Names;
-import jigsaw.operator.report.PlaceTimeline.Key;
+import jigsaw.operator.report.PlaceTimeline.RuleAndPlace;
 import jigsaw.operator.report.PlaceTimeline.Version;
 import tools.jackson.databind.JsonNode;
 
@@ -57,10 +57,10 @@ public final class ReportOrders {
   /** An agent about which there are orders in the period. */
   private record Ordered(String name, AgentSpec loosest, List<MissionChange> changes) {}
 
-  private final Map<Key, PlaceTimeline> timelines;
+  private final Map<RuleAndPlace, PlaceTimeline> timelines;
   private final long fromMs;
   private final long toMs;
-  private final Map<Key, List<MissionChange>> atPlaces = new HashMap<>();
+  private final Map<RuleAndPlace, List<MissionChange>> atPlaces = new HashMap<>();
 
   /** By identity, since a whole mission takes long to hash. */
   private final IdentityHashMap<Mission, List<Ordered>> agents = new IdentityHashMap<>();
@@ -73,7 +73,7 @@ public final class ReportOrders {
   /** {@code timelines} has just the report's places. */
   ReportOrders(
       List<Mission> missions,
-      Map<Key, PlaceTimeline> timelines,
+      Map<RuleAndPlace, PlaceTimeline> timelines,
       long fromMs,
       long toMs,
       Audit log,
@@ -112,14 +112,14 @@ public final class ReportOrders {
   }
 
   /** Those that changed the rule at that place. */
-  List<Order> changing(Key key) {
+  List<Order> changing(RuleAndPlace key) {
     return atPlaces.getOrDefault(key, List.of()).stream()
         .flatMap(change -> ordersBehind(change).stream())
         .toList();
   }
 
   /** Those about agents that count at any of the places. For limits, the place is the agent. */
-  List<Order> aboutAgentsAt(Collection<Key> keys) {
+  List<Order> aboutAgentsAt(Collection<RuleAndPlace> keys) {
     Map<Order, Set<String>> agentsOf = new TreeMap<>(Order.IN_TIME.thenComparing(Order::who));
     agents.forEach(
         (mission, ordered) -> {
@@ -139,7 +139,7 @@ public final class ReportOrders {
   }
 
   @SuppressWarnings("ReferenceEquality") // A version's indexes hold only in its very mission.
-  private boolean countsAt(Key key, Mission mission, Ordered agent) {
+  private boolean countsAt(RuleAndPlace key, Mission mission, Ordered agent) {
     if (key.rule().equals(Names.LIMITS)) {
       return key.place().equals(agent.name);
     }

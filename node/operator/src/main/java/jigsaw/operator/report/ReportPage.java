@@ -13,7 +13,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Times;
-import jigsaw.operator.report.PlaceTimeline.Key;
+import jigsaw.operator.report.PlaceTimeline.RuleAndPlace;
 import jigsaw.operator.report.PlaceTimeline.Stretch;
 import jigsaw.operator.report.ReportOrders.Order;
 
@@ -22,21 +22,6 @@ import jigsaw.operator.report.ReportOrders.Order;
  * nothing in it depends on when or where it was made, so that several nodes can sign the same page.
  */
 public final class ReportPage {
-  private static final String HEAD =
-      """
-      <!doctype html>
-      <html lang="en"><meta charset="utf-8"><title>Signed report of %1$s</title>
-      <style>body{font-family:sans-serif;margin:2em}table{border-collapse:collapse}th,td{text-align:left;vertical-align:top;padding:.3em 1em .3em 0;border-bottom:1px solid #ccc}.rows td:nth-child(-n+4),.orders td:nth-child(-n+2){white-space:nowrap}</style>
-      <h1>Signed report of %1$s</h1>
-      <p>It covers %2$s, from %3$s to %4$s. The <a href="#orders">orders</a> that bore on it and the <a href="#totals">totals</a> follow the verdicts.</p>
-      <p><b>This report is the cluster's word.</b> Its nodes have signed it, and it holds none of the robots' own signed logs, as a proof does.
-      Check it with <code>jigsaw verify FILE --key KEY</code>, and get that key apart from this file.</p>
-      <p>Clear: the rule was kept. Violation: it was broken. Unknown: evidence is missing, so it may have been broken.
-      Nothing was judged while a rule was not in force, or outside the mission.
-      A permit stands beside the time that it covers. What its holders did then does not count against the rule, then or later.</p>
-      <h2>Verdicts</h2><table class="rows"><tr><th>Rule<th>Place<th>From<th>To<th>Verdict<th>Permits<th>Terms
-      """;
-
   private static final String OUTSIDE = "Not in force: outside the mission";
 
   /** Some time with one verdict, in words. */
@@ -48,8 +33,8 @@ public final class ReportPage {
   private final long toMs;
 
   /** A place's versions may be in different shards, so all is gathered before any is written. */
-  private final Map<Key, List<Run>> runs =
-      new TreeMap<>(Comparator.comparing(Key::rule).thenComparing(Key::place));
+  private final Map<RuleAndPlace, List<Run>> runs =
+      new TreeMap<>(Comparator.comparing(RuleAndPlace::rule).thenComparing(RuleAndPlace::place));
 
   /** The period is of whole windows. */
   public ReportPage(long fromMs, long toMs) {
@@ -59,21 +44,33 @@ public final class ReportPage {
 
   /** {@code scope} says what was asked for. */
   public List<String> head(String mission, String scope) {
-    return HEAD.formatted(
-            escaped(mission), escaped(scope), Times.format(fromMs), Times.format(toMs))
+    return """
+        <!doctype html>
+        <html lang="en"><meta charset="utf-8"><title>Signed report of %1$s</title>
+        <style>body{font-family:sans-serif;margin:2em}table{border-collapse:collapse}th,td{text-align:left;vertical-align:top;padding:.3em 1em .3em 0;border-bottom:1px solid #ccc}.rows td:nth-child(-n+4),.orders td:nth-child(-n+2){white-space:nowrap}</style>
+        <h1>Signed report of %1$s</h1>
+        <p>It covers %2$s, from %3$s to %4$s. The <a href="#orders">orders</a> that bore on it and the <a href="#totals">totals</a> follow the verdicts.</p>
+        <p><b>This report is the cluster's word.</b> Its nodes have signed it, and it holds none of the robots' own signed logs, as a proof does.
+        Check it with <code>jigsaw verify FILE --key KEY</code>, and get that key apart from this file.</p>
+        <p>Clear: the rule was kept. Violation: it was broken. Unknown: evidence is missing, so it may have been broken.
+        Nothing was judged while a rule was not in force, or outside the mission.
+        A permit stands beside the time that it covers. What its holders did then does not count against the rule, then or later.</p>
+        <h2>Verdicts</h2><table class="rows"><tr><th>Rule<th>Place<th>From<th>To<th>Verdict<th>Permits<th>Terms
+        """
+        .formatted(escaped(mission), escaped(scope), Times.format(fromMs), Times.format(toMs))
         .lines()
         .toList();
   }
 
   /** Gives a place its rows, even if it has no verdict in the period. */
   public void include(String rule, String place) {
-    runs.putIfAbsent(new Key(rule, place), new ArrayList<>());
+    runs.putIfAbsent(new RuleAndPlace(rule, place), new ArrayList<>());
   }
 
   public void add(Mission mission, Verdict verdict) {
     String rule = mission.rules().get(verdict.rule()).name();
     String place = mission.rules().get(verdict.rule()).places().get(verdict.place()).name();
-    List<Run> own = runs.computeIfAbsent(new Key(rule, place), _ -> new ArrayList<>());
+    List<Run> own = runs.computeIfAbsent(new RuleAndPlace(rule, place), _ -> new ArrayList<>());
     String words = wordsFor(verdict);
     boolean continues =
         !own.isEmpty()
@@ -90,7 +87,7 @@ public final class ReportPage {
    */
   public List<String> body(
       List<Mission> shown, Supplier<List<Mission>> known, ReportOrders.Audit audit) {
-    Map<Key, PlaceTimeline> timelines = PlaceTimeline.allOf(shown);
+    Map<RuleAndPlace, PlaceTimeline> timelines = PlaceTimeline.allOf(shown);
     timelines.keySet().retainAll(runs.keySet());
     List<String> lines = new ArrayList<>();
     TimeTotals totals = new TimeTotals(OUTSIDE);
@@ -148,7 +145,7 @@ public final class ReportPage {
             : next);
   }
 
-  private static String lineOf(Key key, Row row) {
+  private static String lineOf(RuleAndPlace key, Row row) {
     return cells(
         key.rule(),
         key.place(),
@@ -162,7 +159,7 @@ public final class ReportPage {
   private void addOrders(ReportOrders orders, List<String> lines) {
     Map<Order, Map<String, List<String>>> places =
         new TreeMap<>(Order.IN_TIME.thenComparing(Order::who));
-    for (Key key : runs.keySet()) {
+    for (RuleAndPlace key : runs.keySet()) {
       for (Order order : orders.changing(key)) {
         places
             .computeIfAbsent(order, _ -> new LinkedHashMap<>())

@@ -24,7 +24,7 @@ import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
 import jigsaw.operator.region.Owners;
 import jigsaw.operator.report.PlaceTimeline.Absence;
-import jigsaw.operator.report.PlaceTimeline.Key;
+import jigsaw.operator.report.PlaceTimeline.RuleAndPlace;
 import jigsaw.operator.report.PlaceTimeline.Stretch;
 import jigsaw.operator.report.ReportOrders.Order;
 import tools.jackson.databind.JsonNode;
@@ -63,8 +63,8 @@ public final class ReportRows {
   private final long begunToMs;
   private final Roster roster;
   private final Owners owners;
-  private final Map<Key, PlaceTimeline> timelines;
-  private final Map<Key, List<ObjectNode>> records = new LinkedHashMap<>();
+  private final Map<RuleAndPlace, PlaceTimeline> timelines;
+  private final Map<RuleAndPlace, List<ObjectNode>> records = new LinkedHashMap<>();
 
   public ReportRows(ClusterClient cluster, long fromMs, long toMs, long nowMs) {
     this.cluster = cluster;
@@ -85,7 +85,7 @@ public final class ReportRows {
    */
   public boolean read(String rule, String place) {
     boolean limits = rule.equals(Names.LIMITS);
-    Map<Key, List<ObjectNode>> byPlace = new LinkedHashMap<>();
+    Map<RuleAndPlace, List<ObjectNode>> byPlace = new LinkedHashMap<>();
     subjects(mission, rule, place).forEach(subject -> byPlace.put(subject, new ArrayList<>()));
     String from = Long.toString(fromMs);
     String to = Long.toString(toMs);
@@ -100,8 +100,8 @@ public final class ReportRows {
               if (limits) {
                 record.set("place", record.remove("agent"));
               }
-              Key subject =
-                  new Key(record.path("rule").asString(), record.path("place").asString());
+              RuleAndPlace subject =
+                  new RuleAndPlace(record.path("rule").asString(), record.path("place").asString());
               // A region's agent may have had a part at a place that its reader's mission lacks.
               List<ObjectNode> own =
                   limits
@@ -122,7 +122,7 @@ public final class ReportRows {
   }
 
   /** A region's own place has a row even if it was never in force in the period. */
-  private boolean isOfAny(List<String> regions, Key key) {
+  private boolean isOfAny(List<String> regions, RuleAndPlace key) {
     return timelines.containsKey(key)
         && timelines.get(key).versions().stream()
             .map(version -> owners.of(version.ruleIndex(), version.placeIndex()))
@@ -167,7 +167,7 @@ public final class ReportRows {
     }
   }
 
-  private List<ObjectNode> rowsOf(Key key, List<ObjectNode> own, PlaceTimeline timeline) {
+  private List<ObjectNode> rowsOf(RuleAndPlace key, List<ObjectNode> own, PlaceTimeline timeline) {
     List<ObjectNode> rows = new ArrayList<>();
     long reachedMs = fromMs;
     for (ObjectNode record :
@@ -186,7 +186,7 @@ public final class ReportRows {
     return rows;
   }
 
-  private void addAbsences(Key key, List<Stretch> stretches, List<ObjectNode> rows) {
+  private void addAbsences(RuleAndPlace key, List<Stretch> stretches, List<ObjectNode> rows) {
     for (Stretch stretch : stretches) {
       if (stretch.absence() != Absence.NOT_SHOWN) {
         addAbsence(key, stretch.fromMs(), stretch.toMs(), Json.word(stretch.absence()), rows);
@@ -204,7 +204,7 @@ public final class ReportRows {
   }
 
   private static void addAbsence(
-      Key key, long startMs, long endMs, String answer, List<ObjectNode> rows) {
+      RuleAndPlace key, long startMs, long endMs, String answer, List<ObjectNode> rows) {
     if (startMs < endMs) {
       ObjectNode row =
           Json.MAPPER.createObjectNode().put("rule", key.rule()).put("place", key.place());
@@ -309,7 +309,7 @@ public final class ReportRows {
     return mission.service(roster.agentNamed(agent)).leavesMs();
   }
 
-  private static List<Key> subjects(Mission mission, String rule, String place) {
+  private static List<RuleAndPlace> subjects(Mission mission, String rule, String place) {
     Map<String, List<String>> places = new LinkedHashMap<>();
     for (RuleSpec spec : mission.rules()) {
       spec.places()
@@ -323,12 +323,12 @@ public final class ReportRows {
       throw new RefusedException(Spelling.unknown("rule", rule, places.keySet()));
     }
     places.keySet().removeIf(name -> !rule.isEmpty() && !Unicode.same(name, rule));
-    List<Key> subjects = new ArrayList<>();
+    List<RuleAndPlace> subjects = new ArrayList<>();
     places.forEach(
         (name, all) ->
             all.stream()
                 .filter(one -> place.isEmpty() || Unicode.same(one, place))
-                .forEach(one -> subjects.add(new Key(name, one))));
+                .forEach(one -> subjects.add(new RuleAndPlace(name, one))));
     if (subjects.isEmpty()) {
       throw new RefusedException(
           Spelling.unknown(

@@ -305,7 +305,7 @@ paths:
                   step_ms: {type: integer, description: A track keeps one fix in this time}
                   omitted:
                     type: array
-                    items: {type: object, required: [why, text], properties: {why: {enum: [cut, expired, unavailable, awaited, withheld]}}}
+                    items: {type: object, required: [why, text], properties: {why: {enum: [cut, expired, unavailable, awaited, withheld, unrecorded]}}}
                   features:
                     type: array
                     items:

@@ -33,6 +33,10 @@ let cluster;
 let drawnMs = Date.now();
 let wasHidden = false;
 
+/** The token and session for which this page has asked the cluster, or empty. */
+let shownTo = "";
+let reloading = false;
+
 /** Reads the cluster's time, and with it the mission whenever that has changed. */
 function connection() {
   return poll(["connection", showsRegions()], {
@@ -137,7 +141,22 @@ function page() {
   );
 }
 
+/** Nearly every module keeps answers, and the next person may have no right to them. */
+function hasNewReader() {
+  const reader = session.token && !session.refused ? `${session.id} ${session.token}` : shownTo;
+  shownTo ||= reader;
+  return reader !== shownTo;
+}
+
 function draw() {
+  if (reloading) return;
+  if (hasNewReader()) {
+    reloading = true;
+    stopFollowing();
+    render(null, document.body);
+    location.reload();
+    return;
+  }
   const slept = Math.abs(Date.now() - drawnMs) > SLEPT_MS;
   drawnMs = Date.now();
   if (document.hidden) {

@@ -65,7 +65,9 @@ export function playback(id, { board, mission }) {
 function story(scene) {
   const { told, moments, fromMs, toMs } = scene;
   const sorts = [...Map.groupBy(moments, ({ word }) => word).values()];
-  const rows = sorts.flatMap((some) => some.slice(0, MOST_ROWS)).sort((a, b) => a.ms - b.ms);
+  const rows = sorts
+    .flatMap((some) => some.toSorted((a, b) => +!!a.far - +!!b.far).slice(0, MOST_ROWS))
+    .sort((a, b) => a.ms - b.ms);
   const firstMs = Date.parse(told.whole.from);
   /** @param {string} words @param {number} ms */
   const turn = (words, ms) => h("a", { href: changed({ play: timeField(ms) }) }, words);
@@ -77,7 +79,7 @@ function story(scene) {
     told.omitted.map(({ why, text }) =>
       h(
         "p",
-        { class: why === "withheld" ? "hint" : "problem" },
+        { class: why === "withheld" || why === "unrecorded" ? "hint" : "problem" },
         sentence(plainTimes(text)),
         " ",
         why === "unavailable" && retryButton(),
@@ -100,7 +102,7 @@ function story(scene) {
       }),
     ),
     moments.length > rows.length &&
-      hint(`These are the first ${MOST_ROWS} of each sort. The slider has all.`),
+      hint(`These are ${MOST_ROWS} of each sort. The slider has all.`),
     h(
       "p",
       { class: "actions" },

@@ -1,6 +1,6 @@
 // An incident's reconstruction, and what it says of any moment.
 
-import { age, nowMs } from "./time.js";
+import { age, clock, nowMs } from "./time.js";
 import { STATES, causeWords, figure, stateOf } from "./words.js";
 
 /** @import { Reconstruction, Told } from "./types.js" */
@@ -12,7 +12,7 @@ const PAUSE_MS = 60_000;
 
 /** @typedef {Told & {fromMs: number, toMs: number, geometry: GeoJSON.Geometry?, points: L.LatLng[]}} Part */
 /** @typedef {{name: string, named: boolean, colour: string, stretches: Part[]}} Mover */
-/** @typedef {{ms: number, state: string, word: string, text: string}} Moment */
+/** @typedef {{ms: number, state: string, word: string, text: string, far?: boolean}} Moment */
 
 /** @param {GeoJSON.Geometry?} geometry */
 function pointsOf(geometry) {
@@ -123,19 +123,22 @@ export class Scene {
         text:
           pieceWords(share[0]) + (share.length > 1 ? `, the first of ${figure(share.length)}` : ""),
       })),
-      ...this.jams.map((jam) => ({
-        ms: Math.max(jam.fromMs, this.fromMs),
-        state: "risk",
-        word: "Jam",
-        text: lapseWords(jam),
-      })),
-      ...this.doubts.map((doubt) => ({
-        ms: Math.max(doubt.fromMs, this.fromMs),
-        state: "unknown",
-        word: "Doubt",
-        text: lapseWords(doubt),
-      })),
+      ...this.jams.map((jam) => this.lapse(jam, "risk", "Jam")),
+      ...this.doubts.map((doubt) => this.lapse(doubt, "unknown", "Doubt")),
     ].sort((a, b) => a.ms - b.ms);
+  }
+
+  /**
+   * A jam or a doubt is listed at its own start, which may be before the period's.
+   * @param {Part} part @param {string} state @param {string} word @returns {Moment}
+   */
+  lapse({ agent, cause = "", fromMs, toMs, ended }, state, word) {
+    const length =
+      ended === false
+        ? `over ${age(toMs - fromMs)}, beyond ${clock(toMs)}`
+        : `${age(toMs - fromMs)}, until ${clock(toMs)}`;
+    const far = this.movers.every(({ name }) => name !== agent);
+    return { ms: fromMs, state, word, text: `${agent}, ${causeWords(cause)} for ${length}`, far };
   }
 }
 
@@ -144,12 +147,6 @@ export function pieceWords({ agent, type, kind, amount }) {
   if (type === "collect") return `${agent} collected ${kind}`;
   if (type === "emit") return `${agent} emitted ${figure(amount ?? 0)}`;
   return type === "position" ? `${agent} was there` : `${agent} logged ${type}`;
-}
-
-/** @param {Part} lapse */
-function lapseWords({ agent, cause = "", fromMs, toMs, ended }) {
-  const length = `${ended === false ? "over " : ""}${age(toMs - fromMs)}`;
-  return `${agent}, ${causeWords(cause)} for ${length}`;
 }
 
 /**

@@ -1,6 +1,6 @@
 // How a token gets into the page: typed, in a link, or from another tab. And how it leaves all of them.
 
-import { changed, field } from "./address.js";
+import { REGION, changed, field } from "./address.js";
 import { endSession, session, useToken } from "./api.js";
 import { h } from "./preact.js";
 import { redraw } from "./redraw.js";
@@ -83,9 +83,10 @@ export function signOut() {
   if (!session.token) return;
   const message = { ended: session.id };
   if (!session.refused) endSession();
-  // The next person must find no draft and no name.
+  // The next person must find no draft, name or search, and may be of another region.
   sessionStorage.clear();
   localStorage.clear();
+  history.replaceState(null, "", (REGION ? "/" : location.search) + changed({ find: "" }));
   useToken("");
   siblings.postMessage(message);
   offspring.forEach((targetOrigin, tab) => tab.postMessage(message, { targetOrigin }));

@@ -1,5 +1,10 @@
 package jigsaw.core.rule;
 
+import static java.util.Objects.requireNonNull;
+import java.util.HashMap;
+import java.util.Map;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Mission;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -39,6 +44,61 @@ public class Explanation {
   public Explanation(Rule rule) {
     this.rule = rule;
     this.tolerance = rule.mission().tolerance();
+  }
+
+  /** The events of a Violation that bear on its windows: those in these ranges and times. */
+  public record Proof(List<EventRange> events, long fromMs, long toMs) {
+    public static Proof wholeOf(Verdict violation) {
+      return new Proof(violation.events(), 0, Mission.NO_END);
+    }
+
+    public boolean covers(long timeMs) {
+      return fromMs <= timeMs && timeMs < toMs;
+    }
+  }
+
+  /** What is kept of an event that counts at the place. */
+  protected record Piece(long seq, long timeMs, long amount) {}
+
+  /**
+   * A stored record may stand for many windows, and then names the events of them all. This leaves
+   * out those that have no part in the given windows. Expired events stay, since they might have.
+   */
+  public Proof proofOf(Verdict violation, EventLookup lookup) {
+    Map<Integer, List<Piece>> pieces = new HashMap<>();
+    Map<Integer, RangeSet> kept = new HashMap<>();
+    for (EventRange range : violation.events()) {
+      List<Piece> own = pieces.computeIfAbsent(range.agent(), _ -> new ArrayList<>());
+      RangeSet unread = kept.computeIfAbsent(range.agent(), _ -> new RangeSet());
+      unread.add(range.first(), range.last());
+      lookup.read(
+          range,
+          event -> {
+            unread.remove(event.seq(), event.seq());
+            if (tells(range.agent(), event, violation.place())) {
+              own.add(new Piece(event.seq(), event.timeMs(), rule.filter().amountOf(event)));
+            }
+          });
+    }
+    Proof whole = inTime(violation, pieces.values().stream().flatMap(List::stream).toList());
+    pieces.forEach(
+        (agent, own) ->
+            own.stream()
+                .filter(piece -> whole.covers(piece.timeMs))
+                .forEach(piece -> requireNonNull(kept.get(agent)).add(piece.seq, piece.seq)));
+    List<EventRange> events = new ArrayList<>();
+    for (EventRange range : violation.events()) {
+      RangeSet seqs = requireNonNull(kept.get(range.agent())).within(range.first(), range.last());
+      if (!seqs.isEmpty()) {
+        events.add(new EventRange(range.agent(), seqs.first(0), seqs.max()));
+      }
+    }
+    return new Proof(events, whole.fromMs, whole.toMs);
+  }
+
+  /** All of the Violation's events, with the times at which these pieces count for its windows. */
+  protected Proof inTime(Verdict violation, List<Piece> pieces) {
+    return new Proof(violation.events(), violation.fromMs() - rule.lookbackMs(), violation.toMs());
   }
 
   /** The part of a Violation's ranges that is worth fetching for a person. */

@@ -1,5 +1,6 @@
 package jigsaw.core.rule;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static jigsaw.core.sample.Field.START_MS;
 import static jigsaw.core.sample.Field.lat;
@@ -63,22 +64,63 @@ class OwnExplanationTest {
                 130, 100, "its events add up to 130 within 5s, and the total must stay under 100"));
   }
 
-  private Measure measure(int rule, int window, EventRange... proof) {
+  @Test
+  void aBudgetsProofIsItsFullestLookback() {
+    record(0, emit(1000, 0, 70), emit(5000, 0, 60), emit(6000, 0, 10), emit(12_000, 0, 90));
+    record(1, emit(12_500, 0, 90));
+
+    assertThat(proof(RADIO, 0, new EventRange(0, 1, 4), new EventRange(1, 1, 1)))
+        .isEqualTo(
+            new Explanation.Proof(
+                List.of(new EventRange(0, 1, 2)), START_MS + 1000, START_MS + 6000));
+    assertThat(proof(RADIO, 1, new EventRange(0, 1, 4), new EventRange(1, 1, 1)).events())
+        .containsExactly(new EventRange(0, 4, 4), new EventRange(1, 1, 1));
+  }
+
+  @Test
+  void anEventThatCannotBeReadStaysInTheProof() {
+    record(0, emit(1000, 0, 70), emit(12_000, 0, 90));
+
+    assertThat(proof(RADIO, 0, new EventRange(0, 1, 2), new EventRange(1, 1, 3)).events())
+        .containsExactly(new EventRange(0, 1, 1), new EventRange(1, 1, 3));
+  }
+
+  @Test
+  void aStayThatBeginsInALaterWindowIsLeftOut() {
+    record(0, at(500, 0));
+    record(1, at(1000, 0), at(2000, -20), at(11_000, 0));
+    EventRange[] stays = {new EventRange(0, 1, 1), new EventRange(1, 1, 1), new EventRange(1, 3, 3)};
+
+    assertThat(proof(CROWDING, 0, stays).events()).containsExactly(stays[0], stays[1]);
+  }
+
+  private Measure measure(int rule, int window, EventRange... events) {
+    return explanationOf(rule).ofViolation(broken(rule, window, events), this::read).orElseThrow();
+  }
+
+  private Explanation.Proof proof(int rule, int window, EventRange... events) {
+    return explanationOf(rule).proofOf(broken(rule, window, events), this::read);
+  }
+
+  private Explanation explanationOf(int rule) {
+    return rulebook.rules().get(rule).explanation();
+  }
+
+  private static Verdict broken(int rule, int window, EventRange... events) {
     long fromMs = START_MS + 10_000L * window;
-    Verdict violation =
-        Verdict.violation(
-            new Verdict.Subject(rule, 0, fromMs, fromMs + 10_000),
-            Evidence.COMPLETE,
-            List.of(proof),
-            List.of());
-    EventLookup lookup =
-        (range, sinceMs, untilMs, events) ->
-            logs.get(range.agent()).stream()
-                .filter(event -> range.first() <= event.seq() && event.seq() <= range.last())
-                .filter(event -> sinceMs <= event.timeMs() && event.timeMs() < untilMs)
-                .map(LateRecord::unwrapped)
-                .forEach(events);
-    return rulebook.rules().get(rule).explanation().ofViolation(violation, lookup).orElseThrow();
+    return Verdict.violation(
+        new Verdict.Subject(rule, 0, fromMs, fromMs + 10_000),
+        Evidence.COMPLETE,
+        List.of(events),
+        List.of());
+  }
+
+  private void read(EventRange range, long fromMs, long toMs, Consumer<Event> events) {
+    logs.get(range.agent()).stream()
+        .filter(event -> range.first() <= event.seq() && event.seq() <= range.last())
+        .filter(event -> fromMs <= event.timeMs() && event.timeMs() < toMs)
+        .map(LateRecord::unwrapped)
+        .forEach(events);
   }
 
   private void record(int agent, Event... events) {

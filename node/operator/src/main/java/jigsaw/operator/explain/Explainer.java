@@ -148,15 +148,25 @@ public final class Explainer {
     return 0;
   }
 
-  private long addProof(Verdict violation, Page page, ObjectNode document) {
-    long total = addEvents(violation, page, document);
-    if (page.offset() == 0
-        && !document.has("summed_in")
-        && violation.events().stream().noneMatch(this::isAway)) {
-      explanationOf(violation)
-          .flatMap(explanation -> explanation.ofViolation(violation, lookup))
-          .ifPresent(measure -> addMeasure(measure, document));
+  private long addProof(Verdict stored, Page page, ObjectNode document) {
+    Optional<Explanation> readable =
+        explanationOf(stored)
+            .filter(
+                _ -> !document.has("summed_in") && stored.events().stream().noneMatch(this::isAway));
+    Explanation.Proof proof =
+        readable
+            .filter(_ -> !page.allEvents())
+            .map(explanation -> explanation.proofOf(stored, lookup))
+            .orElseGet(() -> Explanation.Proof.wholeOf(stored));
+    Verdict violation = stored.over(stored.fromMs(), stored.toMs(), proof.events());
+    if (!document.has("contradicted_by")) {
+      document.set("verdict", json.toJson(violation, null));
     }
+    long total = addEvents(violation, proof, page, document);
+    readable
+        .filter(_ -> page.offset() == 0)
+        .flatMap(explanation -> explanation.ofViolation(violation, lookup))
+        .ifPresent(measure -> addMeasure(measure, document));
     addLeap(violation, page, document);
     return total;
   }
@@ -246,7 +256,7 @@ public final class Explainer {
         && other.fromMs() < one.toMs();
   }
 
-  private long addEvents(Verdict verdict, Page page, ObjectNode document) {
+  private long addEvents(Verdict verdict, Explanation.Proof proof, Page page, ObjectNode document) {
     ArrayNode events = document.putArray("events");
     Explanation rule = page.allEvents() ? null : explanationOf(verdict).orElse(null);
     long before = 0;
@@ -278,7 +288,8 @@ public final class Explainer {
               if (ExpiredLine.matches(event)) {
                 document.withArray("expired").add(event);
               } else if (rule == null
-                  || rule.tells(range.agent(), EvidenceLines.eventOf(event), verdict.place())) {
+                  || (proof.covers(event.path("t").asLong())
+                      && rule.tells(range.agent(), EvidenceLines.eventOf(event), verdict.place()))) {
                 events.addObject().put("squad", squad).set("event", event);
               }
             });

@@ -22,8 +22,11 @@ public final class RegionCards {
   /** In a row, until it is shown: the homes that a reader of that region asks. */
   public static final String NEIGHBOURS = "neighbours";
 
-  private static final List<String> BEST_FIRST =
-      List.of("clear", "unknown", VerdictQuery.UNAVAILABLE, "violation");
+  /**
+   * With more regions, a row that is all clear, as are its neighbours, counts only the region's own
+   * places. Asking each for its status would multiply the work of a large, calm cluster.
+   */
+  private static final int FEW = 8;
 
   private RegionCards() {}
 
@@ -31,7 +34,7 @@ public final class RegionCards {
    * Corrects the overview's {@code regions}, and blocks.
    *
    * @param named by home, a region of the roster that the reader has named. Empty for the mission
-   * @param statusOf gives a region's own overview. It is asked only where that could be worse
+   * @param statusOf gives a region's own overview. It is asked only for one that has neighbours
    */
   public static void correct(
       ObjectNode overview,
@@ -46,17 +49,18 @@ public final class RegionCards {
     rows.forEach(
         (home, row) -> {
           JsonNode told = row.remove(NEIGHBOURS);
-          Stream<ObjectNode> neighbours =
+          List<ObjectNode> inScope =
               told == null
-                  ? rows.values().stream()
+                  ? List.copyOf(rows.values())
                   : told.valueStream()
-                      .flatMap(other -> Stream.ofNullable(rows.get(other.asString())));
+                      .flatMap(other -> Stream.ofNullable(rows.get(other.asString())))
+                      .toList();
           if (!row.path("available").asBoolean()) {
             shown.add(row);
           } else if (named.isEmpty() || named.containsKey(home)) {
             // Any other has been asked only for what it shares, which says nothing of the rest.
             shown.add(row);
-            if (neighbours.anyMatch(other -> gravity(other) > gravity(row))) {
+            if (inScope.size() > 1 && (rows.size() <= FEW || !inScope.stream().allMatch(RegionCards::isAllClear))) {
               asked.put(home, statusOf.apply(named.getOrDefault(home, home)));
             }
           }
@@ -64,7 +68,7 @@ public final class RegionCards {
     rows.forEach(
         (home, row) -> {
           CompletableFuture<ObjectNode> status = asked.get(home);
-          if (status != null && gravity(status.join()) > gravity(row)) {
+          if (status != null) {
             row.put("chase", ShortLists.totalOf(status.join(), "chase"));
             for (String field :
                 List.of(
@@ -83,9 +87,7 @@ public final class RegionCards {
         });
   }
 
-  private static int gravity(JsonNode now) {
-    return now.path("all_clear").asBoolean()
-        ? -1
-        : BEST_FIRST.indexOf(now.path("answer").asString());
+  private static boolean isAllClear(JsonNode row) {
+    return row.path("all_clear").asBoolean();
   }
 }

@@ -283,28 +283,10 @@ public final class IncidentScene {
                 places.contains(HotPlaces.key(record.rule(), record.place()))
                     && sources.focus.concerns(record));
     int shard = sources.placement.shardOf(at.rule(), at.place());
-    List<MissionStatus.Shard> shards = sources.queries.shards().join();
-    Cursor head = sources.queries.start();
-    for (MissionStatus.Shard one : shards) {
-      head = head.with(one.shard(), one.records());
-    }
-    if (shards.stream().noneMatch(one -> one.shard() == shard && one.available())
-        || !jams.read(sources.queries::feed, head, shard, period, hasTime)) {
-      part.omit(
-          hasTime.getAsBoolean() ? TimedFeatures.Why.UNAVAILABLE : TimedFeatures.Why.CUT,
-          "The feed was not read to the period's end, so jams may be missing or seem too long");
-    }
+    jams.read(sources.queries, one -> one == shard, period, hasTime, part);
     // A place seldom repeats its Unknown for an agent that has long been silent.
     present.forEach(verdict -> jams.addAwaitedBy(verdict, nowMs));
-    for (PastJams.Jam jam : jams.during(period.fromMs(), period.toMs())) {
-      if (jam.agent < mission.agents().size()) {
-        part.add(TimedFeatures.Kind.JAM, null, jam.fromMs, Math.min(jam.toMs, period.toMs()))
-            .put("agent", sources.names.agent(jam.agent))
-            .put("cause", Json.word(jam.cause))
-            .put("ended", jam.toMs <= period.toMs())
-            .put("blocked", jam.blocked);
-      }
-    }
+    jams.addTo(part, mission, _ -> true, period);
   }
 
   private List<Verdict> verdictsOf(Verdict.Subject at, long fromMs, long toMs) {

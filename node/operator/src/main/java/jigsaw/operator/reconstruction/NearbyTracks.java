@@ -1,5 +1,7 @@
 package jigsaw.operator.reconstruction;
 
+import jigsaw.client.ClusterClient;
+import jigsaw.mission.query.MissionQueries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -95,6 +97,20 @@ public final class NearbyTracks {
         TimedFeatures.Why.CUT,
         "Only the first " + TrackTracer.MOST_DOUBTS + " doubts of these agents are given",
         found.stream().filter(TrackTracer::hasMoreDoubts).map(TrackTracer::name).toList());
+    return part.json();
+  }
+
+  /**
+   * A part with the jams for which any of this region's places waited, of the agents that may have
+   * a track. That includes guests, whose tracks come from their homes. It blocks.
+   */
+  public ObjectNode readJams(Focus focus, MissionQueries queries, BooleanSupplier hasTime) {
+    TimedFeatures part = new TimedFeatures();
+    ClusterClient.Period period = new ClusterClient.Period(around.fromMs(), around.toMs());
+    PastJams jams = new PastJams(mission.windowMs(), _ -> false);
+    jams.read(queries, _ -> true, period, hasTime, part);
+    jams.addTo(
+        part, mission, agent -> focus.holdsAgent(agent) && (isNamed(agent) || mayHaveBeenNear(agent)), period);
     return part.json();
   }
 

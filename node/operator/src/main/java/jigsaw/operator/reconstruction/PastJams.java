@@ -1,5 +1,9 @@
 package jigsaw.operator.reconstruction;
 
+import java.util.function.IntPredicate;
+import jigsaw.files.text.Json;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.mission.query.MissionStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +20,7 @@ import jigsaw.mission.query.Feed;
 import jigsaw.wire.Cursor;
 
 /**
- * When one shard's verdicts waited for which agents. A log that has arrived does not show that it
+ * When verdicts waited for which agents. A log that has arrived does not show that it
  * was late, and neither does a settled verdict, so this reads the feed as it was then.
  */
 final class PastJams {
@@ -69,6 +73,49 @@ final class PastJams {
   /** Those that overlap the period. */
   List<Jam> during(long fromMs, long toMs) {
     return all.stream().filter(jam -> jam.fromMs < toMs && jam.toMs > fromMs).toList();
+  }
+
+  /**
+   * Takes up what the chosen shards published in a period, and says in the part if it could not. It
+   * blocks.
+   */
+  void read(
+      MissionQueries queries,
+      IntPredicate shards,
+      ClusterClient.Period period,
+      BooleanSupplier hasTime,
+      TimedFeatures part) {
+    List<MissionStatus.Shard> heads = queries.shards().join();
+    Cursor head = queries.start();
+    for (MissionStatus.Shard one : heads) {
+      head = head.with(one.shard(), one.records());
+    }
+    boolean whole = true;
+    for (MissionStatus.Shard one : heads) {
+      if (shards.test(one.shard())) {
+        // Each shard's feed begins again at the period's start, and has jams of its own.
+        latestOfAgent.clear();
+        whole &= one.available() && read(queries::feed, head, one.shard(), period, hasTime);
+      }
+    }
+    if (!whole) {
+      part.omit(
+          hasTime.getAsBoolean() ? TimedFeatures.Why.UNAVAILABLE : TimedFeatures.Why.CUT,
+          "The feed was not read to the period's end, so jams may be missing or seem too long");
+    }
+  }
+
+  /** Adds those of the chosen agents that overlap the period. */
+  void addTo(TimedFeatures part, Mission mission, IntPredicate agents, ClusterClient.Period period) {
+    for (Jam jam : during(period.fromMs(), period.toMs())) {
+      if (jam.agent < mission.agents().size() && agents.test(jam.agent)) {
+        part.add(TimedFeatures.Kind.JAM, null, jam.fromMs, Math.min(jam.toMs, period.toMs()))
+            .put("agent", mission.agents().get(jam.agent).name())
+            .put("cause", Json.word(jam.cause))
+            .put("ended", jam.toMs <= period.toMs())
+            .put("blocked", jam.blocked);
+      }
+    }
   }
 
   /**

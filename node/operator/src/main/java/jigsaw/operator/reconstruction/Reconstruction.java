@@ -1,5 +1,7 @@
 package jigsaw.operator.reconstruction;
 
+import jigsaw.files.text.Degrees;
+import tools.jackson.databind.node.ArrayNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,6 +18,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Joins an incident's scene and the regions' tracks into one FeatureCollection of bounded size. */
 public final class Reconstruction {
+  /** In a region's tracks: what {@link NearbyTracks#readJams} gave. */
+  public static final String JAMS = "jams";
+
   static final String NO_ROOM = "There is no room for the tracks of these agents";
   static final String NO_ROOM_FOR_PIECES = "There is no room for further pieces of these agents";
 
@@ -38,6 +43,19 @@ public final class Reconstruction {
       return feature.path(TimedFeatures.PROPERTIES).path(property);
     }
 
+    boolean isJam() {
+      return kind == TimedFeatures.Kind.JAM;
+    }
+
+    /** The one jam of which this and a later account both tell. It changes this one's feature. */
+    Entry joinedWith(Entry later) {
+      ObjectNode said = (ObjectNode) feature.path(TimedFeatures.PROPERTIES);
+      said.put("to", Times.format(Math.max(toMs, later.toMs)))
+          .put("ended", get("ended").asBoolean() && later.get("ended").asBoolean())
+          .put("blocked", get("blocked").asBoolean() || later.get("blocked").asBoolean());
+      return of(feature);
+    }
+
     String agent() {
       return get("agent").asString("");
     }
@@ -52,16 +70,22 @@ public final class Reconstruction {
 
   private final List<Entry> furtherPieces = new ArrayList<>();
 
+  /** Several shards may each tell of one jam. */
+  private final List<Entry> jams = new ArrayList<>();
+
   /** The scene is what {@link IncidentScene} gave for that incident. */
   public Reconstruction(JsonNode incident, JsonNode scene) {
     this.incident = incident;
     this.scene = scene;
     addOmissionsOf(scene);
+    entriesOf(scene).filter(Entry::isJam).forEach(jams::add);
   }
 
   /** Takes what {@link NearbyTracks} gave, of the agents that the reader may see. */
   public void addTracks(JsonNode part, Predicate<String> maySee) {
     addOmissionsOf(part);
+    addOmissionsOf(part.path(JAMS));
+    entriesOf(part.path(JAMS)).filter(one -> maySee.test(one.agent())).forEach(jams::add);
     for (Entry entry : entriesOf(part).filter(one -> maySee.test(one.agent())).toList()) {
       if (entry.kind == TimedFeatures.Kind.PIECE) {
         furtherPieces.add(entry);
@@ -85,7 +109,10 @@ public final class Reconstruction {
   /** Call it once. */
   public ObjectNode toGeoJson() {
     dropFurthestTracks();
-    List<Entry> all = new ArrayList<>(entriesOf(scene).filter(this::addsSomething).toList());
+    List<Entry> all = new ArrayList<>(
+            Stream.concat(entriesOf(scene).filter(one -> !one.isJam()), joinedJams().stream())
+                .filter(this::addsSomething)
+                .toList());
     all.stream().filter(entry -> entry.get("cause").isString()).forEach(this::locate);
     logged.values().forEach(all::addAll);
     addFurtherPiecesTo(all);
@@ -105,6 +132,10 @@ public final class Reconstruction {
     }
     Surroundings around =
         Json.MAPPER.treeToValue(scene.path(IncidentScene.SURROUNDINGS), Surroundings.class);
+    whole.omit(
+        TimedFeatures.Why.UNRECORDED,
+        "A jam that holds up no verdict leaves no record, so these agents may have had others",
+        logged.keySet().stream().filter(agent -> !staysAtThePlace(agent, around)).toList());
     return Json.MAPPER
         .createObjectNode()
         .put("type", "FeatureCollection")
@@ -115,6 +146,33 @@ public final class Reconstruction {
         .put("near_m", Surroundings.NEAR_M)
         .put("step_ms", around.stepMs())
         .setAll(whole.json());
+  }
+
+  private List<Entry> joinedJams() {
+    List<Entry> joined = new ArrayList<>();
+    jams.sort(Comparator.comparing(Entry::agent).thenComparingLong(Entry::fromMs));
+    for (Entry jam : jams) {
+      boolean goesOn =
+          !joined.isEmpty()
+              && joined.getLast().agent().equals(jam.agent())
+              && jam.fromMs < joined.getLast().toMs;
+      joined.add(goesOn ? joined.removeLast().joinedWith(jam) : jam);
+    }
+    return joined;
+  }
+
+  /** Whether it is named and never leaves the place, so that any jam of it would have held that up. */
+  private boolean staysAtThePlace(String agent, Surroundings around) {
+    return around.named().contains(agent)
+        && logged.getOrDefault(agent, List.of()).stream()
+            .filter(entry -> entry.kind == TimedFeatures.Kind.TRACK)
+            .map(stretch -> stretch.feature.at("/geometry/coordinates"))
+            .flatMap(line -> line.path(0).isArray() ? line.valueStream() : Stream.of(line))
+            .allMatch(
+                at ->
+                    around.distanceM(
+                            Degrees.toE7(at.path(1).asDouble()), Degrees.toE7(at.path(0).asDouble()))
+                        == 0);
   }
 
   /** Those that no verdict names get the room that is left, earliest first. */
@@ -157,7 +215,7 @@ public final class Reconstruction {
     return first.get("named").asBoolean(true) ? -1 : first.get("nearest_m").asLong(0);
   }
 
-  /** A log tells a doubt better than a verdict does, and the shard's other jams do not matter. */
+  /** A log tells a doubt better than a verdict does, and the jams of far agents do not matter. */
   private boolean addsSomething(Entry told) {
     return switch (told.kind) {
       case JAM -> told.get("blocked").asBoolean() || logged.containsKey(told.agent());
@@ -188,8 +246,12 @@ public final class Reconstruction {
   }
 
   private void addOmissionsOf(JsonNode part) {
-    part.path(TimedFeatures.OMITTED)
-        .forEach(whole.json().withArrayProperty(TimedFeatures.OMITTED)::add);
+    ArrayNode omitted = whole.json().withArrayProperty(TimedFeatures.OMITTED);
+    for (JsonNode one : part.path(TimedFeatures.OMITTED)) {
+      if (omitted.valueStream().noneMatch(one::equals)) {
+        omitted.add(one);
+      }
+    }
   }
 
   private static Stream<Entry> entriesOf(JsonNode part) {

@@ -40,7 +40,8 @@ final class TimedFeatures {
     EXPIRED,
     UNAVAILABLE,
     AWAITED,
-    WITHHELD
+    WITHHELD,
+    UNRECORDED
   }
 
   private final ObjectNode json = Json.MAPPER.createObjectNode();

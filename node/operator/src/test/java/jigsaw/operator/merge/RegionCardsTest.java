@@ -1,5 +1,7 @@
 package jigsaw.operator.merge;
 
+import java.util.stream.IntStream;
+import tools.jackson.databind.node.ArrayNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
@@ -35,6 +37,27 @@ class RegionCardsTest {
             CompletableFuture.completedFuture(state(region, "clear").put("all_clear", false)));
     assertThat(overview.at("/regions/0/answer").asString()).isEqualTo("clear");
     assertThat(overview.at("/regions/0/all_clear").asBoolean()).isFalse();
+  }
+
+  @Test
+  void soDoesOneThatIsAlreadyAsGraveAsItsNeighbour() {
+    RegionCards.correct(
+        overview,
+        Map.of(),
+        region ->
+            CompletableFuture.completedFuture(
+                state(region, "violation").put("ended_unacknowledged", 2)));
+    assertThat(overview.at("/regions/1/ended_unacknowledged").asInt(0)).isEqualTo(2);
+  }
+
+  @Test
+  void aLargeCalmClusterIsNotAskedAgain() {
+    ArrayNode rows = overview.putArray("regions");
+    IntStream.range(0, 20).forEach(region -> rows.add(state("r" + region, "clear")));
+
+    RegionCards.correct(
+        overview, Map.of(), region -> CompletableFuture.failedFuture(new AssertionError(region)));
+    assertThat(overview.path("regions")).hasSize(20);
   }
 
   @Test

@@ -114,8 +114,12 @@ final class ReconstructionEndpoint {
             view.slice().get(Rulebook.class, Rulebook::new),
             Json.MAPPER.readTree(parameters.text(IncidentScene.FURTHER)));
     return spareTime.run(
-        hasTime ->
-            new NearbyTracks(view.mission(), around, view.queries().situation().join(), pieces)
-                .read(view, new LogPeriods(services, cluster.get(), self), hasTime));
+        hasTime -> {
+          NearbyTracks nearby =
+              new NearbyTracks(view.mission(), around, view.queries().situation().join(), pieces);
+          return nearby
+              .read(view, new LogPeriods(services, cluster.get(), self), hasTime)
+              .set(Reconstruction.JAMS, nearby.readJams(view, view.queries(), hasTime));
+        });
   }
 }

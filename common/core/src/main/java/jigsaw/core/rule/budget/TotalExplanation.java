@@ -1,5 +1,6 @@
 package jigsaw.core.rule.budget;
 
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,20 @@ final class TotalExplanation extends Explanation {
     super(rule);
   }
 
+  /** A lookback that ends at this time, and what was emitted in it. */
+  private record Lookback(long toMs, long total) {}
+
+  /** Only the fullest lookback counts, so that the pieces add up to the measure. */
+  @Override
+  protected Proof inTime(Verdict violation, List<Piece> pieces) {
+    Map<Long, Long> bySecond = new HashMap<>();
+    pieces.forEach(piece -> bySecond.merge(piece.timeMs() / 1000, piece.amount(), Amounts::plus));
+    Lookback fullest = fullestIn(violation, bySecond);
+    return rule.bound(violation.place()).isBrokenBy(fullest.total)
+        ? new Proof(violation.events(), fullest.toMs - rule.withinMs(), fullest.toMs)
+        : super.inTime(violation, pieces);
+  }
+
   @Override
   public Optional<Measure> ofViolation(Verdict violation, EventLookup lookup) {
     int zone = violation.place();
@@ -32,14 +47,7 @@ final class TotalExplanation extends Explanation {
             }
           });
     }
-    ZoneState state = new ZoneState(rule, zone);
-    bySecond.forEach(
-        (second, total) ->
-            state.merge(new SquadTotal(rule.index(), zone, 0, second, total, 0), (_, _) -> {}));
-    long most = 0;
-    for (long timeMs = violation.fromMs(); timeMs < violation.toMs(); timeMs += 1000) {
-      most = Math.max(most, state.usage(timeMs).used());
-    }
+    long most = fullestIn(violation, bySecond).total;
     Bound bound = rule.bound(zone);
     return bound.isBrokenBy(most)
         ? Optional.of(
@@ -51,5 +59,19 @@ final class TotalExplanation extends Explanation {
                 DurationText.of(rule.withinMs()),
                 bound.breaksAt()))
         : Optional.empty();
+  }
+
+  private Lookback fullestIn(Verdict violation, Map<Long, Long> bySecond) {
+    int zone = violation.place();
+    ZoneState state = new ZoneState(rule, zone);
+    bySecond.forEach(
+        (second, total) ->
+            state.merge(new SquadTotal(rule.index(), zone, 0, second, total, 0), (_, _) -> {}));
+    Lookback fullest = new Lookback(violation.toMs(), 0);
+    for (long timeMs = violation.fromMs(); timeMs < violation.toMs(); timeMs += 1000) {
+      long total = state.usage(timeMs).used();
+      fullest = total > fullest.total ? new Lookback(timeMs + 1000, total) : fullest;
+    }
+    return fullest;
   }
 }

@@ -1,5 +1,7 @@
 package jigsaw.core.rule.shared.presence;
 
+import java.util.ArrayList;
+import jigsaw.core.spec.Mission;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
@@ -31,6 +33,22 @@ public final class StayExplanation extends Explanation {
 
   public StayExplanation(Rule rule) {
     super(rule);
+  }
+
+  /** A stay lasts beyond its last named event, so only one that begins too late can be left out. */
+  @Override
+  public Proof proofOf(Verdict violation, EventLookup lookup) {
+    List<EventRange> stays = new ArrayList<>(violation.events());
+    for (EventRange stay : violation.events()) {
+      lookup.read(
+          new EventRange(stay.agent(), stay.first(), stay.first()),
+          first -> {
+            if (first.timeMs() >= violation.toMs()) {
+              stays.remove(stay);
+            }
+          });
+    }
+    return new Proof(stays, 0, Mission.NO_END);
   }
 
   /** A stay is told by the event that begins it and the one that proves it lasted. */

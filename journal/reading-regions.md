@@ -48,5 +48,4 @@ blocker, which is 19 MB at 60,000. The map was 9.9 MB there, and a page of 1,000
 
 ## What remains
 
-- After a resume with more than eight proofs outstanding, the feed leaves out that owner's incomplete Unknowns for that span.
 - A roll-up takes no cursor.

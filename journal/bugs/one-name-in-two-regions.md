@@ -11,3 +11,6 @@
 **Test.** `ExplainEndpointTest`, and `tests/known/replaced/one_name_on_both_sides_of_cut.py`, which follows those steps.
 
 **Options.** Refusing new places in a cut would break the promise that a cut-off region takes its own orders. Renaming one by itself would change a name that verdicts, permits and robots already use.
+
+**Later.** A reconstruction finds tracks by name, so it drew the other region's agent too. One that names such an agent is now refused without a region, and a namesake's track is never drawn.
+`agent run` and `key clears` take `--region`. `RegionalOrdersTest` has all three.

@@ -1,10 +1,14 @@
-# A reader that resumes misses some Unknowns, or their ends
+# A reader that resumed missed some Unknowns, or their ends
 
-**Open**, in two forms. In both, the cursor does not say all that its reader was shown.
+In both forms, the cursor did not say all that its reader had been shown.
 
-| test | tried and undone | result |
+| form | tried and undone | built |
 |---|---|---|
-| `ShownProofsTest` | The cursor lists every outstanding proof | The test passes. But each record carries the cursor, which has 192 characters at 8 proofs, 11,346 at 500 and 70,919 at 3,000. A node refuses a request of over 64 KiB, so that reader could not resume at all. The test that bounds its length fails |
-| `OwedEndingsTest` | A confined reader gets the end of each window that was overdue at its cursor, as other readers do | The test passes, and `soIsOneFromBeforeItsCursorUnlessThatCouldLeak` fails: it is told of others' places that never awaited its agent |
+| With over eight foreign proofs a cursor keeps one span, in which the owner's Unknowns were left out | The cursor lists every proof. But each record carries it, and it has 192 characters at 8 proofs, 11,346 at 500 and 70,919 at 3,000. A node refuses a request of over 64 KiB | Those Unknowns are `unavailable`. The node reads the span's proofs from the regions, and then gives the Unknowns between them |
+| A confined reader got another region's Unknown that awaited its agent, and after a resume not its end | It gets the end of each window that was overdue at its cursor. That told it of places that never awaited its agent | Its feed has no such Unknown. `verdicts` and `status` still show the wait |
 
-A fix for both would read the feed again from before the cursor, to learn what was shown. That was not built.
+The cursor does not say which region proved a span. Adding that would change what older nodes read, so the node asks each region that the reader may have been with. One that is away keeps the span `unavailable`, which is safe.
+
+The proofs that are read only narrow the span. I first meant to treat them as shown. But some may be from after the cursor, and the owner may have brought others long ago, which would then stay in the cursor for good.
+
+**Tests.** `ShownProofsTest`, `OwedEndingsTest`, and `ResumedFeedTest` on real nodes.

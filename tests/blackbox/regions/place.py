@@ -117,7 +117,7 @@ class SharedPlace:
             if self._decided[poll["side"]].get(window, NEVER) < poll["began"]:
                 self._expect("final", record["answer"] != "unknown", window, "reopened by", *asked)
             if poll["last"]:
-                is_over = is_settled(record) and record["evidence"] != "incomplete"
+                is_over = is_settled(record) and record.get("evidence") in ("complete", "lost")
                 causes = {entry["cause"] for entry in record.get("missing", ())}
                 self._expect("right", is_over and causes <= {"too_close"}, *asked, "ends", record)
 

@@ -110,7 +110,8 @@ def _play(
 def is_settled(cluster: Regions) -> bool:
     for region in cluster.nodes:
         lines, is_whole = cluster.api(cluster.serving(region)[0]).stream("verdicts")
-        if not is_whole or any('"incomplete"' in line for line in lines):
+        is_open = any('"incomplete"' in line or '"unavailable":true' in line for line in lines)
+        if not is_whole or is_open:
             time.sleep(1)
             return False
     return True

@@ -545,7 +545,7 @@ components:
     Brief:
       description: With format=brief
       type: object
-      required: [rule, places, from, to, answer, evidence, blockers, first_blockers, causes]
+      required: [rule, places, from, to, answer, blockers, first_blockers, causes]
       properties:
         rule: {type: string}
         places: {type: array, items: {type: string}}
@@ -553,6 +553,7 @@ components:
         to: {type: string, format: date-time}
         answer: {$ref: "#/components/schemas/Answer"}
         evidence: {enum: [incomplete, complete, lost]}
+        unavailable: {const: true, description: In place of a Violation's evidence after a take-over}
         at_risk: {type: boolean}
         contradicted: {type: boolean}
         blockers: {type: integer}
@@ -569,12 +570,13 @@ components:
         to: {type: string, format: date-time}
         answer: {$ref: "#/components/schemas/Answer"}
         evidence: {enum: [incomplete, complete, lost]}
+        unavailable: {const: true, description: "On a Violation: a take-over leaves its evidence untold, or a roll-up includes unavailable verdicts"}
         scope: {enum: [reach, fleet]}
         permits: {type: array, items: {type: string}, description: Those whose time overlaps these windows or their lookback}
         at_risk: {type: boolean}
         contradicted: {type: boolean}
         broke: {type: string}
-        awaits: {enum: [window_end, order, archive, decision, take_over, nothing], description: What an incomplete Unknown awaits if no agent blocks it}
+        awaits: {enum: [window_end, order, archive, decision, take_over, nothing, proofs], description: What an incomplete Unknown awaits if no agent blocks it}
         contradicts: {type: array, items: {type: object, required: [rule, place, from, to]}}
         events:
           type: array

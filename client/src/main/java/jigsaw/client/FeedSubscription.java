@@ -18,6 +18,7 @@ import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.wire.Cursor;
+import jigsaw.wire.RegionCursors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,6 +142,7 @@ public final class FeedSubscription implements AutoCloseable {
         if (ControlLine.HEARTBEAT.matches(line)) {
           JsonNode heartbeat = ControlLine.HEARTBEAT.content(line);
           followHistory(node, heartbeat);
+          ProvedSpans.in(heartbeat).ifPresent(this::narrowSpansTo);
           side = heartbeat.path("region").asString("");
           JsonNode unheard = heartbeat.path("unavailable_shards");
           if (unheard.isEmpty()) {
@@ -268,6 +270,14 @@ public final class FeedSubscription implements AutoCloseable {
   /** How many of them the listener has had. */
   private long passedOf(PackedRecords packed) {
     return delivered.of(packed.region()).orElseThrow().position(packed.shard()) - packed.first();
+  }
+
+  private synchronized void narrowSpansTo(List<RegionCursors.Proof> proved) {
+    for (ShownProofs.Named due : proofs.narrowSpansTo(proved)) {
+      if (!ended.isDone()) {
+        listener.accept(new FeedRecord(due.record(), delivered, due.names(), false));
+      }
+    }
   }
 
   private synchronized boolean hasPassedProofs() {

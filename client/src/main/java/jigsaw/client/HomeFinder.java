@@ -46,7 +46,17 @@ public final class HomeFinder {
     return byKey.isEmpty() ? home : byKey.firstEntry().getValue();
   }
 
-  /** The same, but one region's part is looked at before any other is read. */
+  /** The region's own part, unless the agent proves to be another's or nobody's. */
+  public static ClusterFolder ofAgentIn(ClusterFolder region, String name) {
+    if (!region.region().isEmpty()
+        && !homes(region.latestMission()).test(name)
+        && !homes(ClusterClient.connect(region).mission()).test(name)) {
+      throw new InputException(name, 0, region.region() + " has no agent of that name");
+    }
+    return region;
+  }
+
+  /** As {@link #ofAgent}, but one region's part is looked at before any other is read. */
   public static ClusterFolder ofAgentLikelyIn(ClusterFolder region, String name) {
     return !region.region().isEmpty() && homes(region.latestMission()).test(name)
         ? region

@@ -1,6 +1,7 @@
 package jigsaw.client;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,11 +42,20 @@ public final class ShownProofs {
 
     /** Empty if it is known only from a cursor. */
     String owner = "";
+
+    /** The owner's Unknowns that were given as unavailable, and that no later record covers. */
+    final List<Named> withheld = new ArrayList<>();
   }
+
+  /** A record, with the names of the region whose feed had it. */
+  public record Named(VerdictJson names, Verdict record) {}
 
   private final Map<Key, Place> places = new HashMap<>();
   private final Map<Key, Place> owing = new LinkedHashMap<>();
   private @Nullable List<RegionCursors.Proof> listed;
+
+  /** The proofs that lie in the spans of the first cursor; null until they have been read. */
+  private @Nullable Map<Key, RangeSet> provedInSpans;
 
   private final PassedProofs passed;
 
@@ -73,6 +83,9 @@ public final class ShownProofs {
     if (!passed.isEmpty() && !mission.isForeign(record.rule(), record.place())) {
       passed.heard(key.rule, key.place, record);
     }
+    if (!place.withheld.isEmpty()) {
+      forgetWithheld(place, mission, record);
+    }
     boolean owedBefore = !place.owed.isEmpty();
     List<Verdict> shown =
         mission.isForeign(record.rule(), record.place())
@@ -82,7 +95,7 @@ public final class ShownProofs {
                 Selector.provedPart(mission, record)
                     .map(ShownProofs::timesOf)
                     .orElseGet(RangeSet::new))
-            : ofOwner(place, record);
+            : ofOwner(key, place, new Named(names, record));
     if (owedBefore || !place.owed.isEmpty()) {
       owing.compute(key, (_, _) -> place.owed.isEmpty() ? null : place);
       listed = null;
@@ -115,6 +128,31 @@ public final class ShownProofs {
     return parts(record, missed.minus(places.getOrDefault(key, new Place()).owed)).stream()
         .flatMap(part -> pass(names, part).stream())
         .toList();
+  }
+
+  /**
+   * Takes all that has been proved in the cursor's spans, as read from the regions. Returns the
+   * Unknowns that were given as unavailable and prove to lie between those proofs.
+   */
+  public List<Named> narrowSpansTo(List<RegionCursors.Proof> proved) {
+    if (provedInSpans != null) {
+      return List.of();
+    }
+    Map<Key, RangeSet> byPlace = new HashMap<>();
+    proved.forEach(
+        proof ->
+            byPlace
+                .computeIfAbsent(new Key(proof.rule(), proof.place()), _ -> new RangeSet())
+                .add(proof.fromMs(), proof.toMs() - 1));
+    provedInSpans = byPlace;
+    List<Named> due = new ArrayList<>();
+    places.forEach(
+        (key, place) -> {
+          RangeSet known = byPlace.getOrDefault(key, new RangeSet());
+          place.withheld.forEach(one -> due.addAll(without(one, known)));
+          place.withheld.clear();
+        });
+    return due;
   }
 
   public boolean hasPassedAny() {
@@ -175,17 +213,25 @@ public final class ShownProofs {
         .toList();
   }
 
-  private List<Verdict> ofOwner(Place place, Verdict record) {
+  private List<Verdict> ofOwner(Key key, Place place, Named told) {
+    Verdict record = told.record;
     RangeSet times = timesOf(record);
     if (record.answer() == Answer.UNKNOWN) {
-      // A settled Unknown comes only once, so it is not withheld on a guess.
-      Place anyOfOwner = record.settled() ? null : places.get(new Key("", place.owner));
       RangeSet open = times.minus(place.owed);
       if (record.awaits() == Awaited.NOTHING) {
         // The place may have moved to a region whose feed is ahead.
         open = open.minus(place.cleared).minus(place.violated);
       }
-      return parts(record, anyOfOwner == null ? open : open.minus(anyOfOwner.owed));
+      // A settled Unknown comes only once, so it is not withheld on a guess.
+      RangeSet doubted = record.settled() ? new RangeSet() : mayBeProved(key, place, open);
+      if (provedInSpans == null) {
+        parts(record, doubted).forEach(part -> place.withheld.add(new Named(told.names, part)));
+      }
+      return Stream.concat(
+              parts(record, open.minus(doubted)).stream(),
+              parts(record.asUnavailable(Awaited.PROOFS), doubted).stream())
+          .sorted(Comparator.comparingLong(Verdict::fromMs))
+          .toList();
     }
     if (record.answer() == Answer.CLEAR && !record.contradicted()) {
       RangeSet clear = times.minus(place.owed);
@@ -195,6 +241,31 @@ public final class ShownProofs {
     (record.answer() == Answer.CLEAR ? place.cleared : place.violated).addAll(times);
     place.owed.removeAll(times);
     return List.of(record);
+  }
+
+  /** Those of these times that the reader may have had as Violations before its first cursor. */
+  private RangeSet mayBeProved(Key key, Place place, RangeSet times) {
+    Place anyOfOwner = places.get(new Key("", place.owner));
+    RangeSet inSpan = anyOfOwner == null ? new RangeSet() : times.sharedWith(anyOfOwner.owed);
+    return provedInSpans == null
+        ? inSpan
+        : inSpan.sharedWith(provedInSpans.getOrDefault(key, new RangeSet()));
+  }
+
+  /** A later record of the owner, or a proof, takes the place of what was withheld. */
+  private static void forgetWithheld(Place place, Mission mission, Verdict later) {
+    if (later.answer() == Answer.VIOLATION || !mission.isForeign(later.rule(), later.place())) {
+      List<Named> left =
+          place.withheld.stream().flatMap(one -> without(one, timesOf(later)).stream()).toList();
+      place.withheld.clear();
+      place.withheld.addAll(left);
+    }
+  }
+
+  private static List<Named> without(Named whole, RangeSet times) {
+    return parts(whole.record, timesOf(whole.record).minus(times)).stream()
+        .map(part -> new Named(whole.names, part))
+        .toList();
   }
 
   private static RangeSet timesOf(Verdict record) {

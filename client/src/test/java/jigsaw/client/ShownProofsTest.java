@@ -1,7 +1,6 @@
 package jigsaw.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,11 +18,10 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.wire.Cursor;
+import jigsaw.wire.RegionCursors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** East proves Violations at the border, which west owns. */
 class ShownProofsTest {
@@ -63,6 +61,9 @@ class ShownProofsTest {
         boolean proof = !proofs.isEmpty() && random.nextDouble() < eagerness;
         for (Verdict next :
             proof ? reader.pass(EAST, proofs.remove()) : reader.pass(WEST, owners.remove())) {
+          if (next.isUnavailable()) {
+            continue;
+          }
           Verdict before = shown.put(next.fromMs(), next);
           assertThat(before == null ? Answer.UNKNOWN : before.answer())
               .as("seed %d", seed)
@@ -132,26 +133,47 @@ class ShownProofsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the cursor keeps only one span for all of an owner's proofs",
-      withExceptions = MultipleFailuresError.class)
-  void aReaderThatResumesWithManyProofsGetsTheUnknownBetweenThem() {
-    assertThat(unknownAfterResumingWith(ShownProofs.MOST_LISTED)).hasSize(1);
-
-    List<Verdict> shown = unknownAfterResumingWith(ShownProofs.MOST_LISTED + 1);
-    assertSoftly(bug -> bug.assertThat(shown).hasSize(1));
+  void aReaderThatResumesWithFewProofsGetsTheUnknownBetweenThem() {
+    assertThat(resumedWith(ShownProofs.MOST_LISTED).pass(WEST, record(WEST, 1, Answer.UNKNOWN)))
+        .containsExactly(record(WEST, 1, Answer.UNKNOWN));
   }
 
-  private static List<Verdict> unknownAfterResumingWith(int proofs) {
+  @Test
+  void withManyThatIsUnavailableUntilTheProofsHaveBeenRead() {
+    int proofs = ShownProofs.MOST_LISTED + 1;
+    ShownProofs reader = resumedWith(proofs);
+    for (int window = 0; window < 4; window++) {
+      assertThat(reader.pass(WEST, record(WEST, window, Answer.UNKNOWN)))
+          .singleElement()
+          .matches(Verdict::isUnavailable);
+    }
+    assertThat(reader.pass(WEST, record(WEST, 3, Answer.CLEAR))).hasSize(1);
+
+    assertThat(
+            reader.narrowSpansTo(
+                IntStream.range(0, proofs)
+                    .mapToObj(
+                        i ->
+                            new RegionCursors.Proof(
+                                "radio", "border", i * 20_000L, i * 20_000L + 10_000))
+                    .toList()))
+        .as("neither a proved window, nor one that is Clear by now")
+        .map(ShownProofs.Named::record)
+        .containsExactly(record(WEST, 1, Answer.UNKNOWN));
+    assertThat(reader.pass(WEST, record(WEST, 4, Answer.UNKNOWN)))
+        .singleElement()
+        .matches(Verdict::isUnavailable);
+    assertThat(reader.pass(WEST, record(WEST, 5, Answer.UNKNOWN)))
+        .containsExactly(record(WEST, 5, Answer.UNKNOWN));
+  }
+
+  /** It has been shown a proof of every other window. */
+  private static ShownProofs resumedWith(int proofs) {
     ShownProofs reader = new ShownProofs(START);
     for (int proof = 0; proof < proofs; proof++) {
       assertThat(reader.pass(EAST, record(EAST, 2 * proof, Answer.VIOLATION))).hasSize(1);
     }
-    Verdict open =
-        Verdict.unknown(
-            record(WEST, 1, Answer.UNKNOWN).subject(), Evidence.INCOMPLETE, List.of(), false);
-    return new ShownProofs(Cursor.parse(START.withProofs(reader.forCursor()).text()))
-        .pass(WEST, open);
+    return new ShownProofs(Cursor.parse(START.withProofs(reader.forCursor()).text()));
   }
 
   private static Verdict record(VerdictJson region, int window, Answer answer) {

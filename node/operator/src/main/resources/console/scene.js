@@ -108,7 +108,7 @@ export class Scene {
           ms: Math.max(one.fromMs, this.fromMs),
           state: stateOf(one),
           word: STATES[stateOf(one)],
-          text: `${one.place}, from this window`,
+          text: `${one.place}, ${one.fromMs > this.fromMs ? "from this window" : "as this period begins"}`,
         })),
       ...this.places.slice(1).map(({ fromMs, place }) => ({
         ms: fromMs,

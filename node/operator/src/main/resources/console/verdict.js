@@ -84,7 +84,7 @@ export function verdictAt(now, rule, place, atMs, moves = false) {
     pauseMs: (last, { verdict } = last) =>
       moves && !holds(verdict)
         ? 500
-        : verdict.evidence === "incomplete"
+        : (verdict.evidence ?? "incomplete") === "incomplete"
           ? isOutdated(last)
             ? 0
             : 4000

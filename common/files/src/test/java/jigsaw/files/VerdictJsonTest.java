@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.List;
+import jigsaw.core.verdict.Awaited;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Limit;
@@ -37,6 +38,9 @@ class VerdictJsonTest {
     for (Verdict verdict :
         List.of(
             Verdict.clear(MILL, true),
+            Verdict.violation(MILL, Evidence.INCOMPLETE, EVENTS, MISSING).asUnavailable(),
+            Verdict.unknown(MILL, Evidence.INCOMPLETE, MISSING, true).asUnavailable(),
+            Verdict.unknown(MILL, Evidence.INCOMPLETE, MISSING, true).asUnavailable(Awaited.PROOFS),
             Verdict.unknown(
                 MILL,
                 Evidence.LOST,
@@ -54,6 +58,27 @@ class VerdictJsonTest {
       assertThat(JSON.read(JSON.write(verdict, null)))
           .isEqualTo(new VerdictJson.Line(verdict, null));
     }
+  }
+
+  @Test
+  void aViolationWhoseEvidenceIsUnavailableStaysOne() {
+    Verdict open = Verdict.violation(MILL, Evidence.INCOMPLETE, EVENTS, MISSING).asUnavailable();
+
+    assertThat(JSON.write(open, null))
+        .contains("\"answer\":\"violation\",\"unavailable\":true")
+        .doesNotContain("evidence", "awaits");
+    assertThat(JSON.text().describe(open)).startsWith("VIOLATION");
+  }
+
+  @Test
+  void aRollUpThatContradictsAClearIsStillAViolation() {
+    Verdict.Subject all = new Verdict.Subject(Verdict.LIMITS, VerdictJson.ALL_PLACES, 0, 10_000);
+    Verdict rollup = Verdict.violation(all, Evidence.COMPLETE, EVENTS, List.of()).asContradicted();
+
+    assertThat(JSON.text().describe(rollup))
+        .startsWith("VIOLATION")
+        .contains("contradicts a Clear")
+        .doesNotContain("was Clear");
   }
 
   @Test

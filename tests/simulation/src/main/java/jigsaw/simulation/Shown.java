@@ -234,7 +234,7 @@ final class Shown {
         || (other.settled()
             && !verdict.settled()
             && !isProxys.test(verdict)
-            && !ofFormerEpoch.contains(other));
+            && !(ofFormerEpoch.contains(other) && verdict.isEvidenceUnavailable()));
   }
 
   private List<Cell> cells(Verdict.Subject subject) {

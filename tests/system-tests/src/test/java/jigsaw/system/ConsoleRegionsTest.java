@@ -71,7 +71,7 @@ class ConsoleRegionsTest {
     chromium = new Chromium();
     regions.up();
     client = new ClusterClient(regions.folder());
-    jammedMs = mission.startOf(mission.windowOf(System.currentTimeMillis() + 15_000));
+    jammedMs = mission.startOf(mission.windowOf(System.currentTimeMillis() + 25_000));
     Jigsaw.succeed(
         "swarm", Files.write(temp.resolve("trace.jsonl"), trace()), "--cluster", regions.dir());
   }
@@ -140,7 +140,11 @@ class ConsoleRegionsTest {
 
     String row = page.locator("#moments .row:has-text('Jam'):has-text('e-2')").first().innerText();
     List<String> times =
-        Pattern.compile("\\d\\d:\\d\\d:\\d\\d").matcher(row).results().map(MatchResult::group).toList();
+        Pattern.compile("\\d\\d:\\d\\d:\\d\\d")
+            .matcher(row)
+            .results()
+            .map(MatchResult::group)
+            .toList();
     assertThat(times).as(row).hasSize(2);
     assertThat(times.getFirst()).isIn(clockTimes(jammedMs - 2 * WINDOW_MS, jammedMs + WINDOW_MS));
     assertThat(times.getLast()).isIn(clockTimes(jammedMs + JAM_MS, jammedMs + JAM_MS + 8000));
@@ -174,8 +178,17 @@ class ConsoleRegionsTest {
 
   private String tokenOf(String region) throws Exception {
     return Jigsaw.succeed(
-            "access", "add", "of-" + region, "--role", "operator", "--region", region,
-            "--reason", "hired", "--cluster", regions.dir())
+            "access",
+            "add",
+            "of-" + region,
+            "--role",
+            "operator",
+            "--region",
+            region,
+            "--reason",
+            "hired",
+            "--cluster",
+            regions.dir())
         .strip();
   }
 
@@ -259,7 +272,11 @@ class ConsoleRegionsTest {
         WINDOW_MS,
         5,
         agents.stream()
-            .map(row -> row.withStart(new Fix(startsMs, Field.lat(0), Objects.requireNonNull(row.start()).lonE7())))
+            .map(
+                row ->
+                    row.withStart(
+                        new Fix(
+                            startsMs, Field.lat(0), Objects.requireNonNull(row.start()).lonE7())))
             .toList(),
         List.of(),
         rules);

@@ -13,8 +13,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.sample.Borderland;
@@ -31,6 +34,7 @@ import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** An operator's commands on two regions of real processes, connected and cut apart. */
 @Tag("slow")
@@ -129,6 +133,7 @@ class RegionalOrdersTest {
         assertThat(about(command, regions.dir()).err()).as(command).contains("west and far");
       }
       assertThat(about("agent show --region far", regions.dir()).out()).contains("far-squad");
+      tellNamesakesApart(regions);
       Jigsaw.succeed("evidence", "--cluster", regions.dir());
       assertThat(order("key", "rotate", "spare", "--region", "far").status()).isZero();
       assertThat(order("agent", "retire", "spare", "--region", "far").status()).isZero();
@@ -144,6 +149,45 @@ class RegionalOrdersTest {
                   .out())
           .contains("reserve");
     }
+  }
+
+  /** Neither has been heard, so each is named in its squad's incident. */
+  private void tellNamesakesApart(RunningRegions regions) throws Exception {
+    Path dir = regions.dir();
+    ClusterClient client = new ClusterClient(regions.folder());
+    Supplier<JsonNode> id =
+        () ->
+            client
+                .document("incidents", "agent", "spare", "place", "west-squad")
+                .at("/incidents/0/id");
+    ScriptedAgent.await(() -> id.get().isString());
+    String incident = id.get().asString();
+    assertThat(Jigsaw.run("incidents", incident, "--export", "geojson", "--cluster", dir).err())
+        .contains("west and far", "--region");
+    assertThat(read("incidents", incident, "--export", "geojson", "--region", "west"))
+        .contains("FeatureCollection");
+
+    assertThat(about("key clears --from 0", dir).err()).contains("west and far");
+    assertThat(about("key clears --from 0 --region far", dir).status()).isZero();
+    assertThat(Jigsaw.run("agent", "run", "w-1", "--region", "far", "--cluster", dir).err())
+        .contains("far has no agent of that name");
+    Path line =
+        Files.writeString(
+            scratch.resolve("line"), "{\"type\":\"position\",\"lat\":54,\"lon\":-1.04}\n");
+    Process agent =
+        new ProcessBuilder(
+                Jigsaw.command("agent", "run", "spare", "--region", "far", "--cluster", dir))
+            .redirectInput(line.toFile())
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      assertThat(agent.waitFor(60, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      agent.destroyForcibly();
+    }
+    assertThat(about("evidence --json --region far --agent", dir).out()).contains("position");
+    assertThat(about("evidence --json --region west --agent", dir).out()).isEmpty();
   }
 
   private static Jigsaw.Outcome about(String command, Path cluster) throws Exception {

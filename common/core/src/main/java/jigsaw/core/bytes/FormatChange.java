@@ -83,6 +83,8 @@ public enum FormatChange {
   PARKED_CAUSE(4),
   /** An index of evidence says how far back each block's late records reach. */
   INDEXED_LATE_RECORDS(4),
+  /** After a take-over, a Violation says that it is unknown whether its evidence is complete. */
+  UNAVAILABLE_EVIDENCE(4),
   ;
 
   private final int format;

@@ -1,22 +1,23 @@
 package jigsaw.core.rule;
 
 import static java.util.Objects.requireNonNull;
-import java.util.HashMap;
-import java.util.Map;
-import jigsaw.core.log.RangeSet;
-import jigsaw.core.spec.Mission;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import jigsaw.core.filter.Airspace;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.DurationText;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;

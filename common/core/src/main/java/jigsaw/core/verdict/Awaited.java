@@ -19,5 +19,10 @@ public enum Awaited {
    */
   TAKE_OVER,
   /** The last record of windows whose place has been removed. */
-  NOTHING
+  NOTHING,
+  /**
+   * Only in a feed, and never stored. The reader's cursor says that it may have been shown a
+   * Violation here, which another region proved. It sees the windows as unavailable.
+   */
+  PROOFS
 }

@@ -151,12 +151,26 @@ public record Verdict(
     return answer == Answer.UNKNOWN && !settled() && missing.isEmpty() && awaits == null;
   }
 
-  /** See {@link Awaited#TAKE_OVER}. */
+  /**
+   * Whether it is an Unknown that readers see as unavailable, since they may have had an answer.
+   */
   public boolean isUnavailable() {
-    return awaits == Awaited.TAKE_OVER;
+    return answer != Answer.VIOLATION && (awaits == Awaited.TAKE_OVER || awaits == Awaited.PROOFS);
   }
 
+  /**
+   * Whether it is a Violation whose evidence may have been shown as complete before a take-over.
+   */
+  public boolean isEvidenceUnavailable() {
+    return answer == Answer.VIOLATION && awaits == Awaited.TAKE_OVER;
+  }
+
+  /** See {@link Awaited#TAKE_OVER}. */
   public Verdict asUnavailable() {
+    return asUnavailable(Awaited.TAKE_OVER);
+  }
+
+  public Verdict asUnavailable(Awaited reason) {
     return new Verdict(
         rule,
         place,
@@ -170,7 +184,7 @@ public record Verdict(
         contradicted,
         broke,
         contradicts,
-        Awaited.TAKE_OVER);
+        reason);
   }
 
   public Verdict asContradicted() {
@@ -281,6 +295,7 @@ public record Verdict(
         && next.evidence == evidence
         && next.contradicted == contradicted
         && next.isUnavailable() == isUnavailable()
+        && next.isEvidenceUnavailable() == isEvidenceUnavailable()
         && next.broke == broke
         && next.atRisk == atRisk
         && (evidence != Evidence.LOST || next.causes().equals(causes()));

@@ -1,6 +1,5 @@
 package jigsaw.core.rule;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static jigsaw.core.sample.Field.START_MS;
 import static jigsaw.core.sample.Field.lat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.sample.Field;
@@ -89,7 +89,9 @@ class OwnExplanationTest {
   void aStayThatBeginsInALaterWindowIsLeftOut() {
     record(0, at(500, 0));
     record(1, at(1000, 0), at(2000, -20), at(11_000, 0));
-    EventRange[] stays = {new EventRange(0, 1, 1), new EventRange(1, 1, 1), new EventRange(1, 3, 3)};
+    EventRange[] stays = {
+      new EventRange(0, 1, 1), new EventRange(1, 1, 1), new EventRange(1, 3, 3)
+    };
 
     assertThat(proof(CROWDING, 0, stays).events()).containsExactly(stays[0], stays[1]);
   }

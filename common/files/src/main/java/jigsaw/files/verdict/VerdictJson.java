@@ -35,6 +35,7 @@ public final class VerdictJson {
   /** A record, with its position in the feed if it came from there. */
   public record Line(Verdict verdict, @Nullable String cursor) {}
 
+  private static final String UNAVAILABLE = "unavailable";
   private static final int MOST_BLOCKER_TEXTS = 16_384;
 
   private final Map<Missing, SerializedString> blockerTexts = new ConcurrentHashMap<>();
@@ -60,7 +61,21 @@ public final class VerdictJson {
   }
 
   public static String answerOf(Verdict verdict) {
-    return verdict.isUnavailable() ? "unavailable" : Json.word(verdict.answer());
+    return verdict.isUnavailable() ? UNAVAILABLE : Json.word(verdict.answer());
+  }
+
+  /** Writes the field {@code evidence}, or the flag that stands in its place. */
+  public static void writeEvidence(Verdict verdict, JsonGenerator out) {
+    if (verdict.isEvidenceUnavailable()) {
+      out.writeBooleanProperty(UNAVAILABLE, true);
+    } else {
+      out.writeStringProperty("evidence", Json.word(verdict.shownEvidence()));
+    }
+  }
+
+  /** See {@link Verdict#isEvidenceUnavailable}. */
+  public static boolean isEvidenceUnavailable(JsonNode record) {
+    return record.path(UNAVAILABLE).asBoolean(false) && !record.has("evidence");
   }
 
   public String ruleName(int rule) {
@@ -88,7 +103,7 @@ public final class VerdictJson {
   private void write(Verdict verdict, @Nullable String cursor, JsonGenerator out) {
     writeSubject(verdict.subject(), out.writeStartObject());
     out.writeStringProperty("answer", answerOf(verdict));
-    out.writeStringProperty("evidence", Json.word(verdict.shownEvidence()));
+    writeEvidence(verdict, out);
     if (verdict.rule() != Verdict.LIMITS) {
       out.writeStringProperty("scope", Json.word(scopeOf(verdict.rule())));
       if (verdict.place() != ALL_PLACES) {
@@ -109,7 +124,7 @@ public final class VerdictJson {
     if (verdict.answer() == Answer.UNKNOWN) {
       out.writeBooleanProperty("at_risk", verdict.atRisk());
     }
-    if (verdict.awaits() != null) {
+    if (verdict.awaits() != null && !verdict.isEvidenceUnavailable()) {
       out.writeStringProperty("awaits", Json.word(verdict.awaits()));
     }
     if (verdict.contradicted()) {
@@ -199,10 +214,12 @@ public final class VerdictJson {
             about.place(),
             about.fromMs(),
             about.toMs(),
-            json.path("awaits").asString("").equals(Json.word(Awaited.TAKE_OVER))
+            json.has("awaits") && json.path("answer").asString("").equals(UNAVAILABLE)
                 ? Answer.UNKNOWN
                 : readWord(json, "answer", Answer.values()),
-            readWord(json, "evidence", Evidence.values()),
+            isEvidenceUnavailable(json)
+                ? Evidence.INCOMPLETE
+                : readWord(json, "evidence", Evidence.values()),
             json.path("events").valueStream().map(this::readRange).toList(),
             json.path("missing").valueStream().map(this::readMissing).toList(),
             json.path("at_risk").asBoolean(false),
@@ -210,7 +227,9 @@ public final class VerdictJson {
             json.hasNonNull("broke") ? readWord(json, "broke", Limit.values()) : null,
             json.path("contradicts").valueStream().map(this::readSubject).toList(),
             json.hasNonNull("awaits") ? readWord(json, "awaits", Awaited.values()) : null);
-    return new Line(verdict, json.hasNonNull("cursor") ? json.get("cursor").asString() : null);
+    return new Line(
+        isEvidenceUnavailable(json) ? verdict.asUnavailable() : verdict,
+        json.hasNonNull("cursor") ? json.get("cursor").asString() : null);
   }
 
   public Missing readMissing(JsonNode json) {

@@ -57,7 +57,7 @@ public final class VerdictText {
   /** A headline and indented details, without a final line break. */
   public String describe(Verdict verdict) {
     String answer =
-        verdict.contradicted()
+        verdict.contradicted() && !isBrokenRollup(verdict)
             ? "CONTRADICTED"
             : VerdictJson.answerOf(verdict).toUpperCase(Locale.ROOT);
     StringBuilder text =
@@ -83,10 +83,16 @@ public final class VerdictText {
     if (!verdict.missing().isEmpty()) {
       text.append(INDENT).append(list(verdict.missing(), this::describe, INDENT));
     }
-    if (verdict.awaits() != null) {
+    if (verdict.isEvidenceUnavailable()) {
+      text.append(INDENT).append("its region was taken over, and is gathering its evidence again");
+    } else if (verdict.awaits() != null) {
       text.append(INDENT).append(describe(verdict.awaits()));
     }
     return text.toString();
+  }
+
+  private static boolean isBrokenRollup(Verdict verdict) {
+    return verdict.answer() == Answer.VIOLATION && verdict.place() == VerdictJson.ALL_PLACES;
   }
 
   private void addTerms(Verdict verdict, StringBuilder text) {
@@ -108,8 +114,8 @@ public final class VerdictText {
       case ARCHIVE -> "awaits its old state, which is being read from the archive";
       case DECISION -> "awaits its turn to be decided";
       case TAKE_OVER -> "its region was taken over, and may have shown an answer before that";
-      case NOTHING ->
-          "awaits nothing more: the place has been removed, or no longer concerns your region";
+      case NOTHING -> "awaits nothing more: the place has been removed";
+      case PROOFS -> "you may have been shown a Violation here, which another region proved";
     };
   }
 
@@ -188,7 +194,12 @@ public final class VerdictText {
   }
 
   private String meaning(Verdict verdict) {
-    if (verdict.contradicted() && verdict.answer() == Answer.VIOLATION && verdict.place() >= 0) {
+    if (verdict.contradicted() && verdict.place() == VerdictJson.ALL_PLACES) {
+      return isBrokenRollup(verdict)
+          ? "it contradicts a Clear, or includes a contradicted one"
+          : "it includes a Clear that later evidence has contradicted";
+    }
+    if (verdict.contradicted() && verdict.answer() == Answer.VIOLATION) {
       return "a Violation, which its region had shown as Clear before it was taken over";
     }
     if (verdict.contradicted()) {

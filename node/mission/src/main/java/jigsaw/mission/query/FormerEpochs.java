@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.spec.Mission;
@@ -53,8 +54,9 @@ public record FormerEpochs(Map<String, Long> shownUntilMs, Map<Long, RangeSet> c
   }
 
   /**
-   * An Unknown that may have been shown as decided is unavailable, and a Violation that was shown
-   * as Clear is marked. A Clear stands if its evidence had expired before it could be handed over.
+   * An Unknown that may have been shown as decided is unavailable, as is a Violation's evidence,
+   * and a Violation that was shown as Clear is marked. A Clear stands if its evidence had expired
+   * before it could be handed over.
    */
   public List<Verdict> present(Mission mission, List<Verdict> records) {
     if (shownUntilMs.isEmpty()) {
@@ -67,7 +69,8 @@ public record FormerEpochs(Map<String, Long> shownUntilMs, Map<Long, RangeSet> c
       } else if (lacksEvidence(record)) {
         shown.addAll(withhold(mission, record));
       } else if (record.answer() == Answer.VIOLATION && record.rule() != Verdict.LIMITS) {
-        split(record, Verdict::asContradicted, shown);
+        withholdEvidence(mission, record)
+            .forEach(part -> split(part, Verdict::asContradicted, shown));
       } else {
         shown.add(record);
       }
@@ -77,14 +80,27 @@ public record FormerEpochs(Map<String, Long> shownUntilMs, Map<Long, RangeSet> c
 
   /** The Unknown, of which the part that may have been shown as decided is unavailable. */
   public List<Verdict> withhold(Mission mission, Verdict unknown) {
-    long untilMs = Math.min(unknown.toMs(), mayHaveBeenShownUntilMs(mission, unknown));
-    if (untilMs <= unknown.fromMs()) {
-      return List.of(unknown);
+    return withhold(unknown, mayHaveBeenShownUntilMs(mission, unknown));
+  }
+
+  /** Only a place's owner says that a Violation's evidence is complete. */
+  private List<Verdict> withholdEvidence(Mission mission, Verdict violation) {
+    return violation.settled()
+            || mission.isForeign(violation.rule(), violation.place())
+            || !FormatChange.UNAVAILABLE_EVIDENCE.isInUse()
+        ? List.of(violation)
+        : withhold(violation, ownShownUntilMs(mission));
+  }
+
+  private static List<Verdict> withhold(Verdict record, long shownUntilMs) {
+    long untilMs = Math.min(record.toMs(), shownUntilMs);
+    if (untilMs <= record.fromMs()) {
+      return List.of(record);
     }
-    Verdict withheld = Runs.part(unknown, unknown.fromMs(), untilMs).asUnavailable();
-    return untilMs == unknown.toMs()
+    Verdict withheld = Runs.part(record, record.fromMs(), untilMs).asUnavailable();
+    return untilMs == record.toMs()
         ? List.of(withheld)
-        : List.of(withheld, Runs.part(unknown, untilMs, unknown.toMs()));
+        : List.of(withheld, Runs.part(record, untilMs, record.toMs()));
   }
 
   public void writeClears(ByteWriter out) {

@@ -12,16 +12,19 @@ import jigsaw.core.verdict.Verdict;
  * @param blockers those that block most places first
  * @param broken on a regional cluster, the places that have had a Violation. Those of other regions
  *     are here alone, and in none of the counts
+ * @param limitsBreaches on a regional cluster, some thousands of the counted Violations of limits.
+ *     An agent's home and a region where it is a guest may both have the same one
  */
 public record MissionStatus(
     List<Rule> rules,
     List<Blocker> blockers,
     List<Shard> shards,
     Latest latest,
-    List<Broken> broken) {
+    List<Broken> broken,
+    List<Verdict> limitsBreaches) {
   public MissionStatus(
       List<Rule> rules, List<Blocker> blockers, List<Shard> shards, Latest latest) {
-    this(rules, blockers, shards, latest, List.of());
+    this(rules, blockers, shards, latest, List.of(), List.of());
   }
 
   /**

@@ -55,6 +55,7 @@ final class OutsideTally implements ScanReducer<MissionStatus> {
         status.blockers(),
         status.shards(),
         status.latest(),
-        counts.broken());
+        counts.broken(),
+        status.limitsBreaches());
   }
 }

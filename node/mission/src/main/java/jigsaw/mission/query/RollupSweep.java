@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Awaited;
@@ -54,7 +55,7 @@ final class RollupSweep {
   private static final class Run {
     final Outcome outcome;
 
-    /** Whether an earlier epoch may have shown a verdict that is Unknown now. */
+    /** Whether an earlier epoch may have shown a verdict, or its evidence, that is open now. */
     boolean takenOver;
 
     final List<EventRange> events = new ArrayList<>();
@@ -159,7 +160,7 @@ final class RollupSweep {
     count(about, Count.OPEN, open);
     count(about, Count.LOST, verdict.shownEvidence() == Evidence.LOST);
     count(about, Count.AT_RISK, verdict.atRisk());
-    count(about, Count.TAKEN_OVER, verdict.isUnavailable());
+    count(about, Count.TAKEN_OVER, verdict.isUnavailable() || verdict.isEvidenceUnavailable());
     // Some breaches are shown only for what they contradict, after their agent has been Clear.
     count(about, Count.CONTRADICTED, verdict.contradicted() || !verdict.contradicts().isEmpty());
     if (!verdict.events().isEmpty() || !verdict.missing().isEmpty() || verdict.awaits() != null) {
@@ -189,7 +190,9 @@ final class RollupSweep {
         if (run.toMs <= verdict.toMs()) {
           run.missing.addAll(Runs.missingBefore(verdict, run.toMs));
           run.awaits =
-              run.awaits == null && !verdict.isUnavailable() ? verdict.awaits() : run.awaits;
+              run.awaits == null && verdict.awaits() != Awaited.TAKE_OVER
+                  ? verdict.awaits()
+                  : run.awaits;
         }
       }
     }
@@ -243,7 +246,9 @@ final class RollupSweep {
       }
       Outcome outcome = outcomeOf(counts, level);
       boolean takenOver =
-          outcome.answer == Answer.UNKNOWN
+          (outcome.answer == Answer.UNKNOWN
+                  || (outcome.answer == Answer.VIOLATION
+                      && FormatChange.UNAVAILABLE_EVIDENCE.isInUse()))
               && !outcome.unavailable
               && counts[Count.TAKEN_OVER.ordinal()] > 0;
       if (run == null || !run.outcome.equals(outcome) || run.takenOver != takenOver) {

@@ -11,6 +11,9 @@ import jigsaw.wire.Placement;
 
 /** Counts a scan of the whole mission into its status. */
 final class StatusTally implements ScanReducer<MissionStatus> {
+  /** This bounds the size of a region's answer. */
+  private static final int MOST_LIMITS_BREACHES = 4096;
+
   private final Mission mission;
   private final MissionStatus.Latest latest;
   private final RuleCounts counts;
@@ -19,6 +22,7 @@ final class StatusTally implements ScanReducer<MissionStatus> {
   private final PlaceAccount account;
   private final Focus focus;
   private final boolean wholeHistory;
+  private final List<Verdict> limitsBreaches = new ArrayList<>();
   private final Set<Integer> failedShards = new HashSet<>();
 
   /** The rules' place-windows that have ended, whatever their answers. */
@@ -99,6 +103,10 @@ final class StatusTally implements ScanReducer<MissionStatus> {
   private void add(Verdict verdict) {
     if (verdict.rule() != Verdict.LIMITS || verdict.answer() != Answer.VIOLATION) {
       checkOff(verdict.subject());
+    } else if (mission.homes().isSlice()
+        && (wholeHistory || verdict.toMs() >= latest.endMs())
+        && limitsBreaches.size() < MOST_LIMITS_BREACHES) {
+      limitsBreaches.add(verdict);
     }
     counts.add(verdict);
   }
@@ -125,6 +133,7 @@ final class StatusTally implements ScanReducer<MissionStatus> {
         awaited.blockers(),
         shards,
         latest,
-        counts.broken());
+        counts.broken(),
+        limitsBreaches);
   }
 }

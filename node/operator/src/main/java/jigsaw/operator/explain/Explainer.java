@@ -152,7 +152,8 @@ public final class Explainer {
     Optional<Explanation> readable =
         explanationOf(stored)
             .filter(
-                _ -> !document.has("summed_in") && stored.events().stream().noneMatch(this::isAway));
+                _ ->
+                    !document.has("summed_in") && stored.events().stream().noneMatch(this::isAway));
     Explanation.Proof proof =
         readable
             .filter(_ -> !page.allEvents())
@@ -289,7 +290,8 @@ public final class Explainer {
                 document.withArray("expired").add(event);
               } else if (rule == null
                   || (proof.covers(event.path("t").asLong())
-                      && rule.tells(range.agent(), EvidenceLines.eventOf(event), verdict.place()))) {
+                      && rule.tells(
+                          range.agent(), EvidenceLines.eventOf(event), verdict.place()))) {
                 events.addObject().put("squad", squad).set("event", event);
               }
             });

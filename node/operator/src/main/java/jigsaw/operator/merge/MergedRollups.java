@@ -16,10 +16,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import jigsaw.client.VerdictQuery;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Awaited;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
+import jigsaw.files.verdict.VerdictJson;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -166,10 +168,26 @@ public final class MergedRollups {
     if (any.test("contradicted")) {
       outcome.put("contradicted", true);
     }
-    if (answer.equals("violation") && (away || any.test(UNAVAILABLE))) {
-      outcome.put(UNAVAILABLE, true);
+    if (answer.equals("violation")) {
+      flagViolation(outcome, pieces, away);
     }
     return outcome;
+  }
+
+  /** A part that is away leaves the evidence incomplete. A take-over leaves it untold. */
+  private static void flagViolation(ObjectNode outcome, List<Piece> pieces, boolean regionAway) {
+    List<JsonNode> records = pieces.stream().map(Piece::record).toList();
+    if (regionAway
+        || records.stream().anyMatch(one -> one.has(UNAVAILABLE) && one.has("evidence"))) {
+      outcome.put(UNAVAILABLE, true);
+    } else if (records.stream()
+        .anyMatch(
+            one ->
+                VerdictJson.isEvidenceUnavailable(one)
+                    || (one.path("awaits").asString("").equals(TAKE_OVER)
+                        && FormatChange.UNAVAILABLE_EVIDENCE.isInUse()))) {
+      outcome.put(UNAVAILABLE, true).remove("evidence");
+    }
   }
 
   private static final class Run {

@@ -42,6 +42,7 @@ public final class MergedStatus {
 
   private final Atlas atlas;
   private final List<RegionPart> overviews;
+  private final RepeatedBreaches repeated;
 
   /** By owner: each proof, and the owner's own row for that place if it has one. */
   private final Map<String, Map<JsonNode, JsonNode>> proofs = new HashMap<>();
@@ -49,6 +50,7 @@ public final class MergedStatus {
   public MergedStatus(Atlas atlas, List<RegionPart> overviews) {
     this.atlas = atlas;
     this.overviews = overviews;
+    repeated = new RepeatedBreaches(overviews);
     Function<ObjectNode, JsonNode> placeOf = row -> row.deepCopy().retain("rule", "place", "owner");
     Map<JsonNode, JsonNode> owned = new HashMap<>();
     List<ObjectNode> proved = new ArrayList<>();
@@ -72,7 +74,8 @@ public final class MergedStatus {
 
   public ObjectNode overview(TwinIncidents twins) {
     ObjectNode whole =
-        RegionPart.join(overviews).without(List.of(BROKEN, TwinIncidents.BORROWED, "about"));
+        RegionPart.join(overviews)
+            .without(List.of(BROKEN, RepeatedBreaches.FIELD, TwinIncidents.BORROWED, "about"));
     List<ObjectNode> rules =
         withAnswers(overviews.stream().flatMap(part -> rulesNow(part).stream()));
     whole.put("answer", answerOf(rules)).putArray("rules").addAll(rules);
@@ -213,6 +216,7 @@ public final class MergedStatus {
     List<ObjectNode> rules =
         withProofs(
             part,
+            repeated.agentsNowIn(part.region()),
             (rule, proof, own) -> {
               if (proof.path("now").asBoolean() && !own.path("now").asBoolean(false)) {
                 rule.put("violation", rule.path("violation").asLong() + 1);
@@ -228,6 +232,7 @@ public final class MergedStatus {
   private List<ObjectNode> rulesSoFar(RegionPart part) {
     return withProofs(
         part,
+        repeated.windowsIn(part.region()),
         (rule, proof, own) -> {
           rule.put(
               "violation",
@@ -244,9 +249,14 @@ public final class MergedStatus {
     void add(ObjectNode rule, JsonNode proof, JsonNode ownersRow);
   }
 
-  private List<ObjectNode> withProofs(RegionPart part, Overlay overlay) {
+  /** The part's rules, less that many Violations of limits which another region has counted. */
+  private List<ObjectNode> withProofs(RegionPart part, long repeatedBreaches, Overlay overlay) {
     Map<String, ObjectNode> rules = new LinkedHashMap<>();
     part.rows("rules").forEach(rule -> rules.put(rule.path("rule").asString(), rule.deepCopy()));
+    ObjectNode limits = rules.get(Names.LIMITS);
+    if (limits != null) {
+      take(limits, List.of("violation"), repeatedBreaches);
+    }
     proofs
         .getOrDefault(part.region(), Map.of())
         .forEach(

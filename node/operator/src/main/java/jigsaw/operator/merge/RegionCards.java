@@ -9,7 +9,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ShortLists;
-import jigsaw.client.VerdictQuery;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -60,7 +59,8 @@ public final class RegionCards {
           } else if (named.isEmpty() || named.containsKey(home)) {
             // Any other has been asked only for what it shares, which says nothing of the rest.
             shown.add(row);
-            if (inScope.size() > 1 && (rows.size() <= FEW || !inScope.stream().allMatch(RegionCards::isAllClear))) {
+            if (inScope.size() > 1
+                && (rows.size() <= FEW || !inScope.stream().allMatch(RegionCards::isAllClear))) {
               asked.put(home, statusOf.apply(named.getOrDefault(home, home)));
             }
           }

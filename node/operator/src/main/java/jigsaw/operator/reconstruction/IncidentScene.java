@@ -36,11 +36,9 @@ import jigsaw.files.text.Times;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.mission.query.Focus;
 import jigsaw.mission.query.MissionQueries;
-import jigsaw.mission.query.MissionStatus;
 import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.VerdictScan;
 import jigsaw.operator.explain.Explainer;
-import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -216,7 +214,14 @@ public final class IncidentScene {
           .setAll(
               json.toJson(verdict, null)
                   .retain(
-                      "rule", "place", "answer", "evidence", "at_risk", "contradicted", "broke"));
+                      "rule",
+                      "place",
+                      "answer",
+                      "evidence",
+                      "unavailable",
+                      "at_risk",
+                      "contradicted",
+                      "broke"));
       addPieces(verdict);
     }
     addDoubts(verdicts);

@@ -1,7 +1,5 @@
 package jigsaw.operator.reconstruction;
 
-import jigsaw.client.ClusterClient;
-import jigsaw.mission.query.MissionQueries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,10 +11,12 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.mission.query.Focus;
+import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.Situation;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -110,7 +110,10 @@ public final class NearbyTracks {
     PastJams jams = new PastJams(mission.windowMs(), _ -> false);
     jams.read(queries, _ -> true, period, hasTime, part);
     jams.addTo(
-        part, mission, agent -> focus.holdsAgent(agent) && (isNamed(agent) || mayHaveBeenNear(agent)), period);
+        part,
+        mission,
+        agent -> focus.holdsAgent(agent) && (isNamed(agent) || mayHaveBeenNear(agent)),
+        period);
     return part.json();
   }
 

@@ -1,27 +1,27 @@
 package jigsaw.operator.reconstruction;
 
-import java.util.function.IntPredicate;
-import jigsaw.files.text.Json;
-import jigsaw.mission.query.MissionQueries;
-import jigsaw.mission.query.MissionStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import jigsaw.client.ClusterClient;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.Json;
 import jigsaw.mission.query.Feed;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.mission.query.MissionStatus;
 import jigsaw.wire.Cursor;
 
 /**
- * When verdicts waited for which agents. A log that has arrived does not show that it
- * was late, and neither does a settled verdict, so this reads the feed as it was then.
+ * When verdicts waited for which agents. A log that has arrived does not show that it was late, and
+ * neither does a settled verdict, so this reads the feed as it was then.
  */
 final class PastJams {
   /** A marker is overdue this long after its window's end. */
@@ -106,7 +106,8 @@ final class PastJams {
   }
 
   /** Adds those of the chosen agents that overlap the period. */
-  void addTo(TimedFeatures part, Mission mission, IntPredicate agents, ClusterClient.Period period) {
+  void addTo(
+      TimedFeatures part, Mission mission, IntPredicate agents, ClusterClient.Period period) {
     for (Jam jam : during(period.fromMs(), period.toMs())) {
       if (jam.agent < mission.agents().size() && agents.test(jam.agent)) {
         part.add(TimedFeatures.Kind.JAM, null, jam.fromMs, Math.min(jam.toMs, period.toMs()))

@@ -1,7 +1,5 @@
 package jigsaw.operator.reconstruction;
 
-import jigsaw.files.text.Degrees;
-import tools.jackson.databind.node.ArrayNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,9 +9,11 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.log.RangeSet;
+import jigsaw.files.text.Degrees;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Joins an incident's scene and the regions' tracks into one FeatureCollection of bounded size. */
@@ -109,7 +109,8 @@ public final class Reconstruction {
   /** Call it once. */
   public ObjectNode toGeoJson() {
     dropFurthestTracks();
-    List<Entry> all = new ArrayList<>(
+    List<Entry> all =
+        new ArrayList<>(
             Stream.concat(entriesOf(scene).filter(one -> !one.isJam()), joinedJams().stream())
                 .filter(this::addsSomething)
                 .toList());
@@ -161,7 +162,9 @@ public final class Reconstruction {
     return joined;
   }
 
-  /** Whether it is named and never leaves the place, so that any jam of it would have held that up. */
+  /**
+   * Whether it is named and never leaves the place, so that any jam of it would have held that up.
+   */
   private boolean staysAtThePlace(String agent, Surroundings around) {
     return around.named().contains(agent)
         && logged.getOrDefault(agent, List.of()).stream()
@@ -171,7 +174,8 @@ public final class Reconstruction {
             .allMatch(
                 at ->
                     around.distanceM(
-                            Degrees.toE7(at.path(1).asDouble()), Degrees.toE7(at.path(0).asDouble()))
+                            Degrees.toE7(at.path(1).asDouble()),
+                            Degrees.toE7(at.path(0).asDouble()))
                         == 0);
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
@@ -63,6 +64,28 @@ class MergedRollupsTest {
           .as("seed %d", seed)
           .isEqualTo(IntStream.of(expected).mapToObj(STRONGEST_FIRST::get).toList());
     }
+  }
+
+  @Test
+  void aViolationWhoseEvidenceATakeOverLeavesUntoldKeepsItSo() {
+    List<RegionPart> parts =
+        Stream.of(
+                "\"answer\":\"violation\",\"unavailable\":true",
+                "\"answer\":\"clear\",\"evidence\":\"complete\"")
+            .map(
+                rest ->
+                    (ObjectNode)
+                        Json.MAPPER.readTree(
+"""
+{"records":[{"rule":"r","from":"2027-01-05T06:00:00Z","to":"2027-01-05T06:00:10Z",%s}]}
+"""
+                                .formatted(rest)))
+            .map(document -> new RegionPart("any", false, document))
+            .toList();
+
+    assertThat(MergedRollups.of(parts, "rule").getFirst().toString())
+        .contains("\"answer\":\"violation\"", "\"unavailable\":true")
+        .doesNotContain("evidence");
   }
 
   @Test

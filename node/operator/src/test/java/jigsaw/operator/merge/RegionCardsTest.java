@@ -1,13 +1,13 @@
 package jigsaw.operator.merge;
 
-import java.util.stream.IntStream;
-import tools.jackson.databind.node.ArrayNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import jigsaw.files.text.Json;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** No region's row reads better than its own status. */

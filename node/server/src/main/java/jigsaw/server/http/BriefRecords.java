@@ -68,6 +68,7 @@ final class BriefRecords {
         && next.toMs() == first.toMs()
         && next.answer() == first.answer()
         && next.isUnavailable() == first.isUnavailable()
+        && next.isEvidenceUnavailable() == first.isEvidenceUnavailable()
         && next.shownEvidence() == first.shownEvidence()
         && next.atRisk() == first.atRisk()
         && next.contradicted() == first.contradicted()
@@ -89,8 +90,8 @@ final class BriefRecords {
     out.writeEndArray()
         .writeStringProperty("from", Times.format(first.fromMs()))
         .writeStringProperty("to", Times.format(first.toMs()))
-        .writeStringProperty("answer", VerdictJson.answerOf(first))
-        .writeStringProperty("evidence", Json.word(first.shownEvidence()));
+        .writeStringProperty("answer", VerdictJson.answerOf(first));
+    VerdictJson.writeEvidence(first, out);
     if (first.answer() == Answer.UNKNOWN) {
       out.writeBooleanProperty("at_risk", first.atRisk());
     }

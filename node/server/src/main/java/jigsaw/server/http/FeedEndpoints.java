@@ -40,13 +40,17 @@ final class FeedEndpoints {
 
   private final Gateway gateway;
   private final MissionQueries queries;
-
+  private final VerdictEndpoint verdicts;
   private final IncidentTracker tracker;
   private final LongSupplier clockMs;
 
   FeedEndpoints(
-      Gateway gateway, MissionQueries queries, IncidentTracker tracker, LongSupplier clockMs) {
-
+      Gateway gateway,
+      VerdictEndpoint verdicts,
+      MissionQueries queries,
+      IncidentTracker tracker,
+      LongSupplier clockMs) {
+    this.verdicts = verdicts;
     this.gateway = gateway;
     this.tracker = tracker;
     this.clockMs = clockMs;
@@ -99,6 +103,7 @@ final class FeedEndpoints {
             parameters.caller(),
             format,
             after.cursor,
+            new SpannedProofs(after.cursor, scope, verdicts),
             splits(),
             clockMs,
             () -> gateway.scope(parameters),

@@ -16,6 +16,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.client.ControlLine;
 import jigsaw.client.PackedRecords;
+import jigsaw.client.ProvedSpans;
 import jigsaw.client.ShownProofs;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
@@ -28,6 +29,7 @@ import jigsaw.operator.merge.RegionPart;
 import jigsaw.server.far.KnownSlice;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
+import jigsaw.wire.RegionCursors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -79,6 +81,7 @@ final class FeedStream {
   private final Supplier<ReaderScope> scope;
   private final BiFunction<String, Cursor, Lane> open;
   private final ShownProofs proofs;
+  private final SpannedProofs spanned;
   private final SplitFeeds splits;
 
   /** The prover's comes first. */
@@ -96,6 +99,7 @@ final class FeedStream {
       Person caller,
       Format format,
       Cursor after,
+      SpannedProofs spanned,
       SplitFeeds splits,
       LongSupplier clockMs,
       Supplier<ReaderScope> scope,
@@ -106,6 +110,7 @@ final class FeedStream {
     this.clockMs = clockMs;
     this.scope = scope;
     this.open = open;
+    this.spanned = spanned;
     this.splits = splits;
     cursor = after;
     proofs = new ShownProofs(after);
@@ -132,6 +137,7 @@ final class FeedStream {
                     .toArray(CompletableFuture<?>[]::new)));
         reply.admitAgain();
         followScope();
+        narrowSpans();
         records = 0;
         for (Lane lane : lanes.values()) {
           if (lane.next != null && lane.next.isDone()) {
@@ -164,6 +170,20 @@ final class FeedStream {
         List<Verdict> pieces = proofs.makeUp(names, proof);
         cursor = cursor.withProofs(proofs.forCursor());
         writeText(pieces, Collections.nCopies(pieces.size(), cursor), names);
+      }
+    }
+  }
+
+  /** A reader of packed records keeps its own {@link ShownProofs}. */
+  private void narrowSpans() throws IOException {
+    List<RegionCursors.Proof> proved = spanned.take().orElse(null);
+    if (proved != null && format == Format.PACKED) {
+      ObjectNode heartbeat = heartbeatContent(false);
+      ProvedSpans.addTo(heartbeat, proved);
+      reply.line(ControlLine.HEARTBEAT.format(heartbeat));
+    } else if (proved != null) {
+      for (ShownProofs.Named due : proofs.narrowSpansTo(proved)) {
+        writeText(List.of(due.record()), List.of(cursor), due.names());
       }
     }
   }
@@ -276,6 +296,10 @@ final class FeedStream {
   }
 
   private String heartbeat(boolean replay) {
+    return ControlLine.HEARTBEAT.format(heartbeatContent(replay));
+  }
+
+  private ObjectNode heartbeatContent(boolean replay) {
     List<RegionPart> parts =
         lanes.values().stream()
             .map(
@@ -293,6 +317,6 @@ final class FeedStream {
     if (replay) {
       content.put("replay", true);
     }
-    return ControlLine.HEARTBEAT.format(content.put("now_ms", clockMs.getAsLong()));
+    return content.put("now_ms", clockMs.getAsLong());
   }
 }

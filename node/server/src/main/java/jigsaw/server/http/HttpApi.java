@@ -142,8 +142,9 @@ public final class HttpApi implements AutoCloseable {
     Supplier<Configuration> current = administration::current;
     Gateway gateway = operator.gateway();
     Supplier<KnownSlice> slice = () -> gateway.known().slice(gateway.known().own());
+    VerdictEndpoint verdicts = new VerdictEndpoint(gateway);
     FeedEndpoints feed =
-        new FeedEndpoints(gateway, queries, operator.tracker(), services.clusterTimeMs());
+        new FeedEndpoints(gateway, verdicts, queries, operator.tracker(), services.clusterTimeMs());
     ReaderLimit feedReaders = new ReaderLimit(MAX_FEED_READERS, "the feed");
     ReaderLimit queryReaders = new ReaderLimit(MAX_QUERY_READERS, "verdicts and evidence");
     Supplier<Roster> roster = () -> slice.get().get(Roster.class, Roster::new);
@@ -201,7 +202,6 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/node", () -> self.get()::node);
     get.accept("/v1/cursor", () -> feed::cursor);
     get.accept("/v1/feed", () -> feedReaders.around(feed::feed));
-    VerdictEndpoint verdicts = new VerdictEndpoint(gateway);
     get.accept("/v1/verdicts", () -> queryReaders.around(verdicts::verdicts));
     RegionLists lists = new RegionLists(gateway, administration, operator.dispatcher());
     ReportEndpoint report =

@@ -10,6 +10,7 @@ import jigsaw.mission.query.MissionStatus;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentTracker;
 import jigsaw.operator.merge.MergedStatus;
+import jigsaw.operator.merge.RepeatedBreaches;
 import jigsaw.operator.status.LatestWindow;
 import jigsaw.operator.status.Overview;
 import jigsaw.operator.status.Regions;
@@ -76,6 +77,7 @@ final class Overviews {
             .put("ended", one.ended())
             .put("now", one.now());
       }
+      RepeatedBreaches.addTo(document, slice.mission(), now.status());
       TwinFinder.addBorrowed(
           document,
           slice,

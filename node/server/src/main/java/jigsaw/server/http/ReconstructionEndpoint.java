@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import jigsaw.client.ClusterClient;
@@ -67,6 +68,13 @@ final class ReconstructionEndpoint {
         reply.awaitDocument(
             OperatorEndpoints.inBackground(() -> gateway.partOf(keeper, scope, SCENE, question)));
 
+    if (scope.named().isEmpty()) {
+      // This refuses a name that two regions have given out.
+      scene
+          .path(IncidentScene.SURROUNDINGS)
+          .path("named")
+          .forEach(agent -> known.ofOneAgent(scope, agent.asString()));
+    }
     List<String> homes =
         scene.path(IncidentScene.HOMES).valueStream().map(JsonNode::asString).toList();
     Parameters around =
@@ -80,9 +88,23 @@ final class ReconstructionEndpoint {
       if (part.away()) {
         whole.lackRegion(part.region());
       }
-      whole.addTracks(part.document(), agent -> Rights.hasAgent(parameters.caller(), agent, known));
+      whole.addTracks(
+          part.document(),
+          agent ->
+              Rights.hasAgent(parameters.caller(), agent, known)
+                  && !isNamesake(agent, part.region(), keeper));
     }
     reply.document(whole.toGeoJson());
+  }
+
+  /** Whether that name means one agent in this region, and another where the incident is kept. */
+  private boolean isNamesake(String agent, String region, String keeper) {
+    Optional<String> here = gateway.known().homesAbout(region, agent).ofAgent(agent);
+    Optional<String> there = gateway.known().homesAbout(keeper, agent).ofAgent(agent);
+    return here.isPresent()
+        && there.isPresent()
+        && !here.equals(there)
+        && gateway.known().ownersOfAgent(agent).size() > 1;
   }
 
   private ObjectNode scene(Viewpoint view, Parameters parameters) {

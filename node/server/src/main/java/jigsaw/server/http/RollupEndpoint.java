@@ -51,7 +51,7 @@ final class RollupEndpoint {
       }
       reply.line(record.toString());
       unavailable +=
-          record.has(VerdictQuery.UNAVAILABLE)
+          (record.has(VerdictQuery.UNAVAILABLE) && !VerdictJson.isEvidenceUnavailable(record))
                   || (record.path("answer").asString().equals(VerdictQuery.UNAVAILABLE)
                       && !record.has("awaits"))
               ? 1

@@ -147,13 +147,7 @@ final class VerdictEndpoint {
         region ->
             OperatorEndpoints.inBackground(
                 () -> {
-                  RegionScan scan =
-                      region.equals(gateway.known().own())
-                          ? scanOf(gateway.viewpoint(region, scope.outlookOf(region)), parameters)
-                          : RegionScan.of(
-                              gateway.open(region, scope, ROUTE, parameters),
-                              region,
-                              gateway.known().shelf());
+                  RegionScan scan = open(region, scope, parameters);
                   opened.add(scan);
                   return new Begun(region, false, scan, scan.next().join());
                 }),
@@ -161,6 +155,14 @@ final class VerdictEndpoint {
           RegionScan scan = scanOf(view, parameters);
           return new Begun(view.region(), true, scan, scan.next().join());
         });
+  }
+
+  /** One region's records, its proofs at others' places too if the scope shows those. It blocks. */
+  RegionScan open(String region, ReaderScope scope, Parameters parameters) {
+    return region.equals(gateway.known().own())
+        ? scanOf(gateway.viewpoint(region, scope.outlookOf(region)), parameters)
+        : RegionScan.of(
+            gateway.open(region, scope, ROUTE, parameters), region, gateway.known().shelf());
   }
 
   private RegionScan scanOf(Viewpoint view, Parameters parameters) {

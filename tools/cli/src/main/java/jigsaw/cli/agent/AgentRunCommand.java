@@ -25,7 +25,6 @@ import jigsaw.cli.io.ClusterOption;
 import jigsaw.cli.io.MavlinkOptions;
 import jigsaw.cli.io.Output;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.HomeFinder;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.spec.Mission;
@@ -83,6 +82,7 @@ final class AgentRunCommand implements Callable<Integer> {
   }
 
   @Mixin private ClusterOption cluster = new ClusterOption();
+  @Mixin private HomeOption home = new HomeOption();
 
   @ArgGroup private Feed feed = new Feed();
 
@@ -141,7 +141,7 @@ final class AgentRunCommand implements Callable<Integer> {
     MavlinkFeed.Link link = link();
     Set<Camera> named = vehicle.cameras();
     HeapKeeper.start();
-    ClusterFolder folder = HomeFinder.ofAgent(cluster.folder(), name);
+    ClusterFolder folder = home.find(cluster.folder(), name);
     RobotAgent.Enrolment enrolment =
         new LocalEnrolment(
                 name, keyFile, via == null ? null : Addresses.unresolved("--via", via, LOOPBACK))

@@ -195,6 +195,7 @@ public final class KeyCommand {
   @Command(name = "clears", description = "Lists the Clears that rest on an agent's signature.")
   static final class Clears implements Callable<Integer> {
     @Mixin private ClusterOption cluster = new ClusterOption();
+    @Mixin private HomeOption home = new HomeOption();
 
     @Parameters(paramLabel = "AGENT")
     private String agent = "";
@@ -207,7 +208,7 @@ public final class KeyCommand {
 
     @Override
     public Integer call() {
-      ClusterClient client = ClusterClient.connect(HomeFinder.ofAgent(cluster.folder(), agent));
+      ClusterClient client = ClusterClient.connect(home.find(cluster.folder(), agent));
       new RestingClears(agent, TimeOption.parse("--from", from, client::nowMs), json)
           .print(cluster.folder(), client)
           .ifPresent(

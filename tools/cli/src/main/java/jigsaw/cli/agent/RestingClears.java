@@ -94,7 +94,12 @@ record RestingClears(String agent, long sinceMs, boolean json) {
     Roster roster = new Roster(mission);
     int index = roster.agentNamed(agent);
     Set<MissionItem> own = MissionParts.namesOf(mission, owner);
-    if (index < 0 || own.isEmpty()) {
+    // Another region may have given the name to an agent of its own.
+    if (index < 0
+        || own.isEmpty()
+        || !mission
+            .homeOfAgent(index)
+            .equals(atHome.homeOfAgent(new Roster(atHome).agentNamed(agent)))) {
       return List.of();
     }
     ClusterClient reader = namesAllOf(told.homes(), confinedTo) ? client : client.unnarrowed();

@@ -1,7 +1,7 @@
 package jigsaw.core.rule.budget;
 
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import jigsaw.core.rule.Amounts;

@@ -1,7 +1,6 @@
 package jigsaw.core.rule.shared.presence;
 
 import java.util.ArrayList;
-import jigsaw.core.spec.Mission;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
@@ -21,6 +20,7 @@ import jigsaw.core.rule.Explanation;
 import jigsaw.core.rule.Measure;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.DurationText;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
 

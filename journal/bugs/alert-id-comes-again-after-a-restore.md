@@ -22,3 +22,7 @@ So an incident keeps which numbers it skipped (`News`), and such a page has the 
 Merged incidents used to add their counts up. Adding times would overflow an id's nine digits, so they take the greater. A squad's incident over several shards still adds, as it must rise with news from any shard and is not stored.
 
 **Tests.** `TimedNewsTest`. The tester's script passed on real processes, and was then removed.
+
+**A check that had to follow.** The regional black box failed `ended` after a take-over. The lost region had paged `X-64` just before it died, and the new epoch found that breach again as `X-75`.
+It used to come to the same number, and so end the old alert by luck. What the manual promises is a `reset` 30 s after the resume, and the run had ended before that. It now waits for the `reset`, and obeys it as a receiver must.
+Numbering by the record's window, and not by its decision, would have kept that luck. But late evidence has an old window, so two different pieces of it could again share a number across a restore.

@@ -150,7 +150,9 @@ class ParkedCases(ThreeAgents):
             return [record["answer"] for record in cell()]
 
         wait_until(lambda: answers() == ["clear", "unknown", "clear"], "the Unknown")
-        self.assertEqual([(m["agent"], m["cause"]) for m in cell()[1]["missing"]], [("a", "parked")])
+        self.assertEqual(
+            [(m["agent"], m["cause"]) for m in cell()[1]["missing"]], [("a", "parked")]
+        )
         wait_until(lambda: self.open_incidents("parked"), "its incident")
 
         if events:

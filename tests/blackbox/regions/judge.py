@@ -103,6 +103,7 @@ class RegionsJudge(Tally):
         self.expect("run", {poll["side"] for poll in polls if poll["last"]} == regions, "no end")
         grave = "breach", "limits", "contradiction"
         pages = _by_place(page for page in self._history.read("pages") if page["kind"] in grave)
+        resets = [page for page in self._history.read("pages") if page["kind"] == "reset"]
         events = events_by_place(fleet)
         for rule in fleet.rules.values():
             for place in rule.places.values():
@@ -112,6 +113,7 @@ class RegionsJudge(Tally):
                     {reader: feed.pop(subject, []) for reader, feed in feeds.items()},
                     [poll | {"lines": poll["lines"].pop(subject, [])} for poll in polls],
                     pages.pop(subject, []),
+                    resets,
                 )
                 for kind, wait in judge.waits:
                     self.waits[kind].append(wait)

@@ -47,7 +47,7 @@ def _quiet_spans(pages: list[Json]) -> list[tuple[int, int]]:
     """When no alert fired. A receiver drops a repeat of an id and its state."""
     spans, since = [], 0
     seen: set[tuple[str, str]] = set()
-    firing: set[str] = set()
+    firing: dict[str, Json] = {}
     for page in pages:
         if (page["id"], page["state"]) in seen:
             continue
@@ -55,8 +55,20 @@ def _quiet_spans(pages: list[Json]) -> list[tuple[int, int]]:
         if page["state"] == "firing":
             if not firing:
                 spans.append((since, page["shown"]))
-            firing.add(page["id"])
-        elif page["id"] in firing:
-            firing.remove(page["id"])
+            firing[page["id"]] = page
+        elif ended := [name for name, alert in firing.items() if _ends(page, alert)]:
+            for name in ended:
+                del firing[name]
             since = page["shown"]
     return spans if firing else [*spans, (since, NEVER)]
+
+
+def _ends(page: Json, alert: Json) -> bool:
+    """A reset ends the alerts that its region has forgotten by losing history."""
+    if page["kind"] != "reset":
+        return bool(page["id"] == alert["id"])
+    return (
+        page["sent_by"] == alert["sent_by"]
+        and alert["shown"] < epoch_ms(page["restored"])
+        and alert["id"] not in page["still_firing"]
+    )

@@ -52,7 +52,9 @@ class SharedPlace:
         self._cleared: dict[str, dict[int, int]] = defaultdict(dict)
         self._proved_by: dict[str, set[int]] = {}
 
-    def judge(self, feeds: dict[str, list[Json]], polls: list[Json], pages: list[Json]) -> None:
+    def judge(
+        self, feeds: dict[str, list[Json]], polls: list[Json], pages: list[Json], resets: list[Json]
+    ) -> None:
         """Each feed, and each query's `lines`, holds only this place's records."""
         for reader, records in feeds.items():
             self._read_feed(reader, records)
@@ -71,7 +73,10 @@ class SharedPlace:
         truth, owner = self._truth, self._place.region
         owed = PlacePages(owner, feeds[f"own {owner}"], truth.weather, self._expect)
         for route in truth.routes:
-            got = [page for page in pages if page["side"] == route]
+            got = sorted(
+                (page for page in pages + resets if page["side"] == route),
+                key=lambda page: page["shown"],
+            )
             owed.judge(route, got, truth.fleet.window, truth.fleet.ends)
         self._check_progress()
 

@@ -74,6 +74,9 @@ def _record(history: History, options: Namespace, lead_s: int) -> None:
             readers = [pool.submit(job) for job in jobs]
             try:
                 _play(robots, cluster, faults, options.faults, ends, errors)
+                if any(fault["kind"] == "loss" for fault in faults.noted):
+                    wait_until(lambda: _has_reset(history), "the reset of alerts", SETTLE_S)
+                    time.sleep(2 * ROAM_S)
             except MISHAPS as error:
                 errors.append(str(error))
             finally:
@@ -105,6 +108,12 @@ def _play(
         robots.stop()
     wait_until(lambda: is_settled(cluster), "the last verdicts", SETTLE_S)
     time.sleep(2 * ROAM_S)
+
+
+def _has_reset(history: History) -> bool:
+    """Only that message ends an alert which a lost region sent too late for its mirror."""
+    time.sleep(1)
+    return any(page["kind"] == "reset" for page in history.read("pages"))
 
 
 def is_settled(cluster: Regions) -> bool:

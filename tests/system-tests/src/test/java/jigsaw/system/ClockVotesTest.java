@@ -52,6 +52,8 @@ class ClockVotesTest {
             node ->
                 new Placement.Node(
                     "n" + node, "", "one", 10 * node + 1, 10 * node + 2, 10 * node + 3));
+    // A restart right after the first start counts as one of all nodes, which waits for agents.
+    local.world.runFor(5000);
     local.order(0, NodeChanges.add(SimulatedOperations.at(3)));
     local.order(0, NodeChanges.add(SimulatedOperations.at(4)));
     local.world.machine(1).restart();

@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  * <p>All orders of arrival must end with the same unmarked Clears. They may differ only where:
  *
  * <ul>
- *   <li>a Violation came before what undid its proof;
  *   <li>the doubt is of an agent that had broken its limits, or whose service is over. The latter
  *       does not go for a close call;
  *   <li>an order came too late in one schedule, and was refused.

@@ -411,9 +411,11 @@ final class PlaceDecider {
   }
 
   private boolean endStays(WindowProgress now) {
+    RangeSet promised = promises.windows();
     boolean shortened = findings.state().endServices();
     if (shortened) {
       retractFrom(now.begun());
+      promises.weighAgain(promised);
     }
     return shortened;
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.Release;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Event;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Hours;
@@ -145,6 +146,22 @@ class PromisedStayTest {
     shard.decide(3601);
 
     assertThat(shard.verdict(0, 18).answer()).isEqualTo(Answer.VIOLATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theWindowsAfterItWasLostWaitForItNoMore(boolean tolerant) {
+    atNewestFormat(
+        () -> {
+          ScriptedShard shard = parkedUnder("hours", tolerant);
+          shard.decide(53);
+          assertAwaitsParked(shard.verdict(0, 40));
+
+          shard.follow(Amendment.end(shard.mission(), "g", at(30), true));
+          shard.decide(54);
+          assertAwaitsParked(shard.verdict(0, 20));
+          assertThat(shard.verdict(0, 40).isAllClear()).isTrue();
+        });
   }
 
   /** A node of the release before could not read the new cause. */

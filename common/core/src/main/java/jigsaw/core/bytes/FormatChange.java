@@ -71,6 +71,9 @@ public enum FormatChange {
   /** An order names the permit that it ends, and so reaches places that only plans give it at. */
   NAMED_PERMIT_ENDS(3),
 
+  /** Regions tell an order when they have each permit, so that it finds which permits it ends. */
+  PERMIT_TIMELINES(4),
+
   /** Replicas tell each other when two of them have lost their disks. */
   LOST_REPLICAS(4),
   /** A shard can be asked which rules have had a fact. */

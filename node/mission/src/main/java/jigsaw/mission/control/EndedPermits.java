@@ -26,12 +26,15 @@ final class EndedPermits {
    * For a change that applies from that time, to a mission that was {@code before}.
    *
    * @param revision that of its order. The author of a later plan knew of it
+   * @param kept the permits that another region still has then, and which so have not ended
    */
-  static Outcome leftOutOfPlans(Mission before, Outcome outcome, long fromMs, long revision) {
+  static Outcome leftOutOfPlans(
+      Mission before, Outcome outcome, long fromMs, long revision, Set<String> kept) {
     if (outcome.next().plans().isEmpty()) {
       return outcome;
     }
     Set<String> ended = between(before, outcome.next().mission(), fromMs);
+    ended.removeAll(kept);
     return leftOut(outcome, plan -> plan.id() < revision ? ended : Set.of());
   }
 
@@ -51,13 +54,13 @@ final class EndedPermits {
       plans.add(
           dropped.isEmpty()
               ? plan
-              : new Plan(plan.id(), plan.fromMs(), edit, plan.joining(), base));
+              : new Plan(plan.id(), plan.fromMs(), edit, plan.joining(), base, plan.keptPermits()));
     }
     return new Outcome(outcome.next().withPlans(plans.stream()), changes);
   }
 
   /** To remove a place is not to end its permits elsewhere. */
-  private static Set<String> between(Mission before, Mission after, long fromMs) {
+  static Set<String> between(Mission before, Mission after, long fromMs) {
     Mission left = StatedMission.latest(after);
     Mission had = StatedMission.latest(before);
     List<MissionItem> remaining = List.copyOf(MissionItems.of(left).items());
@@ -74,7 +77,7 @@ final class EndedPermits {
         .collect(Collectors.toSet());
   }
 
-  private static Stream<PlaceSpec> placesOf(Mission mission) {
+  static Stream<PlaceSpec> placesOf(Mission mission) {
     return mission.rules().stream().flatMap(rule -> rule.places().stream());
   }
 

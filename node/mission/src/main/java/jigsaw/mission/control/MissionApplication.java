@@ -35,10 +35,20 @@ import jigsaw.core.spec.RuleSpec;
  * @param files gives what they state, which may refer to the mission that the order commits on
  * @param mayRetire whether the author has said that agents whom the files leave out are to retire
  * @param fromMs or {@link MissionChanges#SOON}
+ * @param keptPermits see {@link Plan#keptPermits}
  */
 public record MissionApplication(
-    UnaryOperator<Mission> files, FilesBasis basis, boolean mayRetire, long fromMs)
+    UnaryOperator<Mission> files,
+    FilesBasis basis,
+    boolean mayRetire,
+    long fromMs,
+    Set<String> keptPermits)
     implements Administration.Change {
+  public MissionApplication(
+      UnaryOperator<Mission> files, FilesBasis basis, boolean mayRetire, long fromMs) {
+    this(files, basis, mayRetire, fromMs, Set.of());
+  }
+
   @Override
   public Outcome applyTo(Configuration current, long nowMs) {
     return MissionChanges.refusing(this::carryOut).applyTo(current, nowMs);
@@ -86,14 +96,14 @@ public record MissionApplication(
     if (Plans.liesAhead(mission, edgeMs, nowMs) && fromMs != MissionChanges.SOON) {
       List<String> changes =
           Stream.concat(notes.stream(), amendment.changes().stream().skip(1)).toList();
-      return Plans.add(current, edit, edgeMs, nowMs, changes);
+      return Plans.add(current, edit, edgeMs, nowMs, keptPermits, changes);
     }
     List<String> changes = new ArrayList<>(outcome.changes());
     changes.addAll(1, notes);
     changes.addAll(0, then.changes());
     Outcome whole = new Outcome(withRulesOfPlans(outcome.next(), stated), changes);
     return Plans.keepingPlansSound(
-        current, EndedPermits.leftOutOfPlans(mission, whole, edgeMs, current.revision() + 1));
+        current, EndedPermits.leftOutOfPlans(mission, whole, edgeMs, current.revision() + 1, keptPermits));
   }
 
   /**

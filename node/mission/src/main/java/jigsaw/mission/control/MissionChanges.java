@@ -67,6 +67,7 @@ public final class MissionChanges {
                   MissionEdit.retiring(agent, mission),
                   edgeMs,
                   nowMs,
+                  Set.of(),
                   outcome.changes().stream().skip(1).toList())
               : outcome;
         });

@@ -41,8 +41,23 @@ public record PermitEnd(String name, long fromMs) implements Administration.Chan
         .make(edit, stated, List.of(), current, edgeMs, then, nowMs);
   }
 
-  /** With no place to end it at, there is no change that could do this when its time comes. */
   private Outcome inLaterPlans(Configuration current, long edgeMs, long nowMs) {
+    Outcome outcome = onlyInPlans(name, edgeMs).applyTo(current, nowMs);
+    if (edgeMs < Backdating.earliestMs(current, nowMs)) {
+      throw Backdating.refusal("the end of a permit", edgeMs, current);
+    }
+    return outcome;
+  }
+
+  /**
+   * Takes the permit out of the plans for after that window's edge, and leaves the places alone. It
+   * does so at once, since the region has no change of its own that could do it when the time comes.
+   */
+  public static Administration.Change onlyInPlans(String name, long edgeMs) {
+    return MissionChanges.refusing((current, _) -> withoutInPlans(name, current, edgeMs));
+  }
+
+  private static Outcome withoutInPlans(String name, Configuration current, long edgeMs) {
     Outcome outcome =
         EndedPermits.leftOut(
             new Outcome(current, List.of()),
@@ -54,8 +69,6 @@ public record PermitEnd(String name, long fromMs) implements Administration.Chan
     if (outcome.changes().isEmpty()) {
       throw new NothingToChangeException(
           "no place has a permit '%s' from %s on, and no plan gives one".formatted(name, from));
-    } else if (edgeMs < Backdating.earliestMs(current, nowMs)) {
-      throw Backdating.refusal("the end of a permit", edgeMs, current);
     }
     String heading = "- permit %s: ended from %s".formatted(name, from);
     return Plans.keepingPlansSound(

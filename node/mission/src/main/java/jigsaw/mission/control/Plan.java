@@ -1,5 +1,7 @@
 package jigsaw.mission.control;
 
+import java.util.TreeSet;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -21,9 +23,16 @@ import jigsaw.schema.configuration.StoredPlan;
  * @param joining the logs that were enrolled for it, and serve from then
  * @param base the edit's items as its author found them; empty if it was made in a format that has
  *     no room for that
+ * @param keptPermits those that it takes from this region's last place, but which another region
+ *     still has then. They stay in later plans
  */
 public record Plan(
-    long id, long fromMs, MissionEdit edit, List<Integer> joining, Optional<Mission> base) {
+    long id,
+    long fromMs,
+    MissionEdit edit,
+    List<Integer> joining,
+    Optional<Mission> base,
+    Set<String> keptPermits) {
   /** That mission as files would state it after this. */
   Mission statedAfter(Mission current) {
     return base.map(found -> PlannedEdit.on(current, edit, found, fromMs))
@@ -32,7 +41,7 @@ public record Plan(
   }
 
   Plan withEdit(MissionEdit other) {
-    return new Plan(id, fromMs, other, joining, base);
+    return new Plan(id, fromMs, other, joining, base, keptPermits);
   }
 
   /** Tells it from other plans for its time, also once a restore has given it another number. */
@@ -54,6 +63,7 @@ public record Plan(
         .setValues(ByteString.copyFrom(MissionCodec.encode(edit.values())))
         .addAllJoining(joining)
         .setBase(base.map(MissionCodec::encode).map(ByteString::copyFrom).orElse(ByteString.EMPTY))
+        .addAllKeptPermits(new TreeSet<>(keptPermits))
         .build();
   }
 
@@ -67,6 +77,7 @@ public record Plan(
         List.copyOf(stored.getJoiningList()),
         Optional.of(stored.getBase().toByteArray())
             .filter(bytes -> bytes.length > 0)
-            .map(MissionCodec::decode));
+            .map(MissionCodec::decode),
+        Set.copyOf(stored.getKeptPermitsList()));
   }
 }

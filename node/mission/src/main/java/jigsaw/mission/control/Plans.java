@@ -1,5 +1,6 @@
 package jigsaw.mission.control;
 
+import java.util.Set;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,7 +97,8 @@ public final class Plans {
                   next.mission(),
                   MissionChanges.amended(next, amendment.get()),
                   plan.fromMs(),
-                  plan.id());
+                  plan.id(),
+                  plan.keptPermits());
           next = made.next();
           changes.addAll(made.changes());
         }
@@ -133,10 +135,11 @@ public final class Plans {
    * Plans an edit. New agents are enrolled at once, to serve from its time, since their robots need
    * the mission beforehand.
    *
+   * @param keptPermits see {@link Plan#keptPermits}
    * @param changes what it will do, for a person
    */
   static Outcome add(
-      Configuration current, MissionEdit edit, long fromMs, long nowMs, List<String> changes) {
+      Configuration current, MissionEdit edit, long fromMs, long nowMs, Set<String> keptPermits, List<String> changes) {
     Mission mission = current.mission();
     Roster roster = new Roster(mission);
     Predicate<MissionItem> isNew =
@@ -164,7 +167,8 @@ public final class Plans {
             FormatChange.PLAN_BASES.isInUse()
                 ? Optional.of(
                     PlannedEdit.baseOf(later, takeInThrough(next, edgeMs).next().mission()))
-                : Optional.empty());
+                : Optional.empty(),
+            keptPermits);
     String heading = "plan %d, from %s".formatted(plan.id(), Instant.ofEpochMilli(plan.fromMs()));
     return keepingPlansSound(
         current,

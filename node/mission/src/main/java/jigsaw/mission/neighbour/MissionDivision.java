@@ -174,7 +174,8 @@ public final class MissionDivision {
                     ? before(share.getUnseenOrders(), current.mission())
                     : basis,
                 mayRetire,
-                fromMs)
+                fromMs,
+                Set.copyOf(share.getKeptPermitsList()))
             .applyTo(current, Math.max(nowMs, share.getAsOfMs()));
   }
 

@@ -1,5 +1,7 @@
 package jigsaw.mission.neighbour;
 
+import jigsaw.mission.control.PermitTimeline;
+import jigsaw.core.bytes.FormatChange;
 import java.util.Collection;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -23,7 +25,13 @@ public final class ShareRehearsals {
     Mission with = is.lastEntry().getValue();
     Set<Long> had = new TreeSet<>(BorderState.ownSites(without));
     Set<Long> has = new TreeSet<>(BorderState.ownSites(with));
-    return ShareRehearsal.newBuilder()
+    ShareRehearsal.Builder rehearsal = ShareRehearsal.newBuilder();
+    if (FormatChange.PERMIT_TIMELINES.isInUse()) {
+      rehearsal
+          .setPermitsBefore(PermitTimeline.of(before.mission(), was))
+          .setPermitsAfter(PermitTimeline.of(before.mission(), is));
+    }
+    return rehearsal
         .setTurnover(
             SiteTurnover.newBuilder()
                 .addAllBegun(has.stream().filter(site -> !had.contains(site)).toList())

@@ -246,6 +246,22 @@ class PlanAndOrderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {MissionChanges.SOON, PLANNED_MS - DAY_MS})
+  void aPermitThatAnotherRegionKeepsStaysInThePlans(long endMs) {
+    finalized(
+        () -> {
+          apply(_ -> withJobAtPier(first), PLANNED_MS);
+          Mission files = filesWith(edits(Edit.PERMIT_ENDED));
+
+          give(
+              new MissionApplication(
+                  _ -> files, new FilesBasis.Overwrite(), false, endMs, Set.of("job")));
+
+          assertThat(placesWithJobAt(PLANNED_MS)).containsExactly("pier");
+        });
+  }
+
   @Test
   void itIsNotLeftToAPlanThatEndsThePermitLater() {
     finalized(

@@ -101,7 +101,9 @@ final class MissionActions {
 
   /** The same for one region's share, which stands in place of the files. */
   static Administration.Change apply(JsonNode body, StoredShare share) {
-    if (body.has(ENDS_PERMIT)) {
+    if (share.hasEnding()) {
+      return PermitEnd.onlyInPlans(share.getEnding().getPermit(), share.getEnding().getAtMs());
+    } else if (body.has(ENDS_PERMIT)) {
       Administration.Change end = endPermit(body);
       return (current, nowMs) -> end.applyTo(current, Math.max(nowMs, share.getAsOfMs()));
     }

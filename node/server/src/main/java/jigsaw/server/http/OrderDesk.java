@@ -105,8 +105,20 @@ final class OrderDesk {
           }
           return OrderWarrant.around(routed.getAction(), body, asked).applyTo(current, nowMs);
         };
+    boolean tellsEffect = routed.getRehearse() && routed.hasShare();
+    if (tellsEffect) {
+      answer.setRehearsal(ShareRehearsals.of(latest, latest));
+    }
+    Administration.Change rehearsed =
+        (current, nowMs) -> {
+          Outcome outcome = change.applyTo(current, nowMs);
+          if (tellsEffect) {
+            answer.setRehearsal(ShareRehearsals.of(current, outcome.next()));
+          }
+          return outcome;
+        };
     if (OrderFields.flag(body, "dry_run")) {
-      return local.rehearse(change);
+      return local.rehearse(rehearsed);
     }
     Order told = AdminEndpoints.orderIn(body, routed.getAction());
     Order order =
@@ -120,22 +132,16 @@ final class OrderDesk {
             List.copyOf(routed.getPartiesList()));
     Optional<AuditEntry> done = latest.entryOf(order);
     done.ifPresent(entry -> answer.addAllParties(entry.order().parties()));
-    if (routed.getRehearse() && routed.hasShare()) {
-      answer.setRehearsal(ShareRehearsals.of(latest, latest));
-    }
     return routed.getRehearse() && done.isEmpty()
         ? local.rehearse(
             (current, nowMs) -> {
-              Outcome outcome = change.applyTo(current, nowMs);
+              Outcome outcome = rehearsed.applyTo(current, nowMs);
               Reply.awaitSilently(
                   local
                       .administration()
                       .reachRegionsConcerned(current, outcome.next())
                       .thenApply(_ -> true),
                   PATIENCE_MS);
-              if (routed.hasShare()) {
-                answer.setRehearsal(ShareRehearsals.of(current, outcome.next()));
-              }
               return outcome;
             })
         : commit(order, change, action);

@@ -1,5 +1,8 @@
 package jigsaw.server.http;
 
+import jigsaw.schema.orders.PermitEnding;
+import jigsaw.mission.neighbour.PermitEndings;
+import java.util.stream.Stream;
 import io.javalin.http.HttpStatus;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +39,8 @@ import tools.jackson.databind.node.ObjectNode;
  * so that one which refuses or is away leaves the others unchanged. Calls block.
  */
 final class OrderRound {
+  private static final RoutedOrder REHEARSAL = RoutedOrder.newBuilder().setRehearse(true).build();
+
   private final RegionCalls calls;
   private final ObjectNode body;
   private final boolean dryRun;
@@ -134,23 +139,86 @@ final class OrderRound {
     return carryOut(forEach(fitting));
   }
 
+  /**
+   * Gives each region its share of a change of the mission. A share that only names an ending is
+   * there to learn which permits that region has, and the order does not wait for its region.
+   */
   ObjectNode withShares(Map<String, StoredShare> shares, ObjectNode fields, LongSupplier clockMs) {
     RoutedOrder common = orderWith(fields);
     Map<String, RoutedOrder> orders = new HashMap<>();
     shares.forEach(
         (region, share) -> orders.put(region, common.toBuilder().setShare(share).build()));
-    SequencedMap<String, RoutedAnswer> rehearsed = rehearse(orders);
+    SequencedMap<String, RoutedAnswer> rehearsed = send(orders, REHEARSAL);
+    Map<String, ShareRehearsal> heard = new HashMap<>();
+    rehearsed.forEach(
+        (region, answer) -> {
+          if (answer.hasRehearsal()) {
+            heard.put(region, answer.getRehearsal());
+          }
+        });
+    orders.values().removeIf(order -> order.getShare().hasEnding());
+    rehearsed.keySet().retainAll(orders.keySet());
+    keepToParties(rehearsed, orders);
     List<ShareRehearsal> rehearsals =
         rehearsed.values().stream().map(RoutedAnswer::getRehearsal).toList();
     orders.keySet().retainAll(fitting(rehearsed, RoutedAnswer::getIdle));
     SiteTurnover turnover = ShareRehearsals.together(rehearsals);
+    PermitEndings permits = new PermitEndings(heard);
+    // First, since an order that is given again can no longer see what it has ended.
+    List<String> inPlans =
+        permits.ended().stream()
+            .flatMap(ending -> endInPlans(ending, permits.regionsThatRevive(ending), fields))
+            .toList();
+    StoredShare.Builder ofAll = StoredShare.newBuilder().addAllKeptPermits(permits.kept());
     if (orders.size() > 1) {
-      StoredShare.Builder ofAll =
-          StoredShare.newBuilder().setAsOfMs(clockMs.getAsLong() + MissionChanges.REGIONS_LEAD_MS);
-      ofAll.setTurnover(turnover);
-      orders.replaceAll((_, order) -> order.toBuilder().mergeShare(ofAll.build()).build());
+      ofAll.setAsOfMs(clockMs.getAsLong() + MissionChanges.REGIONS_LEAD_MS).setTurnover(turnover);
     }
-    return carryOut(orders);
+    orders.replaceAll((_, order) -> order.toBuilder().mergeShare(ofAll.build()).build());
+    ObjectNode entry = carryOut(orders);
+    inPlans.forEach(entry.withArrayProperty("changes")::add);
+    List<String> away =
+        calls.links().atlas().names().stream().filter(one -> !heard.containsKey(one)).toList();
+    if (!away.isEmpty() && !permits.ended().isEmpty()) {
+      away.forEach(entry.putArray("unreached_regions")::add);
+      permits.ended().stream()
+          .map(PermitEnding::getPermit)
+          .distinct()
+          .forEach(entry.putArray("ended_permits")::add);
+    }
+    return entry;
+  }
+
+  /**
+   * Takes the permit out of those regions' later plans, by an order of its own. A plan that is not
+   * the giver's to change stays as it is.
+   *
+   * @return what that has changed
+   */
+  private Stream<String> endInPlans(PermitEnding ending, List<String> regions, ObjectNode fields) {
+    ObjectNode own = fields.deepCopy().without("seen");
+    own.put(MissionActions.ENDS_PERMIT, ending.getPermit());
+    if (!dryRun) {
+      own.put("id", "%s.%s.%d".formatted(own.path("id").asString(), ending.getPermit(), ending.getAtMs()));
+    }
+    RoutedOrder order =
+        orderWith(own).toBuilder().setShare(StoredShare.newBuilder().setEnding(ending)).build();
+    SequencedMap<String, RoutedAnswer> answers =
+        send(
+            regions.stream().collect(Collectors.toMap(region -> region, _ -> order)),
+            RoutedOrder.getDefaultInstance());
+    answers
+        .values()
+        .removeIf(
+            answer -> answer.getIdle() || answer.getStatus() == HttpStatus.FORBIDDEN.getCode());
+    answers.forEach(OrderRound::requireDone);
+    return answers.entrySet().stream()
+        .flatMap(
+            one ->
+                Json.MAPPER
+                    .readTree(one.getValue().getText())
+                    .path("changes")
+                    .valueStream()
+                    .map(line -> one.getKey() + ": " + line.asString()));
   }
 
   /**
@@ -185,10 +253,15 @@ final class OrderRound {
     return heading.toBuilder().setFields(fields.toString()).build();
   }
 
-  /** If the order has been given before, this drops from both the regions that it passed over. */
   private SequencedMap<String, RoutedAnswer> rehearse(Map<String, RoutedOrder> orders) {
-    SequencedMap<String, RoutedAnswer> answers =
-        send(orders, RoutedOrder.newBuilder().setRehearse(true).build());
+    SequencedMap<String, RoutedAnswer> answers = send(orders, REHEARSAL);
+    keepToParties(answers, orders);
+    return answers;
+  }
+
+  /** If the order has been given before, this drops from both the regions that it passed over. */
+  private static void keepToParties(
+      Map<String, RoutedAnswer> answers, Map<String, RoutedOrder> orders) {
     List<String> parties =
         answers.values().stream().flatMap(answer -> answer.getPartiesList().stream()).toList();
     if (!parties.isEmpty()) {
@@ -198,7 +271,6 @@ final class OrderRound {
               one -> one.getValue().getPartiesCount() == 0 && !parties.contains(one.getKey()));
       orders.keySet().retainAll(answers.keySet());
     }
-    return answers;
   }
 
   private ObjectNode carryOut(Map<String, RoutedOrder> orders) {

@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import jigsaw.schema.orders.PermitEnding;
+import jigsaw.core.bytes.FormatChange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -108,11 +110,7 @@ final class OrderRouter {
       Map<String, ObjectNode> parts = byAgents(body, addressed);
       return WHERE_THEY_ARE_NEWS.contains(name) ? round.whereItIsNews(parts) : round.inAll(parts);
     } else if (body.has(MissionActions.ENDS_PERMIT)) {
-      return round.withShares(
-          addressed.map(List::of).orElse(all).stream()
-              .collect(Collectors.toMap(region -> region, _ -> StoredShare.getDefaultInstance())),
-          body,
-          local.clockMs());
+      return round.withShares(sharesOfPermitEnd(addressed, all), body, local.clockMs());
     } else if (body.has("squad")) {
       return addressed.isPresent()
           ? round.whereTheSquadIs(List.of(fallback))
@@ -131,6 +129,22 @@ final class OrderRouter {
       return round.whereItFits(all, name.equals("mission-cancel"));
     }
     return round.inAll(Map.of(fallback, body));
+  }
+
+  /** An end for one region may be the permit's last, so the others say whether they have it. */
+  private static Map<String, StoredShare> sharesOfPermitEnd(
+      Optional<String> addressed, List<String> all) {
+    Map<String, StoredShare> shares = new HashMap<>();
+    addressed
+        .map(List::of)
+        .orElse(all)
+        .forEach(region -> shares.put(region, StoredShare.getDefaultInstance()));
+    if (FormatChange.PERMIT_TIMELINES.isInUse()) {
+      StoredShare idle =
+          StoredShare.newBuilder().setEnding(PermitEnding.getDefaultInstance()).build();
+      all.forEach(region -> shares.putIfAbsent(region, idle));
+    }
+    return shares;
   }
 
   /** It replaces its namesake also in the homes that it is not for. */

@@ -138,6 +138,7 @@ final class MissionApplyCommand implements Callable<Integer> {
           .after(stated, mayBeLost, history, Times.parse(entries.getLast().path("at").asString()))
           .writeBeside(file, cluster, stated.version());
       (regional ? entries : List.of(entries.getLast())).forEach(folder::catchUp);
+      UnreachedPlans.requireNone(entries);
     }
     return 0;
   }

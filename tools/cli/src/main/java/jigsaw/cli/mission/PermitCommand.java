@@ -147,15 +147,14 @@ public final class PermitCommand {
     @Option(names = "--as-of", paramLabel = "T", description = AS_OF)
     private @Nullable String asOf;
 
+    private final List<ObjectNode> answers = new ArrayList<>();
+
     @Override
     public Integer call() {
       Mission held;
       try {
         // First, since a plan that is taken in meanwhile must show in the mission.
-        if (hasEndedInPlansToo()) {
-          return 0;
-        }
-        held = WholeMission.confirmed(order.folder());
+        held = hasEndedInPlansToo() ? null : WholeMission.confirmed(order.folder());
       } catch (UnreachableException away) {
         try {
           endIn(WholeMission.bestKnown(order.folder()));
@@ -166,7 +165,12 @@ public final class PermitCommand {
             "The permit may go on in a region that is away, so run this again. "
                 + away.getMessage());
       }
-      endIn(held);
+      if (held != null) {
+        endIn(held);
+      }
+      if (!order.dryRun()) {
+        UnreachedPlans.requireNone(answers);
+      }
       return 0;
     }
 
@@ -189,7 +193,7 @@ public final class PermitCommand {
           fields.put("from", order.time("--as-of", asOf));
         }
         try {
-          order.sendAndKeep("mission-apply", fields);
+          answers.add(order.sendAndKeep("mission-apply", fields));
           return true;
         } catch (RefusedException refused) {
           if (!refused.isOfRights() && formats.stream().allMatch(JsonNode::isNumber)) {
@@ -218,7 +222,7 @@ public final class PermitCommand {
           named("permit", name, PermitsFile.rowsOf(held.rules()), row -> row.permit().name())
               .permit()
               .name();
-      restate(
+      answers.addAll(restate(
           order,
           asOf,
           held,
@@ -228,7 +232,7 @@ public final class PermitCommand {
                       place.withPermits(
                           place.terms().permits().stream()
                               .filter(one -> !one.name().equals(meant))
-                              .toList())));
+                              .toList()))));
     }
   }
 
@@ -310,10 +314,11 @@ public final class PermitCommand {
   }
 
   /** The order is refused if another has changed one of those places since they were read. */
-  private static void restate(
+  private static List<ObjectNode> restate(
       OrderOptions order, @Nullable String asOf, Mission held, UnaryOperator<RuleSpec> change) {
     Mission stated = held.withRules(held.rules().stream().map(change).toList());
     MissionItems before = MissionItems.of(held);
+    List<ObjectNode> answers = new ArrayList<>();
     for (MissionPatch page :
         MissionPatch.between(held, stated, Set.of(), OrderOptions.MOST_ITEMS)) {
       ObjectNode fields = Json.MAPPER.createObjectNode();
@@ -327,7 +332,8 @@ public final class PermitCommand {
       if (asOf != null) {
         fields.put("from", order.time("--as-of", asOf));
       }
-      order.sendAndKeep("mission-apply", fields);
+      answers.add(order.sendAndKeep("mission-apply", fields));
     }
+    return answers;
   }
 }

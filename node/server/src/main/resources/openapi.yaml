@@ -384,7 +384,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/access:
     get:
-      summary: The caller's name, role and regions, and the names that hold no more
+      summary: The caller's name, role and regions, and the names that hold no more, each with `suspended` if it waits for `access confirm`
       responses:
         "200": {description: The names, content: {application/json: {schema: {type: object, required: [you, people]}}}}
         default: {$ref: "#/components/responses/Error"}

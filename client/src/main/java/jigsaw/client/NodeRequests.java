@@ -266,7 +266,8 @@ final class NodeRequests {
     try (InputStream error = http.getErrorStream()) {
       String body = error == null ? "" : new String(error.readAllBytes(), StandardCharsets.UTF_8);
       String message = ControlLine.ERROR.matches(body) ? messageOf(body) : "status " + status;
-      if (status < HttpsURLConnection.HTTP_INTERNAL_ERROR) {
+      if (status < HttpsURLConnection.HTTP_INTERNAL_ERROR
+          && http.getHeaderField(OperatorTokens.REFUSED_HERE_ONLY) == null) {
         throw new RefusedException(message, status);
       }
       throw new IOException(message);

@@ -23,6 +23,9 @@ public record OperatorTokens(long generation, String adminSha256, String read) {
   /** The name under which renewed tokens are in the configuration's settings. */
   public static final String SETTING = "tokens";
 
+  /** A refusal has this header if the nodes of another region may still take the token. */
+  public static final String REFUSED_HERE_ONLY = "Jigsaw-Refused-Here-Only";
+
   private static final int TOKEN_BYTES = 32;
 
   public static String newToken() {

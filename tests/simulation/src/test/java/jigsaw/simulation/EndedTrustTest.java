@@ -1,7 +1,6 @@
 package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,8 +19,6 @@ import jigsaw.server.Node;
 import jigsaw.server.takeover.LostWithdrawals;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** West ends some trust behind a cut, and is taken over without those orders. */
 class EndedTrustTest {
@@ -49,7 +46,8 @@ class EndedTrustTest {
     regions.world.runFor(15_000);
 
     Configuration west = regions.configuration("west");
-    People people = new People(west.settings());
+    People people = new People(west.settings()).allConfirmed();
+    assertThat(admitted(regions, "later")).hasSize(1);
     assertThat(
             Stream.of("ada", "bo", "cy", "later")
                 .filter(token -> people.withToken(token).isPresent()))
@@ -83,17 +81,14 @@ class EndedTrustTest {
     regions.world.runFor(35_000);
 
     Configuration west = regions.configuration("west");
-    assertThat(new People(west.settings()).withToken("ada")).isEmpty();
+    assertThat(new People(west.settings()).allConfirmed().withToken("ada")).isEmpty();
     assertThat(west.audit()).flatMap(AuditEntry::changes).contains(NOTHING_LEFT);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the burnt nodes knew of the order",
-      withExceptions = MultipleFailuresError.class)
   void accessStaysEndedIfTheOldNodesBurn() {
     ThreeRegions regions = new ThreeRegions(1);
-    regions.order("west", adding("ada", "ada"));
+    List.of("ada", "bo").forEach(name -> regions.order("west", adding(name, name)));
     regions.awaitMirrored("west");
     regions.cutOff("west");
     Node old = regions.node("n1");
@@ -104,8 +99,33 @@ class EndedTrustTest {
     regions.order("west", Restores.resume());
     regions.world.runFor(15_000);
 
+    assertThat(admitted(regions, "ada", "bo")).isEmpty();
+    regions.order("west", People.confirming(List.of("bo"), _ -> {}));
+    regions.order("west", adding("cy", "cy"));
+    assertThat(admitted(regions, "ada", "bo", "cy")).containsExactly("bo", "cy");
+  }
+
+  @Test
+  void aRemovalThatIsHandedOverLaterOutranksAConfirmation() {
+    ThreeRegions regions = new ThreeRegions(1);
+    List.of("ada", "bo").forEach(name -> regions.order("west", adding(name, name)));
+    regions.awaitMirrored("west");
+    regions.cutOff("west");
+    regions.order(regions.node("n1"), People.removing("ada", _ -> {}));
+    regions.takeOver("west", regions.node("n4"));
+    regions.order("west", Restores.resume());
+    regions.order("west", People.confirming(List.of("ada", "bo"), _ -> {}));
+    assertThat(admitted(regions, "ada", "bo")).containsExactly("ada", "bo");
+
+    regions.world.network().heal();
+    regions.world.runFor(15_000);
+
+    assertThat(admitted(regions, "ada", "bo")).containsExactly("bo");
+  }
+
+  private static Stream<String> admitted(ThreeRegions regions, String... tokens) {
     People people = new People(regions.configuration("west").settings());
-    assertSoftly(bug -> bug.assertThat(people.withToken("ada")).isEmpty());
+    return Stream.of(tokens).filter(token -> people.withToken(token).isPresent());
   }
 
   private static Administration.Change adding(String name, String token) {

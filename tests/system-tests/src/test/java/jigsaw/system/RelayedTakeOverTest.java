@@ -104,8 +104,16 @@ class RelayedTakeOverTest {
       assertThat(Jigsaw.run(evidence).out()).contains("position");
 
       Jigsaw.succeed("cluster", "resume", "--reason", "test", "--cluster", regions.dir());
-      Jigsaw.succeed(
-          "agent", "enrol", "w-2", "--join-token", unused, "--cluster", scratch.resolve("late"));
+      Path late = scratch.resolve("late");
+      Jigsaw.Outcome ended =
+          Jigsaw.run("agent", "enrol", "w-2", "--join-token", unused, "--cluster", late);
+      assertThat(ended.status()).isEqualTo(2);
+      assertThat(ended.err()).contains("take-over has ended this join token");
+      String fresh =
+          Jigsaw.succeed(
+                  "agent", "join-token", "w-2", "--reason", "test", "--cluster", regions.dir())
+              .strip();
+      Jigsaw.succeed("agent", "enrol", "w-2", "--join-token", fresh, "--cluster", late);
     }
   }
 

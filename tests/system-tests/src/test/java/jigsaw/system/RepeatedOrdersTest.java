@@ -48,7 +48,7 @@ class RepeatedOrdersTest {
   /** These are about machines, only go on record, or are given by the recovery itself. */
   private static final String NOT_REPEATED =
       "node-.*|region-add|rebalance|shards-add|places-move|certificate-renew|finalize"
-          + "|acknowledge|agent-import|take-over|restore-resume|.*-recall|tokens-renew";
+          + "|acknowledge|agent-import|take-over|restore-resume|access-confirm|.*-recall|tokens-renew";
 
   private final List<List<String>> repeats = new ArrayList<>();
   private final List<Process> started = new ArrayList<>();

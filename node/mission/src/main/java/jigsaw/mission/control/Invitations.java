@@ -189,17 +189,12 @@ public final class Invitations {
     } else if (invitation.log != serving(current.mission(), new Roster(current.mission()), agent)) {
       throw new RefusedChangeException(
           agent + " has been given a new log since this join token was made");
-    } else if (Restores.doubtSinceMs(current).isPresent()
-        && invitation.history != Restores.history(current)) {
+    } else if (invitation.history != Restores.history(current)) {
       throw new RefusedChangeException(
-          "a lost order may have ended this join token. Make a new one, or wait for 'jigsaw cluster resume'");
+          "a restore or take-over has ended this join token, since a lost order may have withdrawn it. Make a new join token");
     } else if (isAnyRevoked(current, digest)) {
       throw new RefusedChangeException(
           "a robot that this join token names has had its key revoked since");
-    } else if (invitation.history != Restores.history(current)
-        && !invitation.key.equals(newestKey(current, invitation.log))) {
-      throw new RefusedChangeException(
-          "this join token may have been used in a history that was lost. Make a new one");
     }
   }
 

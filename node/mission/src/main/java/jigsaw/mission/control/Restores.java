@@ -28,8 +28,23 @@ public final class Restores {
 
   private static final String MARK = "restore-mark/";
   private static final String DOUBT = "restore-doubt-since";
+  private static final String SUSPENDED = "access-suspended-before";
 
   private Restores() {}
+
+  /**
+   * Access that was granted before this time is suspended in this region, since a lost order may
+   * have ended it. It is 0 if no history has been lost.
+   */
+  public static long accessSuspendedBeforeMs(Map<String, String> settings) {
+    long storedMs = Long.parseLong(settings.getOrDefault(SUSPENDED, "0"));
+    String doubt = settings.getOrDefault(DOUBT, "");
+    long history = history(settings);
+    // The doubt begins at the last order, which is the later time if the clocks were set back.
+    return doubt.isEmpty() || history == 0
+        ? storedMs
+        : Math.max(storedMs, Math.max(history, Long.parseLong(doubt) + 1));
+  }
 
   /** Since when orders may be missing, if nobody has yet said that they were given again. */
   public static OptionalLong doubtSinceMs(Configuration configuration) {
@@ -39,7 +54,11 @@ public final class Restores {
 
   /** The number of the present history: about when it began, or 0 if there has been no restore. */
   public static long history(Configuration configuration) {
-    return lineage(configuration).getLast();
+    return history(configuration.settings());
+  }
+
+  public static long history(Map<String, String> settings) {
+    return lineage(settings).getLast();
   }
 
   /** When the present history began, or 0 if there has been no restore. */
@@ -50,9 +69,13 @@ public final class Restores {
 
   /** The histories that the present one continues, oldest first, and then itself. */
   public static List<Long> lineage(Configuration configuration) {
+    return lineage(configuration.settings());
+  }
+
+  private static List<Long> lineage(Map<String, String> settings) {
     return Stream.concat(
             Stream.of(0L),
-            configuration.settings().entrySet().stream()
+            settings.entrySet().stream()
                 .filter(setting -> setting.getKey().startsWith(HISTORY))
                 .map(Restores::firstRevisionOf)
                 .sorted())
@@ -90,8 +113,10 @@ public final class Restores {
       long sinceMs =
           doubtSinceMs(current)
               .orElseThrow(() -> new RefusedChangeException("no restore is in doubt"));
+      Configuration next =
+          current.withSetting(SUSPENDED, Long.toString(accessSuspendedBeforeMs(current.settings())));
       return new Outcome(
-          Succession.resumed(current.withSetting(DOUBT, ""), nowMs),
+          Succession.resumed(next.withSetting(DOUBT, ""), nowMs),
           List.of("verdicts since " + Instant.ofEpochMilli(sinceMs) + " go by the present orders"));
     };
   }

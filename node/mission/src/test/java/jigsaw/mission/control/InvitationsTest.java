@@ -40,7 +40,7 @@ class InvitationsTest {
   }
 
   @Test
-  void aTokenFromBeforeARestoreEndsOnceItsRobotHasItsJoinedKeyBack() {
+  void aRestoreEndsEveryEarlierToken() {
     Administration.Change rotation = KeyChanges.rotate(Map.of("a", newKey()), 0);
     Configuration restored = Restores.begin(invited, List.of(1L), LaterState.NONE, nowMs);
 
@@ -48,8 +48,12 @@ class InvitationsTest {
         Restores.resume().applyTo(rotation.applyTo(restored, nowMs).next(), nowMs).next();
 
     assertThatThrownBy(() -> Invitations.requireUsable(resumed, "a", "digest", nowMs))
-        .hasMessageContaining("may have been used");
-    Invitations.requireUsable(resumed, "b", "digest", nowMs);
+        .hasMessageContaining("has ended this join token");
+    assertThatThrownBy(() -> Invitations.requireUsable(resumed, "b", "digest", nowMs))
+        .hasMessageContaining("has ended this join token");
+    Configuration again =
+        Invitations.invite(List.of("b"), "new", 1000, "").applyTo(resumed, nowMs).next();
+    Invitations.requireUsable(again, "b", "new", nowMs);
     Invitations.requireUsable(rotation.applyTo(invited, nowMs).next(), "a", "digest", nowMs);
   }
 

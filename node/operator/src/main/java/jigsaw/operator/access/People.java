@@ -1,5 +1,6 @@
 package jigsaw.operator.access;
 
+import jigsaw.mission.control.NothingToChangeException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
@@ -36,10 +37,20 @@ public final class People {
   /** Every token from before its time has ended. To 0.6.0 it is just a removed name. */
   public static final String EARLIER_TOKENS = "all earlier named tokens";
 
-  private final Map<String, StoredPerson> byName = new TreeMap<>();
-  private final Map<String, StoredPerson> byDigest = new HashMap<>();
+  private final Map<String, StoredPerson> byName;
+  private final Map<String, StoredPerson> byDigest;
+  private final Suspension suspension;
+
+  private People(People same, Suspension suspension) {
+    byName = same.byName;
+    byDigest = same.byDigest;
+    this.suspension = suspension;
+  }
 
   public People(Map<String, String> settings) {
+    byName = new TreeMap<>();
+    byDigest = new HashMap<>();
+    suspension = new Suspension(settings);
     settings.forEach(
         (key, text) -> {
           if (key.startsWith(SETTING)) {
@@ -53,8 +64,21 @@ public final class People {
         });
   }
 
+  /** The same people, as if no grant were suspended. It serves to say why one is refused. */
+  public People allConfirmed() {
+    return new People(this, Suspension.NONE);
+  }
+
+  /** Whether the name's token or sign-on grant waits for {@link #confirming}, after lost history. */
+  public boolean isSuspended(String name) {
+    return !name.equals(PROVIDER)
+        && !lacksToken(name)
+        && held(name).filter(one -> suspension.covers(name, one.getChangedMs())).isPresent();
+  }
+
   public Optional<Grants> withToken(String sha256) {
     return Optional.ofNullable(byDigest.get(sha256))
+        .filter(one -> !isSuspended(one.getName()))
         .map(one -> new Grants(one.getName(), List.of(personOf(one)), warrantOf(Stream.of(one))));
   }
 
@@ -62,6 +86,14 @@ public final class People {
   public boolean hasEnded(Warrant warrant) {
     return warrant.changedMs().entrySet().stream()
         .anyMatch(word -> changedMsOf(word.getKey()) > word.getValue());
+  }
+
+  /** Whether this region has suspended any of it. Another may have admitted its holder. */
+  public boolean suspends(Warrant warrant) {
+    return warrant.changedMs().entrySet().stream()
+        .anyMatch(
+            word ->
+                !word.getKey().equals(PROVIDER) && suspension.covers(word.getKey(), word.getValue()));
   }
 
   /** Whether a token has that name, or has had it. */
@@ -90,7 +122,7 @@ public final class People {
   /** Empty if none of the groups has a role. */
   public Optional<Grants> inGroups(String name, List<String> groups) {
     List<StoredPerson> grants =
-        groups.stream().flatMap(group -> held(nameOfGroup(group)).stream()).distinct().toList();
+        groups.stream().flatMap(group -> held(nameOfGroup(group)).stream()).filter(one -> !isSuspended(one.getName())).distinct().toList();
     return grants.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -151,16 +183,21 @@ public final class People {
           known.all().filter(one -> Unicode.same(one.name(), person.name())).toList()) {
         if (!known.lacksToken(held.name())) {
           throw new RefusedChangeException(
-              "the name " + person.name() + " is in use; remove it first, or choose another");
+              "the name "
+                  + person.name()
+                  + (known.isSuspended(held.name())
+                      ? " is in use, and suspended; 'jigsaw access confirm' restores it"
+                      : " is in use; remove it first, or choose another"));
         }
         check.accept(held);
       }
       if (known.byDigest.containsKey(tokenSha256)) {
         throw new RefusedChangeException("that token is in use");
       }
+      long earliestMs = Math.max(known.tokensEndedMs(), known.suspension.beforeMs());
       StoredPerson stored =
           known
-              .next(person.name(), Math.max(nowMs, known.tokensEndedMs()))
+              .next(person.name(), Math.max(nowMs, earliestMs))
               .setRole(Json.word(person.role()))
               .addAllRegions(person.regions())
               .setTokenSha256(tokenSha256)
@@ -173,12 +210,7 @@ public final class People {
   public static Administration.Change removing(String name, Consumer<Person> check) {
     return (current, nowMs) -> {
       People known = new People(current.settings());
-      Person person =
-          known
-              .all()
-              .filter(one -> Unicode.same(one.name(), name))
-              .findFirst()
-              .orElseThrow(() -> new RefusedChangeException("nobody has access as " + name));
+      Person person = known.named(name);
       check.accept(person);
       if (person.isOfTheFolder()) {
         throw new RefusedChangeException(
@@ -188,6 +220,38 @@ public final class People {
           with(current, known.next(person.name(), nowMs).build()),
           List.of("- access for " + person.name()));
     };
+  }
+
+  /**
+   * Restores suspended names, each with its old token. Those that are not suspended are passed
+   * over.
+   *
+   * @param check throws if the order's giver may not grant what that person holds
+   */
+  public static Administration.Change confirming(List<String> names, Consumer<Person> check) {
+    return (current, _) -> {
+      People known = new People(current.settings());
+      Configuration next = current;
+      List<String> changes = new ArrayList<>();
+      for (Person person : names.stream().map(known::named).distinct().toList()) {
+        check.accept(person);
+        if (known.isSuspended(person.name())) {
+          next = known.suspension.confirming(next, person.name(), known.changedMsOf(person.name()));
+          changes.add("~ access for " + person.describe() + ": confirmed");
+        }
+      }
+      if (changes.isEmpty()) {
+        throw new NothingToChangeException("none of those names is suspended");
+      }
+      return new Outcome(next, changes);
+    };
+  }
+
+  private Person named(String name) {
+    return all()
+        .filter(one -> Unicode.same(one.name(), name))
+        .findFirst()
+        .orElseThrow(() -> new RefusedChangeException("nobody has access as " + name));
   }
 
   /** Ends every named token. The names stay listed with their roles, to be given new ones. */

@@ -14,7 +14,7 @@ import jigsaw.operator.access.SignOnProvider;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Lists, adds and removes names. */
+/** Lists, adds, confirms and removes names. */
 final class AccessEndpoints {
   /** Each is committed by one region, and its answer names those that have not heard of it. */
   private static final List<String> ENDS =
@@ -49,8 +49,12 @@ final class AccessEndpoints {
   }
 
   private ObjectNode describe(Person person) {
-    return shared.people().lacksToken(person.name())
-        ? person.toJson().put("token_ended", true)
+    People people = shared.people();
+    if (people.lacksToken(person.name())) {
+      return person.toJson().put("token_ended", true);
+    }
+    return people.isSuspended(person.name())
+        ? person.toJson().put("suspended", true)
         : person.toJson();
   }
 
@@ -78,12 +82,19 @@ final class AccessEndpoints {
     actions.put(
         "access-remove",
         AdminActions.addressed(
-            AdminActions.of(AccessEndpoints::remove, "name"),
-            (body, request) -> body.set("giver", Tokens.callerOf(request).toJson())));
+            AdminActions.of(AccessEndpoints::remove, "name"), AccessEndpoints::nameGiver));
+    actions.put(
+        "access-confirm",
+        AdminActions.addressed(
+            AdminActions.of(AccessEndpoints::confirm, "names"), AccessEndpoints::nameGiver));
     ENDS.forEach(
         name ->
             actions.computeIfPresent(
                 name, (_, action) -> AdminActions.followedBy(action, shared::spread)));
+  }
+
+  private static void nameGiver(ObjectNode body, Context request) {
+    body.set("giver", Tokens.callerOf(request).toJson());
   }
 
   private void requireGrant(ObjectNode body, Context request) {
@@ -129,6 +140,16 @@ final class AccessEndpoints {
 
   private static Administration.Change remove(JsonNode body) {
     return People.removing(AdminEndpoints.text(body, "name"), mayRemove(body));
+  }
+
+  private static Administration.Change confirm(JsonNode body) {
+    if (!body.path("names").isArray() || body.path("names").isEmpty()) {
+      throw new IllegalArgumentException("'names' must be a list of names");
+    }
+    Person giver = personIn(body.path("giver"));
+    return People.confirming(
+        OrderRouter.namesIn(body.path("names")),
+        person -> Rights.require(giver.holdsAllOf(person), giver, "confirm " + person.name()));
   }
 
   /** A node of 0.6.0 does not pass on a grant's giver, who holds at least what is granted. */

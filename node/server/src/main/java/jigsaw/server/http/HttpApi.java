@@ -70,7 +70,7 @@ public final class HttpApi implements AutoCloseable {
     Supplier<Tokens> tokens =
         new Derived<>(
             services.administration()::current,
-            now -> new Tokens(node.tokens(now.settings()), now.settings(), signOn, knowsRemovals));
+            now -> new Tokens(node.tokens(now.settings()), now, signOn, knowsRemovals));
     BackupEndpoint backup = new BackupEndpoint(node.name(), services, data, tokens);
     DiskForecast disk = DiskForecast.of(node.data());
     javalin =

@@ -52,7 +52,7 @@ final class OrderRouter {
 
   /** With no region, these go to each that does not refuse them. */
   private static final Set<String> WHERE_THEY_FIT =
-      Set.of("alerts-remove", "restore-resume", "mission-cancel");
+      Set.of("access-confirm", "alerts-remove", "restore-resume", "mission-cancel");
 
   /** These pass over agents that need no change, and so over a region that has only such. */
   private static final Set<String> WHERE_THEY_ARE_NEWS = Set.of("agent-stand-down", "agent-resume");

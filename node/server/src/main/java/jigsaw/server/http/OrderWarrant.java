@@ -33,8 +33,11 @@ final class OrderWarrant {
   /** The same change, which fails where its giver has lost their rights or oversteps them. */
   static Administration.Change around(String order, JsonNode body, Administration.Change change) {
     return (current, nowMs) -> {
-      if (new People(current.settings()).hasEnded(in(body))) {
+      People people = new People(current.settings());
+      if (people.hasEnded(in(body))) {
         throw new ApiException(HttpStatus.UNAUTHORIZED, "this name's access has ended");
+      } else if (people.suspends(in(body))) {
+        throw new ApiException(HttpStatus.UNAUTHORIZED, Tokens.SUSPENDED);
       }
       return Confinement.around(order, body, change).applyTo(current, nowMs);
     };

@@ -93,7 +93,7 @@ final class Rights {
 
   /** They look up what they name as the caller sees it. */
   private static final Set<String> AS_SEEN =
-      Set.of("access-add", "access-grant", "access-remove", "acknowledge");
+      Set.of("access-add", "access-confirm", "access-grant", "access-remove", "acknowledge");
 
   private Rights() {}
 

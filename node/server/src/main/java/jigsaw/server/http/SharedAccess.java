@@ -1,11 +1,11 @@
 package jigsaw.server.http;
 
+import jigsaw.mission.control.Succession;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -39,9 +39,6 @@ final class SharedAccess {
   private final CompletableFuture<RegionCalls> calls = new CompletableFuture<>();
   private volatile boolean confirmed;
 
-  /** The history in which this node last took the list of a region that has lost no order. */
-  private volatile OptionalLong assuredIn = OptionalLong.empty();
-
   SharedAccess(Gateway gateway, Administration administration) {
     this.gateway = gateway;
     this.administration = administration;
@@ -56,13 +53,10 @@ final class SharedAccess {
   }
 
   /**
-   * False while the list may be from before a removal: a disk may come back old, and a restore
-   * loses orders.
+   * False while the list may be from before a removal: a disk may come back old, and nodes that have been taken over hear of no more orders. After a restore, {@link People} suspends the names.
    */
   boolean knowsRemovals() {
-    return hasLostNoOrder()
-        || (confirmed
-            && assuredIn.equals(OptionalLong.of(Restores.history(administration.current()))));
+    return hasBeenConfirmed() && Succession.stoppedMs(administration.current()).isEmpty();
   }
 
   /** Runs until the thread is interrupted. */
@@ -95,7 +89,6 @@ final class SharedAccess {
   }
 
   private void exchangeWith(String region) {
-    long history = Restores.history(administration.current());
     JsonNode answer =
         gateway.partOf(
             region, gateway.known().scopeOf(List.of()), SHARE, new Parameters(people().settings()));
@@ -106,7 +99,6 @@ final class SharedAccess {
                   .path(SHARE)
                   .propertyStream()
                   .collect(Collectors.toMap(Map.Entry::getKey, one -> one.getValue().asString()))));
-      assuredIn = OptionalLong.of(history);
     }
   }
 

@@ -150,16 +150,20 @@ final class SingleSignOn {
       throw ApiException.badRequest("the sign-on provider says: " + request.queryParam("error"));
     }
     SignedOn person = requireClient().redeem(code, attemptIn(begun), returnAddress(request));
+    People all = people.get().allConfirmed();
     // A cookie has no room for all the groups of a large company.
     List<String> granted =
         person.groups().stream()
-            .filter(group -> people.get().inGroups(person.name(), List.of(group)).isPresent())
+            .filter(group -> all.inGroups(person.name(), List.of(group)).isPresent())
             .toList();
     if (granted.isEmpty()) {
       throw new ApiException(
           HttpStatus.FORBIDDEN,
           "%s is in the groups %s, and none has a role. An admin gives one with 'jigsaw access grant'"
               .formatted(person.name(), person.groups()));
+    }
+    if (people.get().inGroups(person.name(), granted).isEmpty()) {
+      throw new ApiException(HttpStatus.FORBIDDEN, Tokens.SUSPENDED);
     }
     Instant until = now().plus(SESSION_LIFE);
     String called = person.among(people.get()).map(Grants::name).orElse(person.name());

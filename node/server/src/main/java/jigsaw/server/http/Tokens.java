@@ -1,10 +1,10 @@
 package jigsaw.server.http;
 
+import jigsaw.mission.control.Restores;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Says whose a request's bearer token is. {@link Rights} says what they may do. */
 final class Tokens {
+  static final String SUSPENDED =
+      "this name's access is suspended since a restore or take-over. An admin restores it with 'jigsaw access confirm'";
+
   private static final String SCHEME = "Bearer ";
   private static final String CALLER = "caller";
   private static final String GRANTS = "grants";
@@ -26,17 +29,21 @@ final class Tokens {
   private final OperatorTokens ofFolder;
   private final SingleSignOn signOn;
   private final People people;
+  private final boolean isInDoubt;
+  private final boolean hasOtherRegions;
   private final BooleanSupplier knowsRemovals;
 
   /** {@code knowsRemovals} is false while the settings may be from before a name was removed. */
   Tokens(
       OperatorTokens ofFolder,
-      Map<String, String> settings,
+      Configuration configuration,
       SingleSignOn signOn,
       BooleanSupplier knowsRemovals) {
     this.signOn = signOn;
     this.ofFolder = ofFolder;
-    this.people = new People(settings);
+    this.people = new People(configuration.settings());
+    isInDoubt = Restores.doubtSinceMs(configuration).isPresent();
+    hasOtherRegions = configuration.atlas().regions().size() > 1;
     this.knowsRemovals = knowsRemovals;
   }
 
@@ -86,9 +93,23 @@ final class Tokens {
     }
     if (caller.isEmpty()) {
       request.header("WWW-Authenticate", "Bearer");
+      if (namedIn(people.allConfirmed(), tokenIn(request), request.attribute(SIGNED_ON))
+          .isPresent()) {
+        throw suspended(request);
+      }
     }
     request.attribute(GRANTS, caller.orElseThrow(Tokens::refusal));
     request.attribute(CALLER, grantsOf(request).as(Rights.roleFor(request)));
+  }
+
+  /** Until the region has resumed, a reader waits, so that a confirmation can still find it running. */
+  private ApiException suspended(Context request) {
+    if (isInDoubt) {
+      return ApiException.unavailable(SUSPENDED);
+    } else if (hasOtherRegions) {
+      request.header(OperatorTokens.REFUSED_HERE_ONLY, "true");
+    }
+    return new ApiException(HttpStatus.UNAUTHORIZED, SUSPENDED);
   }
 
   /**
@@ -116,7 +137,7 @@ final class Tokens {
             .map(OperatorTokens::parse)
             .filter(stated -> stated.generation() > generation())
             .orElse(ofFolder);
-    return new Tokens(latest, configuration.settings(), signOn, knowsRemovals);
+    return new Tokens(latest, configuration, signOn, knowsRemovals);
   }
 
   private static String tokenIn(Context request) {
@@ -135,15 +156,18 @@ final class Tokens {
     } else if (isEqual(token, ofFolder.read())) {
       return Optional.of(Grants.of(Person.READ));
     }
-    Optional<Grants> named =
-        signedOn == null || !signOn.goesOn(signedOn)
-            ? people.withToken(digest)
-            : signedOn.among(people);
+    Optional<Grants> named = namedIn(people, token, signedOn);
     if (named.isPresent() && !knowsRemovals.getAsBoolean()) {
       throw ApiException.unavailable(
-          "it takes named tokens once its control group has answered, and after a restore once 'cluster resume' has been given");
+          "it takes named tokens once its control group has answered, and none once it has been taken over");
     }
     return named;
+  }
+
+  private Optional<Grants> namedIn(People among, String token, @Nullable SignedOn signedOn) {
+    return signedOn == null || !signOn.goesOn(signedOn)
+        ? among.withToken(OperatorTokens.sha256(token))
+        : signedOn.among(among);
   }
 
   /** Its time depends only on the length of what is given. */

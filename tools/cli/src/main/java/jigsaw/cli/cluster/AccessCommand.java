@@ -1,6 +1,8 @@
 package jigsaw.cli.cluster;
 
-import java.nio.file.Files;
+import java.util.stream.Stream;
+import java.util.Map;
+import java.util.ArrayList;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -29,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
     subcommands = {
       AccessCommand.Add.class,
       AccessCommand.Remove.class,
+      AccessCommand.Confirm.class,
       AccessCommand.Oidc.class,
       AccessCommand.Grant.class,
       AccessCommand.Revoke.class,
@@ -96,6 +99,35 @@ public final class AccessCommand {
     @Override
     public Integer call() {
       order.sendEverywhere("access-remove", Json.MAPPER.createObjectNode().put("name", name));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "confirm",
+      description =
+          "Restores names that a restore or take-over has suspended, each with its old token.")
+  static final class Confirm implements Callable<Integer> {
+    @Parameters(paramLabel = "NAME", description = "As 'access list' gives it.")
+    private List<String> names = new ArrayList<>();
+
+    @Option(
+        names = "--group",
+        paramLabel = "GROUP",
+        description = "A group of single sign-on. Give it once for each.")
+    private List<String> groups = new ArrayList<>();
+
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Override
+    public Integer call() {
+      if (names.isEmpty() && groups.isEmpty()) {
+        throw new InputException("access confirm", 0, "give a NAME or a --group");
+      }
+      ObjectNode fields = Json.MAPPER.createObjectNode();
+      Stream.concat(names.stream(), groups.stream().map(People::nameOfGroup))
+          .forEach(fields.putArray("names")::add);
+      order.send("access-confirm", fields);
       return 0;
     }
   }
@@ -187,15 +219,17 @@ public final class AccessCommand {
 
     @Override
     public Integer call() {
-      // The read token would be shown no operator and no admin.
-      ClusterFolder folder = cluster.folder();
-      if (Files.isReadable(folder.path().resolve("secrets/admin.token"))) {
-        folder = folder.withToken(folder.forOrders());
-      }
+      ClusterFolder folder = SuspendedAccess.withWidestToken(cluster.folder());
       JsonNode access =
           ClusterClient.connect(folder, cluster.connect().region()).document("access");
+      Map<String, List<String>> suspended =
+          folder.spansRegions() ? SuspendedAccess.regionsByName(folder) : Map.of();
       try (Output out = new Output()) {
         for (JsonNode person : access.path("people")) {
+          List<String> where = suspended.getOrDefault(person.path("name").asString(), List.of());
+          if (!where.isEmpty()) {
+            where.forEach(((ObjectNode) person).put("suspended", true).putArray("suspended_in")::add);
+          }
           if (json) {
             out.data(person.toString());
           } else {
@@ -211,13 +245,21 @@ public final class AccessCommand {
                         person.path("name").asString(),
                         person.path("role").asString(),
                         (regions.isEmpty() ? "all regions" : regions)
-                            + (person.has("token_ended")
-                                ? "; its token has ended, so add it again"
-                                : "")));
+                            + stateOf(person, where)));
           }
         }
       }
       return 0;
+    }
+
+    private static String stateOf(JsonNode person, List<String> suspendedIn) {
+      if (person.has("token_ended")) {
+        return "; its token has ended, so add it again";
+      }
+      return person.has("suspended")
+          ? "; suspended%s until 'access confirm'"
+              .formatted(suspendedIn.isEmpty() ? "" : " in " + String.join(", ", suspendedIn))
+          : "";
     }
   }
 }

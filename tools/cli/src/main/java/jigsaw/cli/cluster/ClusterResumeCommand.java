@@ -38,6 +38,7 @@ final class ClusterResumeCommand implements Callable<Integer> {
       EndedTrust.recallAccess(order);
       joinAgain(region, client);
       order.sendAndKeep("restore-resume", Json.MAPPER.createObjectNode());
+      SuspendedAccess.tell(region);
     }
     EndedTrust.recallTokens(order);
     return 0;

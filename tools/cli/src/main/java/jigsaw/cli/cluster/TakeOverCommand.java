@@ -60,7 +60,8 @@ final class TakeOverCommand implements Callable<Integer> {
       EndedTrust.recallAccess(order);
       System.err.printf(
           "Region %s serves again, and its agents send what the mirror lacked. It decides nothing yet.%n"
-              + "Give its lost orders again, and run 'jigsaw cluster resume --region %s'.%n",
+              + "Give its lost orders again, and run 'jigsaw cluster resume --region %s'.%n"
+              + "Named tokens and sign-on are suspended there until 'jigsaw access confirm', and join tokens have ended.%n",
           lost.region(), lost.region());
     }
     return 0;

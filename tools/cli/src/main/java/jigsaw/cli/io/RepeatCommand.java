@@ -18,7 +18,7 @@ import picocli.CommandLine.Model.CommandSpec;
  * The command that gives an order again, should a restore lose it. It states what the first one
  * left to the moment: its times, and where agents resume.
  */
-final class RepeatCommand {
+public final class RepeatCommand {
   /** Says that the order which is repeated made a plan. */
   static final String PLANNED = "--planned";
 
@@ -152,7 +152,8 @@ final class RepeatCommand {
         .collect(Collectors.joining(" ", command.qualifiedName() + " ", ""));
   }
 
-  private static String quoted(String word) {
+  /** The word as a shell takes it. */
+  public static String quoted(String word) {
     return word.matches("[\\w@%+=:,./-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
   }
 }

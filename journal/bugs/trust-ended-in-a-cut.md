@@ -8,8 +8,8 @@
 
 **Test.** `EndedTrustTest` has the hand-over, and `WithdrawalsTest` the folder's record. The script was run again with a removed admin too.
 
-**Cost.** One more file, `withdrawals.bin`. The hand-over's part waits for `cluster finalize`. An order that was given over HTTP, in a region that then burns, must still be repeated. All that survives is then the same as if it had never been given,
-so only suspending everybody's access at each take-over, or confirming such an order only once it is mirrored, could cover it. Neither was tried, and `accessStaysEndedIfTheOldNodesBurn` is expected to fail.
+**Cost.** One more file, `withdrawals.bin`. The hand-over's part waits for `cluster finalize`. An order that was given over HTTP, in a region that then burns, leaves no trace.
+That is covered by [suspending everybody's access there](restore-revives-access-ended-elsewhere.md).
 
 **Options.** Repeating `access remove` would also end a name that was added again. The cluster's own tokens come back only after `resume`, since the commands until then need the old ones.
 A first draft did not hand them over, lest a stolen node choose its own. But a leaked token then worked for good, and any node that is not revoked is trusted that far.

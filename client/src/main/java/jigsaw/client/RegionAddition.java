@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import jigsaw.core.spec.Unicode;
 import jigsaw.net.Authority;
 import jigsaw.wire.Placement;
@@ -118,12 +120,58 @@ public final class RegionAddition {
    * @throws UnreachableException when patience runs out
    */
   public void await(Duration patience, Consumer<String> eachLook) {
+    await(this::look, patience, eachLook);
+  }
+
+  /** The regions that share a past with that new node: its own, and the one that it has left. */
+  public List<ClusterFolder> sidesOfSplit(String node) {
+    Placement.Node departed = new Placement.Node(node, "", "", 0, 0, 0).departed();
+    return whole.parts().stream()
+        .filter(
+            part ->
+                Stream.of(node, departed.name())
+                    .anyMatch(known -> part.latestPlacement().indexOf(known) >= 0))
+        .toList();
+  }
+
+  /** Waits until their mirrors have all that they have now, so that each can be taken over. */
+  public void awaitMirrors(
+      List<ClusterFolder> sides, Duration patience, Consumer<String> eachLook) {
+    long sinceNanos = System.nanoTime();
+    await(
+        () ->
+            sides.stream()
+                .filter(side -> !isMirrored(side, sinceNanos))
+                .findFirst()
+                .map(side -> "region " + side.region() + " is being copied to its mirror")
+                .orElse(""),
+        patience,
+        eachLook);
+  }
+
+  /** A region that no other can mirror has nothing to wait for. */
+  private static boolean isMirrored(ClusterFolder side, long sinceNanos) {
+    long waitedMs = Duration.ofNanos(System.nanoTime() - sinceNanos).toMillis();
+    try {
+      return NewRegions.atlasKnownTo(side).region(side.region()).orElseThrow().partner().isEmpty()
+          || ClusterClient.connect(side)
+                  .document("node")
+                  .at("/mirror/lag_ms")
+                  .longValueOpt()
+                  .orElse(Long.MAX_VALUE)
+              < waitedMs;
+    } catch (UnreachableException _) {
+      return false;
+    }
+  }
+
+  private void await(Supplier<String> look, Duration patience, Consumer<String> eachLook) {
     boolean done =
         Polling.until(
             patience,
             () -> {
               LockSupport.parkNanos(LOOK_EVERY.toNanos());
-              awaited = look();
+              awaited = look.get();
               eachLook.accept(awaited);
               return awaited.isEmpty();
             });

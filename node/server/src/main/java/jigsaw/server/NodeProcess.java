@@ -287,6 +287,7 @@ public final class NodeProcess {
                     .thenCombine(node.missionTier().readThrough(), Boolean::logicalAnd),
             node.revocations()::ask,
             node.upgrades()::finalization,
+            node.upgrades()::resumption,
             node.administration(),
             node::guard,
             node::disk,

@@ -1,6 +1,7 @@
 package jigsaw.server;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,11 @@ import jigsaw.wire.Placement;
  * @param answers by node
  */
 public record RevocationGuard(String name, Map<Integer, Answer> answers) {
+  /**
+   * It begins each line of the outcome that would have been a refusal, but for {@code acceptLoss}.
+   */
+  public static final String ACCEPTED = "accepted: ";
+
   /** What one serving member of a Raft group takes for its voters. */
   public record View(String group, List<Integer> voters) {}
 
@@ -66,8 +72,7 @@ public record RevocationGuard(String name, Map<Integer, Answer> answers) {
                 }
                 changes.add("its stand-ins are revoked once their regions hear of it");
               });
-      acceptedRisks(current.placement(), acceptLoss)
-          .forEach(risk -> changes.add("accepted: " + risk));
+      acceptedRisks(current.placement(), acceptLoss).forEach(risk -> changes.add(ACCEPTED + risk));
       return new Outcome(outcome.next(), changes);
     };
   }
@@ -79,13 +84,15 @@ public record RevocationGuard(String name, Map<Integer, Answer> answers) {
           String.join("; ", findings.fatal) + ". Run 'jigsaw cluster ready', and try again");
     }
     if (!acceptLoss && !findings.risks.isEmpty()) {
-      throw new RefusedChangeException(
-          String.join("; ", findings.risks)
-              + ". Start the nodes that are down, and try again when they have caught up."
-              + " If %s is stolen or gone for good, --accept-loss revokes it anyway"
-                  .formatted(name));
+      throw new RefusedChangeException(refusalFor(name, findings.risks));
     }
     return findings.risks;
+  }
+
+  public static String refusalFor(String name, Collection<String> risks) {
+    return String.join("; ", risks)
+        + ". Start the nodes that are down, and try again when they have caught up."
+        + " If %s is stolen or gone for good, --accept-loss revokes it anyway".formatted(name);
   }
 
   /** Whether no further answer could matter. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.Mission;
@@ -14,11 +15,13 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.FormatSetting;
 import jigsaw.mission.control.Growth;
 import jigsaw.mission.control.KeyChanges;
+import jigsaw.mission.control.MissionApplication;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Outcome;
@@ -218,6 +221,51 @@ class AddedRegionTest {
     assertThatThrownBy(() -> Growth.begin("west", NEW).applyTo(hosting, 0))
         .hasMessageContainingAll("runs stand-ins", "'cluster hand-back far'");
     assertThat(Growth.begin("mid", NEW).applyTo(hosting, 0).changes()).isNotEmpty();
+  }
+
+  @Test
+  void standInsThatComeDuringTheSplitAreFoundByTheirNodes() {
+    regions.awaitMirrored("far");
+    regions.burn("n7", "n8", "n9");
+    regions.order("west", (now, _) -> new Outcome(now.withSetting("borrowed-name", ""), List.of()));
+    regions.order(regions.node("n1"), Growth.begin("west", NEW));
+    regions.takeOver("far", regions.node("n1"));
+    regions.order("far", Restores.resume());
+    boot();
+    regions.await("the new region", 30_000, () -> Growth.in(west()).isEmpty());
+    regions.world.runFor(5000);
+
+    assertThat(west().region()).isEqualTo("mid");
+    assertThat(regions.entryOf("far").host()).isEqualTo("mid");
+    regions.awaitMirrored("far");
+    regions.burn("n1", "n2", "n3");
+    regions.takeOver("far", regions.any(regions.entryOf("far").partner()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mid", "west"})
+  void neitherSideIsRenamedUntilTheSplit(String side) {
+    Administration.Change renaming =
+        new MissionApplication(
+            held -> {
+              Mission files = StatedMission.latest(held);
+              return files.withAgents(
+                  files.agents().stream()
+                      .map(
+                          row ->
+                              row.region().equals(side) ? row.withGroups(row.squad(), "vale") : row)
+                      .toList());
+            },
+            new FilesBasis.Overwrite(),
+            false,
+            MissionChanges.SOON);
+    long nowMs = regions.world.wallMs();
+    assertThat(renaming.applyTo(west(), nowMs).changes()).isNotEmpty();
+
+    order();
+
+    assertThatThrownBy(() -> renaming.applyTo(west(), nowMs))
+        .hasMessageContaining("region " + side + " cannot be renamed");
   }
 
   @Test

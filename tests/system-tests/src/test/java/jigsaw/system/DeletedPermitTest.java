@@ -5,11 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
-import jigsaw.core.sample.Borderland;
-import jigsaw.files.mission.MissionFiles;
-import jigsaw.files.text.Times;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,41 +16,41 @@ class DeletedPermitTest {
 
   @Test
   void itEndsWithItsLastRowWhicheverRegionPlansIt() throws Exception {
-    Path file = MissionFiles.write(Borderland.mission(), scratch.resolve("first"));
-    Files.writeString(
-        file,
-        Files.readString(file)
-            .replaceFirst("starts: .*", "starts: " + Times.format(System.currentTimeMillis())));
-    try (RunningRegions regions =
-        new RunningRegions(
-            scratch.resolve("c"), MissionFiles.read(file), List.of("west", "east"))) {
+    try (RunningRegions regions = operator().inTwoRegions()) {
       regions.up();
-      for (String name : List.of("job", "shift", "tour", "trip")) {
-        String grant = "permit add " + name + " --rule radio --from now --to +9h --place ";
-        give(grant + "west --agents w-1");
-        give(grant + "east --agents e-1 --as-of +2h");
-      }
+      plan("job --rule radio", "east");
+      plan("shift --rule jigsaw", "east");
+      plan("tour --rule radio", "far");
+      plan("trip --rule jigsaw", "far");
 
-      assertThat(give(deleting("job") + " --dry-run"))
+      assertThat(operator().give(deleting("job") + " --dry-run"))
           .containsPattern("east: ~ plan \\d+: without permit job");
-      assertThat(give(deleting("job") + " --region west"))
+      assertThat(operator().give(deleting("job") + " --region west"))
           .containsPattern("east: ~ plan \\d+: without permit job")
           .doesNotContain("without permit shift");
-      assertThat(give(deleting("shift") + " --from +1h"))
+      assertThat(operator().give(deleting("shift") + " --from +1h"))
           .containsPattern("east: ~ plan \\d+: without permit shift");
-      assertThat(give("permit end tour --region west"))
+      assertThat(operator().give("permit end tour --region west"))
           .containsPattern("east: ~ plan \\d+: without permit tour");
 
       String lastDeletion = deleting("trip");
       regions.processes("east").down();
-      Jigsaw.Outcome inOutage = Jigsaw.run(words(lastDeletion));
+      Jigsaw.Outcome inOutage = operator().attempt(lastDeletion);
       assertThat(inOutage.out()).contains("permit trip ends");
       assertThat(inOutage.err()).contains("has not reached east", "trip", "jigsaw permit end");
       assertThat(inOutage.status()).isEqualTo(4);
 
       regions.up();
-      assertThat(give("permit end trip")).containsPattern("~ plan \\d+: without permit trip");
+      assertThat(operator().give("permit end trip"))
+          .containsPattern("~ plan \\d+: without permit trip");
     }
+  }
+
+  /** Gives the permit in the west now, and plans it at that place of the east's. */
+  private void plan(String permit, String place) throws IOException, InterruptedException {
+    String grant = "permit add " + permit + " --from now --to +9h --place ";
+    operator().give(grant + "west --agents w-1");
+    operator().give(grant + place + " --agents e-1 --as-of +2h");
   }
 
   /** Exports the mission, deletes the permit's rows, and returns the command that applies that. */
@@ -69,14 +64,7 @@ class DeletedPermitTest {
     return "mission apply " + files.resolve("mission.yaml");
   }
 
-  private String give(String command) throws IOException, InterruptedException {
-    return Jigsaw.succeed(words(command));
-  }
-
-  private Object[] words(String command) {
-    return Stream.concat(
-            Stream.of(command.split(" ")),
-            Stream.of("--reason=a test", "--cluster=" + scratch.resolve("c")))
-        .toArray();
+  private BorderlandCommands operator() {
+    return new BorderlandCommands(scratch.resolve("c"));
   }
 }

@@ -31,7 +31,8 @@ public record Atlas(List<Region> regions, Ground ground) {
    * @param nodes those of its placement at {@code placementVersion}, so an index means the same
    * @param partner the region that mirrors it, or empty
    * @param epoch 0 until it is first taken over
-   * @param host the region whose processes run it: itself, unless it has been taken over
+   * @param host the region whose processes run it, as it last said: itself, unless it has been
+   *     taken over. A split may give that name to other nodes, so decisions ask {@link #hostsOf}
    * @param shownUntilMs the latest time until which an earlier epoch is known to have run, or 0
    * @param descent null if the cluster was made with it
    */
@@ -82,13 +83,6 @@ public record Atlas(List<Region> regions, Ground ground) {
           descent);
     }
 
-    /** Whether stand-ins on that other region's nodes serve it. */
-    public boolean isHostedBy(String other) {
-      return host.equals(other)
-          && !name.equals(other)
-          && nodes.stream().anyMatch(node -> node.isStandIn() && !node.isRevoked());
-    }
-
     public boolean isAfter(Region other) {
       return epoch != other.epoch ? epoch > other.epoch : placementVersion > other.placementVersion;
     }
@@ -109,6 +103,22 @@ public record Atlas(List<Region> regions, Ground ground) {
 
   public Optional<Region> region(String name) {
     return regions.stream().filter(region -> region.name.equals(name)).findFirst();
+  }
+
+  /** The regions whose nodes run that region's stand-ins; none if it runs on its own nodes. */
+  public List<String> hostsOf(Region hosted) {
+    return hosted.nodes.stream()
+        .filter(node -> node.isStandIn() && !node.isRevoked())
+        .map(node -> Placement.Node.certifiedAs(node.name()))
+        .flatMap(
+            process ->
+                regions.stream()
+                    .filter(
+                        one -> one.nodes.stream().anyMatch(node -> node.name().equals(process))))
+        .map(Region::name)
+        .filter(name -> !name.equals(hosted.name))
+        .distinct()
+        .toList();
   }
 
   public List<String> splitOffFrom(String name) {

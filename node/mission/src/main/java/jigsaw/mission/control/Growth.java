@@ -11,7 +11,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.region.Heirs;
 import jigsaw.core.region.MissionFork;
+import jigsaw.core.region.RosterRegion;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.Unicode;
@@ -162,6 +164,23 @@ public record Growth(String region, String rest, List<Integer> nodes, long halt,
     }
     if (!cause.isEmpty()) {
       throw new RefusedChangeException(cause);
+    }
+  }
+
+  /** The split looks for both its sides in the roster, by the names that they had at the order. */
+  static void refuseRenaming(Configuration current, Mission after) {
+    Growth growth = in(current).filter(one -> !one.split).orElse(null);
+    if (growth == null) {
+      return;
+    }
+    Heirs was = new Heirs(current.mission());
+    Heirs is = new Heirs(after);
+    for (RosterRegion side : RosterRegion.named(List.of(growth.region, growth.rest))) {
+      if (was.of(side).contains(side) && !is.of(side).contains(side)) {
+        throw new RefusedChangeException(
+            "region %s cannot be renamed while 'cluster add-region %s' is under way; finish that first"
+                .formatted(side.name(), growth.region));
+      }
     }
   }
 

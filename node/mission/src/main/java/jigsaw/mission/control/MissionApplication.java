@@ -85,6 +85,7 @@ public record MissionApplication(
         Amendment.ifAny(mission, edit.statedAfter(mission), edgeMs)
             .orElseThrow(() -> nothingToDo(current.mission(), notes));
     requireLeaveToRetire(mission, amendment.mission());
+    Growth.refuseRenaming(current, amendment.mission());
     ResumedBases.refuseMoves(mission, amendment.mission(), edgeMs);
     requireSoundPermits(mission, amendment.mission(), edgeMs);
     long earliestMs = Backdating.earliestMs(current, nowMs);
@@ -103,7 +104,8 @@ public record MissionApplication(
     changes.addAll(0, then.changes());
     Outcome whole = new Outcome(withRulesOfPlans(outcome.next(), stated), changes);
     return Plans.keepingPlansSound(
-        current, EndedPermits.leftOutOfPlans(mission, whole, edgeMs, current.revision() + 1, keptPermits));
+        current,
+        EndedPermits.leftOutOfPlans(mission, whole, edgeMs, current.revision() + 1, keptPermits));
   }
 
   /**

@@ -2,7 +2,7 @@ package jigsaw.mission.control;
 
 /** Mission files state what is already so. */
 public final class NothingToChangeException extends RefusedChangeException {
-  NothingToChangeException(String message) {
+  public NothingToChangeException(String message) {
     super(message);
   }
 }

@@ -51,7 +51,8 @@ public record PermitEnd(String name, long fromMs) implements Administration.Chan
 
   /**
    * Takes the permit out of the plans for after that window's edge, and leaves the places alone. It
-   * does so at once, since the region has no change of its own that could do it when the time comes.
+   * does so at once, since the region has no change of its own that could do it when the time
+   * comes.
    */
   public static Administration.Change onlyInPlans(String name, long edgeMs) {
     return MissionChanges.refusing((current, _) -> withoutInPlans(name, current, edgeMs));

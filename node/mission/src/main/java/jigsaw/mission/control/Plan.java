@@ -1,11 +1,11 @@
 package jigsaw.mission.control;
 
-import java.util.TreeSet;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import jigsaw.core.change.MissionEdit;

@@ -1,12 +1,12 @@
 package jigsaw.mission.control;
 
-import java.util.Set;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -139,7 +139,12 @@ public final class Plans {
    * @param changes what it will do, for a person
    */
   static Outcome add(
-      Configuration current, MissionEdit edit, long fromMs, long nowMs, Set<String> keptPermits, List<String> changes) {
+      Configuration current,
+      MissionEdit edit,
+      long fromMs,
+      long nowMs,
+      Set<String> keptPermits,
+      List<String> changes) {
     Mission mission = current.mission();
     Roster roster = new Roster(mission);
     Predicate<MissionItem> isNew =

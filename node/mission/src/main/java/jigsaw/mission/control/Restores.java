@@ -114,7 +114,8 @@ public final class Restores {
           doubtSinceMs(current)
               .orElseThrow(() -> new RefusedChangeException("no restore is in doubt"));
       Configuration next =
-          current.withSetting(SUSPENDED, Long.toString(accessSuspendedBeforeMs(current.settings())));
+          current.withSetting(
+              SUSPENDED, Long.toString(accessSuspendedBeforeMs(current.settings())));
       return new Outcome(
           Succession.resumed(next.withSetting(DOUBT, ""), nowMs),
           List.of("verdicts since " + Instant.ofEpochMilli(sinceMs) + " go by the present orders"));

@@ -85,7 +85,9 @@ public final class PermitEndings {
     return after.regionsWith(ending.getPermit(), span -> span.getFromMs() > ending.getAtMs());
   }
 
-  /** The permits that the order takes from one region's last place, while another still has them. */
+  /**
+   * The permits that the order takes from one region's last place, while another still has them.
+   */
   public SortedSet<String> kept() {
     Set<PermitEnding> known = Set.copyOf(before.endings);
     return after.endings.stream()

@@ -1,13 +1,13 @@
 package jigsaw.mission.neighbour;
 
-import jigsaw.mission.control.PermitTimeline;
-import jigsaw.core.bytes.FormatChange;
 import java.util.Collection;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.spec.Mission;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.PermitTimeline;
 import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.schema.orders.ShareRehearsal;

@@ -1,6 +1,5 @@
 package jigsaw.operator.access;
 
-import jigsaw.mission.control.NothingToChangeException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
@@ -18,6 +17,7 @@ import jigsaw.files.text.Json;
 import jigsaw.mission.atlas.RegionMessages;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.NothingToChangeException;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.schema.view.StoredPerson;
@@ -69,7 +69,9 @@ public final class People {
     return new People(this, Suspension.NONE);
   }
 
-  /** Whether the name's token or sign-on grant waits for {@link #confirming}, after lost history. */
+  /**
+   * Whether the name's token or sign-on grant waits for {@link #confirming}, after lost history.
+   */
   public boolean isSuspended(String name) {
     return !name.equals(PROVIDER)
         && !lacksToken(name)
@@ -93,7 +95,8 @@ public final class People {
     return warrant.changedMs().entrySet().stream()
         .anyMatch(
             word ->
-                !word.getKey().equals(PROVIDER) && suspension.covers(word.getKey(), word.getValue()));
+                !word.getKey().equals(PROVIDER)
+                    && suspension.covers(word.getKey(), word.getValue()));
   }
 
   /** Whether a token has that name, or has had it. */
@@ -122,7 +125,11 @@ public final class People {
   /** Empty if none of the groups has a role. */
   public Optional<Grants> inGroups(String name, List<String> groups) {
     List<StoredPerson> grants =
-        groups.stream().flatMap(group -> held(nameOfGroup(group)).stream()).filter(one -> !isSuspended(one.getName())).distinct().toList();
+        groups.stream()
+            .flatMap(group -> held(nameOfGroup(group)).stream())
+            .filter(one -> !isSuspended(one.getName()))
+            .distinct()
+            .toList();
     return grants.isEmpty()
         ? Optional.empty()
         : Optional.of(

@@ -33,7 +33,8 @@ final class Suspension {
   }
 
   boolean covers(String name, long grantedMs) {
-    return grantedMs < beforeMs && !confirmationOf(grantedMs).equals(settings.get(CONFIRMED + name));
+    return grantedMs < beforeMs
+        && !confirmationOf(grantedMs).equals(settings.get(CONFIRMED + name));
   }
 
   Configuration confirming(Configuration current, String name, long grantedMs) {

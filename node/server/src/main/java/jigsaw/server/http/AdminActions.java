@@ -34,7 +34,7 @@ final class AdminActions {
     MissionActions.addTo(actions);
     MirrorEndpoints.addTo(actions, services);
     NodeActions.addTo(actions, services);
-    RestoreActions.addTo(actions);
+    RestoreActions.addTo(actions, services);
     RetentionActions.addTo(actions);
     SecretActions.addTo(actions, services);
     StintActions.addTo(actions, services);

@@ -32,6 +32,7 @@ import jigsaw.squad.query.TierStatus;
  * @param readThrough reads its segments and ledgers again, and says whether they were whole
  * @param revocations asks the other nodes whether they can do without the one of that name
  * @param finalization see {@link jigsaw.server.release.Upgrades#finalization}
+ * @param resumption see {@link jigsaw.server.release.Upgrades#resumption}
  * @param awaited what the node lacks before it serves, for a person; empty once it does
  */
 public record NodeServices(
@@ -52,6 +53,7 @@ public record NodeServices(
     Supplier<CompletableFuture<Boolean>> readThrough,
     Function<String, CompletableFuture<RevocationGuard>> revocations,
     Function<Boolean, CompletableFuture<Administration.Change>> finalization,
+    Supplier<CompletableFuture<Administration.Change>> resumption,
     Administration administration,
     Supplier<Optional<RegionGuard>> guard,
     Function<String, Disk> disks,

@@ -1,8 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.schema.orders.PermitEnding;
-import jigsaw.mission.neighbour.PermitEndings;
-import java.util.stream.Stream;
 import io.javalin.http.HttpStatus;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.FormatChange;
 import jigsaw.files.text.Json;
 import jigsaw.mission.atlas.RegionCalls;
@@ -25,7 +23,9 @@ import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.StintOrders;
+import jigsaw.mission.neighbour.PermitEndings;
 import jigsaw.mission.neighbour.ShareRehearsals;
+import jigsaw.schema.orders.PermitEnding;
 import jigsaw.schema.orders.RoutedAnswer;
 import jigsaw.schema.orders.RoutedOrder;
 import jigsaw.schema.orders.ShareRehearsal;
@@ -198,7 +198,9 @@ final class OrderRound {
     ObjectNode own = fields.deepCopy().without("seen");
     own.put(MissionActions.ENDS_PERMIT, ending.getPermit());
     if (!dryRun) {
-      own.put("id", "%s.%s.%d".formatted(own.path("id").asString(), ending.getPermit(), ending.getAtMs()));
+      own.put(
+          "id",
+          "%s.%s.%d".formatted(own.path("id").asString(), ending.getPermit(), ending.getAtMs()));
     }
     RoutedOrder order =
         orderWith(own).toBuilder().setShare(StoredShare.newBuilder().setEnding(ending)).build();

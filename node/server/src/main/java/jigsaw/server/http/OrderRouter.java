@@ -1,7 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.schema.orders.PermitEnding;
-import jigsaw.core.bytes.FormatChange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,6 +14,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionPatch;
 import jigsaw.core.region.MissionParts;
@@ -33,6 +32,7 @@ import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.neighbour.MissionDivision;
 import jigsaw.mission.neighbour.MissionSurvey;
 import jigsaw.operator.alert.AlertRoute;
+import jigsaw.schema.orders.PermitEnding;
 import jigsaw.schema.orders.StoredShare;
 import jigsaw.schema.orders.SurveyAnswer;
 import tools.jackson.databind.JsonNode;

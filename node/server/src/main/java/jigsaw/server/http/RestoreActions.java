@@ -7,7 +7,6 @@ import jigsaw.client.Withdrawals;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.KeyChanges;
 import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.Restores;
 import jigsaw.server.takeover.LostWithdrawals;
 import jigsaw.wire.keys.RevokedKeys;
 import tools.jackson.databind.JsonNode;
@@ -16,8 +15,9 @@ import tools.jackson.databind.JsonNode;
 final class RestoreActions {
   private RestoreActions() {}
 
-  static void addTo(Map<String, AdminEndpoints.Action> actions) {
-    actions.put("restore-resume", AdminActions.of(_ -> Restores.resume()));
+  static void addTo(Map<String, AdminEndpoints.Action> actions, NodeServices services) {
+    actions.put(
+        "restore-resume", AdminActions.of(_ -> Reply.awaitSilently(services.resumption().get())));
     actions.put(
         "access-recall",
         AdminActions.of(

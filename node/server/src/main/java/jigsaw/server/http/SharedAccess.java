@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.mission.control.Succession;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Restores;
+import jigsaw.mission.control.Succession;
 import jigsaw.operator.access.People;
 import jigsaw.server.SharedTokens;
 import tools.jackson.databind.JsonNode;
@@ -53,7 +53,9 @@ final class SharedAccess {
   }
 
   /**
-   * False while the list may be from before a removal: a disk may come back old, and nodes that have been taken over hear of no more orders. After a restore, {@link People} suspends the names.
+   * False while the list may be from before a removal: a disk may come back old, and nodes that
+   * have been taken over hear of no more orders. After a restore, {@link People} suspends the
+   * names.
    */
   boolean knowsRemovals() {
     return hasBeenConfirmed() && Succession.stoppedMs(administration.current()).isEmpty();

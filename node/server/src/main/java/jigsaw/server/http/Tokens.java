@@ -1,6 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.mission.control.Restores;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import jigsaw.client.OperatorTokens;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Restores;
 import jigsaw.operator.access.Grants;
 import jigsaw.operator.access.People;
 import jigsaw.operator.access.Person;
@@ -102,7 +102,9 @@ final class Tokens {
     request.attribute(CALLER, grantsOf(request).as(Rights.roleFor(request)));
   }
 
-  /** Until the region has resumed, a reader waits, so that a confirmation can still find it running. */
+  /**
+   * Until the region has resumed, a reader waits, so that a confirmation can still find it running.
+   */
   private ApiException suspended(Context request) {
     if (isInDoubt) {
       return ApiException.unavailable(SUSPENDED);

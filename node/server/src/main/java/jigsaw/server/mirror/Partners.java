@@ -34,7 +34,9 @@ public final class Partners {
   /** The region's own entry as it should be, after a take-over of it or of its partner. */
   static Atlas.Region proper(Configuration configuration) {
     Atlas.Region own = own(configuration);
-    String host = inService(own).anyMatch(Placement.Node::isStandIn) ? own.host() : own.name();
+    List<String> hosts = configuration.atlas().hostsOf(own);
+    String stated = inService(own).anyMatch(Placement.Node::isStandIn) ? own.host() : own.name();
+    String host = hosts.isEmpty() || hosts.contains(stated) ? stated : hosts.getFirst();
     return new Atlas.Region(
         own.name(),
         own.nodes(),

@@ -85,22 +85,35 @@ final class ReleaseSurvey {
 
   /** Asks every region's nodes. It fails if a region is away. */
   CompletableFuture<List<NodeRelease>> ofCluster(int bindToFormat) {
+    return joined(
+        Stream.concat(Stream.of(ofRegion(bindToFormat)), ofEachOtherRegion(bindToFormat)));
+  }
+
+  /** Asks the other regions' nodes. A region that is away is left out. */
+  CompletableFuture<List<NodeRelease>> ofOtherRegions() {
+    return joined(ofEachOtherRegion(0).map(nodes -> nodes.exceptionally(_ -> List.of())));
+  }
+
+  private Stream<CompletableFuture<List<NodeRelease>>> ofEachOtherRegion(int bindToFormat) {
     byte[] question =
         ReleaseQuestion.newBuilder().setBindToFormat(bindToFormat).build().toByteArray();
-    CompletableFuture<List<NodeRelease>> all = ofRegion(bindToFormat);
-    for (String other : regions.links().others()) {
-      all =
-          all.thenCombine(
-              regions.call(other, SERVICE, question, REGION_PATIENCE_MS),
-              (some, answer) ->
-                  Stream.concat(
-                          some.stream(),
-                          RegionMessages.parse(RegionReleases.parser(), answer)
-                              .getNodesList()
-                              .stream())
-                      .toList());
-    }
-    return all;
+    return regions.links().others().stream()
+        .map(
+            other ->
+                regions
+                    .call(other, SERVICE, question, REGION_PATIENCE_MS)
+                    .thenApply(
+                        answer ->
+                            RegionMessages.parse(RegionReleases.parser(), answer).getNodesList()));
+  }
+
+  private static CompletableFuture<List<NodeRelease>> joined(
+      Stream<CompletableFuture<List<NodeRelease>>> parts) {
+    return parts.reduce(
+        CompletableFuture.completedFuture(List.of()),
+        (all, next) ->
+            all.thenCombine(
+                next, (some, more) -> Stream.concat(some.stream(), more.stream()).toList()));
   }
 
   /** Asks this node's own region. A node that stays silent is listed with no release. */

@@ -10,7 +10,9 @@ import jigsaw.mission.atlas.RegionCalls;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.FormatSetting;
+import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.mission.control.Restores;
 import jigsaw.schema.release.NodeRelease;
 
 /**
@@ -69,6 +71,28 @@ public final class Upgrades {
                     : survey
                         .ofCluster(order.format())
                         .thenApply(nodes -> Finalization.of(order.format(), nodes)));
+  }
+
+  /**
+   * Gives the order {@code cluster resume}. A backup or a mirror may be from before the last {@code
+   * finalize}, and a region that decided in the earlier format could contradict the verdicts that
+   * it gave in the later. So the order is refused while a region that answers is ahead of this one.
+   */
+  public CompletableFuture<Administration.Change> resumption() {
+    return survey
+        .ofOtherRegions()
+        .thenApply(nodes -> nodes.stream().mapToInt(NodeRelease::getFormatInUse).max().orElse(0))
+        .thenApply(
+            format ->
+                (current, nowMs) -> {
+                  Outcome resumed = Restores.resume().applyTo(current, nowMs);
+                  if (FormatSetting.of(current) < format) {
+                    throw new RefusedChangeException(
+                        "its data has format %d, and another region has been finalized at format %d. Run 'jigsaw cluster finalize', and then resume"
+                            .formatted(FormatSetting.of(current), format));
+                  }
+                  return resumed;
+                });
   }
 
   private NodeRelease.Builder answer(int bindToFormat) {

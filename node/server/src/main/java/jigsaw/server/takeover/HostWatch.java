@@ -49,7 +49,7 @@ final class HostWatch {
   private CompletableFuture<byte[]> takeSpare(RegionLinks.Sender from, byte[] request) {
     Configuration known = control.current();
     Placement.Node offer = Atlas.nodeOf(RegionMessages.parse(StoredAddress.parser(), request));
-    if (!Partners.own(known).isHostedBy(from.region())
+    if (!known.atlas().hostsOf(Partners.own(known)).contains(from.region())
         || known.atlas().region(from.region()).stream()
             .flatMap(Partners::inService)
             .noneMatch(

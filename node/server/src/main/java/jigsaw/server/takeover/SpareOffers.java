@@ -9,6 +9,7 @@ import jigsaw.mission.control.Control;
 import jigsaw.mission.control.Growth;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.StandInMoves;
+import jigsaw.server.mirror.Partners;
 import jigsaw.wire.Placement;
 
 /**
@@ -48,7 +49,7 @@ final class SpareOffers {
     Placement.Node own = known.placement().nodes().get(self);
     for (Atlas.Region region : known.atlas().regions()) {
       if (!own.isStandIn()
-          && region.isHostedBy(known.region())
+          && Partners.atlasOf(known).hostsOf(region).contains(known.region())
           && StandInMoves.wantsSpareOn(own.name(), region.nodes())) {
         StandInPorts.on(own.host(), known, 0)
             .filter(host::hasFreePorts)

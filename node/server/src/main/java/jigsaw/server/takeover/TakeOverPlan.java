@@ -152,7 +152,7 @@ record TakeOverPlan(
             current.atlas());
     List<String> changes = new ArrayList<>();
     changes.add(
-        lost.isHostedBy(current.region())
+        Partners.atlasOf(current).hostsOf(lost).contains(current.region())
             ? "region %s goes on from the stand-ins that are left".formatted(lost.name())
             : "region %s goes on from its mirror, which has all up to %s"
                 .formatted(lost.name(), Instant.ofEpochMilli(throughMs)));

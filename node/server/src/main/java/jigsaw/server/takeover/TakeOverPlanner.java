@@ -103,7 +103,7 @@ public final class TakeOverPlanner {
                   ? "the cluster has no region named " + region
                   : stillAnswers(region, nodes.links().own())));
     }
-    boolean again = lost.isHostedBy(known.region());
+    boolean again = Partners.atlasOf(known).hostsOf(lost).contains(known.region());
     if (again && !FormatChange.STAND_INS_MOVE.isInUse()) {
       return CompletableFuture.completedFuture(
           refusal(

@@ -131,7 +131,8 @@ class PermitEndingsTest {
           .forEach(other -> commit(other, PermitEnd.onlyInPlans("job", ending.getAtMs())));
     }
     commit(
-        region, new MissionApplication(_ -> files, basis, false, fromMs, Set.copyOf(permits.kept())));
+        region,
+        new MissionApplication(_ -> files, basis, false, fromMs, Set.copyOf(permits.kept())));
   }
 
   private void commit(String region, Administration.Change change) {

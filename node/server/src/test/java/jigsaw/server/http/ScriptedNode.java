@@ -24,6 +24,7 @@ import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.Restores;
 import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.mission.ledger.RecordCodec;
 import jigsaw.mission.query.AwaitedAgents;
@@ -100,6 +101,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         name ->
             CompletableFuture.completedFuture(new RevocationGuard(name, Map.of(0, HOLDS_NO_SQUAD))),
         _ -> CompletableFuture.completedFuture((current, _) -> new Outcome(current, List.of())),
+        () -> CompletableFuture.completedFuture(Restores.resume()),
         this,
         Optional::empty,
         disks,

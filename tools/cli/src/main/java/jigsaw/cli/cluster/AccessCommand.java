@@ -1,12 +1,12 @@
 package jigsaw.cli.cluster;
 
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.ArrayList;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.ReadOptions;
@@ -228,7 +228,8 @@ public final class AccessCommand {
         for (JsonNode person : access.path("people")) {
           List<String> where = suspended.getOrDefault(person.path("name").asString(), List.of());
           if (!where.isEmpty()) {
-            where.forEach(((ObjectNode) person).put("suspended", true).putArray("suspended_in")::add);
+            where.forEach(
+                ((ObjectNode) person).put("suspended", true).putArray("suspended_in")::add);
           }
           if (json) {
             out.data(person.toString());
@@ -244,8 +245,7 @@ public final class AccessCommand {
                     .formatted(
                         person.path("name").asString(),
                         person.path("role").asString(),
-                        (regions.isEmpty() ? "all regions" : regions)
-                            + stateOf(person, where)));
+                        (regions.isEmpty() ? "all regions" : regions) + stateOf(person, where)));
           }
         }
       }

@@ -1,17 +1,21 @@
 package jigsaw.cli.cluster;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
+import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
 import jigsaw.client.RegionAddition;
 import jigsaw.client.Settling;
+import jigsaw.client.UnreachableException;
 import jigsaw.files.text.Json;
 import jigsaw.net.Authority;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,6 +42,13 @@ final class AddRegionCommand implements Callable<Integer> {
           "The first port on each host. Default: the next after that host's nodes, or 7400.")
   private int basePort;
 
+  @Option(
+      names = "--backup",
+      paramLabel = "DIR",
+      description =
+          "A new folder for the backup that it takes at the end. Default: one in the cluster's backups/.")
+  private @Nullable Path backup;
+
   private String said = "";
 
   @Override
@@ -47,6 +58,11 @@ final class AddRegionCommand implements Callable<Integer> {
     // Read first, so that no node is added whose folder cannot be written.
     Authority authority = order.folder().authority();
     order.folder().requireClustersTokens();
+    Path copy =
+        backup != null
+            ? backup
+            : order.folder().path().resolve("backups/add-region-" + System.currentTimeMillis());
+    Backups backups = new Backups(order, copy, false);
     RegionAddition addition = new RegionAddition(order.folder(), region.getKey());
     List<String> nodes = addition.nodesOrdered(region.getValue());
     long revision = 0;
@@ -68,8 +84,29 @@ final class AddRegionCommand implements Callable<Integer> {
       revokeDrained(addition);
       System.err.printf(
           "Region %s runs on %s.%n", Output.printable(region.getKey()), String.join(", ", nodes));
+      List<ClusterFolder> sides = addition.sidesOfSplit(nodes.getFirst());
+      backUp(sides, backups);
+      System.err.printf(
+          "Earlier backups cannot restore these nodes alone. Keep %s, with a copy of the cluster's folder.%n",
+          copy);
+      addition.awaitMirrors(sides, patience.length(), this::say);
     }
     return 0;
+  }
+
+  private void backUp(List<ClusterFolder> sides, Backups backups) {
+    try {
+      for (ClusterFolder side : sides) {
+        side.remember(Settling.await(side, patience.length(), List.of()));
+        side.catchUp(1);
+        order.in(side);
+        backups.backUp(List.of());
+      }
+      backups.requireWhole();
+    } catch (UnreachableException e) {
+      throw new UnreachableException(
+          "Not finished: no backup has the new region yet, so run this again. " + e.getMessage());
+    }
   }
 
   private static ObjectNode fieldsOf(String region, List<Placement.Node> nodes) {

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.RegionOption;
@@ -15,11 +14,9 @@ import jigsaw.client.ClusterFolder;
 import jigsaw.client.HomeFinder;
 import jigsaw.client.LocalCluster;
 import jigsaw.client.NewFolders;
-import jigsaw.client.NodeBackup;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.Settling;
 import jigsaw.client.StrandedAgents;
-import jigsaw.client.UnreachableException;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.net.Authority;
@@ -133,12 +130,7 @@ final class ClusterNodeCommands {
     @Override
     public Integer call() throws InterruptedException {
       order.atHomeOfNode(name);
-      HostedStandIns.revoke(order, name, acceptLoss);
       ClusterFolder folder = order.folder();
-      List<Placement.Node> nodes =
-          ClusterClient.connect(folder).nodes().stream()
-              .map(node -> node.name().equals(name) ? node.revoked() : node)
-              .toList();
       folder.requireClustersTokens();
       if (!folder.sendsItsAdminToken()) {
         throw new InputException(
@@ -146,6 +138,11 @@ final class ClusterNodeCommands {
             0,
             "this order ends every named token, yours too. Give it with the folder's admin token, and your name as --who");
       }
+      HostedStandIns.revoke(order, name, acceptLoss);
+      List<Placement.Node> nodes =
+          ClusterClient.connect(folder).nodes().stream()
+              .map(node -> node.name().equals(name) ? node.revoked() : node)
+              .toList();
       // Whoever has the node may have kept the token of any order that it was sent.
       String admin = folder.newToken(nodes);
       ObjectNode fields = Json.MAPPER.createObjectNode().put("name", name);
@@ -265,63 +262,19 @@ final class ClusterNodeCommands {
 
     @Override
     public Integer call() {
-      NodeBackup.requireNew(backup);
-      List<String> failures = new ArrayList<>();
+      Backups copies = new Backups(order, backup, acceptLoss);
       if (names.isEmpty()) {
-        order.inEachRegion(() -> backUp(List.of(), failures));
+        order.inEachRegion(() -> copies.backUp(List.of()));
       } else {
         HomeFinder.ofNodes(order.folder(), names)
             .forEach(
                 (region, own) -> {
                   order.in(region);
-                  backUp(own, failures);
+                  copies.backUp(own);
                 });
       }
-      if (!failures.isEmpty()) {
-        throw new UnreachableException(String.join("\n", failures));
-      }
+      copies.requireWhole();
       return 0;
-    }
-
-    private void backUp(List<String> named, List<String> failures) {
-      try {
-        Placement first = placement();
-        copy(first, named, failures);
-        if (named.isEmpty() && NodeBackup.mayMissASet(first, placement())) {
-          failures.add(
-              "squads or shards moved meanwhile, so %s may lack them. Run 'jigsaw cluster ready', and back up again"
-                  .formatted(backup));
-        }
-      } catch (UnreachableException e) {
-        failures.add(String.valueOf(e.getMessage()));
-      }
-    }
-
-    private Placement placement() {
-      return ClusterClient.connect(order.folder()).placement();
-    }
-
-    private void copy(Placement placement, List<String> named, List<String> failures) {
-      for (int node : chosen(placement, named)) {
-        Path copy = backup.resolve(placement.nodes().get(node).name());
-        try {
-          order.backUp(node, copy, acceptLoss);
-          System.err.println((order.dryRun() ? "Would write " : "Wrote ") + copy);
-        } catch (UnreachableException e) {
-          failures.add(String.valueOf(e.getMessage()));
-        }
-      }
-    }
-
-    private static int[] chosen(Placement placement, List<String> names) {
-      for (String name : names) {
-        if (placement.indexOf(name) < 0) {
-          throw new InputException(name, 0, "the cluster has no node of that name");
-        }
-      }
-      return names.isEmpty()
-          ? IntStream.range(0, placement.nodes().size()).filter(placement::holdsAnything).toArray()
-          : names.stream().distinct().mapToInt(placement::indexOf).toArray();
     }
   }
 

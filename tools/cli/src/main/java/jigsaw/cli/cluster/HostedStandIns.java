@@ -11,6 +11,9 @@ import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
 import jigsaw.files.text.Json;
 import jigsaw.mission.control.Duties;
+import jigsaw.server.RevocationGuard;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The stand-ins that a stolen node runs. They must be shut out before any new token is made. */
 final class HostedStandIns {
@@ -27,16 +30,15 @@ final class HostedStandIns {
    */
   static void revoke(OrderOptions order, String host, boolean acceptLoss) {
     ClusterFolder home = order.folder();
-    for (Duties.StandIn standIn : on(host, home)) {
+    List<Duties.StandIn> standIns = on(host, home);
+    if (!standIns.isEmpty()) {
+      rehearseHost(order, host, acceptLoss);
+    }
+    for (Duties.StandIn standIn : standIns) {
       order.in(home.region(standIn.region()));
       order.shun(standIn.name());
       try {
-        order.sendAndKeep(
-            "node-revoke",
-            Json.MAPPER
-                .createObjectNode()
-                .put("name", standIn.name())
-                .put("accept_loss", acceptLoss));
+        order.sendAndKeep("node-revoke", fieldsOf(standIn.name(), acceptLoss));
         var _ =
             Polling.until(NEWS_PATIENCE, () -> order.dryRun() || !on(host, home).contains(standIn));
       } catch (UnreachableException | RefusedException failure) {
@@ -53,6 +55,30 @@ final class HostedStandIns {
       }
       order.in(home);
     }
+  }
+
+  /**
+   * A refused command must leave the stand-ins as they are. While the host still runs them, only a
+   * rehearsal that accepts the loss gets as far as its other risks.
+   */
+  private static void rehearseHost(OrderOptions order, String host, boolean acceptLoss) {
+    order.shun(host);
+    List<String> risks =
+        order
+            .rehearse("node-revoke", fieldsOf(host, true))
+            .path("changes")
+            .valueStream()
+            .map(JsonNode::asString)
+            .filter(line -> line.startsWith(RevocationGuard.ACCEPTED))
+            .map(line -> line.substring(RevocationGuard.ACCEPTED.length()))
+            .toList();
+    if (!acceptLoss && !risks.isEmpty()) {
+      throw new RefusedException(RevocationGuard.refusalFor(host, risks));
+    }
+  }
+
+  private static ObjectNode fieldsOf(String node, boolean acceptLoss) {
+    return Json.MAPPER.createObjectNode().put("name", node).put("accept_loss", acceptLoss);
   }
 
   private static List<Duties.StandIn> on(String host, ClusterFolder home) {

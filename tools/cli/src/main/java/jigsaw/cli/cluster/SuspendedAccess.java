@@ -1,6 +1,5 @@
 package jigsaw.cli.cluster;
 
-import jigsaw.cli.io.RepeatCommand;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import jigsaw.cli.io.Output;
+import jigsaw.cli.io.RepeatCommand;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.RefusedException;
@@ -64,7 +64,8 @@ final class SuspendedAccess {
           Output.printable(
               "note: %s does not say which names it has suspended: %s"
                   .formatted(
-                      region.region().isEmpty() ? "the cluster" : region.region(), e.getMessage())));
+                      region.region().isEmpty() ? "the cluster" : region.region(),
+                      e.getMessage())));
       return List.of();
     }
     return people

@@ -86,10 +86,12 @@ final class TakeOverCommand implements Callable<Integer> {
   private static String partnerOf(ClusterFolder lost) {
     Atlas.Region entry = RegionSearch.latest(lost);
     String partner = entry.partner();
-    if (entry.isHostedBy(entry.host())
-        && (partner.isEmpty() || answers(lost.region(entry.host())))) {
-      return entry.host();
-    } else if (partner.isEmpty()) {
+    for (String host : lost.latestAtlas().hostsOf(entry)) {
+      if (partner.isEmpty() || answers(lost.region(host))) {
+        return host;
+      }
+    }
+    if (partner.isEmpty()) {
       throw new InputException(lost.region(), 0, "no region mirrors it. Restore it from a backup");
     }
     return partner;

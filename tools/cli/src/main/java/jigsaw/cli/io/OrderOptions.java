@@ -275,6 +275,11 @@ public final class OrderOptions {
     }
   }
 
+  /** What the order would change. It prints nothing, and fails as the order would. */
+  public ObjectNode rehearse(String action, ObjectNode fields) {
+    return client().dryRun(action, withRegion(fields));
+  }
+
   /** Sends the order, prints what it changed, and returns that. */
   public ObjectNode send(String action, ObjectNode fields) {
     AdminClient client = client();

@@ -2,6 +2,7 @@ package jigsaw.cli.mission;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +94,11 @@ final class MissionApplyCommand implements Callable<Integer> {
     long history = node.path("history").asLong(0);
     JsonNode since = node.path("restore_doubt_since");
     long sinceMs = since.isMissingNode() ? Long.MAX_VALUE : Times.parse(since.asString());
-    Predicate<SeenFile.Applied> mayBeLost = one -> one.history() != history && one.atMs() > sinceMs;
+    PlanFates fates = PlanFates.of(seen.map(SeenFile::plans).orElse(List.of()), folder);
+    Predicate<SeenFile.Applied> mayBeLost =
+        one ->
+            (one.history() != history && one.atMs() > sinceMs)
+                || !Collections.disjoint(one.plans(), fates.cancelled());
     Optional<Map<MissionItem, List<String>>> edited =
         seen.map(known -> known.editedBy(stated, mayBeLost));
     // What the folder last knew of a region that is away may lack just what is to be overwritten.
@@ -135,7 +140,13 @@ final class MissionApplyCommand implements Callable<Integer> {
     }
     if (!order.dryRun()) {
       seen.orElseGet(() -> SeenFile.of(StatedMission.latest(current)))
-          .after(stated, mayBeLost, history, Times.parse(entries.getLast().path("at").asString()))
+          .after(
+              stated,
+              mayBeLost,
+              history,
+              Times.parse(entries.getLast().path("at").asString()),
+              entries.stream().flatMap(entry -> PlanFates.madeBy(entry).stream()).toList())
+          .withoutPlans(fates.carriedOut())
           .writeBeside(file, cluster, stated.version());
       (regional ? entries : List.of(entries.getLast())).forEach(folder::catchUp);
       UnreachedPlans.requireNone(entries);

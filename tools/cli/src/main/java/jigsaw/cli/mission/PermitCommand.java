@@ -222,17 +222,18 @@ public final class PermitCommand {
           named("permit", name, PermitsFile.rowsOf(held.rules()), row -> row.permit().name())
               .permit()
               .name();
-      answers.addAll(restate(
-          order,
-          asOf,
-          held,
-          rule ->
-              rule.withEachPlace(
-                  place ->
-                      place.withPermits(
-                          place.terms().permits().stream()
-                              .filter(one -> !one.name().equals(meant))
-                              .toList()))));
+      answers.addAll(
+          restate(
+              order,
+              asOf,
+              held,
+              rule ->
+                  rule.withEachPlace(
+                      place ->
+                          place.withPermits(
+                              place.terms().permits().stream()
+                                  .filter(one -> !one.name().equals(meant))
+                                  .toList()))));
     }
   }
 

@@ -31,15 +31,42 @@ import tools.jackson.databind.node.ObjectNode;
  * otherwise now is their author's edit. It lies beside them, so that it goes with every copy.
  *
  * @param seen each item's digest
- * @param applied the folder's latest orders, oldest first. A restore may undo them
+ * @param applied the folder's latest orders, oldest first. A restore may undo them, and so may the
+ *     cancelling of a plan
  */
 record SeenFile(Map<MissionItem, List<String>> seen, List<SeenFile.Applied> applied) {
   static final String NAME = "mission.seen";
   private static final List<String> ABSENT = List.of(MissionItems.ABSENT);
   private static final int MOST_APPLIED = 100;
 
-  /** One order, with what each item that it edited was before. */
-  record Applied(long history, long atMs, Map<MissionItem, List<String>> replaced) {}
+  /**
+   * One order, with what each item that it edited was before.
+   *
+   * @param plans those that it made, until they are known to have been carried out
+   */
+  record Applied(
+      long history,
+      long atMs,
+      Map<MissionItem, List<String>> replaced,
+      List<PlanFates.Plan> plans) {}
+
+  List<PlanFates.Plan> plans() {
+    return applied.stream().flatMap(order -> order.plans.stream()).toList();
+  }
+
+  SeenFile withoutPlans(Set<PlanFates.Plan> carriedOut) {
+    return new SeenFile(
+        seen,
+        applied.stream()
+            .map(
+                order ->
+                    new Applied(
+                        order.history,
+                        order.atMs,
+                        order.replaced,
+                        order.plans.stream().filter(plan -> !carriedOut.contains(plan)).toList()))
+            .toList());
+  }
 
   static SeenFile of(Mission stated) {
     MissionItems items = MissionItems.of(stated);
@@ -97,6 +124,12 @@ record SeenFile(Map<MissionItem, List<String>> seen, List<SeenFile.Applied> appl
     for (Applied order : applied) {
       ObjectNode one = orders.addObject().put("history", order.history).put("at", order.atMs);
       one.set("replaced", ItemDigests.write(order.replaced));
+      for (PlanFates.Plan plan : order.plans) {
+        one.withArrayProperty("plans")
+            .addObject()
+            .put("region", plan.region())
+            .put("plan", plan.number());
+      }
     }
     Path folder = Objects.requireNonNull(missionFile.toAbsolutePath().getParent());
     try {
@@ -133,9 +166,14 @@ record SeenFile(Map<MissionItem, List<String>> seen, List<SeenFile.Applied> appl
   }
 
   /** Once the files have been applied, in an order that stands for any that may have been lost. */
-  SeenFile after(Mission stated, Predicate<Applied> mayBeLost, long history, long atMs) {
+  SeenFile after(
+      Mission stated,
+      Predicate<Applied> mayBeLost,
+      long history,
+      long atMs,
+      List<PlanFates.Plan> plans) {
     List<Applied> all = new ArrayList<>(applied.stream().filter(mayBeLost.negate()).toList());
-    all.add(new Applied(history, atMs, editedBy(stated, mayBeLost)));
+    all.add(new Applied(history, atMs, editedBy(stated, mayBeLost), plans));
     return new SeenFile(
         of(stated).seen, all.stream().skip(Math.max(0, all.size() - MOST_APPLIED)).toList());
   }
@@ -144,6 +182,13 @@ record SeenFile(Map<MissionItem, List<String>> seen, List<SeenFile.Applied> appl
     return new Applied(
         json.required("history").asLong(),
         json.required("at").asLong(),
-        ItemDigests.read(json.path("replaced")));
+        ItemDigests.read(json.path("replaced")),
+        json.path("plans")
+            .valueStream()
+            .map(
+                one ->
+                    new PlanFates.Plan(
+                        one.required("region").asString(), one.required("plan").asLong()))
+            .toList());
   }
 }

@@ -17,7 +17,8 @@ class SeenFileTest {
   private static final Mission OPEN =
       new Mission("m", 1, 0, Mission.NO_END, 10_000, 30, List.of(), List.of(), List.of());
   private static final Mission ENDING = OPEN.endingAt(60_000);
-  private static final SeenFile APPLIED = SeenFile.of(OPEN).after(ENDING, _ -> false, 0, 5);
+  private static final SeenFile APPLIED =
+      SeenFile.of(OPEN).after(ENDING, _ -> false, 0, 5, List.of(new PlanFates.Plan("north", 7)));
 
   @Test
   void anAppliedEditIsNoEditAnyMoreAndTakingItBackIsOne() {
@@ -30,7 +31,7 @@ class SeenFileTest {
     Predicate<SeenFile.Applied> lost = order -> order.history() == 0;
 
     assertThat(APPLIED.editedBy(ENDING, lost)).isEqualTo(endsWas(OPEN, ENDING));
-    assertThat(APPLIED.after(ENDING, lost, 9, 10).editedBy(ENDING, lost)).isEmpty();
+    assertThat(APPLIED.after(ENDING, lost, 9, 10, List.of()).editedBy(ENDING, lost)).isEmpty();
   }
 
   @Test

@@ -284,6 +284,8 @@ class PeopleTest {
             "{\"f-1\":\"\"}",
             "name",
             "\"otto\"",
+            "names",
+            "[\"otto\"]",
             "role",
             "\"viewer\"",
             "incident",

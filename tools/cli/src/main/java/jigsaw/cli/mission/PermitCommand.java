@@ -168,8 +168,13 @@ public final class PermitCommand {
       if (held != null) {
         endIn(held);
       }
-      if (!order.dryRun()) {
+      if (order.dryRun()) {
+        return 0;
+      } else if (order.folder().region().isEmpty()) {
         UnreachedPlans.requireNone(answers);
+      } else {
+        // This is how a region that is cut off ends its own permits, and that has succeeded.
+        UnreachedPlans.describe(answers).map(Output::printable).ifPresent(System.err::println);
       }
       return 0;
     }

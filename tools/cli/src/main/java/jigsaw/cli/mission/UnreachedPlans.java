@@ -1,6 +1,7 @@
 package jigsaw.cli.mission;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import jigsaw.client.UnreachableException;
 import tools.jackson.databind.JsonNode;
@@ -11,13 +12,21 @@ final class UnreachedPlans {
 
   /** Fails if one of these answers says so. The orders have been carried out all the same. */
   static void requireNone(List<? extends JsonNode> answers) {
+    describe(answers)
+        .ifPresent(
+            unreached -> {
+              throw new UnreachableException(unreached);
+            });
+  }
+
+  static Optional<String> describe(List<? extends JsonNode> answers) {
     String permits = joined(answers, "ended_permits");
-    if (!permits.isEmpty()) {
-      throw new UnreachableException(
-          ("The change is in force, but has not reached %s, where a plan may still give a permit that it ends: %s."
-                  + " Once the link is back, run 'jigsaw permit end' for each one that is to end there too.")
-              .formatted(joined(answers, "unreached_regions"), permits));
-    }
+    return permits.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ("The change is in force, but has not reached %s, where a plan may still give a permit that it ends: %s."
+                    + " Once the link is back, run 'jigsaw permit end' for each one that is to end there too.")
+                .formatted(joined(answers, "unreached_regions"), permits));
   }
 
   private static String joined(List<? extends JsonNode> answers, String field) {

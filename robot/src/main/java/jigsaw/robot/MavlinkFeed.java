@@ -204,7 +204,8 @@ public final class MavlinkFeed {
   }
 
   synchronized List<Question> questionsDue(long nowMs) {
-    if (followed == null || askedMs > nowMs - ASK_EVERY_MS) {
+    // Once it has been stopped, the agent that knows the time may be closed.
+    if (ended || followed == null || askedMs > nowMs - ASK_EVERY_MS) {
       return List.of();
     }
     askedMs = nowMs;
@@ -257,6 +258,9 @@ public final class MavlinkFeed {
   }
 
   synchronized void take(Frame frame, long nowMs) {
+    if (ended) {
+      return;
+    }
     latestMs = nowMs;
     if (frame.system() == link.system() && unjudged != null) {
       unjudged.add(frame, nowMs);

@@ -39,6 +39,7 @@ import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.LiveVehicle;
 import jigsaw.robot.mavlink.PacketStream;
 import jigsaw.robot.mavlink.Signing;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -121,6 +122,22 @@ class MavlinkFeedTest {
   void itIsNotToldIfTheFramesWaitForTheClustersTime() {
     assertThat(heardThroughAJam(5000, 0)).isNotEmpty();
     assertThat(eventsBeforeOwnClock).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFeedThatIsStoppedAsksItsClosedAgentNothing(boolean heardBefore) {
+    MavlinkFeed feed = signedFeed(new AtomicLong(START_MS + 30_000), 0, new ArrayList<>());
+    Frame beat = new Frame(1, 1, 0, Heartbeat.builder().build(), 0, 0);
+    if (heardBefore) {
+      feed.take(beat, feed.nowMs());
+    }
+    feed.stop();
+    feed.takeUtcFrom(() -> Assertions.fail("the agent is closed"), _ -> {});
+
+    feed.take(beat, feed.nowMs());
+    feed.release(feed.nowMs());
+    assertThat(feed.questionsDue(feed.nowMs())).isEmpty();
   }
 
   private List<Event> heardThroughAJam(long clockErrorMs, long ageMs) {

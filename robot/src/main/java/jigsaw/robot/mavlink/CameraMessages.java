@@ -77,6 +77,8 @@ final class CameraMessages {
       case CameraFeedback video
           when video.flags().entry() == CameraFeedbackFlags.CAMERA_FEEDBACK_VIDEO ->
           List.of(new Shutter(), new Word(Activity.VIDEO, State.MAY_RUN));
+      // With each picture ArduPilot reports for every camera, also for one that has taken none.
+      case CameraFeedback image when isBlank(image) -> List.of();
       // With a feedback pin, ArduPilot counts its own triggers in img_idx and exposures apart.
       case CameraFeedback image when image.completedCaptures() > 0 ->
           picture(
@@ -128,6 +130,14 @@ final class CameraMessages {
           accepted(from, ack.command());
       case null, default -> List.of();
     };
+  }
+
+  private static boolean isBlank(CameraFeedback image) {
+    return image.imgIdx() == 0
+        && image.completedCaptures() == 0
+        && image.timeUsec().signum() == 0
+        && image.lat() == 0
+        && image.lng() == 0;
   }
 
   private static List<CameraReport> picture(

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import jigsaw.core.log.Concerns;
@@ -185,6 +186,9 @@ final class Imagery {
     }
     Event stated = Event.position(0, picture.latE7(), picture.lonE7());
     Event place = stated.defect() == null ? stated : Event.position(0, 0, 0);
+    if (dated.ownClock() && place.hasFix() && takeIfOld(picture, place, dated, out)) {
+      return;
+    }
     List<Long> timesMs = possibleTimesMs(picture, dated);
     long takenMs = track.timeAt(place, timesMs);
     boolean isDatedNow = timesMs.size() > 1 && timesMs.getFirst() >= dated.timeMs() - PROMPT_MS;
@@ -193,9 +197,8 @@ final class Imagery {
       out.add(doubt(Math.min(counts.firstHeardMs(), takenMs), dated.timeMs()));
       return;
     }
-    int boots = dated.ownClock() && dated.epoch() != null ? dated.epoch().boots : 0;
     counts
-        .count(picture, boots, takenMs, dated.timeMs())
+        .count(picture, bootsOf(dated), takenMs, dated.timeMs())
         .ifPresent(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
     if (!picture.taken()) {
       if (cameras.components().size() == 1) {
@@ -243,8 +246,55 @@ final class Imagery {
     }
   }
 
+  /**
+   * With each picture, ArduPilot reports the last one of every camera, however old. An old time
+   * alone does not prove that, since clocks can be wrong. It also takes a place that the vehicle
+   * has left. With only one of the two signs, the picture is in doubt.
+   *
+   * @return false if the report is of a new picture
+   */
+  private boolean takeIfOld(Picture picture, Event place, DatedFrame dated, List<Event> out) {
+    long nowMs = dated.timeMs();
+    long watchedMs = Math.min(counts.firstHeardMs(), track.firstMs());
+    long statedMs = statedTimesMs(picture, dated).stream().max(Long::compare).orElse(nowMs);
+    boolean isFirst = counts.isFirstHeard(picture);
+    boolean isPast = isFirst && statedMs < watchedMs - RecentTrack.MAX_STEP_MS;
+    if (!isPast && statedMs >= nowMs - RecentTrack.LENGTH_MS) {
+      return false;
+    }
+    boolean isElsewhere = track.isFarFrom(place, nowMs);
+    if (!isFirst && !isElsewhere) {
+      // The series has moved on since its last report, so it is the clock that is wrong.
+      return false;
+    }
+    Optional<PictureCounts.Gap> skipped =
+        counts.count(picture, bootsOf(dated), isPast && isElsewhere ? statedMs : nowMs, nowMs);
+    if (isPast && isElsewhere) {
+      // The time before the first packet is in doubt already, or an earlier run has recorded it.
+      return true;
+    }
+    // Numbers that a past picture skips are from before the first packet too.
+    skipped.filter(_ -> !isPast).ifPresent(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
+    long fromMs = isPast ? track.timeAt(place, List.of(nowMs)) - PROMPT_MS : statedMs;
+    out.add(doubt(Math.max(watchedMs, fromMs), nowMs + 1));
+    return true;
+  }
+
+  private static int bootsOf(DatedFrame dated) {
+    return dated.ownClock() && dated.epoch() != null ? dated.epoch().boots : 0;
+  }
+
   /** The likeliest first, and last the time of the report itself. */
   private List<Long> possibleTimesMs(Picture picture, DatedFrame dated) {
+    long nowMs = dated.timeMs();
+    List<Long> timesMs = statedTimesMs(picture, dated);
+    timesMs.removeIf(timeMs -> timeMs > nowMs || timeMs < nowMs - RecentTrack.LENGTH_MS);
+    timesMs.add(nowMs);
+    return timesMs;
+  }
+
+  /** The picture's own, by the receiver's clock. */
+  private List<Long> statedTimesMs(Picture picture, DatedFrame dated) {
     long nowMs = dated.timeMs();
     List<Long> timesMs = new ArrayList<>();
     if (picture.unixMs() > 0) {
@@ -258,8 +308,6 @@ final class Imagery {
         timesMs.add(timeMs);
       }
     }
-    timesMs.removeIf(timeMs -> timeMs > nowMs || timeMs < nowMs - RecentTrack.LENGTH_MS);
-    timesMs.add(nowMs);
     return timesMs;
   }
 

@@ -67,7 +67,18 @@ final class PictureCounts {
       heard.removeFirst();
     }
     boolean identifiable = picture.index() >= 0 || picture.bootMs() != 0 || picture.unixMs() != 0;
-    return identifiable && !heard.add(picture);
+    if (!identifiable) {
+      return false;
+    }
+    // ArduPilot repeats an idle camera's last picture with each of another's, so that is kept.
+    boolean repeats = heard.contains(picture);
+    heard.addLast(picture);
+    return repeats;
+  }
+
+  /** Whether no picture of that one's series has been counted. */
+  boolean isFirstHeard(Picture picture) {
+    return !lasts.containsKey(picture.counter());
   }
 
   /** Takes a new picture, and returns the gap before it if numbers were skipped. */

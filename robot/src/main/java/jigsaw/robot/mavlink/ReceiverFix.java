@@ -11,10 +11,12 @@ final class ReceiverFix {
 
   private final Event place;
   private final int type;
+  private final StatedHeight height;
   private boolean compared;
   private boolean agrees = true;
 
-  ReceiverFix(Event place, int type) {
+  ReceiverFix(Event place, int type, int altitudeMm) {
+    height = new StatedHeight(StatedHeight.metres(altitudeMm));
     this.place = place;
     this.type = type;
   }
@@ -31,21 +33,37 @@ final class ReceiverFix {
     return agrees;
   }
 
+  /** Call it only for a 3D fix. With less, a receiver repeats an old height. */
+  boolean agreesOnHeight() {
+    return height.agrees();
+  }
+
   /** Returns the next report, for which this one's finding holds until it is compared itself. */
   ReceiverFix followedBy(ReceiverFix next) {
     next.agrees = agrees;
+    next.height.follow(height);
     return next;
   }
 
   /** Takes each leg of the estimate. Only that in which the report came can be compared with it. */
-  void compare(Event from, Event to, double speedMps) {
+  void compare(Event from, Event to, double speedMps, double climbMps) {
     if (!compared && to.hasFix()) {
       compared = true;
-      Event start =
-          from.hasFix() && to.timeMs() - from.timeMs() <= RecentTrack.MAX_STEP_MS ? from : to;
-      double apartM = Math.min(metres(place, start), metres(place, to)) - metres(start, to) / 2;
-      agrees = !place.hasFix() || apartM <= Tolerance.DEFAULT.fixM() + speedMps * LAG_S;
+      agrees =
+          !place.hasFix() || metresFromLeg(from, to) <= Tolerance.DEFAULT.fixM() + speedMps * LAG_S;
     }
+    height.compare(from.height().amslM(), to.height().amslM(), Math.abs(climbMps) * LAG_S);
+  }
+
+  /** To the nearest point of the straight line between the two. */
+  private double metresFromLeg(Event from, Event to) {
+    double legM = metres(from, to);
+    double startM = metres(place, from);
+    double endM = metres(place, to);
+    double alongM = (startM * startM - endM * endM + legM * legM) / (2 * legM);
+    return alongM > 0 && alongM < legM
+        ? Math.sqrt(Math.max(0, startM * startM - alongM * alongM))
+        : Math.min(startM, endM);
   }
 
   private static double metres(Event one, Event other) {

@@ -27,9 +27,24 @@ final class RecentTrack {
 
   private final NavigableMap<Long, Event> positions = new TreeMap<>();
 
+  private long firstMs = Long.MAX_VALUE;
+
   void add(Event position) {
+    firstMs = Math.min(firstMs, position.timeMs());
     positions.put(position.timeMs(), position);
     positions.headMap(position.timeMs() - LENGTH_MS).clear();
+  }
+
+  /** The time of the first position ever, or Long.MAX_VALUE. */
+  long firstMs() {
+    return firstMs;
+  }
+
+  /** Whether its fixes show that the vehicle is not at that place now, and has not just been. */
+  boolean isFarFrom(Event place, long nowMs) {
+    Event here = expectedAt(nowMs);
+    return Stream.concat(Stream.of(here), positions.tailMap(nowMs - SEARCHED_MS).values().stream())
+        .allMatch(fix -> fix.hasFix() && distanceM(fix, place) > AGREEMENT_M);
   }
 
   boolean reaches(long timeMs) {

@@ -1,5 +1,6 @@
 package jigsaw.robot.mavlink;
 
+import io.dronefleet.mavlink.protocol.MavlinkPacket;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,6 +42,12 @@ public final class Tlog implements AutoCloseable {
 
   private static final long NO_DAMAGE = -1;
 
+  /** By then a station that is there has lifted a rebooted vehicle's timestamps with its own. */
+  private static final long LONGEST_STALE_MS = 10_000;
+
+  /** Where in the log a sender's signed timestamps have gone back. */
+  private record Setback(long offset, long timeMs) {}
+
   /** A frame, and when the station received it. */
   public record Entry(long timeMs, Frame frame) {}
 
@@ -47,6 +55,7 @@ public final class Tlog implements AutoCloseable {
   private final InputStream in;
   private final Signing signing;
   private final Consumer<FileProblem> notes;
+  private final Map<Integer, Setback> setbacks = new HashMap<>();
   private long offset;
   private long latestMs;
 
@@ -115,7 +124,8 @@ public final class Tlog implements AutoCloseable {
   /**
    * The next entry, or null at the end.
    *
-   * @throws InputException if it is no log, or if the station's clock goes back
+   * @throws InputException if it is no log, or if the station's clock or a sender's signed
+   *     timestamps go back
    */
   public @Nullable Entry next() throws IOException {
     long damagedAt = NO_DAMAGE;
@@ -137,7 +147,9 @@ public final class Tlog implements AutoCloseable {
             name, 0, "it does not begin with a time and a MAVLink packet, so it is not a .tlog");
       }
       Optional<Frame> frame =
-          packet == null ? Optional.empty() : Frame.decode(packet, aligned, signing::accepts);
+          packet == null
+              ? Optional.empty()
+              : Frame.decode(packet, aligned, whole -> accepts(whole, timeMs));
       if (packet == null || (frame.isEmpty() && !aligned)) {
         damagedAt = damagedAt == NO_DAMAGE ? offset : damagedAt;
         aligned = false;
@@ -187,15 +199,39 @@ public final class Tlog implements AutoCloseable {
     }
   }
 
+  /** Nothing in the log tells a second flight after a reboot from a replay of an older one. */
+  private boolean accepts(MavlinkPacket packet, long timeMs) {
+    Signing.Finding finding = signing.judge(packet);
+    int sender = (packet.getSystemId() << 8) | packet.getComponentId();
+    if (finding == Signing.Finding.NEW) {
+      setbacks.remove(sender);
+    } else if (finding == Signing.Finding.STALE) {
+      Setback since = setbacks.computeIfAbsent(sender, _ -> new Setback(offset, timeMs));
+      if (timeMs - since.timeMs > LONGEST_STALE_MS) {
+        throw new InputException(
+            name,
+            0,
+            "the signed timestamps of MAVLink system %s go back at %s, as after a reboot of PX4 or in a replay. %s"
+                .formatted(packet.getSystemId(), Times.format(since.timeMs), cutAt(since.offset)));
+      }
+    }
+    return finding == Signing.Finding.NEW;
+  }
+
+  private static String cutAt(long offset) {
+    return "Import the first %s bytes (head -c) and the rest (tail -c +%s) apart"
+        .formatted(offset, offset + 1);
+  }
+
   /** Nothing in the log says on which side of the step the clock was right. */
   private void requireOrder(long timeMs) {
     if (timeMs < latestMs - DISORDER_MS) {
       throw new InputException(
           name,
           0,
-          "the station's clock goes back by %s after %s, so the times on one side are wrong. Import the first %s bytes (head -c) and the rest (tail -c +%s) apart"
+          "the station's clock goes back by %s after %s, so the times on one side are wrong. %s"
               .formatted(
-                  Durations.format(latestMs - timeMs), Times.format(latestMs), offset, offset + 1));
+                  Durations.format(latestMs - timeMs), Times.format(latestMs), cutAt(offset)));
     }
     latestMs = Math.max(latestMs, timeMs);
   }

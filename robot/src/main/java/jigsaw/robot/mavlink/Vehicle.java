@@ -43,8 +43,14 @@ final class Vehicle {
   private int locator = Frame.AUTOPILOT;
 
   private @Nullable TerrainReport terrain;
+
+  /** That report's ground, plus the height above it that the vehicle gives itself there. */
+  private StatedHeight aboveTerrain = new StatedHeight(Double.NaN);
+
   private Event estimate = Event.position(0, 0, 0);
   private boolean believesEstimates;
+  private boolean heightWasDenied;
+  private boolean groundWasDenied;
   private @Nullable Quality firstWord;
 
   /**
@@ -91,25 +97,35 @@ final class Vehicle {
     switch (dated.frame().message()) {
       case GlobalPositionInt at when dated.reading() != BootClock.Reading.OLD -> {
         doubtIfUntimed(dated, events);
-        compareWithReceivers(at, timeMs);
+        compareWithOthers(at, timeMs);
         boolean stale = dated.reading() == BootClock.Reading.STALE;
         Event position = position(timeMs, stale ? 0 : at.lat(), stale ? 0 : at.lon());
-        position =
-            position.hasFix() && fixType(timeMs) > FIX_2D ? position.at(heightOf(at)) : position;
+        position = position.hasFix() && hasHeight(timeMs) ? position.at(heightOf(at)) : position;
+        noteDenials(position);
         locator = component;
         imagery.pass(position, events);
         events.add(position);
       }
-      case TerrainReport report when report.spacing() > 0 -> terrain = report;
+      case TerrainReport report when report.spacing() > 0 -> {
+        terrain = report;
+        // A sender that does not know its own height leaves that at 0.
+        aboveTerrain =
+            new StatedHeight(
+                report.currentHeight() == 0
+                    ? Double.NaN
+                    : (double) report.terrainHeight() + report.currentHeight());
+      }
       case GpsRawInt gps ->
           receivers.merge(
               new Receiver(component, 1),
-              new ReceiverFix(Event.position(timeMs, gps.lat(), gps.lon()), gps.fixType().value()),
+              new ReceiverFix(
+                  Event.position(timeMs, gps.lat(), gps.lon()), gps.fixType().value(), gps.alt()),
               ReceiverFix::followedBy);
       case Gps2Raw gps ->
           receivers.merge(
               new Receiver(component, 2),
-              new ReceiverFix(Event.position(timeMs, gps.lat(), gps.lon()), gps.fixType().value()),
+              new ReceiverFix(
+                  Event.position(timeMs, gps.lat(), gps.lon()), gps.fixType().value(), gps.alt()),
               ReceiverFix::followedBy);
       case SystemTime time
           when dated.ownClock() && dated.epoch() != null && time.timeUnixUsec().signum() > 0 ->
@@ -125,11 +141,13 @@ final class Vehicle {
    * Its {@code relative_alt} is the height above take-off, which says nothing of the ground here.
    */
   private Height heightOf(GlobalPositionInt at) {
-    // A sender that knows no altitude leaves the field at 0, which a real one hardly ever is.
-    double amslM = at.alt() == 0 ? Double.NaN : at.alt() / 1000.0;
+    double amslM = StatedHeight.metres(at.alt());
     // A report is of one point. Its spacing is the map's, and does not say how flat the ground is.
+    // Older ArduPilot corrects its own height for the error that it saw at take-off, and not the
+    // ground's. That is wrong after a start from a roof, so where the two differ, neither is sure.
     double groundM =
         terrain != null
+                && aboveTerrain.agrees()
                 && Geo.distanceM(terrain.lat(), terrain.lon(), at.lat(), at.lon())
                     <= Tolerance.DEFAULT.fixM()
             ? terrain.terrainHeight()
@@ -140,12 +158,32 @@ final class Vehicle {
   /**
    * After a jam an autopilot goes on reckoning for a while, though its receiver has a fix again.
    */
-  private void compareWithReceivers(GlobalPositionInt at, long timeMs) {
+  private void compareWithOthers(GlobalPositionInt at, long timeMs) {
     Event before = estimate;
-    estimate = Event.position(timeMs, at.lat(), at.lon());
+    estimate =
+        Event.position(timeMs, at.lat(), at.lon())
+            .at(Height.aboveSea(StatedHeight.metres(at.alt())));
+    Event from =
+        before.hasFix() && timeMs - before.timeMs() <= RecentTrack.MAX_STEP_MS ? before : estimate;
     receivers
         .values()
-        .forEach(fix -> fix.compare(before, estimate, Math.hypot(at.vx(), at.vy()) / 100));
+        .forEach(
+            fix ->
+                fix.compare(from, estimate, Math.hypot(at.vx(), at.vy()) / 100, at.vz() / 100.0));
+    aboveTerrain.compare(from.height().amslM(), estimate.height().amslM(), 0);
+  }
+
+  /** Whether a receiver with a 3D fix bears out the estimated height. */
+  private boolean hasHeight(long timeMs) {
+    return recentFixes(timeMs)
+        .anyMatch(fix -> fix.type() > FIX_2D && fix.agrees() && fix.agreesOnHeight());
+  }
+
+  private void noteDenials(Event position) {
+    if (position.hasFix()) {
+      heightWasDenied |= fixType(position.timeMs()) > FIX_2D && !hasHeight(position.timeMs());
+      groundWasDenied |= !aboveTerrain.agrees();
+    }
   }
 
   void setClockError(OptionalLong aheadMs) {
@@ -192,6 +230,14 @@ final class Vehicle {
       advice.add("it sends no GLOBAL_POSITION_INT, so it could be anywhere");
     } else if (receivers.isEmpty()) {
       advice.add("it sends no GPS_RAW_INT, so nothing vouches for its positions");
+    }
+    if (heightWasDenied) {
+      advice.add(
+          "its estimated height has been over 5 m from its receiver's, and is left out while it is");
+    }
+    if (groundWasDenied) {
+      advice.add(
+          "its TERRAIN_REPORT has been over 5 m from its estimated height, and gives no agl while it is");
     }
     if (!timed && freshness != null) {
       advice.add(

@@ -46,6 +46,75 @@ class SeveralSendersTest {
     assertThat(doubts(Flight.live(packets), lostMs)).isEqualTo(lost > 0);
   }
 
+  /** The picture's place is where the vehicle was 30 s before it is first heard. */
+  @ParameterizedTest
+  @ValueSource(longs = {30_000, 3_600_000})
+  void anIdleCamerasOldPictureIsNotTakenAgain(long ageMs) throws IOException {
+    assertOnlyTheBusyCameraCounts(feedback(1, 7, -ageMs, -30_000), false);
+  }
+
+  @Test
+  void norIsOneOfACameraThatHasTakenNone() throws IOException {
+    assertOnlyTheBusyCameraCounts(
+        CameraFeedback.builder().timeUsec(BigInteger.ZERO).camIdx(1).build(), false);
+  }
+
+  @Test
+  void anOldTimeAtThePresentPlaceMayBeAWrongClockAndIsDoubt() throws IOException {
+    assertOnlyTheBusyCameraCounts(feedback(1, 7, -3_600_000, 5050), true);
+  }
+
+  @Test
+  void laterPicturesByAWrongClockStillCount() throws IOException {
+    for (int number = 1; number <= 3; number++) {
+      long ms = 50 + 5000L * number;
+      flight.send(ms, AUTOPILOT, feedback(0, number, ms - 3_600_000, ms));
+    }
+    List<Event> events = Flight.logged(flight.over(List::of), Flight.named("1:stills"));
+    assertThat(doubts(events, 5050)).isTrue();
+    assertThat(events).filteredOn(event -> event.type() == EventType.COLLECT).hasSize(2);
+  }
+
+  @Test
+  void aRepeatIsKnownAfterAnyNumberOfOtherPictures() {
+    PictureCounts counts = new PictureCounts(0);
+    CameraReport.Counter counter = new CameraReport.Counter(AUTOPILOT, "img_idx", 0, 1);
+    for (int number = 1; number < 3000; number++) {
+      counts.isRepeat(new CameraReport.Picture(counter, number, true, number, 0, 1, 1));
+      assertThat(counts.isRepeat(new CameraReport.Picture(counter, 7, true, 5000, 0, 2, 2)))
+          .isEqualTo(number > 1);
+    }
+  }
+
+  private void assertOnlyTheBusyCameraCounts(Object idle, boolean isDoubted) throws IOException {
+    for (int number = 1; number <= 3; number++) {
+      long ms = 50 + 5000L * number;
+      flight.send(ms, AUTOPILOT, feedback(0, number, ms, ms)).send(ms, AUTOPILOT, idle);
+    }
+    List<Flight.Packet> packets = flight.over(List::of);
+    for (List<Event> events :
+        List.of(Flight.live(packets), Flight.logged(packets, Flight.named("1:stills")))) {
+      assertThat(events)
+          .allMatch(event -> event.timeMs() >= START_MS)
+          .filteredOn(event -> event.type() == EventType.COLLECT)
+          .map(event -> event.timeMs() - START_MS)
+          .containsExactly(5050L, 10_050L, 15_050L);
+      assertThat(doubts(events, 5000)).isEqualTo(isDoubted);
+      assertThat(doubts(events, 8000)).isFalse();
+    }
+  }
+
+  /** With that time in UTC, and the place that the vehicle had at the other. */
+  private static Object feedback(int camera, int number, long statedMs, long placeMs) {
+    return CameraFeedback.builder()
+        .timeUsec(BigInteger.valueOf((START_MS + statedMs) * 1000))
+        .camIdx(camera)
+        .imgIdx(number)
+        .lat(Flight.latE7(placeMs))
+        .lng(Flight.LON_E7)
+        .build();
+  }
+
   @ParameterizedTest
   @CsvSource({"0,true", "1,true", "0,false", "1,false"})
   void twoWiredCamerasAreInDoubtOnlyForAnUnreportedPicture(int second, boolean reported)

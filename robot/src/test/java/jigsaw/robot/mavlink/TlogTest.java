@@ -4,8 +4,10 @@ import static jigsaw.robot.mavlink.Flight.AUTOPILOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.dronefleet.mavlink.MavlinkConnection;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import java.util.zip.GZIPOutputStream;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
@@ -21,8 +24,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TlogTest {
+  private static final byte[] KEY = new byte[32];
+
   @TempDir private Path folder = Path.of("");
   private final List<String> notes = new ArrayList<>();
+  private Signing signing = Signing.none();
   private final Flight flight = new Flight().positions(0, 10_000);
 
   @Test
@@ -82,6 +88,54 @@ class TlogTest {
         .allMatch(blind -> Concerns.of(blind).equals(Concerns.COLLECT));
   }
 
+  @Test
+  void aSecondFlightWhoseSignedTimestampsBeginAnewIsRefusedWithTheCut() throws IOException {
+    byte[] log = signed(second -> second % 30, 1);
+    int cut = log.length / 2;
+    assertThatThrownBy(() -> readSigned(log))
+        .hasMessageContainingAll("timestamps", "tail -c +" + (cut + 1));
+    assertThat(readSigned(Arrays.copyOfRange(log, cut, log.length)))
+        .filteredOn(event -> event.type() == EventType.POSITION)
+        .hasSize(30);
+  }
+
+  @Test
+  void timestampsThatSoonRiseAgainCostANote() throws IOException {
+    assertThat(readSigned(signed(second -> second >= 30 && second < 40 ? second - 30 : second, 1)))
+        .filteredOn(event -> event.type() == EventType.POSITION)
+        .hasSize(50);
+    assertThat(notes).anyMatch(note -> note.contains("gone back"));
+  }
+
+  @Test
+  void packetsThatComeManyTimesCostNone() throws IOException {
+    assertThat(readSigned(signed(second -> second, 12))).isNotEmpty();
+    assertThat(notes).noneMatch(note -> note.contains("gone back"));
+  }
+
+  /** A minute with a position each second, with those timestamps, and so many copies of each. */
+  private static byte[] signed(IntUnaryOperator stampOfSecond, int copies) throws IOException {
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    ByteArrayOutputStream packet = new ByteArrayOutputStream();
+    MavlinkConnection link = MavlinkConnection.create(InputStream.nullInputStream(), packet);
+    for (int second = 0; second < 60; second++) {
+      long ms = second * 1000L;
+      packet.reset();
+      link.send2(
+          1, 1, Flight.position(Flight.BOOT_MS + ms, ms), 0, stampOfSecond.applyAsInt(second), KEY);
+      for (int copy = 0; copy < copies; copy++) {
+        log.write(ByteBuffer.allocate(Long.BYTES).putLong((Flight.START_MS + ms) * 1000).array());
+        packet.writeTo(log);
+      }
+    }
+    return log.toByteArray();
+  }
+
+  private List<Event> readSigned(byte[] log) throws IOException {
+    signing = new Signing(KEY, notes::add);
+    return read(log);
+  }
+
   /** The station's clock is set back by that much after five seconds. */
   private static byte[] bytes(Flight flown, long backMs) throws IOException {
     ByteArrayOutputStream log = new ByteArrayOutputStream();
@@ -100,7 +154,7 @@ class TlogTest {
                 file,
                 "imagery",
                 Flight.named(cameras),
-                Signing.none(),
+                signing,
                 note -> notes.add(note.toString()),
                 _ -> {})
             .get("mav-1"));

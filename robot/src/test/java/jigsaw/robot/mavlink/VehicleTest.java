@@ -37,6 +37,8 @@ import jigsaw.core.log.Height;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VehicleTest {
   private static final Object POSITION = GlobalPositionInt.builder().lat(10).lon(20).build();
@@ -199,6 +201,58 @@ class VehicleTest {
     assertThat(hear(101, POSITION).getFirst().hasFix()).isFalse();
     hear(200, gps.lat(200).build());
     assertThat(hear(201, POSITION).getFirst().hasFix()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900,1100,true", "900,1700,false", "-1000,0,true", "-1400,0,false"})
+  void aReceiverVouchesOnlyNearTheLegThatWasFlown(int northE7, int eastE7, boolean vouches)
+      throws IOException {
+    // At 20 m/s it may be 13 m off, which is 1,170 of these units.
+    GlobalPositionInt.Builder flying = GlobalPositionInt.builder().lon(5000).vx(2000);
+    hear(1, flying.lat(5000).build());
+    hear(500, receiver().lat(5000 + northE7).lon(5000 + eastE7).build());
+    assertThat(hear(1001, flying.lat(6800).build()).getFirst().hasFix()).isEqualTo(vouches);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "280,280,284,280",
+    "280,280,320,NaN",
+    "280,280,270,NaN",
+    "280,295,281,295",
+    "280,280,0,280"
+  })
+  void anEstimatedHeightThatItsReceiverDeniesIsLeftOut(
+      int fromM, int toM, int receiverM, double keptM) throws IOException {
+    GlobalPositionInt.Builder aloft = GlobalPositionInt.builder().lat(10).lon(20);
+    hear(1, aloft.alt(fromM * 1000).build());
+    hear(100, receiver().lat(10).lon(20).alt(receiverM * 1000).build());
+    Event position = hear(1001, aloft.alt(toM * 1000).build()).getFirst();
+
+    assertThat(position.hasFix()).isTrue();
+    assertThat(position.height()).isEqualTo(Height.aboveSea(keptM));
+    assertThat(vehicle.advice()).hasSize(Double.isNaN(keptM) ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"42,40", "65,NaN"})
+  void aHeightAboveGroundThatTheVehicleDeniesIsLeftOut(float ownM, double keptM)
+      throws IOException {
+    hear(
+        1,
+        TerrainReport.builder()
+            .lat(10)
+            .lon(20)
+            .spacing(100)
+            .terrainHeight(170)
+            .currentHeight(ownM)
+            .build());
+    Object aloft = GlobalPositionInt.builder().lat(10).lon(20).alt(210_000).build();
+    assertThat(hear(2, aloft).getFirst().height()).isEqualTo(new Height(keptM, 210));
+  }
+
+  private static GpsRawInt.Builder receiver() {
+    return GpsRawInt.builder().timeUsec(BigInteger.ONE).fixType(GpsFixType.GPS_FIX_TYPE_3D_FIX);
   }
 
   @Test

@@ -23,7 +23,10 @@ STEPS = {
         'camera.record("collect", t=int(sys.argv[1]), kind="imagery", **HERE); '
         "camera.recovered(int(sys.argv[1]) - 2000, int(sys.argv[2]))"
     ),
-    "suspects/imported_picture_counts_twice": "camera." + PICTURES.format("sys.argv[1:]"),
+    "suspects/imported_picture_counts_twice": (
+        # Its budget looks back an hour, so the camera must also vouch for its first start.
+        "camera." + PICTURES.format("sys.argv[1:]") + "\nelse:\n    camera.recover([])"
+    ),
 }
 OLD_STEPS = r"\.crashed_after_ms:\n(    \w+\.flush\(\d+\)\n).*?\.recovered\([^\n]*"
 

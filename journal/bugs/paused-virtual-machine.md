@@ -20,4 +20,8 @@ It costs such a machine, when its clock is truly slow, the actions before that o
 Since 0.8.0, with no hardware clock, a first pong that finds the system clock wrong either way lets each earlier line be as much older as the gap since the log's end. A right clock pays nothing.
 `aVirtualMachineThatWasNotPausedGetsClear` expected a Clear from a fast clock with no hardware clock. That is the same history as the bug's, so that case now expects doubt until the first pong.
 
-**What is left.** A hardware clock counts whole seconds, and can miss a pause of up to 2.5 s. That is doubted only where the system clock is wrong by no more than that. A clock that is wrong by just the pause looks right.
+**A hardware clock** counts whole seconds, and can miss a pause of up to 2.5 s. At first that was doubted only where the system clock was wrong by no more than that, on the same wrong guess.
+An independent tester (a model) paused a simulated machine for 900 ms, with a clock that was 30 s wrong either way: the picture was stored late by more than the tolerance, with no doubt (`alsoIfThePauseIsTooShortForTheHardwareClock`).
+Now any wrong clock lets each earlier line be up to 2.5 s older. The two cases that expected a Clear from a wrong clock beside a hardware clock have the same history, and now expect doubt until the first pong. A right clock and real hardware pay nothing.
+
+**What is left.** A clock that is wrong by just the pause looks right.

@@ -49,17 +49,12 @@ record Boot(
     return shows ? secondMs - firstMs + HOST_ERROR_MS : 0;
   }
 
-  /**
-   * The longest pause that may have gone unseen, if the system clock has turned out that wrong. A
-   * host's clock shows all but a short pause, which cannot account for a large error.
-   */
-  long longestHiddenPauseMs(long errorMs) {
+  /** The longest pause that may have gone unseen. A host's clock shows all but a short one. */
+  long longestHiddenPauseMs() {
     if (!virtual) {
       return 0;
-    } else if (hostLeadMs.getAsLong() == UNTOLD) {
-      return Long.MAX_VALUE;
     }
-    return Math.abs(errorMs) <= UNSEEN_BY_HOST_MS ? UNSEEN_BY_HOST_MS : 0;
+    return hostLeadMs.getAsLong() == UNTOLD ? Long.MAX_VALUE : UNSEEN_BY_HOST_MS;
   }
 
   /** Names the system clock as it is now set, among those of all boots. */

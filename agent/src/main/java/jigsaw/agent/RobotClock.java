@@ -286,7 +286,7 @@ public final class RobotClock {
    */
   long hiddenPauseMs() {
     return Math.abs(slowMs()) > datedWithinMs()
-        ? Math.min(boot.longestHiddenPauseMs(slowMs()), LONGEST_SLEEP_MS)
+        ? Math.min(boot.longestHiddenPauseMs(), LONGEST_SLEEP_MS)
         : 0;
   }
 

@@ -111,9 +111,10 @@ class DatingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "0, true", "30000, true", "-30000, true"})
-  void aVirtualMachineThatWasNotPausedGetsClear(long errorMs, boolean showsHostsClock) {
-    robot.rig.virtual = true;
+  @CsvSource({"true, 0, false", "true, 0, true", "false, 30000, false", "false, -30000, false"})
+  void aVirtualMachineWithARightClockGetsClearAndARealOneWithAnyClock(
+      boolean virtual, long errorMs, boolean showsHostsClock) {
+    robot.rig.virtual = virtual;
     robot.rig.showsHostsClock = showsHostsClock;
     robot.rig.robot.radio().jam();
     robot.reboot(0, errorMs);
@@ -128,11 +129,12 @@ class DatingTest {
     robot.assertAllClear();
   }
 
-  /** A wrong clock may hide a pause, if no other clock denies that. */
+  /** A wrong clock may hide a pause, and a hardware clock rules out only a long one. */
   @ParameterizedTest
-  @ValueSource(longs = {-30_000, 30_000})
-  void withAWrongClockAloneItLosesOnlyTheTimeBeforeItsFirstPong(long errorMs) {
+  @CsvSource({"-30000, false", "30000, false", "-30000, true", "30000, true"})
+  void withAWrongClockItLosesOnlyTheTimeBeforeItsFirstPong(long errorMs, boolean showsHostsClock) {
     robot.rig.virtual = true;
+    robot.rig.showsHostsClock = showsHostsClock;
     robot.rig.robot.radio().jam();
     robot.reboot(0, errorMs);
     robot.work(5, robot::numbered);
@@ -368,6 +370,13 @@ class DatingTest {
   @Test
   void alsoIfTheClockWasFastByMoreThanThePause() {
     assertThat(countsOrDoubtsAPictureBeforeAPause(20_000, 30_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-30_000, 30_000})
+  void alsoIfThePauseIsTooShortForTheHardwareClock(long errorMs) {
+    robot.rig.showsHostsClock = true;
+    assertThat(countsOrDoubtsAPictureBeforeAPause(900, errorMs)).isTrue();
   }
 
   private boolean countsOrDoubtsAPictureBeforeAPause(long pauseMs, long errorMs) {

@@ -130,8 +130,8 @@ class ArchitectureTest {
             PRODUCT.stream()
                 .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
                 .filter(use -> use.getTargetClass().getPackageName().startsWith("io.microraft"))
-                .map(use -> use.getOriginClass().getPackageName()))
-        .containsOnly("jigsaw.consensus");
+                .map(use -> moduleOf(use.getOriginClass())))
+        .containsOnly("consensus");
   }
 
   @Test

@@ -43,7 +43,8 @@ export function playback(id, { board, mission }) {
         board.dueMs,
       ),
     pauseMs: ({ told, verdicts }) =>
-      told.incident.open || verdicts.some(({ evidence = "incomplete" }) => evidence === "incomplete")
+      told.incident.open ||
+      verdicts.some(({ evidence = "incomplete" }) => evidence === "incomplete")
         ? FOLLOW_MS
         : RECHECK_MS,
   });

@@ -86,11 +86,14 @@ final class SegmentTap extends Forwarding.ToDisk {
         int agent = in.index();
         EntryRanges entries = EntryRanges.none();
         for (int blocks = in.count(); blocks > 0; blocks--) {
-          LogKind log = in.choice(LogKind.values());
+          // After the kinds of log comes a form for events with a third time, of late records.
+          int form = in.index(LogKind.values().length + 1);
+          boolean hasThirdTime = form == LogKind.values().length;
+          LogKind log = hasThirdTime ? LogKind.EVENTS : LogKind.values()[form];
           long first = in.varint();
           entries.of(log).add(first, first + in.varint() - 1);
-          // Two times, the generation, the offset and the length.
-          for (int field = 0; field < 5; field++) {
+          // The times, the generation, the offset and the length.
+          for (int field = 0; field < (hasThirdTime ? 6 : 5); field++) {
             in.varint();
           }
         }

@@ -24,7 +24,7 @@ A second cause was in the agent. It took an exit within 500 ms of `until` for a 
   It is also reserved, so retention keeps the events that its Violation would name.
 - When a promise is proved or ends, its held windows are weighed again (`SettledPromises`). That covers near misses too, which used to stay `too_close` for good.
 - A promise ends with the fact of the next event, or when the agent's coverage is sealed beyond the `off`. It stays in memory until then, since the exit's fact says nothing of the windows after it.
-- Such a window settles only once it is 2 s overdue. An agent that keeps running signs it before then, so its breach pages once, as a Violation.
+- Such a window settles only once it is 2 s overdue. If the agent signs it before then, its breach pages once, as a Violation.
 - A home always cuts proved stays by its own rows. If they cut the promise, that crosses as a near fact, and the coverage ends it.
 - The agent logs `until` less twice the `clock` tolerance, as the line enters, and restamps no return.
 
@@ -39,7 +39,9 @@ A second cause was in the agent. It took an exit within 500 ms of `until` for a 
 
 ## Cost
 
-A breach that needs a robot which is switched off pages as Unknown until that robot wakes. One that needs a robot whose agent runs shows at the window's end, and no longer at its instant.
+A breach that needs a parked robot pages as Unknown, 2 s after its window's end, until that robot signs again.
+I had assumed that an agent which keeps running signs each window. A run on real processes showed that it skips them all up to `until` (`SpooledLog.nextWindow`), so such a robot waits too.
+It could sign those for which its sources say that it has not moved. That was not built. The `until` alone must not be enough, or the marker would prove no more than the promise.
 A robot that is off until exactly the mission's end owes the last window's marker.
 Until an upgraded cluster is finalized, the cause is `too_close`, which pages only as a risk.
 

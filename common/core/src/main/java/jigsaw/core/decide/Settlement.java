@@ -94,7 +94,7 @@ final class Settlement {
     long to = doubted.readyTo(settledTo, Math.min(unblockedTo, recaller.readyTo(settledTo)));
     noteTooCloseInMemory(settledTo, to);
     Weighing spells = doubted.weigh(settledTo, to);
-    // A parked agent that is still running signs the window a moment after its end.
+    // The parked agent's marker may be on its way, as for the window in which its off ends.
     to = Math.min(to, spells.parked().windows().nextPresent(Math.max(settledTo, now.overdue())));
     while (settledTo < to) {
       long from = settledTo;

@@ -172,7 +172,7 @@ public final class IncidentBook {
         agents.forEach((remedy, names) -> all.add(new ToDo(remedy, incident, names, verdicts)));
       } else if (incident.kind() == Incident.Kind.PARKED) {
         long verdicts = incident.covered().times().size() / windowMs;
-        all.add(new ToDo(Remedy.WAKE, incident, incident.grounds().agents(), verdicts));
+        all.add(new ToDo(Remedy.LOOK_AT_PARKED, incident, incident.grounds().agents(), verdicts));
       } else if (incident.kind() == Incident.Kind.LOST) {
         losses
             .heldMs(incident, places::readsActions)

@@ -8,7 +8,8 @@ public enum Remedy {
   CHASE("Restore the link of %s", "agent show %s"),
   DECLARE_LOST("Find %s, or declare lost what will not come back", "agent lose --from now %s"),
   SWITCH_ON("Switch on %s, stood down with evidence still aboard", "agent show %s"),
-  WAKE("Switch on %s within range, to show whether it stayed parked", "agent show %s"),
+  LOOK_AT_PARKED(
+      "See whether %s is still parked there, since only its return will tell", "agent show %s"),
   ENROL_AGAIN("Enrol %s again", "agent reenrol %s"),
   NEW_KEY("Start %s with a new key", "agent show %s"),
   FETCH_RECORD("Fetch the sensors' own record from %s", "agent import %s FILE"),
@@ -35,7 +36,7 @@ public enum Remedy {
           case BLIND -> FETCH_RECORD;
           case STOOD_DOWN, HISTORY_LOST -> SWITCH_ON;
           case DECLARED_LOST -> FETCH_SPOOL;
-          case PARKED -> WAKE;
+          case PARKED -> LOOK_AT_PARKED;
           case REPLAYING, FOLDING, NO_FIX, UNKNOWN_ACTION, REGION_CLOCK, EXPIRED, TOO_CLOSE -> null;
         });
   }

@@ -13,14 +13,14 @@ class ParkedBreachesTest {
   private final ScriptedShift shift = new ScriptedShift();
 
   @Test
-  void itAlertsAtOnceAndSaysWhomToWake() {
+  void itAlertsAtOnceAndSaysWhomToLookAt() {
     shift.hear(parked(1), parked(2));
 
     assertThat(shift.only().kind()).isEqualTo(Incident.Kind.PARKED);
     assertThat(shift.only().isUrgent()).isTrue();
     assertThat(shift.only().kind().isCritical()).isTrue();
     assertThat(shift.only().summary()).contains("crowding", "parked", "a0");
-    assertThat(shift.toDo()).extracting(ToDo::remedy).containsExactly(Remedy.WAKE);
+    assertThat(shift.toDo()).extracting(ToDo::remedy).containsExactly(Remedy.LOOK_AT_PARKED);
   }
 
   @Test

@@ -73,6 +73,8 @@ public enum FormatChange {
 
   /** Regions tell an order when they have each permit, so that it finds which permits it ends. */
   PERMIT_TIMELINES(4),
+  /** An order can add one permit to a place, without restating the place. */
+  NAMED_PERMIT_GRANTS(4),
 
   /** Replicas tell each other when two of them have lost their disks. */
   LOST_REPLICAS(4),

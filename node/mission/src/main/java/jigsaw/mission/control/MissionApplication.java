@@ -67,12 +67,21 @@ public record MissionApplication(
     return make(edit, stated, notes, current, edgeMs, then, nowMs);
   }
 
+  /** The same as {@link #make}, for an order that has itself edited what is held at its time. */
+  static Outcome restating(
+      Mission held, Mission stated, long fromMs, Configuration current, long edgeMs, Outcome then, long nowMs) {
+    MissionItems wanted = MissionItems.of(stated);
+    MissionEdit edit = MissionEdit.of(wanted.differingFrom(MissionItems.of(held)), wanted, stated);
+    return new MissionApplication(_ -> stated, new FilesBasis.Overwrite(), false, fromMs)
+        .make(edit, stated, List.of(), current, edgeMs, then, nowMs);
+  }
+
   /**
    * Makes the edit, or plans it.
    *
    * @param then with the plans up to its time taken in
    */
-  Outcome make(
+  private Outcome make(
       MissionEdit edit,
       Mission stated,
       List<String> notes,

@@ -5,9 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.FormatChange;
-import jigsaw.core.change.FilesBasis;
-import jigsaw.core.change.MissionEdit;
-import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.spec.Mission;
 
@@ -34,11 +31,7 @@ public record PermitEnd(String name, long fromMs) implements Administration.Chan
     if (here.isEmpty()) {
       return inLaterPlans(current, edgeMs, nowMs);
     }
-    Mission stated = EndedPermits.without(here, held);
-    MissionItems wanted = MissionItems.of(stated);
-    MissionEdit edit = MissionEdit.of(wanted.differingFrom(MissionItems.of(held)), wanted, stated);
-    return new MissionApplication(_ -> stated, new FilesBasis.Overwrite(), false, fromMs)
-        .make(edit, stated, List.of(), current, edgeMs, then, nowMs);
+    return MissionApplication.restating(held, EndedPermits.without(here, held), fromMs, current, edgeMs, then, nowMs);
   }
 
   private Outcome inLaterPlans(Configuration current, long edgeMs, long nowMs) {

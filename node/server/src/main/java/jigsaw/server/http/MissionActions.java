@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import jigsaw.mission.control.PermitGrant;
+import jigsaw.files.mission.PermitsFile;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -44,6 +46,9 @@ final class MissionActions {
   /** It stands in place of the files. */
   static final String ENDS_PERMIT = "ends_permit";
 
+  /** So does this. */
+  static final String ADDS_PERMIT = "adds_permit";
+
   private MissionActions() {}
 
   static void addTo(Map<String, AdminEndpoints.Action> actions) {
@@ -59,6 +64,7 @@ final class MissionActions {
             "seen",
             "overwrite",
             "retire",
+            ADDS_PERMIT,
             ENDS_PERMIT));
     actions.put(
         "mission-cancel",
@@ -76,6 +82,8 @@ final class MissionActions {
   private static Administration.Change apply(JsonNode body) {
     if (body.has(ENDS_PERMIT)) {
       return endPermit(body);
+    } else if (body.has(ADDS_PERMIT)) {
+      return addPermit(body);
     }
     Mission stated = stated(body);
     KeptPlaces places = new KeptPlaces(stated, body.path("kept"));
@@ -113,10 +121,36 @@ final class MissionActions {
             share, basis(body, 0), OrderFields.flag(body, "retire"), from(body)));
   }
 
-  private static Administration.Change endPermit(JsonNode body) {
-    if (body.has("files")) {
-      throw new IllegalArgumentException("give 'files' or '" + ENDS_PERMIT + "', and not both");
+  private static void requireOneForm(JsonNode body) {
+    if (Stream.of("files", ADDS_PERMIT, ENDS_PERMIT).filter(body::has).count() > 1) {
+      throw new IllegalArgumentException(
+          "give only one of 'files', '%s' and '%s'".formatted(ADDS_PERMIT, ENDS_PERMIT));
     }
+  }
+
+  /** Holders are not looked up, as a refusal would tell a confined admin which names exist. */
+  private static Administration.Change addPermit(JsonNode body) {
+    requireOneForm(body);
+    JsonNode row = body.path(ADDS_PERMIT);
+    List<String> holders = OrderRouter.namesIn(row.path("agents"));
+    if (!row.path("agents").isArray() || holders.contains("")) {
+      throw new IllegalArgumentException("'agents' must be a list of names");
+    }
+    return dated(
+        body,
+        new PermitGrant(
+            AdminEndpoints.text(row, "rule"),
+            row.path("place").asString(""),
+            PermitsFile.checked(
+                AdminEndpoints.text(row, "permit"),
+                holders,
+                OrderFields.timeMs(row, "from"),
+                OrderFields.timeMs(row, "to")),
+            from(body)));
+  }
+
+  private static Administration.Change endPermit(JsonNode body) {
+    requireOneForm(body);
     return dated(body, new PermitEnd(AdminEndpoints.text(body, ENDS_PERMIT), from(body)));
   }
 

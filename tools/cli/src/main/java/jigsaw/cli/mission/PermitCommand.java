@@ -1,5 +1,6 @@
 package jigsaw.cli.mission;
 
+import jigsaw.client.ClusterFolder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,7 +86,7 @@ public final class PermitCommand {
         arity = "1..*",
         split = ",",
         required = true,
-        description = "Agents or squads. Write agent:N or squad:N if one of each is called N.")
+        description = "Agents or squads. Write agent:N or squad:N if one of each is called N, or if you are confined and N is another region's.")
     private List<String> agents = new ArrayList<>();
 
     @Option(names = "--from", paramLabel = "T", required = true, description = "When it begins.")
@@ -100,12 +101,16 @@ public final class PermitCommand {
     @Override
     public Integer call() {
       Mission held = WholeMission.bestKnown(order.folder());
-      Permit permit = permitIn(held);
+      boolean isConfined = isConfined(order.folder());
+      Permit permit = permitIn(held, isConfined);
       if (permit.toMs() <= Times.parse(order.time("--as-of", asOf == null ? "now" : asOf))) {
         throw new InputException("--to", 0, "it lies in the past, and no permit reaches back");
       }
       RuleSpec ofRule = named("rule", rule, held.rules(), RuleSpec::name);
       PlaceSpec at = named("place", place, ofRule.places(), PlaceSpec::name);
+      if (isConfined && hasAddedByName(ofRule.name(), at.name(), permit, held)) {
+        return 0;
+      }
       List<Permit> permits =
           Stream.concat(at.terms().permits().stream(), Stream.of(permit)).toList();
       restate(
@@ -120,14 +125,47 @@ public final class PermitCommand {
       return 0;
     }
 
-    private Permit permitIn(Mission held) {
+    /** False if the nodes refuse that, as they do before they are finalized, and files may do. */
+    private boolean hasAddedByName(String ruleName, String placeName, Permit permit, Mission held) {
+      ObjectNode fields = Json.MAPPER.createObjectNode();
+      ObjectNode row = fields.putObject("adds_permit").put("permit", permit.name());
+      row.put("rule", ruleName).put("place", placeName);
+      row.put("from", Times.format(permit.fromMs())).put("to", Times.format(permit.toMs()));
+      permit.agents().forEach(row.putArray("agents")::add);
+      if (asOf != null) {
+        fields.put("from", order.time("--as-of", asOf));
+      }
+      try {
+        order.sendAndKeep("mission-apply", fields);
+        return true;
+      } catch (RefusedException refused) {
+        if (!permit.agents().stream().allMatch(new PermitHolders(held.agents())::isKnown)) {
+          throw refused;
+        }
+        return false;
+      }
+    }
+
+    /** A confined admin sees no other region's names, and so marks one with agent: or squad:. */
+    private Permit permitIn(Mission held, boolean isConfined) {
       long fromMs = Times.parse(order.time("--from", from));
       long toMs = Times.parse(order.time("--to", to));
       try {
         PermitHolders holders = new PermitHolders(held.agents());
         List<String> names =
             agents.stream().flatMap(text -> PermitNames.read(text, holders).stream()).toList();
-        PermitsFile.requireKnown(names, holders, Permit.namesIn(held.agents()));
+        List<String> unseen =
+            names.stream()
+                .filter(one -> isConfined && Permit.isQualified(one) && !holders.isKnown(one))
+                .toList();
+        PermitsFile.requireKnown(
+            names.stream().filter(one -> !unseen.contains(one)).toList(),
+            holders,
+            Permit.namesIn(held.agents()));
+        for (String one : unseen) {
+          System.err.println(
+              Output.printable("note: " + one + " is not yours, so its spelling is not checked"));
+        }
         return PermitsFile.checked(name, names, fromMs, toMs);
       } catch (IllegalArgumentException e) {
         throw new RefusedException(String.valueOf(e.getMessage()));
@@ -179,12 +217,15 @@ public final class PermitCommand {
       return 0;
     }
 
-    /** Only the nodes know where a plan gives the permit. Without plans, its places will do. */
+    /**
+     * Only the nodes know where a plan gives the permit, and the holders that a confined admin
+     * cannot see. Otherwise its places will do.
+     */
     private boolean hasEndedInPlansToo() {
       NewRegions.keep(order.folder());
       List<ClusterClient> homes =
           order.folder().parts().stream().map(ClusterClient::connect).toList();
-      if (homes.stream().noneMatch(End::mayHavePlans)) {
+      if (homes.stream().noneMatch(End::mayHavePlans) && !isConfined(order.folder())) {
         return false;
       }
       String obstacle = "that needs 'jigsaw cluster finalize'";
@@ -308,6 +349,11 @@ public final class PermitCommand {
         }
       }
     }
+  }
+
+  /** Whether the token that gives the order is confined to some regions. */
+  private static boolean isConfined(ClusterFolder folder) {
+    return !ClusterClient.connect(folder).document("access").at("/you/regions").isEmpty();
   }
 
   private static <T> T named(String what, String name, List<T> all, Function<T, String> nameOf) {

@@ -1,6 +1,6 @@
 # Three finds at borders
 
-**Found by** an independent tester (a model), who tried the fixes of `permit end` and of twin `limits` records. Each repeated, and 0.6.0 has it too. The first is [mended](deleted-permit-lived-on-in-plans.md).
+**Found by** an independent tester (a model), who tried the fixes of `permit end` and of twin `limits` records. Each repeated, and 0.6.0 has it too. The fixes of [the first](deleted-permit-lived-on-in-plans.md) and [the second](confined-admin-and-a-guests-permit.md) have their own pages.
 
 | script in `tests/known/plans/` | how it showed | cause |
 |---|---|---|

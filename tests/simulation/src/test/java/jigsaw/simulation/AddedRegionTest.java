@@ -227,7 +227,9 @@ class AddedRegionTest {
   void standInsThatComeDuringTheSplitAreFoundByTheirNodes() {
     regions.awaitMirrored("far");
     regions.burn("n7", "n8", "n9");
-    regions.order(regions.node("n1"), (now, _) -> new Outcome(now.withSetting("borrowed-name", ""), List.of()));
+    regions.order(
+        regions.node("n1"),
+        (now, _) -> new Outcome(now.withSetting("borrowed-name", ""), List.of()));
     regions.order(regions.node("n1"), Growth.begin("west", NEW));
     regions.takeOver("far", regions.node("n1"));
     regions.order("far", Restores.resume());

@@ -69,7 +69,13 @@ public record MissionApplication(
 
   /** The same as {@link #make}, for an order that has itself edited what is held at its time. */
   static Outcome restating(
-      Mission held, Mission stated, long fromMs, Configuration current, long edgeMs, Outcome then, long nowMs) {
+      Mission held,
+      Mission stated,
+      long fromMs,
+      Configuration current,
+      long edgeMs,
+      Outcome then,
+      long nowMs) {
     MissionItems wanted = MissionItems.of(stated);
     MissionEdit edit = MissionEdit.of(wanted.differingFrom(MissionItems.of(held)), wanted, stated);
     return new MissionApplication(_ -> stated, new FilesBasis.Overwrite(), false, fromMs)

@@ -31,7 +31,8 @@ public record PermitEnd(String name, long fromMs) implements Administration.Chan
     if (here.isEmpty()) {
       return inLaterPlans(current, edgeMs, nowMs);
     }
-    return MissionApplication.restating(held, EndedPermits.without(here, held), fromMs, current, edgeMs, then, nowMs);
+    return MissionApplication.restating(
+        held, EndedPermits.without(here, held), fromMs, current, edgeMs, then, nowMs);
   }
 
   private Outcome inLaterPlans(Configuration current, long edgeMs, long nowMs) {

@@ -1,7 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.mission.control.PermitGrant;
-import jigsaw.files.mission.PermitsFile;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -24,6 +22,7 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.files.mission.ItemDigests;
 import jigsaw.files.mission.KeptPlaces;
 import jigsaw.files.mission.MissionBundle;
+import jigsaw.files.mission.PermitsFile;
 import jigsaw.files.mission.UnmatchableRules;
 import jigsaw.files.text.InputException;
 import jigsaw.mission.control.Administration;
@@ -31,6 +30,7 @@ import jigsaw.mission.control.MissionApplication;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.PermitEnd;
+import jigsaw.mission.control.PermitGrant;
 import jigsaw.mission.control.Plans;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.Restores;

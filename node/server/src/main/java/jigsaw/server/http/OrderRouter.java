@@ -91,7 +91,9 @@ final class OrderRouter {
             ? Optional.of(homeOf(AdminEndpoints.text(body, REGION)))
             : Optional.empty();
     Optional<MissionDivision.Request> files =
-        name.equals("mission-apply") && !body.has(MissionActions.ENDS_PERMIT) && !body.has(MissionActions.ADDS_PERMIT)
+        name.equals("mission-apply")
+                && !body.has(MissionActions.ENDS_PERMIT)
+                && !body.has(MissionActions.ADDS_PERMIT)
             ? Optional.of(MissionActions.toDivide(body))
             : Optional.empty();
     return CompletableFuture.supplyAsync(

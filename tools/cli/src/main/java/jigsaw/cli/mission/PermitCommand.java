@@ -1,6 +1,5 @@
 package jigsaw.cli.mission;
 
-import jigsaw.client.ClusterFolder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.RegionOption;
 import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
 import jigsaw.client.NewRegions;
 import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
@@ -86,7 +86,8 @@ public final class PermitCommand {
         arity = "1..*",
         split = ",",
         required = true,
-        description = "Agents or squads. Write agent:N or squad:N if one of each is called N, or if you are confined and N is another region's.")
+        description =
+            "Agents or squads. Write agent:N or squad:N if one of each is called N, or if you are confined and N is another region's.")
     private List<String> agents = new ArrayList<>();
 
     @Option(names = "--from", paramLabel = "T", required = true, description = "When it begins.")

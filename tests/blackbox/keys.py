@@ -4,6 +4,7 @@ Each *guard* is an added agent, far from the fleet, and alone in reach of a site
 It records nothing, so that site is Clear exactly as far as the guard is sealed.
 """
 
+import csv
 import json
 import shutil
 import time
@@ -153,10 +154,24 @@ def _enrol(cluster: Cluster, guards: list[Guard], starts: int) -> None:
     skipped = shutil.ignore_patterns("*.jsonl")
     shutil.copytree(cluster.folder.with_name("fleet"), files, ignore=skipped)
     sites = []
-    with (files / "roster.csv").open("a") as roster:
+    with (files / "roster.csv").open(newline="") as roster:
+        columns = next(csv.reader(roster))
+    with (files / "roster.csv").open("a", newline="") as roster:
+        rows = csv.DictWriter(roster, columns, lineterminator="\n")
         for lon, guard in enumerate(guards, 1):
-            key = guard.agent("old", NODES[0]).public_key()
-            roster.write(f"{guard.name},guards,guards,1,{lon},1,x,100,,,{key}\n")
+            rows.writerow(
+                {
+                    "agent": guard.name,
+                    "squad": "guards",
+                    "region": "guards",
+                    "lat": 1,
+                    "lon": lon,
+                    "max_speed": 1,
+                    "kinds": "x",
+                    "sensor_range": 100,
+                    "key": guard.agent("old", NODES[0]).public_key(),
+                }
+            )
             shape = {"type": "Point", "coordinates": [lon, 1]}
             sites.append({"type": "Feature", "id": guard.name, "geometry": shape})
     places = {"type": "FeatureCollection", "features": sites}

@@ -48,15 +48,28 @@ class SessionTest {
 
   @Test
   void aHelloOfAnotherVersionIsToldWhichOnesAreServed() {
-    for (int version : new int[] {4, FromAgent.VERSION + 1}) {
+    for (int version : new int[] {3, 4, FromAgent.VERSION + 1}) {
       TestLink link =
           cluster.dial(
               0, _ -> new FromAgent.Hello(version, TestCluster.MISSION, "d-0", 0, new byte[64]));
       expectRefusal(link, Refused.Cause.PROTOCOL);
       assertThat(link.refusalDetail)
           .contains("version " + version + ", not 5 to " + FromAgent.VERSION);
-      assertThat(link.refusalDetail.contains("upgrade this agent")).isEqualTo(version == 4);
+      assertThat(link.refusalDetail.contains("upgrade this agent")).isEqualTo(version <= 4);
     }
+  }
+
+  /** Nobody may be reading the robot's own output. */
+  @Test
+  void statusNamesAnAgentThatIsTooOld() {
+    TestLink link =
+        cluster.dial(
+            0,
+            binding ->
+                TestCluster.key(0).hello(TestCluster.MISSION, "d-0", 0, binding).offering(4));
+
+    expectRefusal(link, Refused.Cause.PROTOCOL);
+    assertThat(cluster.problems(0, 0)).containsExactly(AgentProblem.Cause.MALFORMED);
   }
 
   @Test

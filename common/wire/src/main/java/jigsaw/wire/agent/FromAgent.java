@@ -21,6 +21,9 @@ public sealed interface FromAgent {
   /** That of release 0.6.0, and of the traces that 0.7.0 plays. */
   int OLDEST_VERSION = 5;
 
+  /** A Hello of this version is read only so that the node can name the agent that it refuses. */
+  int OLDEST_READ_HELLO = 4;
+
   int HELLO = 0x01;
   int PING = 0x02;
   int ASK = 0x03;
@@ -40,17 +43,24 @@ public sealed interface FromAgent {
 
   /** Reads a version of the protocol, and refuses one that this code does not speak. */
   static int readVersion(ByteReader in) {
+    return readVersion(in, OLDEST_VERSION);
+  }
+
+  private static int readVersion(ByteReader in, int oldest) {
     int version = in.u8();
-    if (version < OLDEST_VERSION || version > VERSION) {
-      // Agents read the newest version from these words.
-      throw new MalformedException(
-          "the agent protocol has version %d, not %d to %d"
-                  .formatted(version, OLDEST_VERSION, VERSION)
-              + (version < OLDEST_VERSION
-                  ? ". Agents of release 0.5.0 and earlier are no longer served: upgrade this agent, and start it on the same spool"
-                  : ""));
+    if (version < oldest || version > VERSION) {
+      throw new MalformedException(whyNotServed(version));
     }
     return version;
+  }
+
+  /** Agents read the newest version from these words. */
+  static String whyNotServed(int version) {
+    return "the agent protocol has version %d, not %d to %d"
+            .formatted(version, OLDEST_VERSION, VERSION)
+        + (version < OLDEST_VERSION
+            ? ". Agents of release 0.5.0 and earlier are no longer served: upgrade this agent, and start it on the same spool"
+            : "");
   }
 
   /** Whether frames with this tag hold events or markers. */
@@ -92,7 +102,7 @@ public sealed interface FromAgent {
         switch (tag) {
           case HELLO ->
               new Hello(
-                  readVersion(in),
+                  readVersion(in, OLDEST_READ_HELLO),
                   in.text(),
                   in.text(),
                   in.varint(),

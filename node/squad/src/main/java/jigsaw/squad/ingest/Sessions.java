@@ -134,6 +134,16 @@ public final class Sessions {
 
   public Link.Handler accept(Link link, FromAgent.Hello hello) {
     Caller caller = new Caller(link);
+    int index = stripe.rulebook().roster().agentNamed(hello.agent());
+    AgentReplica agent = replicas.agent(index);
+    if (hello.version() < FromAgent.OLDEST_VERSION) {
+      String detail = FromAgent.whyNotServed(hello.version());
+      if (agent != null) {
+        replicas.noteProblem(agent, AgentProblem.Cause.MALFORMED, detail);
+      }
+      caller.refuse(Refused.Cause.PROTOCOL, detail);
+      return caller;
+    }
     if (mirroring.successors().isPresent()) {
       link.send(mirroring.successors().orElseThrow().encode());
       caller.refuse(Refused.Cause.BUSY, TAKEN_OVER);
@@ -147,8 +157,6 @@ public final class Sessions {
       histories.hearPulse(hello.pulse());
       histories.heardAgent();
     }
-    int index = stripe.rulebook().roster().agentNamed(hello.agent());
-    AgentReplica agent = replicas.agent(index);
     String mission = stripe.mission().name();
     if (agent != null && uncheckedHellos < MOST_UNCHECKED_HELLOS) {
       caller.check(agent, agent, hello);

@@ -24,6 +24,9 @@ The first idea was that they do nothing. Reading the fold showed three ways.
 3. **A collect from beyond its sensor's range breaks `limits`.** A proof of that Violation shows the site. In a proof of a Clear elsewhere, `verify` no longer sees such a breach. That no breach of limits stands against a Clear was already
    the two nodes' word, since a cut in a log could hide one.
 
+A fourth tie was missed at first, and found by an independent tester (a model): the record of a breach of limits lists the Clears that it contradicts. `verify` did not know their places, so no such breach could be proved.
+A claim now leaves that list out. No proof had ever checked it.
+
 Which names the logs hold is known only once they are read, and the header comes first. So the logs wait in a temporary file.
 
 Other permits of the same place keep their holders and times, and lose only their names. The verdict is then worked out from exactly the terms that the cluster had, with no argument about margins.

@@ -123,7 +123,9 @@ public final class Prover {
     VerdictJson json = new VerdictJson(mission);
     ObjectNode header = Json.MAPPER.createObjectNode().put("jigsaw_proof", VERSION);
     ArrayNode listed = header.putArray("verdicts");
-    runs.forEach(run -> listed.add(json.toJson(run, null)));
+    // A breach of limits lists the Clears that it contradicts. They are at other places, and the
+    // proof neither shows those nor claims anything about them.
+    runs.forEach(run -> listed.add(json.toJson(run, null).without("contradicts")));
     if (claims.anyClear()) {
       Names names = new Names(mission);
       Verdict first = runs.getFirst();

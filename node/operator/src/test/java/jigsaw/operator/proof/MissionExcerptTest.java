@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -34,6 +36,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
 import jigsaw.files.trace.LogLines;
 import jigsaw.files.verdict.VerdictJson;
+import jigsaw.wire.keys.KeyRing;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -49,6 +52,7 @@ class MissionExcerptTest {
   private static final Verdict CLEAR = Verdict.clear(WINDOW, false);
   private static final Verdict VIOLATION =
       Verdict.violation(WINDOW, Evidence.COMPLETE, BOTH, List.of());
+  private static final String ACME_PLANT = MissionExcerpt.nameOf("jigsaw", "acme-plant");
   private static final Mission MISSION = mission();
   private static final ProofTerms TERMS = TestWitness.terms(MISSION);
 
@@ -125,6 +129,67 @@ class MissionExcerptTest {
   }
 
   @Test
+  void disguisingTheNameOfASiteMakesAViolationOfAnotherMission() {
+    List<Consumer<ObjectNode>> disguises =
+        List.of(
+            site -> site.put("name", MissionExcerpt.nameOf("jigsaw", "nowhere")),
+            site -> site.putArray("times"));
+    for (Consumer<ObjectNode> disguise : disguises) {
+      List<String> forged = prove(VIOLATION, collects("acme-plant"));
+      edit(forged, excerptWithAllNames()::addTo);
+      edit(
+          forged,
+          header ->
+              header
+                  .at("/withheld/sites/jigsaw/shown")
+                  .valueStream()
+                  .filter(site -> site.path("name").asString().equals(ACME_PLANT))
+                  .forEach(site -> disguise.accept((ObjectNode) site)));
+
+      assertThat(Verifier.verify(forged.iterator()).fingerprints())
+          .doesNotContain(TERMS.fingerprint());
+    }
+  }
+
+  /** The forger keeps the real salts, so only the hash of the changed part can tell. */
+  @Test
+  void theDigestCoversTheRosterTheRulesTheKeysAndTheNodes() {
+    MissionExcerpt real = excerptWithAllNames();
+    Mission shown = real.shown().mission();
+    Witnesses nodes = Objects.requireNonNull(TERMS.witnesses());
+    String otherKey = SignedFlight.key(1).publicBase64();
+    List<RuleSpec> rules = shown.rules();
+    RuleSpec sites = rules.getFirst();
+    List<Mission> missions =
+        List.of(
+            shown.withAgents(List.of(shown.agents().getFirst().withKey(otherKey))),
+            shown.withAreas(List.of(site("moved", 500))),
+            shown.withRules(List.of(sites, rules.get(1).withDefaultLimit(7))),
+            shown.withRules(
+                List.of(sites.withPlaces(List.of()), rules.get(1).withPlaces(sites.places()))));
+    List<ProofTerms> forgeries = new ArrayList<>();
+    missions.forEach(mission -> forgeries.add(new ProofTerms(mission, KeyRing.NONE, nodes)));
+    KeyRing rotated = new KeyRing(Map.of(0, List.of(KeyRing.Key.unlimited(otherKey))));
+    forgeries.add(new ProofTerms(shown, rotated, nodes));
+    forgeries.add(new ProofTerms(shown, KeyRing.NONE, new Witnesses(nodes.authority(), List.of())));
+
+    assertThat(ProofTerms.fingerprintOf(real.digest())).isEqualTo(TERMS.fingerprint());
+    assertThat(forgeries)
+        .map(forged -> new MissionExcerpt(forged, real.withheld()).digest())
+        .doesNotContain(real.digest());
+  }
+
+  @Test
+  void nobodyCanCheckAGuessAtAPlaceWithoutTheWholeMission() {
+    ProofTerms guessed = TestWitness.terms(MISSION.withAreas(List.of(site("a guess", 0))));
+    Claims claims = new Claims(List.of(VIOLATION));
+
+    assertThat(new MissionExcerpts(guessed).forClaims(claims, Set.of()).withheld().places())
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(excerptWithAllNames().withheld().places());
+  }
+
+  @Test
   void aPermitThatBearsOnAClaimCannotBeWithheld() {
     Verdict later = VIOLATION.over(END_MS + 60_000, END_MS + 70_000, BOTH);
     List<String> proof = prove(VIOLATION, collects("ours"));
@@ -160,6 +225,15 @@ class MissionExcerptTest {
   }
 
   @Test
+  void aBreachOfLimitsIsProvedWithoutNamingTheClearsThatItContradicts() {
+    Verdict.Subject atAcmePlant = new Verdict.Subject(0, 0, START_MS, END_MS);
+    List<String> proof = prove(breach(Limit.SENSOR_RANGE, atAcmePlant), collects("acme-far"));
+
+    assertThat(Verifier.verify(proof.iterator()).fingerprints()).containsOnly(TERMS.fingerprint());
+    assertThat(textOf(proof)).doesNotContain("acme-plant");
+  }
+
+  @Test
   void aProofWithTheWholeMissionFitsTheFingerprintsOfThenAndNow() {
     ObjectNode header = Json.MAPPER.createObjectNode().put("jigsaw_proof", Verifier.WHOLE_MISSION);
     header.putArray("verdicts").add(new VerdictJson(MISSION).toJson(VIOLATION, null));
@@ -170,6 +244,10 @@ class MissionExcerptTest {
     assertThat(Verifier.verify(proof.iterator()).fingerprints())
         .containsExactly(
             TERMS.fingerprint(), ProofTerms.fingerprintOf(TERMS.digest()), TERMS.digest());
+  }
+
+  private static MissionExcerpt excerptWithAllNames() {
+    return new MissionExcerpts(TERMS).forClaims(new Claims(List.of(VIOLATION)), Set.of("nowhere"));
   }
 
   private static List<String> prove(Verdict claim, List<Event> events) {
@@ -222,7 +300,7 @@ class MissionExcerptTest {
     return Event.position(timeMs, Field.lat(0), Field.lon(0));
   }
 
-  private static Verdict breach(Limit limit) {
+  private static Verdict breach(Limit limit, Verdict.Subject... contradicted) {
     return new Verdict(
         Verdict.LIMITS,
         0,
@@ -235,7 +313,7 @@ class MissionExcerptTest {
         false,
         false,
         limit,
-        List.of(),
+        List.of(contradicted),
         null);
   }
 

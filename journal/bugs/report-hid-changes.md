@@ -22,6 +22,8 @@ other names the change. A plan is carried out by the cluster, and is credited to
 
 - Rows are cut at a permit's very millisecond, and not at a window's edge. Otherwise a permit would again stand beside time that it does not cover.
 - A reason is free text, and one order may change many clients' places. Known names are taken out of it. Leaving reasons out would have hidden what an auditor most wants to know.
+  An independent tester (a model) found names left in. A region's reader knows no other region's names, so for a plain report a node now takes those out (`withhold`).
+  Permit numbers such as 2027/0412 had been spared as numbers, and names in Chinese text as parts of longer words.
 - The page used to be written as the verdicts came. A place's versions can be in different shards, so a gap is known only at the end, and the node now holds the joined rows until then.
 - The plain report called time before a place was added `not_begun`. That is now `not_in_force`.
 - A blocker was listed twice because one range was missing for two causes, and the cell shows no causes.

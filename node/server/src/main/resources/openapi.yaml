@@ -457,6 +457,7 @@ paths:
         - {name: after, in: query, schema: {type: integer}}
         - {name: limit, in: query, schema: {type: integer}}
         - {name: region, in: query, schema: {type: string}}
+        - {name: withhold, in: query, description: "Whether reasons lose the names of places and permits that are outside the reader's regions", schema: {type: boolean}}
       responses:
         "200": {description: Entries, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/AuditEntry"}}}}
         default: {$ref: "#/components/responses/Error"}

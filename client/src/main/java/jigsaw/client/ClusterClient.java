@@ -279,14 +279,23 @@ public final class ClusterClient {
 
   /** The audit log, oldest first, as JSON lines. */
   public List<String> audit() {
+    return wholeAudit("");
+  }
+
+  /** The same, but its reasons name no place or permit that this client's mission lacks. */
+  public List<String> auditWithinScope() {
+    return wholeAudit(regionsInScope().isEmpty() ? "" : "true");
+  }
+
+  private List<String> wholeAudit(String withhold) {
     if (regions != null) {
-      return audit(0, Integer.MAX_VALUE);
+      return audit(0, Integer.MAX_VALUE, withhold);
     }
     List<String> entries = new ArrayList<>();
     for (long after = 0;
         ;
         after = Json.MAPPER.readTree(entries.getLast()).path("revision").asLong()) {
-      List<String> page = audit(after, AUDIT_PAGE);
+      List<String> page = audit(after, AUDIT_PAGE, withhold);
       entries.addAll(page);
       if (page.size() < AUDIT_PAGE) {
         return entries;
@@ -299,9 +308,13 @@ public final class ClusterClient {
    * than 0.
    */
   public List<String> audit(long afterRevision, int limit) {
+    return audit(afterRevision, limit, "");
+  }
+
+  private List<String> audit(long afterRevision, int limit, String withhold) {
     String target =
         requests.scoped(
-            "audit", "after", Long.toString(afterRevision), "limit", Integer.toString(limit));
+            "audit", "after", Long.toString(afterRevision), "limit", Integer.toString(limit), "withhold", withhold);
     return failover.ask(
         List.of(),
         node -> {

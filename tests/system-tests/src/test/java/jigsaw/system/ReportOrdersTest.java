@@ -72,6 +72,11 @@ class ReportOrdersTest {
       assertThat(rows.stream().skip(1).map(row -> row.path("from")))
           .isEqualTo(rows.stream().limit(rows.size() - 1).map(row -> row.path("to")).toList());
       assertThat(plain.err()).contains("not_in_force: ");
+
+      Path viewer = temp.resolve("viewer");
+      run("access", "add", "ada", "--role=viewer", "--region=west", "--reason=New", "--folder", viewer);
+      assertThat(List.of(run("report", "--region=west").out(), Jigsaw.succeed("report", "--cluster", viewer)))
+          .allSatisfy(rowsOfWest -> assertThat(rowsOfWest).contains("Raised at yard and [withheld]").doesNotContain("acme"));
     }
   }
 

@@ -161,7 +161,7 @@ public final class ReportRows {
   /** The changes are listed without it. Only who ordered them, and why, is then missing. */
   private List<JsonNode> audit() {
     try {
-      return cluster.audit().stream().map(Json.MAPPER::readTree).toList();
+      return cluster.auditWithinScope().stream().map(Json.MAPPER::readTree).toList();
     } catch (RefusedException | UnreachableException _) {
       return List.of();
     }

@@ -11,7 +11,7 @@ public final class TimeTotals {
   /** One answer's time, and its share of the time within the mission, in words. */
   public record Total(String answer, String time, String share) {}
 
-  private static final long HOUR_MS = 3_600_000;
+  private static final List<Long> UNITS_MS = List.of(3_600_000L, 60_000L, 1000L, 1L);
 
   private final Map<String, Long> totalsMs = new TreeMap<>();
   private final String outside;
@@ -39,12 +39,17 @@ public final class TimeTotals {
         .toList();
   }
 
-  /** Hours and the rest, since nobody can read a month in seconds. */
+  /** Such as 719h57m40s, since nobody can read a month in seconds. */
   private static String inWords(long lengthMs) {
-    long restMs = lengthMs % HOUR_MS;
-    return lengthMs < HOUR_MS || restMs == 0
-        ? Durations.format(lengthMs)
-        : Durations.format(lengthMs - restMs) + Durations.format(restMs);
+    StringBuilder words = new StringBuilder();
+    long restMs = lengthMs;
+    for (long unitMs : UNITS_MS) {
+      if (restMs >= unitMs) {
+        words.append(Durations.format(restMs - restMs % unitMs));
+        restMs %= unitMs;
+      }
+    }
+    return words.toString();
   }
 
   /** Rounding must not make a short Violation vanish, or the rest read as all. */

@@ -3,14 +3,17 @@ package jigsaw.operator.report;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
@@ -19,20 +22,31 @@ import org.jspecify.annotations.Nullable;
  * Takes out of an order's reason the names that a report must not give. One order may change
  * several clients' places, and its reason may name them all.
  */
-final class WithheldNames {
+public final class WithheldNames {
   private static final String WITHHELD = "[withheld]";
+
+  /** A place may be named 2, and "raised to 2" must stay readable. An area may have no name. */
+  private static final Pattern TOO_SHORT_TO_TELL = Pattern.compile("\\P{L}{0,3}");
+
+  /** Other scripts may write a name with no space or sign between it and the next word. */
+  private static final String OF_A_WORD = "[\\p{IsLatin}\\p{IsGreek}\\p{IsCyrillic}\\p{N}]";
+
+  private static final String NOT_WITHIN_A_WORD = "(?!(?<=%1$s)%1$s)".formatted(OF_A_WORD);
+
+  /** {@code folded} is the same in small letters. */
+  private record Name(String text, String folded) {}
 
   private final Supplier<List<Mission>> missions;
   private final Collection<String> shown;
   private final boolean agentsToo;
   private final Map<String, String> done = new HashMap<>();
 
-  /** In small letters, and the longest first, since one name may hold another. */
-  private @Nullable List<String> names;
+  /** The longest first, since one name may hold another. */
+  private @Nullable List<Name> names;
 
   /**
-   * Withholds the missions' places and permits but for the shown ones. It asks for the missions
-   * only once there is a reason, since those of other regions may have to be read first.
+   * Withholds the missions' places, areas and permits but for the shown ones. It asks for the
+   * missions only once there is a reason, since those of other regions may have to be read first.
    */
   WithheldNames(Supplier<List<Mission>> missions, Collection<String> shown, boolean agentsToo) {
     this.missions = missions;
@@ -40,27 +54,39 @@ final class WithheldNames {
     this.agentsToo = agentsToo;
   }
 
-  private List<String> findNames() {
-    Set<String> all = new HashSet<>();
-    for (Mission mission : missions.get()) {
-      if (agentsToo) {
-        mission.agents().forEach(agent -> all.add(folded(agent.name())));
-      }
-      for (PlaceSpec place :
-          mission.rules().stream().flatMap(one -> one.places().stream()).toList()) {
-        all.add(folded(place.name()));
-        place.terms().permits().forEach(permit -> all.add(folded(permit.name())));
-      }
-    }
-    shown.forEach(name -> all.remove(folded(name)));
-    // A place may be named 2, and "raised to 2" must stay readable.
-    return all.stream()
-        .filter(name -> name.codePoints().anyMatch(Character::isLetter))
+  /** Withholds what a reader cannot, because the parts that it may read lack those names. */
+  public static WithheldNames beyond(List<Mission> readable, Supplier<List<Mission>> missions) {
+    return new WithheldNames(
+        missions, readable.stream().flatMap(WithheldNames::namesIn).toList(), false);
+  }
+
+  private static Stream<String> namesIn(Mission mission) {
+    Stream<PlaceSpec> places = mission.rules().stream().flatMap(rule -> rule.places().stream());
+    return Stream.concat(places, mission.areas().stream())
+        .flatMap(
+            place ->
+                Stream.concat(
+                    Stream.of(place.name()), place.terms().permits().stream().map(Permit::name)));
+  }
+
+  private List<Name> findNames() {
+    List<Mission> all = missions.get();
+    Stream<String> agents =
+        agentsToo
+            ? all.stream().flatMap(mission -> mission.agents().stream()).map(AgentSpec::name)
+            : Stream.empty();
+    Set<String> kept = shown.stream().map(WithheldNames::folded).collect(Collectors.toSet());
+    return Stream.concat(all.stream().flatMap(WithheldNames::namesIn), agents)
+        .map(Unicode::composed)
+        .distinct()
+        .filter(name -> !TOO_SHORT_TO_TELL.matcher(name).matches())
         .sorted(Comparator.comparingInt(String::length).reversed().thenComparing(name -> name))
+        .map(name -> new Name(name, folded(name)))
+        .filter(name -> !kept.contains(name.folded))
         .toList();
   }
 
-  String takenOutOf(String reason) {
+  public String takenOutOf(String reason) {
     return done.computeIfAbsent(reason, this::without);
   }
 
@@ -70,11 +96,11 @@ final class WithheldNames {
     }
     String text = Unicode.composed(reason);
     String folded = folded(reason);
-    for (String name : names) {
-      if (folded.contains(name)) {
+    for (Name name : names) {
+      if (folded.contains(name.folded)) {
         text =
             Pattern.compile(
-                    "(?<![\\p{L}\\p{N}])" + Pattern.quote(name) + "(?![\\p{L}\\p{N}])",
+                    NOT_WITHIN_A_WORD + Pattern.quote(name.text) + NOT_WITHIN_A_WORD,
                     Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE)
                 .matcher(text)
                 .replaceAll(WITHHELD);

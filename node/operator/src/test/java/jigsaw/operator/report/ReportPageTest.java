@@ -108,6 +108,19 @@ class ReportPageTest {
   }
 
   @Test
+  void aNewOutlineBeginsANewRow() {
+    change(20, "Shrink it", "yard", _ -> new PlaceSpec("yard", Field.square(0, 0, 50), 1));
+
+    List<String> lines = clearPage(-3725, 40);
+
+    assertThat(table(lines, "crowding<td>yard"))
+        .endsWith("0 | 20 | Clear |  | " + ONE, "20 | 40 | Clear |  | " + ONE);
+    assertThat(orders(lines))
+        .containsExactly("20 | ada | changed the outline: crowding at yard | Shrink it");
+    assertThat(lines).contains("<tr><td>Not in force: outside the mission<td>1h2m5s<td>");
+  }
+
+  @Test
   void aPermitStandsOnlyBesideItsTimeAndNoReasonNamesWhatIsAnothers() {
     List<String> holders = List.of("secret-agent");
     List<Permit> permits =

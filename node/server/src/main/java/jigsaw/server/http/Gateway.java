@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import java.util.stream.Stream;
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import io.javalin.http.HttpStatus;
 import java.util.ArrayList;
@@ -171,6 +173,14 @@ final class Gateway {
     return Rights.seesAllOf(caller, slice) && view.holdsEveryPlaceOf(slice)
         ? WithheldMission.withoutGuests(slice)
         : WithheldMission.excerpt(slice, view::holds);
+  }
+
+  /** The slices of those regions and of every other, as this node knows them. It may block. */
+  List<Mission> slicesOfAll(Collection<String> first) {
+    return Stream.concat(first.stream(), known.atlas().names().stream())
+        .distinct()
+        .map(region -> known.slice(region).mission())
+        .toList();
   }
 
   /** The keys that go with {@link #missionFor}. A guest's later keys are kept only at its home. */

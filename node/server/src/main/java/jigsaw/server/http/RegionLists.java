@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.region.RosterRegion;
+import jigsaw.core.spec.Mission;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.mission.control.Administration;
@@ -18,6 +19,7 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.RegionSplit;
 import jigsaw.operator.alert.Dispatcher;
 import jigsaw.operator.merge.RegionPart;
+import jigsaw.operator.report.WithheldNames;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -26,6 +28,7 @@ final class RegionLists {
   private static final String AUDIT = "audit";
   private static final String PLANS = "plans";
   private static final String ROUTES = "routes";
+  private static final String WITHHOLD = "withhold";
 
   private final Gateway gateway;
   private final Dispatcher dispatcher;
@@ -54,7 +57,8 @@ final class RegionLists {
   }
 
   void audit(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, Gateway.REGION, "after", "limit");
+    Parameters parameters = new Parameters(request, Gateway.REGION, "after", "limit", WITHHOLD);
+    boolean withhold = parameters.flag(WITHHOLD).orElse(false);
     if (parameters.parse("limit", Integer::parseInt, 1) < 1) {
       throw ApiException.badRequest("limit must be 1 or more");
     } else if (parameters.parse("after", Long::parseLong, 0L) != 0
@@ -62,7 +66,11 @@ final class RegionLists {
       throw ApiException.badRequest(
           "each region numbers its own entries, so 'after' needs 'region'");
     }
-    ObjectNode log = gather(AUDIT, parameters);
+    ObjectNode told = gather(AUDIT, parameters);
+    ObjectNode log =
+        withhold
+            ? Reply.awaitSilently(OperatorEndpoints.inBackground(() -> withoutFarNames(told, parameters)))
+            : told;
     Stream<JsonNode> entries = log.path(AUDIT).valueStream();
     boolean ofSeveral =
         log.path(AUDIT).findValuesAsString("region").stream().distinct().count() > 1;
@@ -77,6 +85,22 @@ final class RegionLists {
     List<String> away =
         log.path(RegionPart.UNAVAILABLE_REGIONS).valueStream().map(JsonNode::asString).toList();
     reply.end(VerdictEndpoint.summary(log.path(AUDIT).size(), away.size(), away));
+  }
+
+  /** A region's reader does not know other regions' names, so its report cannot withhold them. */
+  private ObjectNode withoutFarNames(ObjectNode log, Parameters parameters) {
+    ReaderScope scope = gateway.scope(parameters);
+    List<Mission> readable =
+        scope.regions().stream()
+            .map(region -> gateway.known().slice(region).mission())
+            .map(slice -> gateway.missionFor(parameters.caller(), scope.named(), slice))
+            .toList();
+    WithheldNames far = WithheldNames.beyond(readable, () -> gateway.slicesOfAll(scope.regions()));
+    ObjectNode changed = log.deepCopy();
+    for (JsonNode entry : changed.path(AUDIT)) {
+      ((ObjectNode) entry).put("reason", far.takenOutOf(entry.path("reason").asString()));
+    }
+    return changed;
   }
 
   void plans(Context request, Reply reply) throws IOException {

@@ -93,11 +93,7 @@ record ReportEndpoint(
     boolean split = regions.stream().anyMatch(region -> sliceOf(region).homes().inherited());
     return page.body(
         shown,
-        () ->
-            Stream.concat(regions.stream(), gateway.known().atlas().names().stream())
-                .distinct()
-                .map(this::sliceOf)
-                .toList(),
+        () -> gateway.slicesOfAll(regions),
         homes ->
             lists.auditEntries(
                 given, region -> split || homes.contains(region) || regions.contains(region)));

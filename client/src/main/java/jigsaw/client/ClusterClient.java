@@ -314,7 +314,13 @@ public final class ClusterClient {
   private List<String> audit(long afterRevision, int limit, String withhold) {
     String target =
         requests.scoped(
-            "audit", "after", Long.toString(afterRevision), "limit", Integer.toString(limit), "withhold", withhold);
+            "audit",
+            "after",
+            Long.toString(afterRevision),
+            "limit",
+            Integer.toString(limit),
+            "withhold",
+            withhold);
     return failover.ask(
         List.of(),
         node -> {

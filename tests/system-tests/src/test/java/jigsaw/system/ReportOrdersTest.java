@@ -74,9 +74,24 @@ class ReportOrdersTest {
       assertThat(plain.err()).contains("not_in_force: ");
 
       Path viewer = temp.resolve("viewer");
-      run("access", "add", "ada", "--role=viewer", "--region=west", "--reason=New", "--folder", viewer);
-      assertThat(List.of(run("report", "--region=west").out(), Jigsaw.succeed("report", "--cluster", viewer)))
-          .allSatisfy(rowsOfWest -> assertThat(rowsOfWest).contains("Raised at yard and [withheld]").doesNotContain("acme"));
+      run(
+          "access",
+          "add",
+          "ada",
+          "--role=viewer",
+          "--region=west",
+          "--reason=New",
+          "--folder",
+          viewer);
+      assertThat(
+              List.of(
+                  run("report", "--region=west").out(),
+                  Jigsaw.succeed("report", "--cluster", viewer)))
+          .allSatisfy(
+              rowsOfWest ->
+                  assertThat(rowsOfWest)
+                      .contains("Raised at yard and [withheld]")
+                      .doesNotContain("acme"));
     }
   }
 

@@ -171,7 +171,7 @@ public class Explanation {
         ? Measure.of(
             0,
             0,
-            "event %d of %s lacks a height or a field that the rule asks about",
+            "event %d of %s lacks a height or a field that the rule asks about, or only nearly matches the rule's 'of' or 'where'",
             piece.event.seq(),
             agent)
         : Measure.of(

@@ -1,10 +1,9 @@
 package jigsaw.server.http;
 
-import java.util.stream.Stream;
-import java.util.Collection;
 import com.google.protobuf.ByteString;
 import io.javalin.http.HttpStatus;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import jigsaw.core.region.WithheldMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.text.Json;

@@ -69,7 +69,8 @@ final class RegionLists {
     ObjectNode told = gather(AUDIT, parameters);
     ObjectNode log =
         withhold
-            ? Reply.awaitSilently(OperatorEndpoints.inBackground(() -> withoutFarNames(told, parameters)))
+            ? Reply.awaitSilently(
+                OperatorEndpoints.inBackground(() -> withoutFarNames(told, parameters)))
             : told;
     Stream<JsonNode> entries = log.path(AUDIT).valueStream();
     boolean ofSeveral =

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.DigestChain;
@@ -159,14 +160,11 @@ class MissionExcerptTest {
     Witnesses nodes = Objects.requireNonNull(TERMS.witnesses());
     String otherKey = SignedFlight.key(1).publicBase64();
     List<RuleSpec> rules = shown.rules();
-    RuleSpec sites = rules.getFirst();
     List<Mission> missions =
         List.of(
             shown.withAgents(List.of(shown.agents().getFirst().withKey(otherKey))),
             shown.withAreas(List.of(site("moved", 500))),
-            shown.withRules(List.of(sites, rules.get(1).withDefaultLimit(7))),
-            shown.withRules(
-                List.of(sites.withPlaces(List.of()), rules.get(1).withPlaces(sites.places()))));
+            shown.withRules(List.of(rules.getFirst(), rules.get(1).withDefaultLimit(7))));
     List<ProofTerms> forgeries = new ArrayList<>();
     missions.forEach(mission -> forgeries.add(new ProofTerms(mission, KeyRing.NONE, nodes)));
     KeyRing rotated = new KeyRing(Map.of(0, List.of(KeyRing.Key.unlimited(otherKey))));
@@ -177,6 +175,16 @@ class MissionExcerptTest {
     assertThat(forgeries)
         .map(forged -> new MissionExcerpt(forged, real.withheld()).digest())
         .doesNotContain(real.digest());
+  }
+
+  @Test
+  void aPlaceCannotPassForOneOfAnotherRule() {
+    PlaceSpec place = site("ours", 0);
+
+    assertThat(Stream.of(0, 1))
+        .map(rule -> new NamedPlace(List.of(new NamedPlace.Version(rule, place))))
+        .map(named -> named.hash("salt", UnaryOperator.identity()))
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -34,6 +34,11 @@ A spool of 0.7.0 has no ids. It believes an id that is older than the source's l
 **Costs.** The robot's log waits for a running action, for up to 30 s if its source says nothing. Java's `act` takes a second sync. A kill of program and agent within one action is doubt until the next start, and in Java that is any kill there.
 A plain source that first starts after its mission is in doubt until it calls `recover`. A client with no id is in doubt between any two connections.
 
-**What remains.** A birth time is by the robot's clock as it then stood. One that seems over a year old is not believed, but a clock that was slow by less makes a source that was never heard vouch for that much more.
+**A birth by a slow clock.** At first a birth time was taken as the clock had read it. An independent tester (a model) made a file under a clock that was an hour slow, and set the clock before the agent started:
+the source vouched for that hour, and the time of a crash that had lost its folder was Clear. The clients now keep the clock's lead at the birth, as they do for each line, and greet with `numbers_clock_set`.
+Correcting the time inside the id would have made it another id. Asking the kernel would have doubted a right clock wherever the kernel cannot tell.
+
+**What remains.** Nothing tells how the clock stood in an earlier boot. So a file that was made then under a slow clock, holds no line, was closed cleanly and was never heard still vouches for too much, unless it seems over a year old.
+Doubting every such file would cost a right clock a lookback that `recover` cannot lift.
 
 **Tests.** `ActingTest`, `LostNumbersTest`, `TimedActionsTest`, `SocketLinesTest`, and `wire` and `conformance` of `robot-clients/test`.

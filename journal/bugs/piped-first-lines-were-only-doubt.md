@@ -19,5 +19,9 @@ so none counts that is older than a process which seems to have been looked at b
 | Do the same on the socket | no | A client keeps lines across a boot, of which the kernel knows nothing. It can say `clock_set` |
 | Do the same for a source that was heard in an earlier boot | no | Its earlier clock is known to have differed, and it may be sending lines again |
 
-**What remains.** Standard input is taken to be written in this boot, as its unnumbered lines always were. A file from an earlier boot is misdated if that boot's clock was so wrong that the file's first line seems to be of this boot.
-A known source's line that waits for the cluster's time is still answered before it is judged.
+**A false Clear that came with the fix.** The same kind of tester found that a robot with no clock battery begins each boot in the past, so a file of the boot before looks like one of this boot.
+Its picture was stored 30 s late, with no doubt at its true time. The kernel's word now holds only if the cluster's time shows that the clock is right, so a right clock pays nothing.
+A wrong one needs `clock_set` on its first line, as in 0.7.0. Believing lines that are dated after the agent's launch was no way out, since such a robot launches it at the same false time in each boot.
+
+**What remains.** A line is misdated if the clock is right now, was fast when the line was written, and the line's time falls between the clock's correction (or the boot) and the agent's start. Each byte is then as with a right clock.
+A wrong clock's first line, or a known source's, that waits for the cluster's time is still answered before it is judged.

@@ -28,12 +28,17 @@ void jr_link_hang_up(jr_link *link) {
   jr_text_free(&link->unread);
 }
 
+/* By how much the clock has been set since it had that lead, in this boot. */
+static int64_t clock_set_ms(int64_t lead_ms) {
+  int64_t set_ms = jr_now().lead_ms - lead_ms;
+  return set_ms >= -JR_JITTER_MS && set_ms <= JR_JITTER_MS ? 0 : set_ms;
+}
+
 /* Ends the line whose fields have been added. */
 static void finish(jr_link *link, const jr_line *dated_by, jr_sent sent, int64_t acting_ms) {
   link->told_acting_ms = acting_ms;
   if (dated_by && dated_by->of_this_boot) {
-    int64_t set_ms = jr_now().lead_ms - dated_by->time.lead_ms;
-    if (set_ms >= -JR_JITTER_MS && set_ms <= JR_JITTER_MS) set_ms = 0;
+    int64_t set_ms = clock_set_ms(dated_by->time.lead_ms);
     /* A 0 tells the agent that a line which has waited can be trusted. */
     if (set_ms || dated_by->number <= link->waited_through) {
       jr_text_format(&link->unwritten, ",\"clock_set\":%" PRId64, set_ms);
@@ -61,6 +66,9 @@ static void sign(jr_link *link, const char *type, const jr_line *before, bool gr
   if (!acting_ms) acting_ms = link->acting_ms;
   if (acting_ms) jr_text_format(out, ",\"acting\":%" PRId64, acting_ms);
   if (greets) jr_text_format(out, ",\"numbers_id\":\"%s\"", link->outbox->numbers_id);
+  if (greets && link->outbox->born_in_this_boot) {
+    jr_text_format(out, ",\"numbers_clock_set\":%" PRId64, clock_set_ms(link->outbox->birth_lead_ms));
+  }
   if (greets && link->outbox->interrupted) jr_text_format(out, ",\"interrupted\":true");
   /* Or the agent may take this time for a kept line's. */
   if (greets && !before) jr_text_format(out, ",\"clock_set\":0");

@@ -54,6 +54,10 @@ static void frame_id(jr_text *out, const jr_outbox *box) {
   jr_text body = {0};
   jr_text_format(&body, "I %s", box->numbers_id);
   frame(out, &body);
+  if (!box->born_in_this_boot) return;
+  body = (jr_text){0};
+  jr_text_format(&body, "B %" PRId64 " %s", box->birth_lead_ms, box->boot);
+  frame(out, &body);
 }
 
 static void frame_recovery(jr_text *out, const jr_recovery *recovery) {
@@ -193,6 +197,8 @@ static int load_record(jr_outbox *box, const char *body, size_t size, int64_t da
     box->exposed = exposed;
     box->latest_ms = latest_ms;
     drop_through(box, answered);
+  } else if (sscanf(body, "B %" SCNd64 " %36s", &box->birth_lead_ms, boot) == 2) {
+    box->born_in_this_boot = strcmp(boot, box->boot) == 0;
   }
   return 0;
 }
@@ -294,21 +300,24 @@ int jr_outbox_open(jr_outbox *box, const char *folder, const char *name, size_t 
   return result ? result : load(box);
 }
 
-int jr_outbox_begin_run(jr_outbox *box, int64_t now_ms) {
+int jr_outbox_begin_run(jr_outbox *box, jr_time now) {
   jr_recovery *recovery = &box->recovery;
   if (!box->exposed && !recovery->owed) {
-    jr_recovery_start_clean(recovery, now_ms);
+    jr_recovery_start_clean(recovery, now.ms);
     box->latest_ms = recovery->after_ms;
     if (recovery->blind_ms > box->latest_ms) box->latest_ms = recovery->blind_ms;
   } else if (!box->exposed || !box->latest_ms) {
-    if (now_ms > box->latest_ms) box->latest_ms = now_ms;
+    if (now.ms > box->latest_ms) box->latest_ms = now.ms;
     if (!recovery->owed) jr_recovery_begin_after(recovery, box->latest_ms);
   }
   if (box->exposed) {
     box->lost = ++box->last;
     recovery->owed = true;
   }
-  return *box->numbers_id ? 0 : draw_id(box, now_ms);
+  if (*box->numbers_id) return 0;
+  box->born_in_this_boot = true;
+  box->birth_lead_ms = now.lead_ms;
+  return draw_id(box, now.ms);
 }
 
 int jr_outbox_rewrite(jr_outbox *box) {

@@ -30,6 +30,8 @@ typedef struct {
   int64_t latest_ms; /* Of the latest action or blind. */
   jr_recovery recovery;
   char numbers_id[JR_ID_BYTES]; /* The file's birth time and a random part. */
+  bool born_in_this_boot;
+  int64_t birth_lead_ms; /* If so, the clock's lead at that time. */
   bool acting;                  /* Whether an action of this run may have begun and not ended. */
   bool interrupted;             /* The same of an earlier run, until the agent has heard that. */
   bool is_new;         /* This run has made the file, and has not vouched for the time before. */
@@ -42,7 +44,7 @@ typedef struct {
 
 /* Locks and reads it. It must be rewritten before use, and closed also after a failure. */
 int jr_outbox_open(jr_outbox *box, const char *folder, const char *name, size_t max_bytes);
-int jr_outbox_begin_run(jr_outbox *box, int64_t now_ms);
+int jr_outbox_begin_run(jr_outbox *box, jr_time now);
 int jr_outbox_rewrite(jr_outbox *box);
 /* The line has the next number, and is synced on return. `dated`: the program gave its time. */
 int jr_outbox_keep(jr_outbox *box, jr_time time, bool of_this_boot, bool dated,

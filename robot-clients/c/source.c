@@ -105,7 +105,7 @@ int jigsaw_open(jigsaw_source **opened, const jigsaw_options *options) {
   source->tolerance_ms = options->tolerance_ms ? options->tolerance_ms : 250;
   size_t max_bytes = options->max_bytes ? options->max_bytes : 16 << 20;
   int result = jr_outbox_open(box, options->folder, options->name, max_bytes);
-  if (!result) result = jr_outbox_begin_run(box, jr_now().ms);
+  if (!result) result = jr_outbox_begin_run(box, jr_now());
   source->crashed = box->recovery.owed;
   box->exposed = !options->records_first;
   source->opened_at_ms = jr_uptime_ms();

@@ -98,12 +98,12 @@ class Cases(unittest.TestCase):
     def act(self, program: Program, note: str, delay_ms: int = 0) -> "Future[bool]":
         return self.pool.submit(program.report, "act", "collect", note, delay_ms=delay_ms)
 
-    def edit(self, change: Callable[[list[bytes]], None]) -> None:
-        """Changes the words of each kept line, and leaves the file valid."""
+    def edit(self, change: Callable[[list[bytes]], None], kind: bytes = b"L") -> None:
+        """Changes the words of each kept line, or other record, and leaves the file valid."""
         records = []
         for record in self.file.read_bytes().split(b"\n")[1:]:
             words = record.split(b" ", 6)[1:]
-            if words[0] == b"L":
+            if words[0] == kind:
                 change(words)
             body = b" ".join(words)
             records.append(b"\n%08x %s" % (zlib.crc32(body), body))
@@ -681,6 +681,22 @@ class Cases(unittest.TestCase):
         self.assertAlmostEqual(greeting["clock_set"], 5000, delta=5)
         self.assertAlmostEqual(line["clock_set"], 5000, delta=5)
         self.assertFalse("clock_set" in other or "clock_set" in alive)
+
+    def test_it_says_how_far_the_clock_was_set_since_a_birth_on_this_boot(self) -> None:
+        def set_clock(words: list[bytes]) -> None:
+            words[1] = b"%d" % (int(words[1]) - 5000)
+
+        def boot(words: list[bytes]) -> None:
+            words[2] = b"another-boot"
+
+        self.listen()
+        self.assertEqual(self.greeting_of(self.start())["numbers_clock_set"], 0)
+        self.edit(set_clock, b"B")
+        for language in DRIVERS:
+            greeting = self.greeting_of(self.start(language))
+            self.assertAlmostEqual(greeting["numbers_clock_set"], 5000, delta=5)
+        self.edit(boot, b"B")
+        self.assertNotIn("numbers_clock_set", self.greeting_of(self.start()))
 
     def test_it_acts_only_after_the_reply(self) -> None:
         program, agent = self.first(20_000)

@@ -21,6 +21,12 @@ def encode(fields: dict[str, object]) -> str:
     return json.dumps(fields, separators=(",", ":"), allow_nan=False)
 
 
+def _clock_set_ms(lead_ms: int) -> int:
+    """By how much the clock has been set since it had that lead, in this boot."""
+    set_ms = now_and_lead_ms()[1] - lead_ms
+    return set_ms if abs(set_ms) > JITTER_MS else 0
+
+
 class _Sent(NamedTuple):
     number: int
     kept: bool = False
@@ -158,6 +164,8 @@ class Link:
         greets, self._greeted = not self._greeted, True
         if greets:
             fields["numbers_id"] = self._outbox.numbers_id
+        if greets and self._outbox.birth_lead_ms is not None:
+            fields["numbers_clock_set"] = _clock_set_ms(self._outbox.birth_lead_ms)
         if greets and self._outbox.interrupted:
             fields["interrupted"] = True
         if greets and not dated_by:
@@ -168,8 +176,7 @@ class Link:
     def _queue(self, text: str, dated_by: Line | None, sent: _Sent, acting_ms: int) -> None:
         self._told_acting_ms = acting_ms
         if dated_by and dated_by.boot == self.boot:
-            set_ms = now_and_lead_ms()[1] - dated_by.lead_ms
-            set_ms = set_ms if abs(set_ms) > JITTER_MS else 0
+            set_ms = _clock_set_ms(dated_by.lead_ms)
             # A 0 tells the agent that a line which has waited can be trusted.
             if set_ms or dated_by.number <= self._waited_through:
                 text = f'{text[:-1]},"clock_set":{set_ms}}}'

@@ -13,7 +13,7 @@ from collections import deque
 from pathlib import Path
 from typing import NamedTuple
 
-from ._clock import now_and_lead_ms
+from ._clock import boot_id, now_and_lead_ms
 from ._recovery import Recovery, key_of
 
 # The agent knows a source's last 1,024 lines exactly. After a power cut the lines that are sent
@@ -77,6 +77,7 @@ class Outbox:
         self.latest_ms = 0  # Of the latest action or `blind`.
         self.recovery = Recovery()
         self.numbers_id = ""  # The file's birth time and a random part.
+        self.birth_lead_ms: int | None = None  # The clock's lead then, if that was in this boot.
         self.acting = False  # Whether an action of this run may have begun and not ended.
         self.interrupted = False  # The same of an earlier run, until the agent has heard that.
         self.is_new = False  # This run has made the file, and has not vouched for the time before.
@@ -123,6 +124,8 @@ class Outbox:
                 continue
             elif kind == "I":
                 self.numbers_id = words[0]
+            elif kind == "B" and words[1] == boot_id():
+                self.birth_lead_ms = int(words[0])
             elif kind == "A":
                 self.interrupted = words == ["1"]
             elif kind == "N":  # Only 0.7.0 wrote it.
@@ -147,9 +150,10 @@ class Outbox:
         self.lines.extend(line for line in lines if line.number > self.answered)
         self._kept_bytes = sum(len(line.text) for line in self.lines)
 
-    def begin_run(self, now_ms: int) -> None:
+    def begin_run(self, now_ms: int, lead_ms: int) -> None:
         recovery = self.recovery
-        self.numbers_id = self.numbers_id or _draw_id(now_ms)
+        if not self.numbers_id:
+            self.numbers_id, self.birth_lead_ms = _draw_id(now_ms), lead_ms
         if not self.exposed and not recovery.owed:
             recovery.start_clean(now_ms)
             self.latest_ms = max(recovery.after_ms, recovery.blind_ms)
@@ -233,6 +237,8 @@ class Outbox:
 
     def rewrite(self) -> None:
         content = b"".join(line.encode() for line in self.lines)
+        if self.birth_lead_ms is not None:
+            content += _frame("B", self.birth_lead_ms, boot_id())
         recovery = _frame("R", *self.recovery.numbers())
         content += _frame("I", self.numbers_id) + recovery + self._state()
         draft = self._path.with_suffix(".draft")

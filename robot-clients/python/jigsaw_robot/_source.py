@@ -125,7 +125,7 @@ class Source:
         self._opened_at_ms = uptime_ms()
         self._outbox = outbox = Outbox(Path(folder), name, max_bytes)
         try:
-            outbox.begin_run(now_and_lead_ms()[0])
+            outbox.begin_run(*now_and_lead_ms())
             self.crashed = bool(outbox.recovery.owed)
             outbox.exposed = not records_first
             self._lost_in_fork = map_loss_flag(Path(folder) / f"{name}.lost")

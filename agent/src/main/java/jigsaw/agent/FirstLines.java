@@ -36,11 +36,23 @@ final class FirstLines {
     boolean unset =
         line.claims().has(SourceClaims.Flag.PIPED)
             && timing.own()
+            && !timing.corrected()
             && isFirst(line)
             && unsetSinceMs != Boot.UNTOLD
             && timing.saidMs() >= unsetSinceMs - ClockChanges.FRESH_MS
             && Boot.isSameSetting(startSetting, timing.setting());
-    return unset ? line.afterClockSet(0) : line;
+    return unset ? line.onKernelsWord() : line;
+  }
+
+  /**
+   * Takes a line with the cluster's time, and withdraws the kernel's word if the robot's clock has
+   * proved wrong. The kernel knows only this boot, and a clock that begins each boot in the past
+   * makes the lines of an earlier one look like those of this one.
+   */
+  static Line unlessClockIsWrong(Line line, long withinMs) {
+    return line.claims().has(SourceClaims.Flag.KERNELS_WORD) && Math.abs(line.shiftMs()) > withinMs
+        ? line.uncorrected()
+        : line;
   }
 
   /** Takes each accepted line, on the steady clock, before it is remembered as seen. */

@@ -136,6 +136,17 @@ public record Line(
                 timing.own, true, timing.saidMs, timing.spreadMs, timing.ageMs, timing.setting));
   }
 
+  /** The same, of which nobody has said whether the clock was set. Its time stays. */
+  Line uncorrected() {
+    return with(
+        new Timing(timing.own, false, timing.saidMs, timing.spreadMs, timing.ageMs, timing.setting));
+  }
+
+  /** See {@link Flag#KERNELS_WORD}. */
+  Line onKernelsWord() {
+    return afterClockSet(0).with(Flag.KERNELS_WORD);
+  }
+
   public Line as(Kind other) {
     return new Line(other, event, timing, source, number, concerns, claims);
   }

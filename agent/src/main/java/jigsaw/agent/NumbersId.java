@@ -11,7 +11,7 @@ import jigsaw.core.bytes.Sha256;
  * a crash, and draws another when it has lost them.
  *
  * @param hash of the id's text, and never 0
- * @param bornMs when the count began, by the robot's clock as it then stood, or {@link #UNSTATED}
+ * @param bornMs when the count began, by the robot's clock, or {@link #UNSTATED}
  */
 public record NumbersId(long hash, long bornMs) {
   /** The birth time of an id that the agent has drawn for a connection that gave none. */
@@ -33,6 +33,11 @@ public record NumbersId(long hash, long bornMs) {
     }
     byte[] digest = Sha256.newDigest().digest(text.getBytes(StandardCharsets.UTF_8));
     return new NumbersId(ByteBuffer.wrap(digest).getLong(), Long.parseLong(parts.group(1)));
+  }
+
+  /** The same id, with its birth by the clock as it stood after being set by so much. */
+  public NumbersId afterClockSet(long byMs) {
+    return new NumbersId(hash, Math.max(0, bornMs + byMs));
   }
 
   /** Whether the source itself gave it. */

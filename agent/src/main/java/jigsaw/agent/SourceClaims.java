@@ -38,7 +38,9 @@ public record SourceClaims(int flags, @Nullable NumbersId numbersId, long acting
     /** It came on standard input, and so is taken to be written in this boot. */
     PIPED,
     /** On a recovery: it speaks for all the time before its source's first start, and no other. */
-    FIRST_START
+    FIRST_START,
+    /** Only the kernel says that the clock has not been set since its time. See {@link FirstLines}. */
+    KERNELS_WORD
   }
 
   boolean has(Flag flag) {

@@ -96,7 +96,8 @@ final class Sources {
    * @param alone whether it may have begun late, with no other source having vouched for the past
    * @return the line, with a wider time if its source's clock has changed
    */
-  Line hear(Line said, boolean alone) {
+  Line hear(Line told, boolean alone) {
+    Line said = FirstLines.unlessClockIsWrong(told, datedWithinMs);
     SourceState source = staging.source(said.source());
     long shiftMs = source == null ? SourceState.NO_SHIFT : source.shiftMs();
     ClockChanges.Judged judged = said.isNumbered() ? judge(said, source) : null;

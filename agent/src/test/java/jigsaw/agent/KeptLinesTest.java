@@ -122,6 +122,34 @@ class KeptLinesTest {
     assertThat(robot.doubtsPictureAt(lines.get(1).timeMs())).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPipedLineOfAnEarlierBootIsNotDatedByAClockThatHasComeUpSlow(boolean timeIsKnown) {
+    robot.rig.robot.kill();
+    robot.rig.robot.disk().wipe();
+    robot.world.runFor(40_000);
+    long actedMs = robot.world.wallMs();
+    Line kept = robot.numbered(robot.picture(0)).onStandardInput();
+    // With no battery, the clock begins the next boot at the time that was last saved.
+    robot.rig.robot.stepClock(-30_000);
+    robot.rig.unsetSinceMs = robot.rig.systemMs() + 20_000;
+    robot.restart(40_000, false);
+    robot.world.runFor(timeIsKnown ? 2000 : 0);
+
+    assertOnlyDoubt(actedMs, kept);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWrongClockKeepsTheFirstPipedLinesOnlyIfTheySayThatItWasNotSet(boolean saySo) {
+    robot.rig.robot.stepClock(-30_000);
+    writeBeforeTheFirstRun(-10_000, line -> (saySo ? line.afterClockSet(0) : line).onStandardInput())
+        .forEach(robot::tell);
+    robot.work(20, robot::numbered);
+
+    assertThat(pictures()).hasSize(saySo ? 1 : 0);
+  }
+
   /** The kernel shows that the clock has not been set since so long after the lines. */
   private List<Line> writeBeforeTheFirstRun(long unsetAfterMs, UnaryOperator<Line> way) {
     robot.rig.robot.kill();

@@ -1,5 +1,6 @@
 package jigsaw.robot;
 
+import static jigsaw.robot.RobotLineFields.clockSetMs;
 import static jigsaw.robot.RobotLineFields.count;
 import static jigsaw.robot.RobotLineFields.lacking;
 import static jigsaw.robot.RobotLineFields.nameField;
@@ -230,7 +231,13 @@ public final class LineInput {
   private CompletableFuture<Receipt> introduce(Speaker speaker, ObjectNode fields, Timed timed) {
     JsonNode id = fields.remove("numbers_id");
     if (id != null) {
-      speaker.identify(NumbersId.parse(id.isString() ? id.asString() : ""));
+      // The birth must be by the clock of this line's 't', since the agent converts both alike.
+      long setByMs =
+          fields.has("numbers_clock_set")
+              ? clockSetMs(fields, "numbers_clock_set") - clockSetMs(fields, "clock_set")
+              : 0;
+      fields.remove("numbers_clock_set");
+      speaker.identify(NumbersId.parse(id.isString() ? id.asString() : "").afterClockSet(setByMs));
     }
     return fields.path("type").asString("").equals("alive")
             && takeFlag(fields, "interrupted", false)
@@ -321,7 +328,8 @@ public final class LineInput {
   /** Unless its source is believed, it neither records first nor ends any doubt. */
   private Line line(ObjectNode fields, Timed timed, ObjectNode reply, boolean believed) {
     boolean ownTime = fields.hasNonNull("t");
-    JsonNode setByMs = fields.remove("clock_set");
+    long setByMs = clockSetMs(fields, "clock_set");
+    boolean corrected = fields.remove("clock_set") != null;
     String field = nameField(fields);
     String source = sourceName(fields);
     JsonNode number = fields.remove(field + "_seq");
@@ -345,14 +353,7 @@ public final class LineInput {
     if (number != null) {
       line = line.numbered(source, count(number, "'" + field + "_seq' must be a whole number"));
     }
-    if (setByMs != null) {
-      line =
-          line.afterClockSet(
-              Math.clamp(
-                  count(setByMs, "'clock_set' must be whole milliseconds"),
-                  -Event.MAX_TIME_MS,
-                  Event.MAX_TIME_MS));
-    }
+    line = corrected ? line.afterClockSet(setByMs) : line;
     // An off that nothing has followed holds now, whenever it was written.
     boolean holds = line.event().type() == EventType.OFF && timed.newest();
     return ownTime || line.kind() == Line.Kind.RECOVERED

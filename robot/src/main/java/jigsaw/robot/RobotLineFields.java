@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.agent.Line;
 import jigsaw.agent.SourceClaims;
+import jigsaw.core.log.Event;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import tools.jackson.core.JacksonException;
@@ -107,6 +108,13 @@ final class RobotLineFields {
       throw new IllegalArgumentException("'acting' must be the time of an action");
     }
     return Times.inRange(sinceMs);
+  }
+
+  /** By how much that field says that the clock has been set, or 0 if it is missing. */
+  static long clockSetMs(ObjectNode fields, String name) {
+    JsonNode byMs = fields.get(name);
+    long setMs = byMs == null ? 0 : count(byMs, "'" + name + "' must be whole milliseconds");
+    return Math.clamp(setMs, -Event.MAX_TIME_MS, Event.MAX_TIME_MS);
   }
 
   static long timeMs(JsonNode time) {

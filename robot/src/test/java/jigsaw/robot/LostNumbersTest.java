@@ -103,6 +103,20 @@ class LostNumbersTest {
     assertThat(robot.doubtsPictureAt(bornMs + 100)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3600000,0", "-3600000,0", "3600000,5000"})
+  void aBirthIsDatedByTheClockAsItHasBeenSetSince(long sinceBirthMs, long sinceGreetingMs) {
+    robot.killAgentFor(20_000);
+    long bornMs = robot.nowMs();
+    robot.killAgentFor(10_000);
+    String identity = ",'numbers_id':'%d-a','numbers_clock_set':%d";
+    var _ = robot.greet(identity.formatted(bornMs - sinceBirthMs, sinceBirthMs), sinceGreetingMs);
+    robot.watch(30, "");
+
+    assertThat(robot.doubtsPictureAt(bornMs - 100)).isTrue();
+    assertThat(robot.doubtsPictureAt(bornMs + 100)).isFalse();
+  }
+
   @Test
   void aLostFileIsNoFirstStart() {
     robot.killAgentFor(20_000);

@@ -36,9 +36,15 @@ final class SocketRobot {
 
   /** The camera opens a new connection. Each further field has a comma before it. */
   CompletableFuture<String> greet(String fields) {
+    return greet(fields, 0);
+  }
+
+  /** The same, by a greeting whose time was read before the clock was set by so much. */
+  CompletableFuture<String> greet(String fields, long setByMs) {
     camera = connect();
-    String greeting = "'type':'alive','clock_set':0,'concerns':['collect']" + fields;
-    return say(camera, "camera", pictures, greeting, LineInput.Place.GREETING);
+    String greeting =
+        "'type':'alive','clock_set':%d,'concerns':['collect']%s".formatted(setByMs, fields);
+    return say(camera, "camera", pictures, nowMs() - setByMs, greeting, LineInput.Place.GREETING);
   }
 
   CompletableFuture<String> cameraSays(String fields) {
@@ -108,8 +114,13 @@ final class SocketRobot {
 
   private CompletableFuture<String> say(
       LineInput input, String source, long number, String fields, LineInput.Place place) {
+    return say(input, source, number, nowMs(), fields, place);
+  }
+
+  private CompletableFuture<String> say(
+      LineInput input, String source, long number, long timeMs, String fields, LineInput.Place place) {
     String line =
-        "{%s,'source':'%s','source_seq':%d,'t':%d}".formatted(fields, source, number, nowMs());
+        "{%s,'source':'%s','source_seq':%d,'t':%d}".formatted(fields, source, number, timeMs);
     byte[] text = line.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
     CompletableFuture<String> answer =
         input.answer(

@@ -49,6 +49,14 @@ final class Advice {
     }
   }
 
+  void unnumberedLinesPause(long timeMs) {
+    if (lasts("unnumbered lines", timeMs)) {
+      listener.accept(
+          "the lines with no numbers have stopped while numbered ones go on, and what they report"
+              + " is in doubt until the next. If no more will come, send {\"type\":\"end\"}");
+    }
+  }
+
   void noNumbersId(String source) {
     if (given.add("id of " + source)) {
       listener.accept(

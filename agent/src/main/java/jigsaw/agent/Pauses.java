@@ -18,6 +18,7 @@ final class Pauses {
   private final OffPromise off;
   private final SourceDoubts doubts;
   private final UnreportedActions reported;
+  private final Advice advice;
   private final long countsFromMs;
 
   /** A longer gap is a pause. */
@@ -42,7 +43,9 @@ final class Pauses {
       SpooledLog log,
       OffPromise off,
       SourceDoubts doubts,
-      UnreportedActions reported) {
+      UnreportedActions reported,
+      Advice advice) {
+    this.advice = advice;
     this.off = off;
     this.doubts = doubts;
     this.reported = reported;
@@ -65,7 +68,7 @@ final class Pauses {
     }
     SourceState source = watchedSource();
     if (source != null && line.timeMs() - quietSinceMs() > silenceMs) {
-      doubtUntil(source, line.timeMs(), 0);
+      var _ = doubtUntil(source, line.timeMs(), 0);
     }
     watching = !line.claims().has(SourceClaims.Flag.SHOWS_LOSSES);
     givenUp = false;
@@ -97,8 +100,8 @@ final class Pauses {
   /** If it has been given up on, doubt stands for its word until that time. */
   void passIfGivenUp(long timeMs) {
     SourceState source = watchedSource();
-    if (givenUp && source != null) {
-      doubtUntil(source, timeMs, SourceDoubts.AHEAD_MS);
+    if (givenUp && source != null && doubtUntil(source, timeMs, SourceDoubts.AHEAD_MS)) {
+      advice.unnumberedLinesPause(timeMs);
     }
   }
 
@@ -107,15 +110,18 @@ final class Pauses {
     throughMs = Math.max(throughMs, timeMs);
   }
 
-  private void doubtUntil(SourceState source, long timeMs, long aheadMs) {
+  /** Returns whether that takes a new blind. */
+  private boolean doubtUntil(SourceState source, long timeMs, long aheadMs) {
     Concerns concerns = reported.reportedBy(source);
     Event blind = doubts.owed(Math.max(throughMs, countsFromMs), timeMs, aheadMs, concerns);
     pass(timeMs);
     // The recorder doubts the position in any silence.
-    if (blind != null && !concerns.equals(Concerns.POSITION)) {
-      pass(blind.value());
-      doubts.raise(Cause.MISSED, Line.UNNUMBERED, blind);
+    if (blind == null || concerns.equals(Concerns.POSITION)) {
+      return false;
     }
+    pass(blind.value());
+    doubts.raise(Cause.MISSED, Line.UNNUMBERED, blind);
+    return true;
   }
 
   /** Time before the robot's service is no pause, and nor is an off that began in good time. */

@@ -60,7 +60,7 @@ final class Sources {
     identities = new SourceIdentities(group, log, open, doubts, reported, actions, advice);
     numbered = new NumberedSources(group, log, recorder, doubts, reported, locator);
     unnumbered = new UnnumberedSource(group, log, recorder, doubts, reported, locator, actions);
-    pauses = new Pauses(group, log, off, doubts, reported);
+    pauses = new Pauses(group, log, off, doubts, reported, advice);
     clockMs = group.clockMs();
     clockChanges = new ClockChanges(staging.firstSetting(group.robotClock().setting()));
     datedWithinMs = group.robotClock().datedWithinMs();

@@ -130,6 +130,22 @@ class PausesTest {
   }
 
   @Test
+  void theAgentSaysHowToEndTheDoubtThatOneStrayUnnumberedLineBegins() {
+    workBesideNumbers(1);
+    robot.work(40, robot::numbered);
+    assertThat(robot.rig.troubles)
+        .singleElement()
+        .satisfies(trouble -> assertThat(trouble.message()).contains("{\"type\":\"end\"}"));
+
+    robot.tell(Line.of(Line.Kind.END, robot.rig.systemMs()));
+    long endedMs = robot.world.wallMs();
+    robot.work(40, robot::numbered);
+
+    assertThat(robot.doubtsPictureAt(endedMs - 1000)).isTrue();
+    assertThat(robot.squad.blinds()).allMatch(blind -> blind.value() < endedMs + 10_000);
+  }
+
+  @Test
   void besideANumberedSourceItsOffCoversThePause() {
     workBesideNumbers(9);
     robot.tell(robot.numbered(robot.off(Event.NO_UNTIL)));

@@ -67,7 +67,8 @@ static void sign(jr_link *link, const char *type, const jr_line *before, bool gr
   if (acting_ms) jr_text_format(out, ",\"acting\":%" PRId64, acting_ms);
   if (greets) jr_text_format(out, ",\"numbers_id\":\"%s\"", link->outbox->numbers_id);
   if (greets && link->outbox->born_in_this_boot) {
-    jr_text_format(out, ",\"numbers_clock_set\":%" PRId64, clock_set_ms(link->outbox->birth_lead_ms));
+    jr_text_format(out, ",\"numbers_clock_set\":%" PRId64,
+                   clock_set_ms(link->outbox->birth_lead_ms));
   }
   if (greets && link->outbox->interrupted) jr_text_format(out, ",\"interrupted\":true");
   /* Or the agent may take this time for a kept line's. */

@@ -32,10 +32,10 @@ typedef struct {
   char numbers_id[JR_ID_BYTES]; /* The file's birth time and a random part. */
   bool born_in_this_boot;
   int64_t birth_lead_ms; /* If so, the clock's lead at that time. */
-  bool acting;                  /* Whether an action of this run may have begun and not ended. */
-  bool interrupted;             /* The same of an earlier run, until the agent has heard that. */
-  bool is_new;         /* This run has made the file, and has not vouched for the time before. */
-  size_t before_birth; /* How many of its actions and blinds are from before that. */
+  bool acting;           /* Whether an action of this run may have begun and not ended. */
+  bool interrupted;      /* The same of an earlier run, until the agent has heard that. */
+  bool is_new;           /* This run has made the file, and has not vouched for the time before. */
+  size_t before_birth;   /* How many of its actions and blinds are from before that. */
   bool last_is_unstored;
   size_t max_bytes, kept_bytes, file_bytes, recovery_bytes, unsynced_answers;
   int folder, lock, file;

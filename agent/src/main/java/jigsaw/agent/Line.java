@@ -139,7 +139,8 @@ public record Line(
   /** The same, of which nobody has said whether the clock was set. Its time stays. */
   Line uncorrected() {
     return with(
-        new Timing(timing.own, false, timing.saidMs, timing.spreadMs, timing.ageMs, timing.setting));
+        new Timing(
+            timing.own, false, timing.saidMs, timing.spreadMs, timing.ageMs, timing.setting));
   }
 
   /** See {@link Flag#KERNELS_WORD}. */

@@ -39,7 +39,9 @@ public record SourceClaims(int flags, @Nullable NumbersId numbersId, long acting
     PIPED,
     /** On a recovery: it speaks for all the time before its source's first start, and no other. */
     FIRST_START,
-    /** Only the kernel says that the clock has not been set since its time. See {@link FirstLines}. */
+    /**
+     * Only the kernel says that the clock has not been set since its time. See {@link FirstLines}.
+     */
     KERNELS_WORD
   }
 

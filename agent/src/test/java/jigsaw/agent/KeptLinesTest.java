@@ -143,7 +143,8 @@ class KeptLinesTest {
   @ValueSource(booleans = {false, true})
   void aWrongClockKeepsTheFirstPipedLinesOnlyIfTheySayThatItWasNotSet(boolean saySo) {
     robot.rig.robot.stepClock(-30_000);
-    writeBeforeTheFirstRun(-10_000, line -> (saySo ? line.afterClockSet(0) : line).onStandardInput())
+    writeBeforeTheFirstRun(
+            -10_000, line -> (saySo ? line.afterClockSet(0) : line).onStandardInput())
         .forEach(robot::tell);
     robot.work(20, robot::numbered);
 

@@ -109,8 +109,10 @@ class LostNumbersTest {
     robot.killAgentFor(20_000);
     long bornMs = robot.nowMs();
     robot.killAgentFor(10_000);
-    String identity = ",'numbers_id':'%d-a','numbers_clock_set':%d";
-    var _ = robot.greet(identity.formatted(bornMs - sinceBirthMs, sinceBirthMs), sinceGreetingMs);
+    String identity =
+        ",'numbers_id':'%d-a','numbers_clock_set':%d"
+            .formatted(bornMs - sinceBirthMs, sinceBirthMs);
+    var _ = robot.greet(identity, sinceGreetingMs);
     robot.watch(30, "");
 
     assertThat(robot.doubtsPictureAt(bornMs - 100)).isTrue();

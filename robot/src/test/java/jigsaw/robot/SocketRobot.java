@@ -118,7 +118,12 @@ final class SocketRobot {
   }
 
   private CompletableFuture<String> say(
-      LineInput input, String source, long number, long timeMs, String fields, LineInput.Place place) {
+      LineInput input,
+      String source,
+      long number,
+      long timeMs,
+      String fields,
+      LineInput.Place place) {
     String line =
         "{%s,'source':'%s','source_seq':%d,'t':%d}".formatted(fields, source, number, timeMs);
     byte[] text = line.replace('\'', '"').getBytes(StandardCharsets.UTF_8);

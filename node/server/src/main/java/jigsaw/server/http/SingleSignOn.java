@@ -82,8 +82,8 @@ final class SingleSignOn {
       }
       return person;
     }
-    // A JSON Web Token begins with an opening brace, in base64.
-    return token.startsWith("ey")
+    // A JSON Web Token has dots between its parts. How it begins depends on its header's layout.
+    return token.contains(".")
         ? client().flatMap(known -> known.holderOf(token, now()))
         : Optional.empty();
   }

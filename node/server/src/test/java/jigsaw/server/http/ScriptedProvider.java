@@ -8,6 +8,7 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.text.ParseException;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -53,6 +55,16 @@ final class ScriptedProvider implements AutoCloseable {
 
   String token(String subject, List<String> groups, Instant until) throws JOSEException {
     return token(subject, null, groups, until);
+  }
+
+  /** The same claims, signed again under a header that has a line break after its brace. */
+  String indented(String token) throws JOSEException, ParseException {
+    SignedJWT plain = SignedJWT.parse(token);
+    String header = plain.getHeader().toString().replace("{", "{\n  ");
+    SignedJWT again =
+        new SignedJWT(JWSHeader.parse(Base64URL.encode(header)), plain.getJWTClaimsSet());
+    again.sign(new ECDSASigner(key));
+    return again.serialize();
   }
 
   String token(String subject, @Nullable String name, List<String> groups, Instant until)

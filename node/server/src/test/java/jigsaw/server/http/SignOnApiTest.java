@@ -113,6 +113,13 @@ class SignOnApiTest {
   }
 
   @Test
+  void aTokensHeaderMayBeIndented() throws Exception {
+    String token = provider.indented(provider.token("ada", SHIFT, LATER));
+    assertThat(token).doesNotStartWith("ey");
+    assertThat(statusOf(token)).isEqualTo(200);
+  }
+
+  @Test
   void aTokenExpiresByTheClustersTime() throws Exception {
     String token = provider.token("ada", SHIFT, LATER);
     assertThat(client.holderOf(token, Instant.now())).isPresent();

@@ -259,10 +259,15 @@ final class Imagery {
     long statedMs = statedTimesMs(picture, dated).stream().max(Long::compare).orElse(nowMs);
     boolean isFirst = counts.isFirstHeard(picture);
     boolean isPast = isFirst && statedMs < watchedMs - RecentTrack.MAX_STEP_MS;
-    if (!isPast && statedMs >= nowMs - RecentTrack.LENGTH_MS) {
+    // By a clock that is ahead, a picture may be of any age, so only its place tells.
+    boolean isAhead = isFirst && statedMs > nowMs + RecentTrack.MAX_STEP_MS;
+    if (!isPast && !isAhead && statedMs >= nowMs - RecentTrack.LENGTH_MS) {
       return false;
     }
     boolean isElsewhere = track.isFarFrom(place, nowMs);
+    if (isAhead && !isElsewhere) {
+      return false;
+    }
     if (!isFirst && !isElsewhere) {
       // The series has moved on since its last report, so it is the clock that is wrong.
       return false;
@@ -276,7 +281,7 @@ final class Imagery {
     // Numbers that a past picture skips are from before the first packet too.
     skipped.filter(_ -> !isPast).ifPresent(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
     long fromMs = isPast ? track.timeAt(place, List.of(nowMs)) - PROMPT_MS : statedMs;
-    out.add(doubt(Math.max(watchedMs, fromMs), nowMs + 1));
+    out.add(doubt(isAhead ? watchedMs : Math.max(watchedMs, fromMs), nowMs + 1));
     return true;
   }
 

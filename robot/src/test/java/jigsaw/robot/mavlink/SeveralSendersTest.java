@@ -65,6 +65,11 @@ class SeveralSendersTest {
   }
 
   @Test
+  void anOldPlaceIsDoubtThoughAWrongClockDatesItAhead() throws IOException {
+    assertOnlyTheBusyCameraCounts(feedback(1, 7, 3_600_000, -30_000), true);
+  }
+
+  @Test
   void laterPicturesByAWrongClockStillCount() throws IOException {
     for (int number = 1; number <= 3; number++) {
       long ms = 50 + 5000L * number;

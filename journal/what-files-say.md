@@ -30,4 +30,13 @@ Two exceptions keep ordinary files free of questions. A column of zones beside a
 
 **Checked.** Eleven tables typed after common exports, and all real files at hand, give the same trace or the same refusal as 0.7.0.
 
+**A second reading.** An independent tester (a model) read about 100 tables and 1,500 properties with both this and 0.7.0.
+
+- Any `S` or `W` among a heading's words had turned the sign, with only a note: `Drone's latitude`, `Lat (south is negative)`, `lon_w84`. A clue that is good enough for a question is not good enough to act on.
+  Now a heading is obeyed only if it says nothing but the side.
+- An `accuracy` that was no bare number, such as `450 m`, or an iPhone's -1, was a fix. Whole metres under `hAcc` were millimetres. A `type` of `IP67 rover` was a position by IP address.
+- Any date in a title had excused its `Datum: Tokyo`. Keys in one word, such as `EXPIRYDATE`, had lost the question that 0.7.0 asked.
+- Ids such as `msg_v6ZI9mEEHFo0gpst` spelt three topics in a million rows, and cost 25 s. A column with 1,000 different one-word values is now taken for ids. The price: a later one-word status in such a column is not seen.
+- Over half of the time of both releases went into looking for hemispheres, with two passes over the table for each column. There is now one for each axis. TIMES
+
 **What stays.** The words are English, with a few others. A file that says nothing, or says it in other words, is read as before, and its unused names are listed.

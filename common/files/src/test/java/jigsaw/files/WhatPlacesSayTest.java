@@ -43,6 +43,8 @@ class WhatPlacesSayTest {
           source               | 'Amap, GCJ-02'
           axis_order           | 'lat,lon'
           operating_hours      | 'daytime'
+          OPENINGHOURS         | 'daytime'
+          expirydate           | '2027-02-01'
           date_from            | '2027-02-01'
           note                 | 'Mo-Fr 08:00-17:00'
           lifecycle            | 'Expired'
@@ -59,7 +61,7 @@ class WhatPlacesSayTest {
       strings = {
         "'lower_limit_altitude':0,'lower_limit_unit':'ft','lower_limit_alt_ref':'AGL','upper':'UNL'",
         "'spatialReference':{'wkid':4326,'latestWkid':4326},'Datum':'05.01.2027'",
-        "'altitudeMode':'clampToGround','begin':null,'extrude':0,'elevation':'120 m MSL'",
+        "'altitudeMode':'clampToGround','begin':null,'extrude':0,'fill':'#ED50FF','elevation':'120 m MSL'",
         "'updated':'2027-01-05T06:00+01:00','floor_area':90,'max_zoom':12,'owner':'Draft Horses Ltd'"
       })
   void whatChangesNothingIsOnlyNamed(String properties) throws IOException {

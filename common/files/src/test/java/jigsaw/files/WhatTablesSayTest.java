@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.files.text.InputException;
@@ -50,6 +52,13 @@ class WhatTablesSayTest {
           lon=Lon (W+)              | time,lat,Lon (W+)~@,54,1.5
           lon=Lon (E/W)             | time,lat,Lon (E/W)~@,54,-1.5
           lon=Lon (west negative)   | time,lat,Lon (west negative)~@,54,-1.5
+          lon=West longitude        | time,lat,West longitude~@,54,1.5
+          lat=Lat (south is negative) | time,Lat (south is negative),lon~@,54,-1.5
+          lat=Lat (neg. south)      | time,Lat (neg. south),lon~@,54,-1.5
+          lat=Lat (N or S)          | time,Lat (N or S),lon~@,54,-1.5
+                                    | WGS 84 datum; depot 3~time,lat,lon,type~@,54,-1.5,IP67 rover
+                                    | Datum: Samstag 25. Juli~time,lat,lon,accuracy (%)~@,54,-1.5,97.5
+                                    | time,lat,lon,accuracy~@,54,-1.5,-1
           lon=Lon (W):E             | time,lat,Lon (W)~@,54,-1.5
           lon=lon_w:W               | time,lat,lon_w~@,54,1.5
           lat=lat:S                 | Latitudes are positive to the south~time,lat,lon~@,-54,-1.5
@@ -84,6 +93,14 @@ class WhatTablesSayTest {
           datum    | MapDatum   |                  | time,lat,lon,MapDatum~@,54,1.5,Potsdam
           datum    | title      |                  | Datum: Tokyo~time,lat,lon~@,54,1.5
           datum    | title      |                  | All in the Tokyo datum~time,lat,lon~@,54,1.5
+          datum    | title      |                  | Datum: Tokyo (exported 2026-07-25)~time,lat,lon~@,54,1.5
+          datum    | title      |                  | Datum: Tokyo (not WGS84)~time,lat,lon~@,54,1.5
+          south    | S_LAT      | lat=S_LAT        | time,S_LAT,lon~@,54,1.5
+          west     | lon_w84    | lon=lon_w84      | time,lat,lon_w84~@,54,1.5
+          west     | west_gate  | lon=west_gate    | time,lat,west_gate~@,54,1.5
+          low      | accuracy   |                  | time,lat,lon,accuracy~@,54,1.5,low
+          no fix   | message    | fix=usual        | time,lat,lon,message~@,54,1.5,GPS signal lost
+          between  | message    | fix=message      | time,lat,lon,message~@,54,1.5,GPS lost~@,54,1.5,~@,54,1.5,GPS restored
           datum    | lat_nad27  | lat=lat_nad27    | time,lat_nad27,lon~@,54,1.5
           decimal  | lat_dms    | lat=lat_dms      | time,lat_dms,lon~@,54.3015,1.5
           decimal  | title      |                  | Positions as DD.MMSS~time,lat,lon~@,54.3015,1.5
@@ -121,6 +138,7 @@ class WhatTablesSayTest {
                        | time,lat,lon~1200000000,54,1.5            | time=time:UNIT
                        | time,lat,lon~1200000000,5,1~1200000061,5,1~1200000122,5,1~1200000183,5,1 | time=time:UNIT
                        | time,lat,lon,fix~@,54,1.5,1~@,54,1.5,6    | fix=fix:quality
+                       | time,lat,lon,hAcc~@,54,1.5,65             | fix=hAcc:mm
           """)
   void orUntilItsColumnIsGivenASuffix(@Nullable String choice, String table, String suffix) {
     choose(choice);
@@ -149,7 +167,13 @@ class WhatTablesSayTest {
     "gpslevel,4,0,",
     "accuracy,12,1500,",
     "Accuracy (ft),90,110,",
+    "accuracy,12 m,±450 m,",
+    "accuracy,nan,1.5e+03,",
+    "horizontalAccuracy,4.7,-1,",
     "h_acc,900,45000,",
+    "hAcc,5,1500,",
+    "hAcc,14,45000,fix=hAcc:mm",
+    "acc,14,65,fix=acc:m",
     "message,Take-off,GPS signal lost,fix=message"
   })
   void aRowThatIsNoReceiversFixHasNone(
@@ -168,6 +192,15 @@ class WhatTablesSayTest {
   void aMessageAboutAnotherHeightIsNoQuestion() throws IOException {
     assertThat(read("time,lat,lon,amsl,message~@,54,1.5,90,It will return at 30 m above take-off"))
         .hasSize(1);
+  }
+
+  @Test
+  void amongManyIdsOneThatSpellsADatumIsNoQuestion() throws IOException {
+    String rows =
+        IntStream.range(0, 1200).mapToObj(i -> "~@,54,1.5,msg_a" + i).collect(Collectors.joining());
+    String table = "time,lat,lon,record" + rows + "~@,54,1.5,";
+    assertThat(read(table + "msg_ed50")).hasSize(1201);
+    assertThatThrownBy(() -> read(table + "now in ED50")).hasMessageContaining("datum");
   }
 
   @Test

@@ -141,7 +141,11 @@ sealed interface Clue {
     @Override
     public boolean isInTitle(Words line) {
       Words value = new Words(after(names, line));
-      return !value.text().isEmpty() && !line.have(harmless) && isIn(value, value.text());
+      // The value may also stand just before its name, as in "WGS 84 datum".
+      String before = names.split(line.text(), 2)[0].strip().replaceFirst(".* (?=\\S+ \\S+$)", "");
+      return !value.text().isEmpty()
+          && !new Words(before).have(harmless)
+          && isIn(value, value.text());
     }
   }
 }

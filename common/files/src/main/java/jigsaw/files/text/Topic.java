@@ -119,11 +119,12 @@ public enum Topic {
 
   OTHER_SOURCE(
       "do its positions come from something else than a satellite receiver?",
+      // This may as well be the vehicle's type, such as "IP67 rover".
+      under("^type$", "^(" + Shared.NO_RECEIVER + ")$"),
       under(
-          "^(data )?(source|src|provider|method|type)$|type of (pos|loc|fix)\\w*"
+          "^(data )?(source|src|provider|method)$|type of (pos|loc|fix)\\w*"
               + "|(pos\\w*|loc\\w*|fix|gps|gnss|nav) (source|src|provider|method|type|tech\\w*)",
-          "^(network|lbs|wi fi|wlan|cell\\w*|gsm|ip|manual|simulated|estimated|interpolated|predicted"
-              + "|extrapolated|cached|last known|dr)")),
+          "^(" + Shared.NO_RECEIVER + ")")),
 
   FLOOR(
       "is it the lowest height at which the place applies?",
@@ -151,8 +152,8 @@ public enum Topic {
       "does it say when the place applies?",
       underAnyBut(
           "^(during|schedule|time table|times|(week )?days|(start|end|begin)s?|until|validity)$"
-              + "|hours$|hours of \\w+|curfew|expir(es|y|ation)|not (before|after)"
-              + "|(active|activation|opening|operating|effective|validity) (times?|days|dates?|period)"
+              + "|hours$|hours of \\w+|curfew|expir(es|y|ation)( at| on| date| time)?|not (before|after)"
+              + "|(active|activation|opening|operating|effective|validity) (hours|times?|days|dates?|period)"
               + "|(valid|validity|active|effective|in force|date|time) (from|to|until|till|start|end|begin)"
               + "|(start|end|begin|from|to)s? (date|time|date time|at|on)( utc)?$",
           "^(24 7|h 24|always|permanent)$")),
@@ -172,11 +173,17 @@ public enum Topic {
 
   /** The words that several topics have. */
   private static final class Shared {
-    static final String WGS_84 = "wgs (19)?84|crs 84 h?|4326|4979|^(84|gps)$";
+    static final String WGS_84 = "(?<!not |from )wgs (19)?84|crs 84 h?|4326|4979|^(84|gps)$";
 
-    /** In German, Dutch and Swedish a "Datum" is a date. */
+    /** In German, Dutch and Swedish a "Datum" is a date, perhaps after its weekday or "from". */
     static final String GERMAN_DATUM =
-        "\\d{1,4}\\b \\d\\d?\\b \\d{1,4}|\\d\\d?\\b \\p{L}{3,} \\d{2,4}|\\d{8,}|^datum (zeit|uhrzeit|tijd|tid)";
+        "^((mo|di|mi|do|fr|sa|so)|\\p{L}+[dt]ag|mittwoch|vo[nm]|ab|van|från)? "
+            + "(\\d{1,4}\\b \\d\\d?\\b \\d{1,4}|\\d\\d?\\b \\p{L}{3,}|\\d{8,})"
+            + "|^(und )?(zeit|uhrzeit|tijd|tid)";
+
+    static final String NO_RECEIVER =
+        "network|lbs|wi fi|wlan|cell\\w*|gsm|ip|manual|simulated|estimated|interpolated|predicted"
+            + "|extrapolated|cached|last known|dr";
 
     static final String HEIGHT_ZERO =
         "(vertical|alt|altitude|height) (datum|ref\\w*|type|mode|frame|crs)";
@@ -226,12 +233,12 @@ public enum Topic {
 
   /** "West negative" and "E/W" only describe the usual signs, and "1.5 degrees west" is a place. */
   private static Clue[] side(String coordinate, String negative, String positive) {
-    String unlessUsual = "(%s)(?! (%s|neg\\w*|minus)\\b)".formatted(negative, positive);
+    String unlessUsual = "(%s)(?! (is |or )?(%s|neg\\w*|minus)\\b)".formatted(negative, positive);
     return new Clue[] {
       outsideProse(
           "(%s|(?<!\\d )deg(rees?)?|positive)\\b (is |are |in |to |the )*%s|\\b(%s) (is )?(positive|plus$)"
               .formatted(coordinate, unlessUsual, negative)),
-      inOwnHeading("(?<!\\b(%s|negative|minus) )%s".formatted(positive, unlessUsual))
+      inOwnHeading("(?<!\\b(%s|neg|negative|minus) (is |or )?)%s".formatted(positive, unlessUsual))
     };
   }
 

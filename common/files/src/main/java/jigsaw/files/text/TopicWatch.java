@@ -2,17 +2,22 @@ package jigsaw.files.text;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Holds the values of one column, or of one property, against some {@link Topic}s. */
 public final class TopicWatch {
   private static final Pattern HAS_WORDS = Pattern.compile("\\p{L}{2}|\\d:\\d\\d ?[-–]");
 
-  /** Among many hashes and serial numbers, some spell ED50 by chance. */
+  /** Among many hashes, colours and serial numbers, some spell ED50 by chance. */
   private static final Pattern ID =
-      Pattern.compile("(?i)(?=.*\\d)([\\da-f-]{6,}|[a-z\\d=+/-]{12,})");
+      Pattern.compile("(?i)(?=.*\\d)(#?[\\da-f-]{6,}|[a-z\\d=+/-]{12,})");
+
+  /** So many different values with no space in them are ids too, whatever their form. */
+  private static final int MANY_NAMES = 1000;
 
   private static final int MAX_REMEMBERED = 10_000;
 
@@ -23,6 +28,8 @@ public final class TopicWatch {
 
   /** A file repeats most of its values. */
   private final Map<String, List<Topic>> known = new HashMap<>();
+
+  private final Set<String> names = new HashSet<>();
 
   public TopicWatch(String name, List<Topic> topics) {
     Words words = Words.of(name);
@@ -45,8 +52,7 @@ public final class TopicWatch {
 
   /** The topics that the value raises, in the order in which they were given. */
   public List<Topic> raisedBy(String value) {
-    List<Watched> watched =
-        HAS_WORDS.matcher(value).find() && !ID.matcher(value).matches() ? all : byName;
+    List<Watched> watched = maySaySomething(value) ? all : byName;
     if (watched.isEmpty()) {
       return List.of();
     }
@@ -54,6 +60,17 @@ public final class TopicWatch {
       known.clear();
     }
     return known.computeIfAbsent(value, _ -> among(watched, value));
+  }
+
+  private boolean maySaySomething(String value) {
+    boolean isOneWord = value.indexOf(' ') < 0;
+    if ((isOneWord && names.size() == MANY_NAMES) || !HAS_WORDS.matcher(value).find()) {
+      return false;
+    }
+    if (isOneWord) {
+      names.add(value);
+    }
+    return !ID.matcher(value).matches();
   }
 
   private static List<Topic> among(List<Watched> watched, String value) {

@@ -21,6 +21,7 @@ final class ColumnChoices {
   static final String ZONE =
       "Z|UTC|GMT|(UTC|GMT)?[-+]\\d\\d?(:?\\d\\d)?|[A-Z][A-Za-z]+(/[\\w+-]+)+";
   static final String BUDDHIST = "buddhist";
+  static final String FIX_SCALE = "type|quality";
   static final String LENGTH_UNIT = "ft|[kcm]?m";
 
   /** For each role, what may follow its heading after a colon, as in {@code altitude:ft}. */
@@ -37,7 +38,7 @@ final class ColumnChoices {
           "amsl",
           LENGTH_UNIT,
           "fix",
-          "type|quality");
+          FIX_SCALE + "|" + LENGTH_UNIT);
 
   private final Map<String, String> headings = new HashMap<>();
   private final Map<String, List<String>> suffixes = new HashMap<>();

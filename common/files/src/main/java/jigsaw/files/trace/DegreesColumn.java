@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.Topic;
+import jigsaw.files.text.Words;
 import org.jspecify.annotations.Nullable;
 
 /** A table's latitudes or longitudes. Its methods throw IllegalArgumentException. */
@@ -16,6 +17,18 @@ final class DegreesColumn {
 
   /** The letter of {@code lat_s} may as well stand for "smoothed". */
   private static final Pattern LOOSE_LETTER = Pattern.compile("(?i).*(?<!deg)[_.][sw]");
+
+  private static final String COORDINATE = "lat|latitudes?|lon|long|lng|longitudes?";
+  private static final String FILLER = "gps|gnss|decimal|deg|degrees?|in|is|plus|positive";
+
+  /**
+   * The words of a heading that gives a side and says nothing else. Any other is asked about, since
+   * "Drone's latitude" and "West gate lon" have such a word too.
+   */
+  private static final Pattern GIVES_ONLY_A_SIDE =
+      Pattern.compile(
+          "((%1$s|%2$s) )*([sw]( (%2$s))*|(south|west)( (%1$s|%2$s))*)"
+              .formatted(COORDINATE, FILLER));
 
   private final CsvTable table;
   private final int index;
@@ -51,6 +64,7 @@ final class DegreesColumn {
                 () ->
                     Stream.of(heading, table.unitOf(index))
                         .filter(text -> !LOOSE_LETTER.matcher(text).matches())
+                        .filter(text -> GIVES_ONLY_A_SIDE.matcher(Words.of(text).text()).matches())
                         .anyMatch(axis.negativeSide()::isRaisedByOwnHeading));
   }
 

@@ -54,10 +54,10 @@ final class FixColumn {
     }
   }
 
-  /** A row that may be further off is no fix. It is a mission's usual {@code position_error}. */
-  private static final double MAX_ERROR_M = 30;
-
   private static final int MAX_REMEMBERED = 1000;
+  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
+  private static final Pattern FIX_IS_BACK =
+      Words.phrase("(gps|gnss|fix) (signal )?(is )?(restored|regained|recovered|re acquired|back)");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+([.,]\\d+)?");
 
   /** What denies a fix in such a column, besides what does so anywhere. V and E are NMEA's. */
@@ -78,23 +78,16 @@ final class FixColumn {
   private final int index;
   private final String heading;
   private final Scale scale;
-  private final double metresPerError;
+  private final @Nullable StatedErrors errors;
   private final TopicWatch words;
   private final Map<String, Boolean> denialOfWord = new HashMap<>();
 
-  private FixColumn(CsvTable table, int index, Scale scale) {
+  private FixColumn(CsvTable table, int index, Scale scale, @Nullable String chosenUnit) {
     this.index = index;
     this.scale = scale;
     heading = table.header().cell(index);
     words = new TopicWatch(heading, List.of(Topic.NO_FIX, Topic.OTHER_SOURCE));
-    // MAVLink and u-blox give "hAcc" in whole millimetres, and ArduPilot's logs in metres.
-    boolean inMillimetres =
-        plain(heading).endsWith("hacc") && numbers(table, index).allMatch(value -> value % 1 == 0);
-    metresPerError =
-        Lengths.unitsIn(heading + " " + table.unitOf(index)).stream()
-            .findFirst()
-            .orElse(inMillimetres ? Lengths.Unit.MM : Lengths.Unit.M)
-            .toMetres(1);
+    errors = scale == Scale.ERROR ? StatedErrors.of(table, index, chosenUnit) : null;
   }
 
   int index() {
@@ -119,7 +112,8 @@ final class FixColumn {
     List<String> headings = table.header().cells();
     Set<String> chosen = chosenAmong(headings, choice);
     Optional<Scale> told =
-        choices.suffix("fix", ".*").map(name -> Scale.valueOf(name.toUpperCase(Locale.ROOT)));
+        choices.suffix("fix", ColumnChoices.FIX_SCALE).map(name -> Scale.valueOf(name.toUpperCase(Locale.ROOT)));
+    String unit = choices.suffix("fix", ColumnChoices.LENGTH_UNIT).orElse(null);
     boolean receiver =
         headings.stream()
             .map(FixColumn::scaleOf)
@@ -127,28 +121,39 @@ final class FixColumn {
     List<FixColumn> columns = new ArrayList<>();
     for (int i = 0; i < headings.size(); i++) {
       Scale scale = scaleOf(headings.get(i));
-      if (chosen.contains(plain(headings.get(i)))) {
-        boolean isTold = told.isPresent() && numbers(table, i).anyMatch(value -> value > 1);
-        columns.add(
-            new FixColumn(
-                table, i, isTold ? told.get() : settled(table, i, ofChosen(table, i, scale))));
+      if (choices.ignores(headings.get(i))) {
         continue;
       }
-      if (choices.ignores(headings.get(i))) {
+      if (chosen.contains(plain(headings.get(i)))) {
+        if (unit != null && (scale == Scale.ERROR || chosen.size() == 1)) {
+          columns.add(new FixColumn(table, i, Scale.ERROR, unit));
+        } else if (told.isPresent()
+            && scale != Scale.ERROR
+            && numbers(table, i).anyMatch(value -> value > 1)) {
+          columns.add(new FixColumn(table, i, told.get(), null));
+        } else {
+          columns.add(new FixColumn(table, i, settled(table, i, ofChosen(table, i, scale)), null));
+        }
         continue;
       }
       if (scale == null
           && Topic.OTHER_SOURCE.isNamedBy(Words.of(headings.get(i)))
           && raises(Topic.OTHER_SOURCE, table, i)) {
-        columns.add(new FixColumn(table, i, Scale.UNSURE));
+        columns.add(new FixColumn(table, i, Scale.UNSURE, null));
       } else if (scale != null) {
         if (scale == Scale.UNSURE && choice == null) {
           askIfItMayTell(table, i, receiver);
         }
-        // A logger that lacks a value leaves its whole column empty, or its count at 0.
-        boolean isCount = scale == Scale.SATELLITES || scale == Scale.LEVEL;
-        if (table.column(i).anyMatch(cell -> !cell.isEmpty() && !(isCount && cell.equals("0")))) {
-          columns.add(new FixColumn(table, i, settled(table, i, scale)));
+        // A logger that lacks a value leaves its whole column empty, its count at 0 or its error at -1.
+        Pattern lacking =
+            Pattern.compile(
+                switch (scale) {
+                  case SATELLITES, LEVEL -> "0?";
+                  case ERROR -> "(-1([.,]0*)?)?";
+                  default -> "";
+                });
+        if (!table.column(i).allMatch(lacking.asMatchPredicate())) {
+          columns.add(new FixColumn(table, i, settled(table, i, scale), null));
         }
       }
     }
@@ -158,6 +163,9 @@ final class FixColumn {
   /** Throws IllegalArgumentException with a question if the value is not understood. */
   boolean deniesFix(CsvTable.Row row) {
     String cell = row.cell(index);
+    if (errors != null && errors.isLength(cell)) {
+      return errors.deniesFix(cell);
+    }
     if (NUMBER.matcher(cell).matches()) {
       return deniesFix(number(cell));
     }
@@ -178,9 +186,8 @@ final class FixColumn {
 
   /** How far off the row says that it may be, or 0. */
   double errorM(CsvTable.Row row) {
-    return scale == Scale.ERROR && NUMBER.matcher(row.cell(index)).matches()
-        ? number(row.cell(index)) * metresPerError
-        : 0;
+    String cell = row.cell(index);
+    return errors != null && errors.isLength(cell) ? errors.metres(cell) : 0;
   }
 
   private boolean deniesFix(String cell) {
@@ -193,7 +200,7 @@ final class FixColumn {
     } else if (word.isEmpty()
         || scale == Scale.UNSURE
         || scale == Scale.LEVEL
-        || scale == Scale.ERROR) {
+        || (scale == Scale.ERROR && word.matches("na|nan|null|none|unknown"))) {
       return scale == Scale.FLAG;
     } else if (no || YES.matcher(word).matches()) {
       return scale == Scale.FAULT ? !no : no;
@@ -212,7 +219,7 @@ final class FixColumn {
       case SATELLITES -> value < 3;
       case LEVEL -> value == 0;
       case DILUTION -> value >= 99;
-      case ERROR -> value * metresPerError > MAX_ERROR_M;
+      case ERROR -> throw new AssertionError("every number is a length");
       case ROS -> value < 0;
       case UNSURE -> false;
     };
@@ -243,9 +250,17 @@ final class FixColumn {
     if (usual != null && usual != Scale.UNSURE) {
       return usual;
     }
-    return numbers(table, column).findAny().isEmpty() && raises(Topic.NO_FIX, table, column)
-        ? Scale.UNSURE
-        : Scale.FLAG_OR_TYPE;
+    if (numbers(table, column).findAny().isPresent() || !raises(Topic.NO_FIX, table, column)) {
+      return Scale.FLAG_OR_TYPE;
+    }
+    if (table.column(column).distinct().anyMatch(cell -> Words.of(cell).have(FIX_IS_BACK))) {
+      String heading = table.header().cell(column);
+      throw new IllegalArgumentException(
+          ("the column '%s' tells when the fix is lost, and when it is back. Do the rows between have none?"
+                  + " If so, add a column 'valid' that is false for them. Then add --ignore %s")
+              .formatted(heading, TableQuestions.quoted(heading)));
+    }
+    return Scale.UNSURE;
   }
 
   /** The scale that the column's numbers show, where its heading allows several. */
@@ -298,7 +313,7 @@ final class FixColumn {
     return table.column(column).anyMatch(cell -> !watch.raisedBy(cell).isEmpty());
   }
 
-  private static Stream<Double> numbers(CsvTable table, int column) {
+  static Stream<Double> numbers(CsvTable table, int column) {
     return table.column(column).filter(NUMBER.asMatchPredicate()).map(FixColumn::number);
   }
 
@@ -311,6 +326,8 @@ final class FixColumn {
     String last = heading.replaceFirst(".*[.:/]", "");
     List<String> forms = List.of(plain(heading), plain(last));
     return Stream.of(Scale.values())
+        // An accuracy in per cent is a detector's.
+        .filter(scale -> scale != Scale.ERROR || !heading.contains("%"))
         .filter(
             scale ->
                 forms.stream().anyMatch(form -> form.matches(scale.headings))
@@ -320,6 +337,6 @@ final class FixColumn {
   }
 
   static String plain(String text) {
-    return text.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "");
+    return PUNCTUATION.matcher(text.toLowerCase(Locale.ROOT)).replaceAll("");
   }
 }

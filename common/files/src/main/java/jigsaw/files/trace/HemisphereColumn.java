@@ -1,7 +1,9 @@
 package jigsaw.files.trace;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import jigsaw.files.text.CsvTable;
 import jigsaw.files.text.Topic;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 record HemisphereColumn(int index, String heading, Axis axis) {
   /** Headings of directions, whose letters are no hemisphere. */
   private static final String COMPASS = ".*(course|heading|bearing|compass|wind|yaw).*";
+
+  /** A cell with one is no hemisphere. That is quick to see, and holds for most. */
+  private static final Pattern DIGIT = Pattern.compile("\\d");
 
   /** The patterns match headings and values without case and punctuation. */
   enum Axis {
@@ -95,10 +100,8 @@ record HemisphereColumn(int index, String heading, Axis axis) {
         return column;
       }
     }
-    for (int i = 0; i < headings.size() && chosen == null; i++) {
-      if (!choices.ignores(headings.get(i))) {
-        new HemisphereColumn(i, headings.get(i), axis).askIfItMayBe(table);
-      }
+    if (chosen == null) {
+      askIfAnyMayBe(table, axis, choices);
     }
     return null;
   }
@@ -128,19 +131,27 @@ record HemisphereColumn(int index, String heading, Axis axis) {
   }
 
   /** One cell that could turn a sign is enough, whatever the others hold. */
-  private void askIfItMayBe(CsvTable table) {
-    String name = plain(heading);
-    Pattern suspect =
-        Pattern.compile(
-            axis.negative
-                + "|"
-                + axis.foreign
-                + (name.matches(axis.ofCoordinate) ? "|[\\p{L}&&[^ne]]" : ""));
-    if (!name.matches(COMPASS)
-        && table.stream().anyMatch(row -> suspect.matcher(plain(row.cell(index))).matches())) {
-      throw new IllegalArgumentException(
-          "does the column '%1$s' give the hemisphere? Add --column %2$s=%1$s if so, or else --column %2$s=none"
-              .formatted(heading, axis.role()));
+  private static void askIfAnyMayBe(CsvTable table, Axis axis, ColumnChoices choices) {
+    List<String> headings = table.header().cells();
+    Map<Integer, Pattern> suspects = new LinkedHashMap<>();
+    for (int i = 0; i < headings.size(); i++) {
+      String name = plain(headings.get(i));
+      if (!choices.ignores(headings.get(i)) && !name.matches(COMPASS)) {
+        String anyLetter = name.matches(axis.ofCoordinate) ? "|[\\p{L}&&[^ne]]" : "";
+        suspects.put(i, Pattern.compile(axis.negative + "|" + axis.foreign + anyLetter));
+      }
+    }
+    // Each pass parses the whole table again, so there is one for all columns.
+    for (CsvTable.Row row : table.rows()) {
+      suspects.forEach(
+          (column, suspect) -> {
+            String cell = row.cell(column);
+            if (!DIGIT.matcher(cell).find() && suspect.matcher(plain(cell)).matches()) {
+              throw new IllegalArgumentException(
+                  "does the column '%1$s' give the hemisphere? Add --column %2$s=%1$s if so, or else --column %2$s=none"
+                      .formatted(headings.get(column), axis.role()));
+            }
+          });
     }
   }
 

@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -174,7 +173,7 @@ final class TrackColumns {
     }
     when.openTopics(questions, times);
     heights().forEach(column -> column.openTopics(questions, heights().count() == 1));
-    if (!Set.of("none", "usual").contains(Objects.toString(choices.heading("fix")))) {
+    if (!"none".equals(choices.heading("fix"))) {
       questions.open(Topic.NO_FIX, "add --column fix=HEADING");
     }
     questions.askAboutRest(leftOut());

@@ -37,6 +37,6 @@ Two exceptions keep ordinary files free of questions. A column of zones beside a
 - An `accuracy` that was no bare number, such as `450 m`, or an iPhone's -1, was a fix. Whole metres under `hAcc` were millimetres. A `type` of `IP67 rover` was a position by IP address.
 - Any date in a title had excused its `Datum: Tokyo`. Keys in one word, such as `EXPIRYDATE`, had lost the question that 0.7.0 asked.
 - Ids such as `msg_v6ZI9mEEHFo0gpst` spelt three topics in a million rows, and cost 25 s. A column with 1,000 different one-word values is now taken for ids. The price: a later one-word status in such a column is not seen.
-- Over half of the time of both releases went into looking for hemispheres, with two passes over the table for each column. There is now one for each axis. TIMES
+- Over half of the time of both releases went into looking for hemispheres, with two passes over the table for each column. There is now one for each axis. A million rows with a UUID in each take 34 s of CPU, against 53 s before and 47 s in 0.7.0 (one run each, on a busy machine).
 
 **What stays.** The words are English, with a few others. A file that says nothing, or says it in other words, is read as before, and its unused names are listed.

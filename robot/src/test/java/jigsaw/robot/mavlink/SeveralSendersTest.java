@@ -66,7 +66,8 @@ class SeveralSendersTest {
 
   @Test
   void anOldPlaceIsDoubtThoughAWrongClockDatesItAhead() throws IOException {
-    assertOnlyTheBusyCameraCounts(feedback(1, 7, 3_600_000, -30_000), true);
+    // It may be from any time since the first packet, so that doubt comes out late.
+    assertOnlyTheBusyCameraCounts(feedback(1, 7, 3_600_000, -30_000), true, 0);
   }
 
   @Test
@@ -91,14 +92,14 @@ class SeveralSendersTest {
     }
   }
 
-  private void assertOnlyTheBusyCameraCounts(Object idle, boolean isDoubted) throws IOException {
+  private void assertOnlyTheBusyCameraCounts(Object idle, boolean isDoubted, long... lateMs) throws IOException {
     for (int number = 1; number <= 3; number++) {
       long ms = 50 + 5000L * number;
       flight.send(ms, AUTOPILOT, feedback(0, number, ms, ms)).send(ms, AUTOPILOT, idle);
     }
     List<Flight.Packet> packets = flight.over(List::of);
     for (List<Event> events :
-        List.of(Flight.live(packets), Flight.logged(packets, Flight.named("1:stills")))) {
+        List.of(Flight.live(packets, lateMs), Flight.logged(packets, Flight.named("1:stills")))) {
       assertThat(events)
           .allMatch(event -> event.timeMs() >= START_MS)
           .filteredOn(event -> event.type() == EventType.COLLECT)

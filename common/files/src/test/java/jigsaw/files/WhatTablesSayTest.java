@@ -139,6 +139,7 @@ class WhatTablesSayTest {
                        | time,lat,lon~1200000000,5,1~1200000061,5,1~1200000122,5,1~1200000183,5,1 | time=time:UNIT
                        | time,lat,lon,fix~@,54,1.5,1~@,54,1.5,6    | fix=fix:quality
                        | time,lat,lon,hAcc~@,54,1.5,65             | fix=hAcc:mm
+          time=my time | my time,lat,lon~1200000000,54,1.5         | --column 'time=my time:UNIT'
           """)
   void orUntilItsColumnIsGivenASuffix(@Nullable String choice, String table, String suffix) {
     choose(choice);

@@ -92,7 +92,8 @@ class SeveralSendersTest {
     }
   }
 
-  private void assertOnlyTheBusyCameraCounts(Object idle, boolean isDoubted, long... lateMs) throws IOException {
+  private void assertOnlyTheBusyCameraCounts(Object idle, boolean isDoubted, long... lateMs)
+      throws IOException {
     for (int number = 1; number <= 3; number++) {
       long ms = 50 + 5000L * number;
       flight.send(ms, AUTOPILOT, feedback(0, number, ms, ms)).send(ms, AUTOPILOT, idle);

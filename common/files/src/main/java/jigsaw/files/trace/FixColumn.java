@@ -112,7 +112,9 @@ final class FixColumn {
     List<String> headings = table.header().cells();
     Set<String> chosen = chosenAmong(headings, choice);
     Optional<Scale> told =
-        choices.suffix("fix", ColumnChoices.FIX_SCALE).map(name -> Scale.valueOf(name.toUpperCase(Locale.ROOT)));
+        choices
+            .suffix("fix", ColumnChoices.FIX_SCALE)
+            .map(name -> Scale.valueOf(name.toUpperCase(Locale.ROOT)));
     String unit = choices.suffix("fix", ColumnChoices.LENGTH_UNIT).orElse(null);
     boolean receiver =
         headings.stream()
@@ -144,7 +146,8 @@ final class FixColumn {
         if (scale == Scale.UNSURE && choice == null) {
           askIfItMayTell(table, i, receiver);
         }
-        // A logger that lacks a value leaves its whole column empty, its count at 0 or its error at -1.
+        // A logger that lacks a value leaves its whole column empty, its count at 0 or its error at
+        // -1.
         Pattern lacking =
             Pattern.compile(
                 switch (scale) {

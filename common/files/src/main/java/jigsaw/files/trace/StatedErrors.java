@@ -26,7 +26,9 @@ record StatedErrors(Unit unit) {
   private static final Pattern LENGTH =
       Pattern.compile("(?:±|\\+/?-|[+~<])? ?(-?\\d+(?:[.,]\\d+)?(?:[eE][-+]?\\d+)?) ?(\\p{L}*)");
 
-  /** Throws IllegalArgumentException with a question, if the column may have either of two units. */
+  /**
+   * Throws IllegalArgumentException with a question, if the column may have either of two units.
+   */
   static StatedErrors of(CsvTable table, int column, @Nullable String chosenUnit) {
     String heading = table.header().cell(column);
     return new StatedErrors(
@@ -36,7 +38,9 @@ record StatedErrors(Unit unit) {
             .orElseGet(() -> unstatedUnit(table, column)));
   }
 
-  /** MAVLink and u-blox give "hAcc" in whole millimetres. ArduPilot's logs and phones give metres. */
+  /**
+   * MAVLink and u-blox give "hAcc" in whole millimetres. ArduPilot's logs and phones give metres.
+   */
   private static Unit unstatedUnit(CsvTable table, int column) {
     String heading = table.header().cell(column);
     if (!FixColumn.plain(heading).endsWith("hacc")
@@ -44,7 +48,10 @@ record StatedErrors(Unit unit) {
       return Unit.M;
     }
     double least =
-        FixColumn.numbers(table, column).filter(value -> value > 0).min(Double::compare).orElse(0.0);
+        FixColumn.numbers(table, column)
+            .filter(value -> value > 0)
+            .min(Double::compare)
+            .orElse(0.0);
     if (least >= BEST_RTK_MM && least < WORST_BEST_M) {
       throw new IllegalArgumentException(
           "is '%s' in millimetres or in metres? Add --column %s or --column %s"

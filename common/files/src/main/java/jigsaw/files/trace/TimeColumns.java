@@ -121,8 +121,8 @@ final class TimeColumns {
           chosenUnit().orElse(heading), table.stream().map(this::text), isExpected);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
-          "%s. If that is right, add --column time=%s:UNIT with s, ms, us or ns; if not, give the table a column of dates and times"
-              .formatted(e.getMessage(), table.header().cell(time)),
+          "%s. If that is right, add %s with s, ms, us or ns; if not, give the table a column of dates and times"
+              .formatted(e.getMessage(), option("UNIT")),
           e);
     }
     ZoneId zone =

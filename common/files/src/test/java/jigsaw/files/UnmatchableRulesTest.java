@@ -43,6 +43,9 @@ class UnmatchableRulesTest {
           where: {dbm: dbm > 20}                | looks like a comparison
           where: {dbm: over 20}                 | looks like a comparison
           where: {dbm: 10..20}                  | looks like a comparison
+          where: {dbm: 20<}                     | looks like a comparison
+          where: {band: not 2.4GHz}             | looks like a comparison
+          where: {band: 5.8*}                   | looks like a comparison
           where: {dbm: 20+}                     | looks like a comparison
           where: {mix: '!= water'}              | looks like a comparison
           """)

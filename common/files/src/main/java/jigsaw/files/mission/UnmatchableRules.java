@@ -32,6 +32,7 @@ public final class UnmatchableRules {
           """
           ^[!=≠≤≥>] | ^<(?!\\p{L}.*>$)              # but not a label such as <none>
           | (?<!-)[<>≤≥≠]=?\\s*[-+.]?\\d | [!=]=
+          | \\d\\s*[<>≤≥]=?$ | ^(not|except)\\s+[-+.]?\\d | ^\\* | \\*$  # and wildcards
           | ^(over|under|above|below|between|up\\sto|at\\s(least|most)|(more|less|greater)\\sthan|[gl]te?)\\s+[-+.]?\\d
           | ^[-+]?[\\d.]+\\s*(\\+$|\\.\\.|to\\s|or\\s(more|less))
           """,

@@ -17,6 +17,7 @@ import jigsaw.files.text.Json;
 import jigsaw.host.WallClock;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.shard.ShardMember;
+import jigsaw.net.ResourceGuard;
 import jigsaw.squad.query.AgentProblem;
 import jigsaw.squad.query.AgentStatus;
 import jigsaw.squad.query.SquadStatus;
@@ -55,6 +56,7 @@ class PrometheusRulesTest {
       long ahead = node.clock.machineMs() - node.clock.monotonicMs() + 5000;
       node.clock.holdTo(new WallClock.Bounds(ahead, ahead, ahead, true));
       node.unheardShards = List.of(0);
+      ResourceGuard.ofProcess().noteNoThread();
       awaitShard(cluster, 0);
       assertFires(
           temp,

@@ -17,9 +17,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -65,15 +62,6 @@ class ArchitectureTest {
           .lines()
           .map(line -> List.of(line.split("[: ]+", 0)))
           .collect(Collectors.toMap(List::getFirst, modules -> modules));
-
-  /** Packages that already depend on each other in a circle. This list may only shrink. */
-  private static final List<Set<String>> OLD_CYCLES =
-      List.of(
-          Set.of("cli.io", "cli.shift"),
-          Set.of("files.mission", "files.places", "files.text"),
-          Set.of("mission.query", "mission.shard"),
-          Set.of("operator.explain", "operator.status"),
-          Set.of("server", "server.http"));
 
   /**
    * What must repeat from a seed: every package but those that work on a real machine, so a new
@@ -173,40 +161,10 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  @Test
-  void packagesFormNoCycle() {
-    Map<String, Set<String>> reaches = new TreeMap<>();
-    PRODUCT.stream()
-        .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
-        .filter(use -> use.getTargetClass().getPackageName().startsWith("jigsaw."))
-        .forEach(
-            use ->
-                reaches
-                    .computeIfAbsent(packageOf(use.getOriginClass()), _ -> new TreeSet<>())
-                    .add(packageOf(use.getTargetClass())));
-    reaches.forEach(
-        (through, further) ->
-            reaches.values().stream()
-                .filter(reached -> reached.contains(through))
-                .forEach(reached -> reached.addAll(further)));
-    List<List<String>> cycles =
-        reaches.entrySet().stream()
-            .map(
-                from ->
-                    from.getValue().stream()
-                        .filter(to -> reaches.getOrDefault(to, Set.of()).contains(from.getKey()))
-                        .toList())
-            .filter(cycle -> cycle.size() > 1)
-            .distinct()
-            .toList();
-
-    assertThat(reaches).hasSizeGreaterThan(50);
-    assertThat(cycles)
-        .filteredOn(cycle -> OLD_CYCLES.stream().noneMatch(old -> old.containsAll(cycle)))
-        .isEmpty();
-  }
-
-  /** The same for the parts of the core, each with the packages below it. */
+  /**
+   * Each part of the core counts as one with the packages below it. {@code scripts/structure/check}
+   * finds the cycles among single packages.
+   */
   @Test
   void thePackagesOfCoreFormNoCycle() {
     slices().matching("jigsaw.core.(*)..").should().beFreeOfCycles().check(PRODUCT);
@@ -242,10 +200,6 @@ class ArchitectureTest {
 
   private static boolean mayUse(JavaClass user, JavaClass used) {
     return MAY_USE.getOrDefault(moduleOf(user), List.of()).contains(moduleOf(used));
-  }
-
-  private static String packageOf(JavaClass type) {
-    return type.getPackageName().substring("jigsaw.".length());
   }
 
   private static String moduleOf(JavaClass type) {

@@ -7,11 +7,10 @@ from scripts.structure.java import PACKAGE_INFO, Source
 
 from .placing import Placing
 from .rewriting import Rewriting
-from .tables import ABOUT, HEIRS, MEMBERS, MODULES, TEXTS, CannotMove, renamed_package
+from .tables import ABOUT, MEMBERS, MODULES, TEXTS, CannotMove, renamed_package
 
 # These describe the code of their day, or build it, so only their links change.
 HISTORY = ("journal/", "experiments/", "CHANGELOG.md", "scripts/freeze-release", "scripts/layout/")
-OLD_PATH = re.compile(rf"(?<![\w-])(?<!\w/)(?:{'|'.join(HEIRS)})\b(?:/[\w.-]*\w)*")
 
 
 def package_comments(old: list[Source], placing: Placing, rewriting: Rewriting) -> dict[str, str]:
@@ -68,9 +67,7 @@ def _may_use() -> str:
 
 
 def rewritten(path: str, text: str, rewriting: Rewriting) -> str:
-    def with_paths(part: str) -> str:
-        return OLD_PATH.sub(lambda found: rewriting.moved_path(found[0]), part)
-
+    with_paths = rewriting.with_paths
     if path.startswith(HISTORY):
         is_page = path.endswith(".md")
         return re.sub(r"\]\([^)]*\)", lambda link: with_paths(link[0]), text) if is_page else text

@@ -18,6 +18,7 @@ from .words import in_prose, new_names
 Edits = dict[tuple[int, int], str]
 
 ANNOTATIONS = re.compile(r"(?:@(?!Nullable)\w+\b(?:\([^)]*\))?\s+)*(protected )?")
+OLD_PATH = re.compile(rf"(?<![\w-])(?<!\w/)(?:{'|'.join(HEIRS)})\b(?:/[\w.-]*\w)*")
 MOVED_MEMBER = re.compile(rf"\b(?:{'|'.join(map(re.escape, MEMBERS))})\b")
 LINK = re.compile(r"\{@link(?:plain)?[\s*]+([A-Z]\w*)([^\s(}]*(?:\([^)]*\))?)[\s*]*([^}]*)\}")
 ONLY_TAGS = re.compile(r"/\*\*[\s*]*(@(?:(?!\*/).)*)\*/(?=\s*(?:@\w+\s+)*([^\n]*))", re.DOTALL)
@@ -105,6 +106,9 @@ class Rewriting:
                 return new + path.removeprefix(old)
         return path
 
+    def with_paths(self, text: str) -> str:
+        return OLD_PATH.sub(lambda found: self.moved_path(found[0]), text)
+
     def with_qualified_names(self, text: str) -> str:
         """Rewrites each name that begins with "jigsaw.", of a class or of a package."""
 
@@ -148,7 +152,7 @@ class Rewriting:
         return with_imports(text, {one for one in imports if one.rpartition(".")[0] != own})
 
     def in_comment(self, comment: str, where: str, file: str = "") -> str:
-        comment = MOVED_MEMBER.sub(lambda old: MEMBERS[old[0]]["to"], comment)
+        comment = MOVED_MEMBER.sub(lambda old: MEMBERS[old[0]]["to"], self.with_paths(comment))
         return in_prose(self.with_qualified_names(comment), where, self.names | self.names_in[file])
 
     def _link(self, link: re.Match[str], bare: set[str], package: str) -> str:

@@ -10,6 +10,8 @@ import com.nimbusds.jwt.SignedJWT;
 import io.javalin.http.Context;
 import io.javalin.http.Cookie;
 import io.javalin.http.SameSite;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.Date;
@@ -63,9 +65,12 @@ final class SealedCookies {
     request.cookie(new Cookie(nameOf(kind), value, "/", maxAge, true, true, null, SameSite.LAX));
   }
 
-  /** Nodes on one host share their cookies, whatever their ports. */
+  /**
+   * Nodes on one host share their cookies, whatever their ports. The node's name is encoded, since a
+   * stand-in's has an at sign, which a cookie's name may not have.
+   */
   private String nameOf(String kind) {
-    return "__Host-jigsaw-" + node + "-" + kind;
+    return "__Host-jigsaw-" + URLEncoder.encode(node, StandardCharsets.UTF_8) + "-" + kind;
   }
 
   private String keyFor(String kind) {

@@ -123,6 +123,25 @@ class EndedTrustTest {
     assertThat(admitted(regions, "ada", "bo")).containsExactly("bo");
   }
 
+  @Test
+  void onlyAConfirmedGroupGivesItsRoleAfterATakeOver() {
+    ThreeRegions regions = new ThreeRegions(1);
+    List<String> groups = List.of("day", "night");
+    groups.forEach(group -> regions.order("west", adding(People.nameOfGroup(group), "")));
+    regions.awaitMirrored("west");
+    regions.burn("n1", "n2", "n3");
+    regions.takeOver("west", regions.node("n4"));
+    regions.order("west", Restores.resume());
+    assertThat(new People(regions.configuration("west").settings()).inGroups("eve", groups))
+        .isEmpty();
+
+    regions.order("west", People.confirming(List.of(People.nameOfGroup("day")), _ -> {}));
+
+    People people = new People(regions.configuration("west").settings());
+    assertThat(groups.stream().filter(group -> people.inGroups("eve", List.of(group)).isPresent()))
+        .containsExactly("day");
+  }
+
   private static Stream<String> admitted(ThreeRegions regions, String... tokens) {
     People people = new People(regions.configuration("west").settings());
     return Stream.of(tokens).filter(token -> people.withToken(token).isPresent());

@@ -66,8 +66,8 @@ final class SealedCookies {
   }
 
   /**
-   * Nodes on one host share their cookies, whatever their ports. The node's name is encoded, since a
-   * stand-in's has an at sign, which a cookie's name may not have.
+   * Nodes on one host share their cookies, whatever their ports. The node's name is encoded, since
+   * a stand-in's has an at sign, which a cookie's name may not have.
    */
   private String nameOf(String kind) {
     return "__Host-jigsaw-" + URLEncoder.encode(node, StandardCharsets.UTF_8) + "-" + kind;

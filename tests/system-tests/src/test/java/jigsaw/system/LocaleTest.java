@@ -42,7 +42,8 @@ class LocaleTest {
   @Test
   void numbersAreWrittenInAsciiDigitsInAnyLocale(@TempDir Path temp) throws Exception {
     String arabic = "export JAVA_TOOL_OPTIONS='-Duser.language=ar -Duser.country=EG'; ";
-    Path track = Files.writeString(temp.resolve("a.csv"), "time,lat,lon\n1814443200,1,2\n");
+    Path track =
+        Files.writeString(temp.resolve("a.csv"), "time,lat,lon\n2027-07-01T12:00:00Z,1,2\n");
     assertThat(run(arabic, "import '%s' -o '%s/out'; exit 2".formatted(track, temp)))
         .contains("Agents: 1");
     Files.writeString(temp.resolve("out/cells.geojson"), "{\"numberMatched\":5,\"features\":[]}");

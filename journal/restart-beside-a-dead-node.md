@@ -101,6 +101,7 @@ came 9.0 s after its last piece. In both, all 136,766 events were read back, and
 | `status` was content while the dead node's removal was not yet committed | 2 of 600 seeds | A group that is changing counts only if it vouches |
 | A member promised a partner that had died a moment after the third | 3 of 4,000 seeds | The partner must answer after the third's time is up |
 | A handover and a removal of its successor overlapped, and MicroRaft threw | 1 of 600 seeds with revocations | They exclude each other |
+| A removed member that heard only one other promised it. When that one died, the member could not take its place, and the group stayed at two | Seed 31000000028, after 0.7.0 | A member that has heard of its removal promises nothing |
 
 Each of four sabotages is caught by the whole simulation within 750 seeds: `pair-talks-to-third`, `vouch-while-behind`, `pair-skips-comparing` and `absent-replica-votes`.
 

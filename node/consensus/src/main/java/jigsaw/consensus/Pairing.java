@@ -136,10 +136,12 @@ final class Pairing {
     List<Integer> heard =
         members.all().stream().filter(node -> node != self && !isSilent(other(node))).toList();
     boolean alone = beats - strangerBeat >= silentBeats;
+    // A removed member helps no partner, and a promise would keep it from being added again.
+    boolean mayPromise = alone && !isRemoved();
     others.forEach(
         (node, other) -> {
           boolean fits =
-              alone
+              mayPromise
                   && !channel.isShutOut(node)
                   && members.needOneOf(self, node)
                   && heard.stream().allMatch(node::equals);

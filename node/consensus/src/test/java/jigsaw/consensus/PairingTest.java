@@ -204,6 +204,25 @@ class PairingTest {
     assertThat(cluster.group(z).status().voters()).containsExactlyInAnyOrder(x, y, z);
   }
 
+  /** Bound to Y, it could not take Y's place. */
+  @Test
+  void aRemovedMemberThatHearsOnlyOneOtherPromisesItNothing() {
+    assertThat(world.runUntil(() -> cluster.allCaughtUp(0), 5000)).isTrue();
+    world.network().isolate(z);
+    cluster.addMachine();
+    cluster.place(List.of(x, y, 3));
+    world.runFor(WITHIN_MS);
+    world.network().heal();
+    world.network().cut(x, z);
+    world.runFor(WITHIN_MS);
+
+    world.machine(y).crash();
+    world.network().heal();
+    cluster.place(List.of(x, z, 3));
+    assertThat(world.runUntil(() -> cluster.group(x).status().voters().contains(z), WITHIN_MS))
+        .isTrue();
+  }
+
   @Test
   void aRevokedPartnerThatRunsOnDoesNotUndoWhatTheOthersCommitted() {
     assertThat(brokenAfterForgettingARevocation(true)).isEmpty();

@@ -104,6 +104,8 @@ class RegionsJudge(Tally):
         grave = "breach", "limits", "contradiction"
         pages = _by_place(page for page in self._history.read("pages") if page["kind"] in grave)
         resets = [page for page in self._history.read("pages") if page["kind"] == "reset"]
+        has_lost = any(fault["kind"] == "loss" for fault in self._run["faults"])
+        self.expect("ended", has_lost or not resets, "a reset, though no region was lost:", resets)
         events = events_by_place(fleet)
         for rule in fleet.rules.values():
             for place in rule.places.values():

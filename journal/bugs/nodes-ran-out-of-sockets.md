@@ -14,6 +14,13 @@ If others have taken half of it, the newest agents are disconnected.
 | Retry the write that failed | Every place that opens a file would need it, and operators would still be locked out |
 | Count open files at each accept | It lists `/proc/self/fd`, which is slow with thousands. They are counted every 5 s, or every 250 ms once half may be in use, and accepts are added in between |
 
+An independent tester (a model) then found two ways past the guard, each on real nodes:
+
+- **Idle HTTP connections** took the operators' share, so `status` reached no node and agents were refused. They would have lasted two minutes, and needed no token.
+  While agents are refused, `IdleConnections` now closes those that have waited 3 s for their caller. A sudden burst can still disconnect agents for those seconds.
+- **A stand-in** took about 140 files of a node that had 150 left. The healthy region's operators and peers were then refused, and nothing could show why.
+  Now 300 are freed for a stand-in before it starts. If closing every agent's connection would not be enough, it waits, and `status` names the limit. The 300 is an estimate with a margin.
+
 ## Memory
 
 The first guess was that links fill the heap, and that the collector's figure would tell in time. Both were wrong. With 3,000 agents at one event a second, a node had 122 MB live before any agent came, and 139 MB with 2,000 links.

@@ -36,6 +36,11 @@ public final class ResourceGuard {
   /** Refused agents call again sooner than this, so a shortage is shown without a break. */
   private static final long SHOWN_FOR_MS = 60_000;
 
+  /** A stand-in for a node of another region opens up to this many files, within this time. */
+  private static final long STAND_IN_FILES = 300;
+
+  private static final long STAND_IN_START_MS = 10_000;
+
   /** Who asks for a connection. */
   public enum Caller {
     AGENT(1),
@@ -63,7 +68,7 @@ public final class ResourceGuard {
 
   private final Gauges gauges;
 
-  /** The files that agents may not take. A stand-in for another region needs a few hundred. */
+  /** The files that agents may not take. */
   private long reserve;
 
   private long mostFiles;
@@ -78,6 +83,7 @@ public final class ResourceGuard {
 
   private boolean isHeapFull;
   private long countedMs;
+  private long standInStartsUntilMs = Long.MIN_VALUE;
 
   ResourceGuard(Gauges gauges) {
     this.gauges = gauges;
@@ -91,7 +97,7 @@ public final class ResourceGuard {
   /** Whether a connection that has just been accepted may stay. If not, close it at once. */
   public synchronized boolean admits(Caller caller) {
     recountIfDue();
-    if (mostFiles - openFiles <= reserve / caller.reserveDivisor) {
+    if (lacksFilesFor(caller)) {
       note(Shortage.FILES);
       return false;
     }
@@ -101,6 +107,43 @@ public final class ResourceGuard {
     }
     openFiles++;
     return true;
+  }
+
+  /** Whether agents are refused for lack of files, so that any which can be spared should go. */
+  public synchronized boolean isShortOfFiles() {
+    recountIfDue();
+    return lacksFilesFor(Caller.AGENT);
+  }
+
+  /**
+   * Frees the files that a stand-in is about to open, if need be by closing agents' connections.
+   *
+   * @return false if that would not be enough. The stand-in must then wait, or the node would have
+   *     no files left for its own region
+   */
+  public synchronized boolean makeRoomForStandIn() {
+    recount();
+    long lacking = roomForStandIn() - (mostFiles - openFiles);
+    if (lacking > 0) {
+      note(Shortage.FILES);
+    }
+    if (lacking > agents.size()) {
+      return false;
+    }
+    closeNewestAgents(lacking);
+    standInStartsUntilMs = countedMs + STAND_IN_START_MS;
+    return true;
+  }
+
+  private long roomForStandIn() {
+    return STAND_IN_FILES + reserve / 2;
+  }
+
+  private boolean lacksFilesFor(Caller caller) {
+    long free = mostFiles - openFiles;
+    boolean isStandInStarting = gauges.monotonicMs().getAsLong() < standInStartsUntilMs;
+    return free <= reserve / caller.reserveDivisor
+        || (caller == Caller.AGENT && isStandInStarting && free <= roomForStandIn());
   }
 
   /** Counts an agent's connection, and may later close it to win back the reserve. */
@@ -149,18 +192,31 @@ public final class ResourceGuard {
     if (nowMs - countedMs < (isTight ? RECOUNT_MS : IDLE_RECOUNT_MS)) {
       return;
     }
-    countedMs = nowMs;
-    mostFiles = gauges.mostFiles().getAsLong();
-    reserve = Math.clamp(mostFiles / 4, 128, 1024);
-    openFiles = gauges.openFiles().getAsLong();
-    isHeapFull = gauges.liveHeapBytes().getAsLong() > FULL_HEAP_SHARE * gauges.mostHeapBytes();
+    recount();
     long free = mostFiles - openFiles;
     if (free < reserve / 2) {
       // Others have taken files since the agents were let in, so the newest agents give way.
       note(Shortage.FILES);
-      for (long lacking = reserve - free; lacking > 0 && !agents.isEmpty(); lacking--) {
-        agents.removeLast().run();
-      }
+      closeNewestAgents(reserve - free);
+    }
+  }
+
+  private void recount() {
+    countedMs = gauges.monotonicMs().getAsLong();
+    long limit = gauges.mostFiles().getAsLong();
+    if (limit > mostFiles) {
+      // The shortage would otherwise name the new limit as the one to raise.
+      lastMetMs.remove(Shortage.FILES);
+    }
+    mostFiles = limit;
+    reserve = Math.clamp(mostFiles / 4, 128, 1024);
+    openFiles = gauges.openFiles().getAsLong();
+    isHeapFull = gauges.liveHeapBytes().getAsLong() > FULL_HEAP_SHARE * gauges.mostHeapBytes();
+  }
+
+  private void closeNewestAgents(long count) {
+    for (long left = count; left > 0 && !agents.isEmpty(); left--) {
+      agents.removeLast().run();
     }
   }
 

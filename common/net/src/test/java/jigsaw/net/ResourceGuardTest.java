@@ -11,6 +11,7 @@ class ResourceGuardTest {
   private static final long HEAP_BYTES = 288 << 20;
 
   private final List<Integer> closed = new ArrayList<>();
+  private long mostFiles;
   private long openFiles = 200;
   private long liveBytes;
   private long nowMs;
@@ -37,6 +38,16 @@ class ResourceGuardTest {
   }
 
   @Test
+  void norOnceTheLimitHasBeenRaised() {
+    admitAll(Caller.AGENT);
+    mostFiles = 4000;
+    nowMs += 1000;
+
+    assertThat(guard.admits(Caller.AGENT)).isTrue();
+    assertThat(guard.shortages()).isEmpty();
+  }
+
+  @Test
   void theNewestAgentsGiveWayWhenOthersHaveTakenTheReserve() {
     admitAll(Caller.AGENT);
     openFiles += 200;
@@ -44,6 +55,31 @@ class ResourceGuardTest {
 
     assertThat(guard.admits(Caller.AGENT)).isFalse();
     assertThat(closed).hasSize(200).allMatch(agent -> agent >= 350);
+  }
+
+  @Test
+  void agentsMakeRoomForAStandInAndStayOutWhileItStarts() {
+    admitAll(Caller.AGENT);
+
+    assertThat(guard.makeRoomForStandIn()).isTrue();
+    openFiles -= closed.size();
+    assertThat(1000 - openFiles).isGreaterThan(400);
+    nowMs += 1000;
+    assertThat(guard.admits(Caller.AGENT)).isFalse();
+    assertThat(guard.admits(Caller.OPERATOR)).isTrue();
+
+    nowMs += 10_000;
+    assertThat(guard.admits(Caller.AGENT)).isTrue();
+  }
+
+  @Test
+  void aStandInThatCannotFitWaitsAndCostsNoAgentItsConnection() {
+    guard = withFiles(450);
+    assertThat(admitAll(Caller.AGENT)).isPositive();
+
+    assertThat(guard.makeRoomForStandIn()).isFalse();
+    assertThat(closed).isEmpty();
+    assertThat(guard.shortages()).singleElement().asString().contains("open files", "450");
   }
 
   @Test
@@ -80,8 +116,9 @@ class ResourceGuardTest {
   }
 
   private ResourceGuard withFiles(long most) {
+    mostFiles = most;
     return new ResourceGuard(
-        new Gauges(() -> most, () -> openFiles, HEAP_BYTES, () -> liveBytes, () -> nowMs));
+        new Gauges(() -> mostFiles, () -> openFiles, HEAP_BYTES, () -> liveBytes, () -> nowMs));
   }
 
   private int admitAll(Caller caller) {

@@ -127,7 +127,11 @@ final class StandInThreads implements StandInHost, AutoCloseable {
   private void keepRunning(NodeFolder standIn, String folder) {
     while (running.containsKey(folder)) {
       try {
-        runOnce(standIn);
+        if (ResourceGuard.ofProcess().makeRoomForStandIn()) {
+          runOnce(standIn);
+        } else {
+          LOG.warn("{} cannot run until this node may open more files", standIn.name());
+        }
         Thread.sleep(RESTART_PAUSE);
       } catch (InterruptedException _) {
         // The loop's condition tells whether it is to go on.

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** More callers come to the agents' ports than the nodes may open files. */
+/** More callers come than the nodes may open files. */
 @Tag("slow")
 class ShortOfFilesTest {
   private static final int MOST_FILES = 500;
@@ -27,13 +27,7 @@ class ShortOfFilesTest {
     Jigsaw.succeed("generate", fleet, "--duration", "60s", "--start", "past");
     try (RunningCluster cluster =
         new RunningCluster(temp.resolve("c"), fleet.resolve("mission.yaml"))) {
-      cluster.up();
-      List<Placement.Node> nodes = ClusterFolder.open(cluster.dir()).latestPlacement().nodes();
-      for (Placement.Node node : nodes) {
-        limitFiles(cluster.pid(node.name()));
-      }
-      // A node reads its limit again within this time.
-      Thread.sleep(5000);
+      List<Placement.Node> nodes = startWithFewFiles(cluster);
 
       List<Socket> callers = new ArrayList<>();
       try {
@@ -60,6 +54,49 @@ class ShortOfFilesTest {
         assertThat(ProcessHandle.of(cluster.pid(node.name()))).as(node.name()).isPresent();
       }
     }
+  }
+
+  @Test
+  void idleHttpConnectionsKeepNeitherOperatorsNorAgentsOut() throws Exception {
+    Path fleet = temp.resolve("fleet");
+    Jigsaw.succeed("generate", fleet, "--duration", "60s", "--start", "past");
+    try (RunningCluster cluster =
+        new RunningCluster(temp.resolve("c"), fleet.resolve("mission.yaml"))) {
+      List<Placement.Node> nodes = startWithFewFiles(cluster);
+
+      List<Socket> callers = new ArrayList<>();
+      try {
+        for (Placement.Node node : nodes) {
+          for (int i = 0; i < MOST_FILES; i++) {
+            callers.add(new Socket(InetAddress.getLoopbackAddress(), node.httpPort()));
+          }
+        }
+        // Each node closes its oldest caller well before the usual two minutes.
+        for (int oldest = 0; oldest < callers.size(); oldest += MOST_FILES) {
+          callers.get(oldest).setSoTimeout(30_000);
+          callers.get(oldest).getInputStream().readAllBytes();
+        }
+
+        Jigsaw.succeed("swarm", fleet.resolve("trace.jsonl"), "--cluster", cluster.dir());
+        assertThat(cluster.verdictsOnce(lines -> lines.contains("\"clear\"")))
+            .contains("\"clear\"");
+      } finally {
+        for (Socket caller : callers) {
+          caller.close();
+        }
+      }
+    }
+  }
+
+  private static List<Placement.Node> startWithFewFiles(RunningCluster cluster) throws Exception {
+    cluster.up();
+    List<Placement.Node> nodes = ClusterFolder.open(cluster.dir()).latestPlacement().nodes();
+    for (Placement.Node node : nodes) {
+      limitFiles(cluster.pid(node.name()));
+    }
+    // A node reads its limit again within this time.
+    Thread.sleep(5000);
+    return nodes;
   }
 
   private static void limitFiles(long pid) throws IOException, InterruptedException {

@@ -316,6 +316,7 @@ public final class HttpApi implements AutoCloseable {
     connector.setAcceptedTcpNoDelay(true);
     connector.setIdleTimeout(IDLE_TIMEOUT_MS);
     connector.addEventListener(new OperatorAdmission());
+    connector.addBean(new IdleConnections(connector));
     return connector;
   }
 }

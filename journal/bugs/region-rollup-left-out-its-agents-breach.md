@@ -9,7 +9,7 @@
 | An agent with no bounds reaches every place, as it does where its region has its own nodes | Sound and short. But the default roster has no bounds, so `--region` would narrow nothing. It is also no help to a confined person, who has no right to those places. Not built |
 | Roll up exactly the list's records | Built (`OutsidePlaces`). By itself it lets a roll-up go from Clear to Violation: the region's agent has a sealed piece at another's place, and the other piece is jammed |
 | The shard says whose pieces an open window holds | It would close that exactly. It needs a new method in each type of rule, a new page format, and the archive for long lookbacks. Not built |
-| Hold the roll-up Unknown while such a place is open and at risk, from the window in which an unbounded agent could have got there from its roster position | Built. That time is fixed, so no Clear turns Unknown later. Measuring back from the last fix would be tighter, but grows with the jam and so takes Clears back |
+| Hold the roll-up Unknown while such a place is open and at risk, from the window in which an unbounded agent could have got there from its roster position | Built, and widened below. That time is fixed, so no Clear turns Unknown later. Measuring back from the last fix would be tighter, but grows with the jam and so takes Clears back |
 
 **Wrong guess.** I first counted the list's records in the status's own scan. That scan drops the events of old verdicts, so a breach left the counts as soon as it ended. Keeping them would slow the status of
 every large fleet, so a narrowed status now scans once more, as the list does.
@@ -19,5 +19,18 @@ A seeded test of joins and moves found that my first version still lost places: 
 
 **Tests.** `OutsidePlacesTest`, `RegionsTest`, and `RegionScopeTest` on real nodes, with and without regions.
 
-**What remains.** A confined person may not learn that another region's place is undecided. Their roll-up can turn from Clear to Violation when their agent's piece is found there. So can anyone's, if that agent had
-left its `range` or `area` in an earlier window, or if the place's lost evidence is recovered.
+## A Clear still turned into a Violation
+
+The first fix left this as a limit. An independent tester (a model) staged it on real nodes, with a reader that asked for the roll-ups three times a second. Promise 3 holds for roll-ups, so each case is a wrong answer.
+
+| how a Clear changed | fix |
+|---|---|
+| The reader was confined, so nothing held its roll-up back | It is held too. It gets an Unknown that names nothing, and is always `at_risk`. The status counts a held window once, not once for each place |
+| The other place's lost evidence was recovered | Every Unknown holds, whether open, lost or not at risk. Its end cannot be told from a timely Violation afterwards, so it could not be marked instead |
+| The agent had strayed in an earlier window | Nothing can foresee that. The Violation is marked `contradicted` wherever the roster says that no agent of the region could have been there |
+| A neighbour's breach was followed by the region's own, and the scan joined both into one run | Runs are not joined if they name different regions' agents. The decider joins open ones itself, so an open Violation holds as well |
+| An order gave an agent a higher speed, or stood it down, which moved its earliest arrival into the past | Each roster row counts only for its own time and the rule's `within` (`PossiblePieces`) |
+
+**The cost.** A region with an unbounded agent is Unknown in each window in which a place within that agent's reach is, for good if the evidence is lost. A confined person learns that one fact. A `range` or `area` avoids both.
+
+**What remains.** A place can join a region's scope with its whole past: by a change of the roster, or, where the region has its own nodes, when its agent strays there. The roll-up of that past then covers one more place.

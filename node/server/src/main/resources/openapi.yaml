@@ -577,7 +577,7 @@ components:
         at_risk: {type: boolean}
         contradicted: {type: boolean}
         broke: {type: string}
-        awaits: {enum: [window_end, order, archive, decision, take_over, nothing, proofs], description: What an incomplete Unknown awaits if no agent blocks it}
+        awaits: {enum: [window_end, order, archive, decision, take_over, nothing, proofs, other_places], description: What an incomplete Unknown awaits if no agent blocks it}
         contradicts: {type: array, items: {type: object, required: [rule, place, from, to]}}
         events:
           type: array

@@ -229,7 +229,7 @@ public final class ShownProofs {
       }
       return Stream.concat(
               parts(record, open.minus(doubted)).stream(),
-              parts(record.asUnavailable(Awaited.PROOFS), doubted).stream())
+              parts(record.withAwaited(Awaited.PROOFS), doubted).stream())
           .sorted(Comparator.comparingLong(Verdict::fromMs))
           .toList();
     }

@@ -40,7 +40,7 @@ class VerdictJsonTest {
             Verdict.clear(MILL, true),
             Verdict.violation(MILL, Evidence.INCOMPLETE, EVENTS, MISSING).asUnavailable(),
             Verdict.unknown(MILL, Evidence.INCOMPLETE, MISSING, true).asUnavailable(),
-            Verdict.unknown(MILL, Evidence.INCOMPLETE, MISSING, true).asUnavailable(Awaited.PROOFS),
+            Verdict.unknown(MILL, Evidence.INCOMPLETE, MISSING, true).withAwaited(Awaited.PROOFS),
             Verdict.unknown(
                 MILL,
                 Evidence.LOST,

@@ -90,6 +90,8 @@ public enum FormatChange {
   INDEXED_LATE_RECORDS(4),
   /** After a take-over, a Violation says that it is unknown whether its evidence is complete. */
   UNAVAILABLE_EVIDENCE(4),
+  /** A roll-up can say that it awaits another region's places. Until then it awaits a decision. */
+  AWAITED_OTHER_PLACES(4),
   ;
 
   private final int format;

@@ -1,7 +1,10 @@
 package jigsaw.core.region;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,17 +52,38 @@ public final class PlacesInBounds {
   }
 
   private static List<BitSet> of(Mission mission, Stream<AgentSpec> rows) {
-    List<Shape> areas = mission.areas().stream().map(area -> new Shape(area.shape())).toList();
-    List<AgentBound> bounds =
-        rows.filter(AgentSpec::isBounded)
-            .map(row -> AgentBound.of(row, mission, areas))
-            .distinct()
-            .toList();
-    return mission.rules().stream().map(rule -> touched(rule, bounds)).toList();
+    List<AgentBound> bounds = boundsOf(mission, areasOf(mission), rows);
+    return mission.rules().stream()
+        .map(rule -> touched(rule, new Places(rule.places()), bounds))
+        .toList();
   }
 
-  private static BitSet touched(RuleSpec rule, List<AgentBound> bounds) {
+  /** By place of one rule, the keys of the groups of rows that could reach it. */
+  public static <K> Map<Integer, List<K>> keysByPlace(
+      Mission mission, RuleSpec rule, Map<K, List<AgentSpec>> groups) {
+    List<Shape> areas = areasOf(mission);
     Places places = new Places(rule.places());
+    Map<Integer, List<K>> keys = new HashMap<>();
+    groups.forEach(
+        (key, rows) ->
+            touched(rule, places, boundsOf(mission, areas, rows.stream())).stream()
+                .forEach(place -> keys.computeIfAbsent(place, _ -> new ArrayList<>()).add(key)));
+    return keys;
+  }
+
+  private static List<Shape> areasOf(Mission mission) {
+    return mission.areas().stream().map(area -> new Shape(area.shape())).toList();
+  }
+
+  private static List<AgentBound> boundsOf(
+      Mission mission, List<Shape> areas, Stream<AgentSpec> rows) {
+    return rows.filter(AgentSpec::isBounded)
+        .map(row -> AgentBound.of(row, mission, areas))
+        .distinct()
+        .toList();
+  }
+
+  private static BitSet touched(RuleSpec rule, Places places, List<AgentBound> bounds) {
     BitSet touched = new BitSet();
     for (AgentBound bound : bounds) {
       for (int place : places.touching(bound.box(), Long.MIN_VALUE)) {
@@ -71,7 +95,7 @@ public final class PlacesInBounds {
 
   /** By agent, a box that holds every place which its bound has ever touched. */
   public static List<Box> boxesOfAllRows(Mission mission) {
-    List<Shape> areas = mission.areas().stream().map(area -> new Shape(area.shape())).toList();
+    List<Shape> areas = areasOf(mission);
     return IntStream.range(0, mission.agents().size())
         .mapToObj(
             agent ->

@@ -24,5 +24,10 @@ public enum Awaited {
    * Only in a feed, and never stored. The reader's cursor says that it may have been shown a
    * Violation here, which another region proved. It sees the windows as unavailable.
    */
-  PROOFS
+  PROOFS,
+  /**
+   * Only in a region's roll-up, and never stored. A place of another region is undecided, and a
+   * breach there could rest on this region's agents.
+   */
+  OTHER_PLACES
 }

@@ -167,10 +167,10 @@ public record Verdict(
 
   /** See {@link Awaited#TAKE_OVER}. */
   public Verdict asUnavailable() {
-    return asUnavailable(Awaited.TAKE_OVER);
+    return withAwaited(Awaited.TAKE_OVER);
   }
 
-  public Verdict asUnavailable(Awaited reason) {
+  public Verdict withAwaited(Awaited reason) {
     return new Verdict(
         rule,
         place,

@@ -115,6 +115,7 @@ public final class VerdictText {
       case DECISION -> "awaits its turn to be decided";
       case TAKE_OVER -> "its region was taken over, and may have shown an answer before that";
       case NOTHING -> "awaits nothing more: the place has been removed";
+      case OTHER_PLACES -> "a place of another region is undecided, and your agents could reach it";
       case PROOFS -> "you may have been shown a Violation here, which another region proved";
     };
   }

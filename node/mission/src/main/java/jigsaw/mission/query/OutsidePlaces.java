@@ -4,43 +4,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import jigsaw.core.geo.Shape;
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.spec.Fix;
+import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.RosterHistory;
-import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Awaited;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the places outside a reader's focus add to its roll-ups and counts. Its agents can get to
- * such a place if they have no area or range, or if they leave it.
+ * such a place if they have no area or range, if an order has widened that, or if they leave it.
+ *
+ * <p>A breach there counts if it rests on the reader's agents. So that no roll-up goes from Clear
+ * to Violation, a window is held Unknown while that could still turn out so within their limits,
+ * and a breach that their limits ruled out is marked.
  */
 final class OutsidePlaces {
-  /** Distances are rounded outwards, at least as far as reach is. */
-  private static final double OUTWARD_FACTOR = 1.02;
-
-  private static final double OUTWARD_M = 10;
-
-  /** An agent with no area or range. With no start, it may have begun anywhere. */
-  private record Roamer(@Nullable Fix start, long fromMs, double speedMps, double marginM) {
-    long arrivesMs(Shape place) {
-      double metres =
-          start == null
-              ? 0
-              : place.distanceM(start.latE7(), start.lonE7()) / OUTWARD_FACTOR - marginM;
-      return metres <= 0
-          ? fromMs
-          : (long) Math.min(Mission.NO_END, fromMs + 1000 * metres / speedMps);
-    }
-  }
-
   private final Mission mission;
   private final Focus focus;
-  private @Nullable List<Roamer> roamers;
+  private @Nullable PossiblePieces pieces;
 
   OutsidePlaces(Mission mission, Focus focus) {
     this.mission = mission;
@@ -61,27 +45,68 @@ final class OutsidePlaces {
 
   /** The part of such a place's record that rests on the reader's agents, or awaits them. */
   Optional<Verdict> listedPart(Verdict record) {
-    return from(listedFromMs(record), record);
+    long fromMs = Math.max(listedFromMs(record), record.fromMs());
+    return fromMs >= record.toMs()
+        ? Optional.empty()
+        : Optional.of(focus.shown(record.over(fromMs, record.toMs(), record.events())));
   }
 
   /**
-   * The same, and also the undecided windows whose breach could still turn out to rest on the
-   * reader's agents. A roll-up that left those out could go from Clear to Violation.
+   * The milliseconds of its other windows that could still turn out to rest on the reader's agents.
+   * Any Unknown can, since lost evidence may be recovered and another agent may break its limits.
+   * So can an open Violation, which the next window's may join.
    */
-  Optional<Verdict> rolledUpPart(Verdict record) {
-    boolean mayBreak = isOpen(record) && record.atRisk() && focus.maySeeOtherPlaces();
-    return from(
-        Math.min(
-            listedFromMs(record), mayBreak ? firstArrivalMs(record.subject()) : Mission.NO_END),
-        record);
+  RangeSet heldTimes(Verdict record) {
+    long toMs = Math.min(listedFromMs(record), record.toMs());
+    return (record.answer() == Answer.UNKNOWN || !record.settled())
+            && record.fromMs() < toMs
+            && !Selector.isForeign(mission, record.rule(), record.place())
+        ? possibleAmong(over(record.subject(), record.fromMs(), toMs))
+        : new RangeSet();
   }
 
-  /** The part of these unreadable windows whose verdict could rest on the reader's agents. */
-  Optional<Verdict.Subject> unavailablePart(Verdict.Subject windows) {
-    long fromMs = Math.max(windows.fromMs(), firstArrivalMs(windows));
-    return fromMs < windows.toMs() && !Selector.isForeign(mission, windows.rule(), windows.place())
-        ? Optional.of(new Verdict.Subject(windows.rule(), windows.place(), fromMs, windows.toMs()))
-        : Optional.empty();
+  /** All that the record adds to a roll-up. */
+  List<Verdict> rolledUpParts(Verdict record) {
+    List<Verdict> parts = new ArrayList<>();
+    runsOf(record.subject(), heldTimes(record)).forEach(held -> parts.add(asHeld(record, held)));
+    listedPart(record).ifPresent(listed -> parts.addAll(markedIfUnforeseen(listed)));
+    return parts;
+  }
+
+  /** The parts of these unreadable windows whose verdict could rest on the reader's agents. */
+  List<Verdict.Subject> unavailableParts(Verdict.Subject windows) {
+    return Selector.isForeign(mission, windows.rule(), windows.place())
+        ? List.of()
+        : runsOf(windows, possibleAmong(windows));
+  }
+
+  /** A reader with no right to the place learns only that its roll-up waits for another's. */
+  private Verdict asHeld(Verdict record, Verdict.Subject held) {
+    if (focus.maySeeOtherPlaces() && record.answer() == Answer.UNKNOWN) {
+      return Runs.part(record, held.fromMs(), held.toMs());
+    }
+    Awaited awaits =
+        FormatChange.AWAITED_OTHER_PLACES.isInUse() ? Awaited.OTHER_PLACES : Awaited.DECISION;
+    return Verdict.unknown(held, record.shownEvidence(), List.of(), true)
+        .withAwaited(record.awaits() == Awaited.TAKE_OVER ? Awaited.TAKE_OVER : awaits);
+  }
+
+  /** Nothing has held back the Clear of a window in which the agents could not have been there. */
+  private List<Verdict> markedIfUnforeseen(Verdict listed) {
+    if (listed.answer() != Answer.VIOLATION) {
+      return List.of(listed);
+    }
+    RangeSet possible = possibleAmong(listed.subject());
+    List<Verdict> parts = new ArrayList<>();
+    for (long fromMs = listed.fromMs(), toMs; fromMs < listed.toMs(); fromMs = toMs) {
+      boolean foreseen = possible.contains(fromMs);
+      toMs =
+          Math.min(
+              listed.toMs(), foreseen ? possible.nextAbsent(fromMs) : possible.nextPresent(fromMs));
+      Verdict part = Runs.part(listed, fromMs, toMs);
+      parts.add(foreseen ? part : part.asContradicted());
+    }
+    return parts;
   }
 
   /** An open run names its last window's blockers, of which some block only its later windows. */
@@ -89,68 +114,30 @@ final class OutsidePlaces {
     if (!focus.concerns(record)) {
       return Mission.NO_END;
     }
-    return !isOpen(record)
+    return record.answer() != Answer.UNKNOWN || record.settled()
         ? record.fromMs()
         : record.missing().stream()
             .filter(gap -> focus.holdsAgent(gap.agent()))
             .mapToLong(Missing::sinceMs)
-            .map(this::windowStartMs)
+            .map(sinceMs -> mission.startOf(mission.windowOf(sinceMs)))
             .min()
             .orElse(record.fromMs());
   }
 
-  private Optional<Verdict> from(long fromMs, Verdict record) {
-    return fromMs >= record.toMs()
-        ? Optional.empty()
-        : Optional.of(
-            focus.shown(
-                record.over(Math.max(fromMs, record.fromMs()), record.toMs(), record.events())));
-  }
-
-  /** The start of the first window in which an unbounded agent in focus could have got there. */
-  private long firstArrivalMs(Verdict.Subject at) {
-    if (roamers == null) {
-      roamers = findRoamers();
+  private RangeSet possibleAmong(Verdict.Subject windows) {
+    if (pieces == null) {
+      pieces = new PossiblePieces(mission, focus);
     }
-    Shape place = new Shape(mission.rules().get(at.rule()).places().get(at.place()).shape());
-    long firstMs = Mission.NO_END;
-    for (Roamer roamer : roamers) {
-      firstMs = Math.min(firstMs, roamer.arrivesMs(place));
-      if (firstMs <= at.fromMs()) {
-        break;
-      }
-    }
-    return firstMs < at.toMs() ? windowStartMs(firstMs) : Mission.NO_END;
+    return pieces.among(windows);
   }
 
-  private List<Roamer> findRoamers() {
-    List<Roamer> found = new ArrayList<>();
-    for (int agent = 0; agent < mission.agents().size(); agent++) {
-      RosterHistory history = mission.rosterHistory(agent);
-      if (!focus.holdsAgent(agent)
-          || history.rows().stream().map(ServicePeriod.Row::spec).allMatch(AgentSpec::isBounded)) {
-        continue;
-      }
-      AgentSpec limits = history.loosestSince(0);
-      found.add(
-          new Roamer(
-              // An agent that has been stood down may have been carried anywhere.
-              history.service().standDowns().isEmpty() ? limits.start() : null,
-              Math.max(mission.startsMs(), mission.joinsMs(agent)),
-              limits.maxSpeedMps(),
-              limits.sensorRangeM()
-                  + mission.positionErrorM()
-                  + mission.tolerance().fixM()
-                  + OUTWARD_M));
-    }
-    return found;
+  private static List<Verdict.Subject> runsOf(Verdict.Subject at, RangeSet times) {
+    return IntStream.range(0, times.rangeCount())
+        .mapToObj(i -> over(at, times.first(i), times.last(i) + 1))
+        .toList();
   }
 
-  private long windowStartMs(long timeMs) {
-    return mission.startOf(mission.windowOf(timeMs));
-  }
-
-  private static boolean isOpen(Verdict record) {
-    return record.answer() == Answer.UNKNOWN && !record.settled();
+  private static Verdict.Subject over(Verdict.Subject at, long fromMs, long toMs) {
+    return new Verdict.Subject(at.rule(), at.place(), fromMs, toMs);
   }
 }

@@ -1,6 +1,9 @@
 package jigsaw.mission.query;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 
@@ -13,6 +16,9 @@ final class OutsideTally implements ScanReducer<MissionStatus> {
   private final MissionStatus status;
   private final OutsidePlaces outside;
   private final RuleCounts counts;
+
+  /** A held window counts once, since the number of its places is not for every reader to know. */
+  private final Map<Integer, RangeSet> heldByRule = new HashMap<>();
 
   OutsideTally(Mission mission, Focus focus, MissionStatus status) {
     this.mission = mission;
@@ -29,13 +35,15 @@ final class OutsideTally implements ScanReducer<MissionStatus> {
 
   @Override
   public void add(VerdictScan.Page page) {
-    page.verdicts().stream()
-        .filter(run -> outside.has(run.subject()))
-        .flatMap(run -> outside.listedPart(run).stream())
-        .forEach(this::add);
+    for (Verdict run : page.verdicts()) {
+      if (outside.has(run.subject())) {
+        outside.listedPart(run).ifPresent(this::add);
+        heldByRule.computeIfAbsent(run.rule(), _ -> new RangeSet()).addAll(outside.heldTimes(run));
+      }
+    }
     page.unavailable().stream()
         .filter(outside::has)
-        .flatMap(windows -> outside.unavailablePart(windows).stream())
+        .flatMap(windows -> outside.unavailableParts(windows).stream())
         .forEach(counts::addUnavailable);
   }
 
@@ -50,6 +58,7 @@ final class OutsideTally implements ScanReducer<MissionStatus> {
 
   @Override
   public MissionStatus finish() {
+    heldByRule.forEach(counts::addUnknown);
     return new MissionStatus(
         counts.rules(IntStream.empty()),
         status.blockers(),

@@ -367,7 +367,7 @@ final class PageBuilder {
   private List<Verdict> runsOf(Copy copy, PlacePage part) {
     Selector.Place place = chosen.get(copy.index);
     if (Selector.isForeign(selector.mission(), place.rule(), place.place())) {
-      return Runs.ofProofs(place.over(copy.span.fromMs(), part.toMs()), part.records());
+      return Runs.ofProofs(selector.mission(), place.over(copy.span.fromMs(), part.toMs()), part.records());
     }
     if (place.rule() != Verdict.LIMITS) {
       // A run names its last window's blockers, so none may reach into the part without them.
@@ -375,11 +375,11 @@ final class PageBuilder {
       return Stream.of(
               place.over(copy.span.fromMs(), bareFromMs), place.over(bareFromMs, part.toMs()))
           .filter(span -> span.fromMs() < span.toMs())
-          .flatMap(span -> Runs.covering(span, part.records()).stream())
+          .flatMap(span -> Runs.covering(selector.mission(), span, part.records()).stream())
           .toList();
     }
     Verdict.Subject span = place.over(copy.span.fromMs(), part.toMs());
-    List<Verdict> runs = Runs.ofLimits(span, part.records());
+    List<Verdict> runs = Runs.ofLimits(selector.mission(), span, part.records());
     runs.addAll(Runs.within(span, copy.open));
     runs.sort(Comparator.comparingLong(Verdict::fromMs));
     return runs;

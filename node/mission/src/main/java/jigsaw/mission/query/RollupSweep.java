@@ -172,6 +172,7 @@ final class RollupSweep {
   /** A Violation at a foreign place. Its owner's roll-up says how complete the evidence is. */
   void addProof(Verdict proof) {
     count(proof.subject(), Count.VIOLATION, true);
+    count(proof.subject(), Count.CONTRADICTED, proof.contradicted());
     allowance.spendOnInput(proof.events().size());
     withDetail.add(RecordCodec.withMissing(proof, List.of()));
   }

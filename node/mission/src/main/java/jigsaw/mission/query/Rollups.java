@@ -67,7 +67,7 @@ final class Rollups implements ScanReducer<List<Rollup>> {
     for (Verdict verdict : page.verdicts()) {
       if (!focus.holds(verdict.subject())) {
         if (outside.has(verdict.subject())) {
-          outside.rolledUpPart(verdict).ifPresent(this::addOutside);
+          addOutside(verdict);
         }
       } else if (Selector.isForeign(mission, verdict.rule(), verdict.place())) {
         addProof(verdict);
@@ -83,7 +83,7 @@ final class Rollups implements ScanReducer<List<Rollup>> {
     }
     for (Verdict.Subject about : page.unavailable()) {
       if (outside.has(about)) {
-        outside.unavailablePart(about).ifPresent(part -> sweepOf(part).addUnavailable(part));
+        outside.unavailableParts(about).forEach(part -> sweepOf(part).addUnavailable(part));
       } else {
         split(about, RollupSweep::addUnavailable);
       }
@@ -91,12 +91,15 @@ final class Rollups implements ScanReducer<List<Rollup>> {
   }
 
   /** Such a place is one of the roll-up's only for the windows of this record. */
-  private void addOutside(Verdict verdict) {
-    if (Selector.isForeign(mission, verdict.rule(), verdict.place())) {
-      addProof(verdict);
-    } else {
-      sweepOf(verdict.subject()).expectPlace(verdict.subject());
-      sweepOf(verdict.subject()).add(verdict);
+  private void addOutside(Verdict record) {
+    boolean foreign = Selector.isForeign(mission, record.rule(), record.place());
+    for (Verdict part : outside.rolledUpParts(record)) {
+      if (foreign) {
+        addProof(part);
+      } else {
+        sweepOf(part.subject()).expectPlace(part.subject());
+        sweepOf(part.subject()).add(part);
+      }
     }
   }
 

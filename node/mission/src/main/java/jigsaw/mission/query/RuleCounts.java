@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
@@ -54,6 +55,14 @@ final class RuleCounts {
     } else {
       rule.unknown += ended;
       rule.lost += verdict.shownEvidence() == Evidence.LOST ? ended : 0;
+    }
+  }
+
+  /** Counts each ended window among these milliseconds as one Unknown. */
+  void addUnknown(int rule, RangeSet times) {
+    long ended = times.within(0, endedMs - 1).size() / mission.windowMs();
+    if (ended > 0) {
+      countsOf(rule).unknown += ended;
     }
   }
 

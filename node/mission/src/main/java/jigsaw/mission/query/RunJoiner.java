@@ -2,6 +2,7 @@ package jigsaw.mission.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,9 @@ final class RunJoiner {
   private @Nullable Verdict held;
 
   /** The verdicts to give for this page. {@code next} is where the shard's next page begins. */
-  List<Verdict> take(List<Verdict> page, ScanPage.@Nullable Resume next) {
+  List<Verdict> take(Mission mission, List<Verdict> page, ScanPage.@Nullable Resume next) {
     List<Verdict> runs = new ArrayList<>(page);
-    if (held != null && !runs.isEmpty() && continues(held, runs.getFirst())) {
+    if (held != null && !runs.isEmpty() && continues(mission, held, runs.getFirst())) {
       runs.set(0, held.continuedBy(runs.getFirst()));
     } else if (held != null) {
       runs.addFirst(held);
@@ -27,7 +28,7 @@ final class RunJoiner {
     return runs;
   }
 
-  private static boolean continues(Verdict run, Verdict next) {
-    return run.rule() == next.rule() && run.place() == next.place() && run.isContinuedBy(next);
+  private static boolean continues(Mission mission, Verdict run, Verdict next) {
+    return run.rule() == next.rule() && run.place() == next.place() && Runs.continues(mission, run, next);
   }
 }

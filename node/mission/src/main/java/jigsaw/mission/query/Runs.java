@@ -6,8 +6,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
@@ -25,7 +28,7 @@ final class Runs {
    *
    * @param records each after those that it replaces
    */
-  static List<Verdict> covering(Verdict.Subject span, List<Verdict> records) {
+  static List<Verdict> covering(Mission mission, Verdict.Subject span, List<Verdict> records) {
     NavigableMap<Long, Verdict> timeline = new TreeMap<>();
     timeline.put(span.fromMs(), Verdict.unknown(span, Evidence.INCOMPLETE, List.of(), true));
     for (Verdict record : within(span, records)) {
@@ -34,17 +37,17 @@ final class Runs {
       timeline.subMap(record.fromMs(), record.toMs()).clear();
       timeline.put(record.fromMs(), record);
     }
-    return joined(timeline.values());
+    return joined(mission, timeline.values());
   }
 
   /**
    * The Violations that a region has proved at another's place. It says nothing of other windows.
    * Readers get only their {@link Selector#provedPart}s.
    */
-  static List<Verdict> ofProofs(Verdict.Subject span, List<Verdict> records) {
+  static List<Verdict> ofProofs(Mission mission, Verdict.Subject span, List<Verdict> records) {
     Predicate<Verdict> isProof = record -> record.answer() == Answer.VIOLATION;
     return covering(
-            span,
+ mission,            span,
             records.stream()
                 .filter(isProof)
                 .map(proof -> Selector.asProof(proof).withRisk(proof.isLateProof()))
@@ -55,7 +58,7 @@ final class Runs {
   }
 
   /** An agent's limits Violations in the span. Those of different limits may overlap. */
-  static List<Verdict> ofLimits(Verdict.Subject span, List<Verdict> records) {
+  static List<Verdict> ofLimits(Mission mission, Verdict.Subject span, List<Verdict> records) {
     List<Verdict> inTime = within(span, records);
     if (inTime.isEmpty()) {
       // Nearly every agent, in every scan.
@@ -64,7 +67,7 @@ final class Runs {
     inTime.sort(Comparator.comparingLong(Verdict::fromMs));
     List<Verdict> runs = new ArrayList<>();
     for (Limit limit : Limit.values()) {
-      runs.addAll(joined(inTime.stream().filter(record -> record.broke() == limit).toList()));
+      runs.addAll(joined(mission, inTime.stream().filter(record -> record.broke() == limit).toList()));
     }
     runs.sort(Comparator.comparingLong(Verdict::fromMs));
     return runs;
@@ -95,6 +98,24 @@ final class Runs {
         record.over(fromMs, toMs, record.events()), missingBefore(record, toMs));
   }
 
+  /**
+   * Whether readers get both as one run. Breaches by different regions' agents stay apart, since a
+   * region would otherwise be given a neighbour's earlier windows along with its own.
+   */
+  static boolean continues(Mission mission, Verdict run, Verdict next) {
+    // The status's scan drops the events of old records.
+    return run.isContinuedBy(next)
+        && (run.rule() == Verdict.LIMITS
+            || run.events().isEmpty()
+            || regionsOf(mission, run).equals(regionsOf(mission, next)));
+  }
+
+  private static Set<String> regionsOf(Mission mission, Verdict record) {
+    return record.events().stream()
+            .map(range -> mission.agents().get(range.agent()).region())
+            .collect(Collectors.toSet());
+  }
+
   private static void cut(NavigableMap<Long, Verdict> timeline, long atMs) {
     Map.Entry<Long, Verdict> before = timeline.lowerEntry(atMs);
     if (before != null && before.getValue().toMs() > atMs) {
@@ -104,12 +125,12 @@ final class Runs {
     }
   }
 
-  private static List<Verdict> joined(Collection<Verdict> inTime) {
+  private static List<Verdict> joined(Mission mission, Collection<Verdict> inTime) {
     List<Verdict> runs = new ArrayList<>();
     List<Verdict> run = new ArrayList<>();
     long toMs = 0;
     for (Verdict next : inTime) {
-      if (!run.isEmpty() && next.fromMs() >= toMs && !run.getLast().isContinuedBy(next)) {
+      if (!run.isEmpty() && next.fromMs() >= toMs && !continues(mission, run.getLast(), next)) {
         runs.add(union(run, toMs));
         run.clear();
       }

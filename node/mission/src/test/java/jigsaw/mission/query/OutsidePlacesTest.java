@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionHistory;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.StandDown;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.spec.Tether;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Awaited;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
@@ -17,6 +24,8 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The reader asks about agent 0 and place 0, which is Clear throughout. Place 1 is another's, 5 km
@@ -41,6 +50,7 @@ class OutsidePlacesTest {
       };
 
   private AgentSpec own = Field.agent("own", 0);
+  private ServicePeriod service = ServicePeriod.WHOLE;
   private Focus focus = FOCUS;
 
   @Test
@@ -61,6 +71,7 @@ class OutsidePlacesTest {
 
   @Test
   void anUnknownCountsFromTheWindowInWhichItAwaitsTheReadersAgent() {
+    own = own.withTether(range(300));
     Verdict waiting =
         Verdict.unknown(
             far(10, 60), Evidence.INCOMPLETE, List.of(gap(OWN, 55), gap(OTHER, 10)), false);
@@ -69,18 +80,87 @@ class OutsidePlacesTest {
     assertThat(counted(waiting).unknown()).isEqualTo(5);
   }
 
-  @Test
-  void aBreachThatCouldStillRestOnTheReadersAgentHoldsBackItsClear() {
-    Verdict atRisk =
-        Verdict.unknown(far(10, 60), Evidence.INCOMPLETE, List.of(gap(OTHER, 10)), true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBreachThatCouldStillRestOnTheReadersAgentHoldsBackItsClear(boolean confined) {
+    focus = confined ? CONFINED : FOCUS;
+    List<EventRange> ofOther = List.of(new EventRange(OTHER, 1, 2));
+    Missing blind = new Missing(OTHER, 3, 3, timeOf(10), Missing.Cause.BLIND);
 
-    assertThat(rolledUp(atRisk)).containsExactly("0-48 CLEAR", "48-60 UNKNOWN");
-    assertThat(rolledUp(atRisk.withRisk(false))).containsExactly("0-60 CLEAR");
+    for (Verdict undecided :
+        List.of(
+            jammed(),
+            jammed().withRisk(false),
+            jammed().asUnavailable(),
+            Verdict.unknown(far(10, 60), Evidence.LOST, List.of(blind), true),
+            Verdict.violation(far(10, 60), Evidence.INCOMPLETE, ofOther, List.of()))) {
+      assertThat(rolledUp(undecided)).containsExactly("0-48 CLEAR", "48-60 UNKNOWN");
+      assertThat(counted(undecided))
+          .isEqualTo(new MissionStatus.Rule(0, Answer.UNKNOWN, WINDOWS, 0, 12, 0, 0, 0));
+    }
+    assertThat(rolledUp(Verdict.clear(far(0, 30), false), broken(30, 60, OTHER)))
+        .as("once the neighbour is decided")
+        .containsExactly("0-60 CLEAR");
+    own = own.withTether(range(300));
+    assertThat(rolledUp(jammed())).as("out of its range").containsExactly("0-60 CLEAR");
+  }
+
+  @Test
+  void aConfinedReaderLearnsOnlyThatItWaits() {
     focus = CONFINED;
-    assertThat(rolledUp(atRisk)).as("it may not learn of that").containsExactly("0-60 CLEAR");
-    focus = FOCUS;
-    own = own.withTether(new Tether(Field.lat(0), Field.lon(0), 300));
-    assertThat(rolledUp(atRisk)).containsExactly("0-60 CLEAR");
+    Release release = new Release("test", 4);
+    release.use(4);
+
+    release.run(
+        () -> {
+          Rollup held = rollups(jammed()).getLast();
+          assertThat(held.awaits()).isEqualTo(Awaited.OTHER_PLACES);
+          assertThat(held.missing()).isEmpty();
+          List<EventRange> ofOther = List.of(new EventRange(OTHER, 1, 2));
+          assertThat(List.of(held, held))
+              .containsExactly(
+                  rollups(jammed().withRisk(false)).getLast(),
+                  rollups(Verdict.violation(far(10, 60), Evidence.INCOMPLETE, ofOther, List.of()))
+                      .getLast());
+        });
+  }
+
+  @Test
+  void anOrderHoldsBackOnlyTheWindowsThatItsRowCanAffect() {
+    focus = CONFINED;
+    AgentSpec unbounded = own;
+    service = ServicePeriod.WHOLE.after(new ServicePeriod.Row(own.withTether(range(300)), timeOf(55)));
+    assertThat(rolledUp(jammed())).containsExactly("0-55 CLEAR", "55-60 UNKNOWN");
+
+    own = unbounded.withTether(range(6000));
+    assertThat(rolledUp(jammed())).containsExactly("0-55 CLEAR", "55-60 UNKNOWN");
+
+    own = unbounded;
+    service = ServicePeriod.WHOLE.with(new StandDowns(List.of(StandDown.from(timeOf(20)))));
+    assertThat(rolledUp(jammed())).containsExactly("0-20 CLEAR", "20-60 UNKNOWN");
+  }
+
+  @Test
+  void aBreachThatTheAgentsLimitsRuledOutIsMarked() {
+    assertThat(rollups(broken(46, 50, OWN)))
+        .filteredOn(Rollup::contradicted)
+        .map(this::describe)
+        .containsExactly("46-48 VIOLATION");
+
+    own = own.withTether(range(300));
+    assertThat(rollups(broken(46, 50, OWN)))
+        .filteredOn(Rollup::contradicted)
+        .map(this::describe)
+        .containsExactly("46-50 VIOLATION");
+  }
+
+  @Test
+  void aNeighboursBreachDoesNotBecomeTheReadersWhenItsOwnFollows() {
+    List<Verdict> stored = List.of(broken(50, 52, OTHER), broken(52, 53, OWN));
+
+    assertThat(
+            rolledUp(Runs.covering(selector().mission(), far(50, 53), stored).toArray(Verdict[]::new)))
+        .containsExactly("0-52 CLEAR", "52-53 VIOLATION", "53-60 CLEAR");
   }
 
   @Test
@@ -95,11 +175,15 @@ class OutsidePlacesTest {
   }
 
   private List<String> rolledUp(Verdict... outside) {
+    return rollups(outside).stream().map(this::describe).toList();
+  }
+
+  private List<Rollup> rollups(Verdict... outside) {
     List<Verdict> all = new ArrayList<>(List.of(ownClears()));
     all.addAll(List.of(outside));
     Rollups rollups = new Rollups(selector(), Rollup.Level.RULE, ofRule(), focus);
     rollups.add(new VerdictScan.Page(all, List.of(), true));
-    return rollups.finish().stream().map(this::describe).toList();
+    return rollups.finish();
   }
 
   private MissionStatus.Rule counted(Verdict... outside) {
@@ -117,7 +201,8 @@ class OutsidePlacesTest {
   }
 
   private Selector selector() {
-    Mission mission = Field.mission(own, Field.agent("other", 5000)).endingAt(timeOf(WINDOWS));
+    Mission first = Field.mission(own, Field.agent("other", 5000).withGroups("theirs", "far")).endingAt(timeOf(WINDOWS));
+    Mission mission = first.withContent(first.agents(), first.areas(), first.rules(), new MissionHistory(List.of(), Map.of(OWN, service), Map.of()));
     List<Placement.Node> nodes =
         Stream.of("a", "b", "c").map(name -> new Placement.Node(name, "", name, 1, 2, 3)).toList();
     return new Selector(mission, PlacementPlanner.plan(mission, nodes, 1));
@@ -142,6 +227,14 @@ class OutsidePlacesTest {
   private static Verdict broken(int from, int to, int agent) {
     return Verdict.violation(
         far(from, to), Evidence.COMPLETE, List.of(new EventRange(agent, 1, 2)), List.of());
+  }
+
+  private static Verdict jammed() {
+    return Verdict.unknown(far(10, 60), Evidence.INCOMPLETE, List.of(gap(OTHER, 10)), true);
+  }
+
+  private static Tether range(double metres) {
+    return new Tether(Field.lat(0), Field.lon(0), metres);
   }
 
   private static Missing gap(int agent, int window) {

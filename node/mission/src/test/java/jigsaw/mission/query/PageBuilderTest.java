@@ -110,7 +110,7 @@ class PageBuilderTest {
     for (int again = 0; again < 2; again++) {
       assertThat(scan(ShardQuery.Detail.FULL, Mission.NO_END))
           .filteredOn(run -> run.place() == 0)
-          .isEqualTo(Runs.covering(about(0, WINDOWS), history));
+          .isEqualTo(Runs.covering(mission, about(0, WINDOWS), history));
     }
     assertThat(pageCount).isGreaterThan(10);
   }
@@ -204,7 +204,7 @@ class PageBuilderTest {
       mostAllocated = Math.max(mostAllocated, threads.getCurrentThreadAllocatedBytes() - before);
       assertThat(out.size()).isLessThan(Peers.MAX_MESSAGE_BYTES);
       ScanPage page = ScanPage.read(new ByteReader(out.toBytes()));
-      runs.addAll(joiner.take(page.verdicts(), page.next()));
+      runs.addAll(joiner.take(mission, page.verdicts(), page.next()));
       from = page.next();
     }
     return runs;

@@ -25,7 +25,7 @@ The first fix left this as a limit. An independent tester (a model) staged it on
 
 | how a Clear changed | fix |
 |---|---|
-| The reader was confined, so nothing held its roll-up back | It is held too. It gets an Unknown that names nothing, and is always `at_risk`. The status counts a held window once, not once for each place |
+| The reader was confined, so nothing held its roll-up back | It is held too. It gets an Unknown that names nothing, and is always `at_risk`. The status counts a held window once, not once for each place, and so does its "Now", which would otherwise call the same window Clear |
 | The other place's lost evidence was recovered | Every Unknown holds, whether open, lost or not at risk. Its end cannot be told from a timely Violation afterwards, so it could not be marked instead |
 | The agent had strayed in an earlier window | Nothing can foresee that. The Violation is marked `contradicted` wherever the roster says that no agent of the region could have been there |
 | A neighbour's breach was followed by the region's own, and the scan joined both into one run | Runs are not joined if they name different regions' agents. The decider joins open ones itself, so an open Violation holds as well |

@@ -648,6 +648,7 @@ components:
           items: {type: object, required: [rule, answer, violation, contradicted, unavailable, unknown, lost, clear, open_incidents]}
         open: {type: [object, "null"], description: "Open incidents by kind, or null while they are not known"}
         ended_unacknowledged: {type: [integer, "null"], description: Breaches that have ended with no note}
+        awaits_other_places: {type: boolean, description: "Only if true: a place of another region is undecided, and this region's agents could reach it"}
         all_clear: {type: boolean, description: "The answer is clear, no incident is pending, and nobody is to be chased"}
         chase: {type: array, items: {type: object, required: [agent, squad, region, places, since, cause]}}
         lost: {type: array, items: {type: object, required: [agent, squad, region, places, since, cause]}}

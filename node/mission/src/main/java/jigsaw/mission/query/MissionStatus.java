@@ -1,6 +1,7 @@
 package jigsaw.mission.query;
 
 import java.util.List;
+import java.util.Set;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -44,9 +45,19 @@ public record MissionStatus(
    * range of each of its agents, and each agent's limits are Clear as far as it is sealed.
    *
    * @param endMs that window's end
+   * @param heldRules those whose roll-up of that window waits for a place outside the reader's
+   *     focus
    */
-  public record Latest(long endMs, List<Verdict> verdicts, List<Verdict.Subject> unavailable) {
+  public record Latest(
+      long endMs,
+      List<Verdict> verdicts,
+      List<Verdict.Subject> unavailable,
+      Set<Integer> heldRules) {
     public static final Latest NONE = new Latest(0, List.of(), List.of());
+
+    public Latest(long endMs, List<Verdict> verdicts, List<Verdict.Subject> unavailable) {
+      this(endMs, verdicts, unavailable, Set.of());
+    }
   }
 
   /**

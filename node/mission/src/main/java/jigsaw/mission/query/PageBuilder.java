@@ -367,7 +367,8 @@ final class PageBuilder {
   private List<Verdict> runsOf(Copy copy, PlacePage part) {
     Selector.Place place = chosen.get(copy.index);
     if (Selector.isForeign(selector.mission(), place.rule(), place.place())) {
-      return Runs.ofProofs(selector.mission(), place.over(copy.span.fromMs(), part.toMs()), part.records());
+      return Runs.ofProofs(
+          selector.mission(), place.over(copy.span.fromMs(), part.toMs()), part.records());
     }
     if (place.rule() != Verdict.LIMITS) {
       // A run names its last window's blockers, so none may reach into the part without them.

@@ -198,7 +198,9 @@ final class PagedScan implements VerdictScan {
     }
     return new Page(
         joiner.take(
- selector.mission(),            notGiven(shard, answer.map(ScanPage::verdicts).orElse(List.of())), next.orElse(null)),
+            selector.mission(),
+            notGiven(shard, answer.map(ScanPage::verdicts).orElse(List.of())),
+            next.orElse(null)),
         unavailable,
         unread.isEmpty(),
         unread.isEmpty() && unanswered && !confirmed);

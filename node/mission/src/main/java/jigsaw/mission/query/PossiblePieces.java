@@ -76,7 +76,8 @@ final class PossiblePieces {
     RuleSpec rule = mission.rules().get(windows.rule());
     RangeSet times = new RangeSet();
     touched
-        .computeIfAbsent(windows.rule(), _ -> PlacesInBounds.keysByPlace(mission, rule, boundedRows))
+        .computeIfAbsent(
+            windows.rule(), _ -> PlacesInBounds.keysByPlace(mission, rule, boundedRows))
         .getOrDefault(windows.place(), List.of())
         .forEach(period -> addAffected(rule, period, times));
     if (!roamers.isEmpty()) {

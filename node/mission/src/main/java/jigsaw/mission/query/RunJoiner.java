@@ -29,6 +29,8 @@ final class RunJoiner {
   }
 
   private static boolean continues(Mission mission, Verdict run, Verdict next) {
-    return run.rule() == next.rule() && run.place() == next.place() && Runs.continues(mission, run, next);
+    return run.rule() == next.rule()
+        && run.place() == next.place()
+        && Runs.continues(mission, run, next);
   }
 }

@@ -47,7 +47,8 @@ final class Runs {
   static List<Verdict> ofProofs(Mission mission, Verdict.Subject span, List<Verdict> records) {
     Predicate<Verdict> isProof = record -> record.answer() == Answer.VIOLATION;
     return covering(
- mission,            span,
+            mission,
+            span,
             records.stream()
                 .filter(isProof)
                 .map(proof -> Selector.asProof(proof).withRisk(proof.isLateProof()))
@@ -67,7 +68,8 @@ final class Runs {
     inTime.sort(Comparator.comparingLong(Verdict::fromMs));
     List<Verdict> runs = new ArrayList<>();
     for (Limit limit : Limit.values()) {
-      runs.addAll(joined(mission, inTime.stream().filter(record -> record.broke() == limit).toList()));
+      runs.addAll(
+          joined(mission, inTime.stream().filter(record -> record.broke() == limit).toList()));
     }
     runs.sort(Comparator.comparingLong(Verdict::fromMs));
     return runs;
@@ -112,8 +114,8 @@ final class Runs {
 
   private static Set<String> regionsOf(Mission mission, Verdict record) {
     return record.events().stream()
-            .map(range -> mission.agents().get(range.agent()).region())
-            .collect(Collectors.toSet());
+        .map(range -> mission.agents().get(range.agent()).region())
+        .collect(Collectors.toSet());
   }
 
   private static void cut(NavigableMap<Long, Verdict> timeline, long atMs) {

@@ -21,6 +21,7 @@ final class StatusTally implements ScanReducer<MissionStatus> {
   private final Placement placement;
   private final PlaceAccount account;
   private final Focus focus;
+  private final OutsidePlaces outside;
   private final boolean wholeHistory;
   private final List<Verdict> limitsBreaches = new ArrayList<>();
   private final Set<Integer> failedShards = new HashSet<>();
@@ -43,7 +44,9 @@ final class StatusTally implements ScanReducer<MissionStatus> {
     this.account = new PlaceAccount(selector, focus, endedMs);
     this.counts = new RuleCounts(mission, endedMs);
     this.latest =
-        new MissionStatus.Latest(counts.latestEndMs(), new ArrayList<>(), new ArrayList<>());
+        new MissionStatus.Latest(
+            counts.latestEndMs(), new ArrayList<>(), new ArrayList<>(), new HashSet<>());
+    this.outside = new OutsidePlaces(mission, focus);
   }
 
   @Override
@@ -71,7 +74,17 @@ final class StatusTally implements ScanReducer<MissionStatus> {
         latest.verdicts().add(run);
       }
     }
+    page.verdicts().forEach(this::noteIfHeld);
     page.unavailable().forEach(this::addUnavailable);
+  }
+
+  private void noteIfHeld(Verdict run) {
+    if (run.toMs() >= latest.endMs()
+        && !latest.heldRules().contains(run.rule())
+        && outside.has(run.subject())
+        && outside.heldTimes(run).contains(latest.endMs() - 1)) {
+      latest.heldRules().add(run.rule());
+    }
   }
 
   private void addUnavailable(Verdict.Subject run) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.sample.Field;
@@ -97,10 +98,12 @@ class OutsidePlacesTest {
       assertThat(rolledUp(undecided)).containsExactly("0-48 CLEAR", "48-60 UNKNOWN");
       assertThat(counted(undecided))
           .isEqualTo(new MissionStatus.Rule(0, Answer.UNKNOWN, WINDOWS, 0, 12, 0, 0, 0));
+      assertThat(heldNow(undecided)).containsExactly(0);
     }
     assertThat(rolledUp(Verdict.clear(far(0, 30), false), broken(30, 60, OTHER)))
         .as("once the neighbour is decided")
         .containsExactly("0-60 CLEAR");
+    assertThat(heldNow(broken(30, 60, OTHER))).isEmpty();
     own = own.withTether(range(300));
     assertThat(rolledUp(jammed())).as("out of its range").containsExactly("0-60 CLEAR");
   }
@@ -129,7 +132,8 @@ class OutsidePlacesTest {
   void anOrderHoldsBackOnlyTheWindowsThatItsRowCanAffect() {
     focus = CONFINED;
     AgentSpec unbounded = own;
-    service = ServicePeriod.WHOLE.after(new ServicePeriod.Row(own.withTether(range(300)), timeOf(55)));
+    service =
+        ServicePeriod.WHOLE.after(new ServicePeriod.Row(own.withTether(range(300)), timeOf(55)));
     assertThat(rolledUp(jammed())).containsExactly("0-55 CLEAR", "55-60 UNKNOWN");
 
     own = unbounded.withTether(range(6000));
@@ -159,7 +163,8 @@ class OutsidePlacesTest {
     List<Verdict> stored = List.of(broken(50, 52, OTHER), broken(52, 53, OWN));
 
     assertThat(
-            rolledUp(Runs.covering(selector().mission(), far(50, 53), stored).toArray(Verdict[]::new)))
+            rolledUp(
+                Runs.covering(selector().mission(), far(50, 53), stored).toArray(Verdict[]::new)))
         .containsExactly("0-52 CLEAR", "52-53 VIOLATION", "53-60 CLEAR");
   }
 
@@ -200,9 +205,24 @@ class OutsidePlacesTest {
     return tally.finish().rules().getFirst();
   }
 
+  private Set<Integer> heldNow(Verdict outside) {
+    StatusTally tally =
+        new StatusTally(
+            selector(), focus, List.of(), timeOf(WINDOWS + 1), ShardQuery.Detail.PRESENT);
+    tally.add(new VerdictScan.Page(List.of(ownClears(), outside), List.of(), true));
+    return tally.finish().latest().heldRules();
+  }
+
   private Selector selector() {
-    Mission first = Field.mission(own, Field.agent("other", 5000).withGroups("theirs", "far")).endingAt(timeOf(WINDOWS));
-    Mission mission = first.withContent(first.agents(), first.areas(), first.rules(), new MissionHistory(List.of(), Map.of(OWN, service), Map.of()));
+    Mission first =
+        Field.mission(own, Field.agent("other", 5000).withGroups("theirs", "far"))
+            .endingAt(timeOf(WINDOWS));
+    Mission mission =
+        first.withContent(
+            first.agents(),
+            first.areas(),
+            first.rules(),
+            new MissionHistory(List.of(), Map.of(OWN, service), Map.of()));
     List<Placement.Node> nodes =
         Stream.of("a", "b", "c").map(name -> new Placement.Node(name, "", name, 1, 2, 3)).toList();
     return new Selector(mission, PlacementPlanner.plan(mission, nodes, 1));

@@ -17,6 +17,7 @@ import jigsaw.client.VerdictQuery;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.mission.atlas.Atlas;
+import jigsaw.operator.status.Overview;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -79,6 +80,9 @@ public final class MergedStatus {
     List<ObjectNode> rules =
         withAnswers(overviews.stream().flatMap(part -> rulesNow(part).stream()));
     whole.put("answer", answerOf(rules)).putArray("rules").addAll(rules);
+    if (overviews.stream().anyMatch(part -> part.document().has(Overview.AWAITS_OTHER_PLACES))) {
+      whole.put(Overview.AWAITS_OTHER_PLACES, true);
+    }
     List<RegionPart> heard = overviews.stream().filter(part -> !part.away()).toList();
     if (heard.isEmpty() || heard.stream().anyMatch(part -> !part.document().hasNonNull("open"))) {
       whole.putNull("open").putNull("ended_unacknowledged");

@@ -43,6 +43,8 @@ public record Overview(
     @Nullable List<Incident> pending,
     List<ToDo> toDo) {
 
+  public static final String AWAITS_OTHER_PLACES = "awaits_other_places";
+
   /** What a place, or for limits an agent, is in now. The first that applies counts. */
   public enum State {
     VIOLATION,
@@ -68,6 +70,9 @@ public record Overview(
     Map<String, Collection<State>> rules = states(region, own);
     String answer = answerOf(rules.values().stream().flatMap(Collection::stream).toList());
     document.put("answer", answer);
+    if (!status.latest().heldRules().isEmpty()) {
+      document.put(AWAITS_OTHER_PLACES, true);
+    }
     unavailableShards().forEach(document.putArray("unavailable_shards")::add);
     ArrayNode rows = document.putArray("rules");
     rules.forEach(
@@ -124,6 +129,10 @@ public record Overview(
     status.latest().unavailable().stream()
         .filter(about -> about.rule() != Verdict.LIMITS || regions.holds(region, about))
         .forEach(about -> note.accept(about, State.UNAVAILABLE));
+    // Other regions' places count as one, with no name, since the reader may have no right to them.
+    for (int rule : status.latest().heldRules()) {
+      Objects.requireNonNull(byRule.get(names.rule(rule))).put("", State.UNKNOWN);
+    }
     for (Incident incident : open) {
       Map<String, State> places = byRule.get(incident.rule());
       if (incident.kind() == Incident.Kind.CONTRADICTION && places != null) {

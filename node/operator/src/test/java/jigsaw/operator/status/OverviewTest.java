@@ -3,6 +3,7 @@ package jigsaw.operator.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
@@ -115,6 +116,20 @@ class OverviewTest {
 
   private static AgentSpec startingAt(String region, int latE7) {
     return new AgentSpec(region, "s", region, new Fix(0, latE7, 1), 1, List.of(), 0, 1, -1, "");
+  }
+
+  @Test
+  void aRuleThatWaitsForAnotherRegionsPlaceIsNotClear() {
+    MissionStatus.Latest latest =
+        new MissionStatus.Latest(
+            NOW.toMs(), List.of(ScriptedShift.clear(10)), List.of(), Set.of(0));
+    MissionStatus status = new MissionStatus(List.of(), List.of(), List.of(), latest);
+    JsonNode now =
+        new Overview(NOW, new Regions(ScriptedShift.MISSION), status, List.of(), List.of())
+            .describe("");
+
+    assertThat(now.path("answer").asString()).isEqualTo("unknown");
+    assertThat(now.path(Overview.AWAITS_OTHER_PLACES).asBoolean()).isTrue();
   }
 
   private static JsonNode beside(ScriptedShift shift) {

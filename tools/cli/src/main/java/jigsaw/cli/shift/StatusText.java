@@ -117,6 +117,9 @@ public final class StatusText {
                   default -> "the window " + window;
                 }));
     now.path("rules").forEach(rule -> lines.add("  " + ruleNow(rule)));
+    if (now.has("awaits_other_places")) {
+      lines.add("  A place of another region is undecided, and your agents could reach it.");
+    }
     if (now.has("regions")) {
       section(lines, "Regions", now.path("regions"), StatusText::region);
     }

@@ -30,7 +30,8 @@ The first fix left this as a limit. An independent tester (a model) staged it on
 | The agent had strayed in an earlier window | Nothing can foresee that. The Violation is marked `contradicted` wherever the roster says that no agent of the region could have been there |
 | A neighbour's breach was followed by the region's own, and the scan joined both into one run | Runs are not joined if they name different regions' agents. The decider joins open ones itself, so an open Violation holds as well |
 | An order gave an agent a higher speed, or stood it down, which moved its earliest arrival into the past | Each roster row counts only for its own time and the rule's `within` (`PossiblePieces`) |
+| A place joined the region's with its whole past, by a change of the roster or because an agent strayed there | Its Violations from before then are marked `contradicted` (`Focus.heldSinceMs`). Leaving them out would make the roll-up read better than the list again |
 
 **The cost.** A region with an unbounded agent is Unknown in each window in which a place within that agent's reach is, for good if the evidence is lost. A confined person learns that one fact. A `range` or `area` avoids both.
 
-**What remains.** A place can join a region's scope with its whole past: by a change of the roster, or, where the region has its own nodes, when its agent strays there. The roll-up of that past then covers one more place.
+**What remains.** If a place joins a region's with an Unknown in its past, that window's roll-up goes from Clear to Unknown, and has no mark. An agent that moves to another region takes its earlier breaches at outside places with it.

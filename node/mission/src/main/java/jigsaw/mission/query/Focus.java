@@ -29,6 +29,14 @@ public interface Focus {
             .map(part -> record.over(part.fromMs(), part.toMs(), record.events()));
   }
 
+  /**
+   * When a place that it holds became one of the reader's. Earlier windows may have been rolled up
+   * without it.
+   */
+  default long heldSinceMs(int rule, int place) {
+    return 0;
+  }
+
   default boolean holdsAgent(int agent) {
     return holds(Verdict.LIMITS, agent);
   }

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 
 /**
@@ -72,9 +73,7 @@ final class Rollups implements ScanReducer<List<Rollup>> {
       } else if (Selector.isForeign(mission, verdict.rule(), verdict.place())) {
         addProof(verdict);
       } else if (!RollupSweep.isOfFormerMember(verdict)) {
-        split(
-            verdict.subject(),
-            (sweep, part) -> sweep.add(verdict.over(part.fromMs(), part.toMs(), verdict.events())));
+        markedBeforeHeld(verdict).forEach(this::addInside);
       } else if (isOfAgents(level)) {
         split(
             verdict.subject(),
@@ -88,6 +87,28 @@ final class Rollups implements ScanReducer<List<Rollup>> {
         split(about, RollupSweep::addUnavailable);
       }
     }
+  }
+
+  /** A place joins a region's with its whole past, which the roll-up may have called Clear. */
+  private List<Verdict> markedBeforeHeld(Verdict record) {
+    if (record.answer() != Answer.VIOLATION || record.rule() == Verdict.LIMITS) {
+      return List.of(record);
+    }
+    long sinceMs = focus.heldSinceMs(record.rule(), record.place());
+    if (sinceMs < record.fromMs() + mission.windowMs()) {
+      return List.of(record);
+    }
+    long cutMs = Math.min(record.toMs(), mission.startOf(mission.windowOf(sinceMs)));
+    Verdict marked = Runs.part(record, record.fromMs(), cutMs).asContradicted();
+    return cutMs == record.toMs()
+        ? List.of(marked)
+        : List.of(marked, Runs.part(record, cutMs, record.toMs()));
+  }
+
+  private void addInside(Verdict record) {
+    split(
+        record.subject(),
+        (sweep, part) -> sweep.add(record.over(part.fromMs(), part.toMs(), record.events())));
   }
 
   /** Such a place is one of the roll-up's only for the windows of this record. */

@@ -76,15 +76,18 @@ public record Selector(Mission mission, Placement placement) {
     if (record.answer() != Answer.VIOLATION || record.isLateProof()) {
       return Optional.empty();
     }
-    int copiedIn =
-        slice.rules().get(record.rule()).places().get(record.place()).span().changeNumber();
-    long heldFromMs =
-        slice.homes().isOwnChange(copiedIn)
-            ? 0
-            : slice.history().changesFromMs().get(copiedIn - 1) - slice.windowMs();
+    long heldFromMs = heldFromMs(slice, record.rule(), record.place());
     return Optional.of(
             record.over(Math.max(heldFromMs, record.fromMs()), record.toMs(), record.events()))
         .filter(part -> part.fromMs() < part.toMs());
+  }
+
+  /** The start of the first window that had not ended when the slice got its copy of the place. */
+  public static long heldFromMs(Mission slice, int rule, int place) {
+    int copiedIn = slice.rules().get(rule).places().get(place).span().changeNumber();
+    return slice.homes().isOwnChange(copiedIn)
+        ? 0
+        : slice.history().changesFromMs().get(copiedIn - 1) - slice.windowMs();
   }
 
   /** The chosen windows of a place from that time on, for a shard that cannot be asked for them. */

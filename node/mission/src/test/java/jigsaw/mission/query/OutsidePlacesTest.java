@@ -159,6 +159,27 @@ class OutsidePlacesTest {
   }
 
   @Test
+  void soIsOneFromBeforeItsPlaceBecameTheReaders() {
+    focus =
+        new Focus() {
+          @Override
+          public boolean holds(int rule, int place) {
+            return place <= 1;
+          }
+
+          @Override
+          public long heldSinceMs(int rule, int place) {
+            return timeOf(4);
+          }
+        };
+
+    assertThat(rollups(broken(2, 6, OTHER)))
+        .filteredOn(Rollup::contradicted)
+        .map(this::describe)
+        .containsExactly("2-4 VIOLATION");
+  }
+
+  @Test
   void aNeighboursBreachDoesNotBecomeTheReadersWhenItsOwnFollows() {
     List<Verdict> stored = List.of(broken(50, 52, OTHER), broken(52, 53, OWN));
 

@@ -1,6 +1,8 @@
 package jigsaw.operator.status;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,8 +10,10 @@ import java.util.stream.IntStream;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.region.PlacesInBounds;
 import jigsaw.core.region.RosterRegion;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.EventRange;
@@ -27,6 +31,11 @@ public final class Regions {
   private final Mission mission;
   private final Owners owners;
   private final Map<String, List<BitSet>> held = new ConcurrentHashMap<>();
+  private final Map<String, RangeSet> placeless = new ConcurrentHashMap<>();
+
+  /** By region and rule, and then by place, when the rows that touch it came into force. */
+  private final Map<Map.Entry<String, Integer>, Map<Integer, List<Long>>> touchedSince =
+      new ConcurrentHashMap<>();
 
   public Regions(Mission mission) {
     this.mission = mission;
@@ -77,6 +86,70 @@ public final class Regions {
     return region.isEmpty() || held.computeIfAbsent(region, this::placesOf).get(rule).get(place);
   }
 
+  /** When a place that the region {@link #holds} became its concern. It errs late. */
+  public long heldSinceMs(String region, int rule, int place) {
+    RuleSpec spec = mission.rules().get(rule);
+    RosterRegion own = new RosterRegion(region);
+    PlaceSpec at = spec.places().get(place);
+    long ownedMs = owners.hasOwned(own, rule, place) ? owners.ownedSinceMs(own, at) : Mission.NO_END;
+    if (ownedMs <= at.span().fromMs()) {
+      return ownedMs;
+    }
+    long sinceMs =
+        touchedSince
+            .computeIfAbsent(
+                Map.entry(region, rule),
+                _ -> PlacesInBounds.keysByPlace(mission, spec, rowsByStart(region)))
+            .getOrDefault(place, List.of())
+            .stream()
+            .reduce(Math.min(ownedMs, placelessTimes(region).nextPresent(at.span().fromMs())), Math::min);
+    return sinceMs < Mission.NO_END ? sinceMs : lastDepartureMs();
+  }
+
+  /** A region that got a place because a nearer agent left has had it since then at the latest. */
+  private long lastDepartureMs() {
+    return IntStream.range(0, mission.agents().size())
+        .mapToObj(mission::rosterHistory)
+        .mapToLong(rows -> rows.service().leaves() ? rows.service().leavesMs() : rows.amendedMs())
+        .max()
+        .orElse(0);
+  }
+
+  /** The region's roster rows, by when they came into force. */
+  private Map<Long, List<AgentSpec>> rowsByStart(String region) {
+    Map<Long, List<AgentSpec>> rows = new HashMap<>();
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      long fromMs = mission.joinsMs(agent);
+      for (ServicePeriod.Row row : mission.rosterHistory(agent).rows()) {
+        if (row.spec().region().equals(region)) {
+          rows.computeIfAbsent(fromMs, _ -> new ArrayList<>()).add(row.spec());
+        }
+        fromMs = row.untilMs();
+      }
+    }
+    return rows;
+  }
+
+  /** When the region had an unbounded agent, and no place of its own. */
+  private RangeSet placelessTimes(String region) {
+    return placeless.computeIfAbsent(region, this::findPlacelessTimes);
+  }
+
+  private RangeSet findPlacelessTimes(String region) {
+    RosterRegion own = new RosterRegion(region);
+    RangeSet times = timesWithUnboundedAgent(region);
+    for (int rule = 0; rule < mission.rules().size(); rule++) {
+      List<PlaceSpec> specs = mission.rules().get(rule).places();
+      for (int place = 0; place < specs.size() && !times.isEmpty(); place++) {
+        if (owners.hasOwned(own, rule, place)) {
+          PlaceSpec spec = specs.get(place);
+          times.remove(owners.ownedSinceMs(own, spec), spec.span().toMs() - 1);
+        }
+      }
+    }
+    return times;
+  }
+
   /**
    * By rule. While a region has unbounded agents and no place of its own it holds all that are in
    * force, so that it is never Clear on its agents' limits alone.
@@ -84,22 +157,12 @@ public final class Regions {
   private List<BitSet> placesOf(String region) {
     List<BitSet> places = PlacesInBounds.byAnyRow(mission, row -> row.region().equals(region));
     RosterRegion own = new RosterRegion(region);
-    RangeSet placeless = timesWithUnboundedAgent(region);
-    for (int rule = 0; rule < places.size(); rule++) {
-      List<PlaceSpec> specs = mission.rules().get(rule).places();
-      for (int place = 0; place < specs.size(); place++) {
-        if (owners.hasOwned(own, rule, place)) {
-          PlaceSpec spec = specs.get(place);
-          places.get(rule).set(place);
-          placeless.remove(owners.ownedSinceMs(own, spec), spec.span().toMs() - 1);
-        }
-      }
-    }
+    RangeSet holdsAll = placelessTimes(region);
     for (int rule = 0; rule < places.size(); rule++) {
       List<PlaceSpec> specs = mission.rules().get(rule).places();
       for (int place = 0; place < specs.size(); place++) {
         Span span = specs.get(place).span();
-        if (placeless.intersects(span.fromMs(), span.toMs() - 1)) {
+        if (owners.hasOwned(own, rule, place) || holdsAll.intersects(span.fromMs(), span.toMs() - 1)) {
           places.get(rule).set(place);
         }
       }

@@ -27,6 +27,7 @@ class RegionsTest {
     assertThat(placesOf("west", later)).containsExactly("west", "border", "east");
     assertThat(placesOf("east", later)).containsExactly("border", "east");
     assertThat(placesOf("far", later)).containsExactly("far");
+    assertThat(new Regions(later).heldSinceMs("west", 0, 2)).isLessThanOrEqualTo(Field.START_MS);
   }
 
   @Test
@@ -64,6 +65,16 @@ class RegionsTest {
           assertThat(placesOf(one, mission))
               .as("%s at step %d of seed %d", one, step, seed)
               .containsAll(placesOf(one, before));
+          List<String> had = placesOf(one, before);
+          List<PlaceSpec> places = mission.rules().getFirst().places();
+          for (int place = 0; place < places.size(); place++) {
+            String name = places.get(place).name();
+            if (placesOf(one, mission).contains(name) && !had.contains(name)) {
+              assertThat(new Regions(mission).heldSinceMs(one, 0, place))
+                  .as("%s is new to %s at step %d of seed %d", name, one, step, seed)
+                  .isGreaterThanOrEqualTo(Field.START_MS + step * 10_000L);
+            }
+          }
         }
       }
     }

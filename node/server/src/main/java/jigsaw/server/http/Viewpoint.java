@@ -39,19 +39,27 @@ record Viewpoint(
     UnaryOperator<String> homes)
     implements Focus {
 
-  /** A slice's places by the names of rule and place. */
-  private record PlacesByName(Map<List<String>, Verdict.Subject> places) {
+  /**
+   * A slice's places by the names of rule and place.
+   *
+   * @param places the latest version of each
+   * @param firsts the first version of each
+   */
+  private record PlacesByName(
+      Map<List<String>, Verdict.Subject> places, Map<List<String>, Verdict.Subject> firsts) {
     static PlacesByName of(Mission mission) {
       Map<List<String>, Verdict.Subject> places = new HashMap<>();
+      Map<List<String>, Verdict.Subject> firsts = new HashMap<>();
       for (int rule = 0; rule < mission.rules().size(); rule++) {
         RuleSpec spec = mission.rules().get(rule);
         for (int place = 0; place < spec.places().size(); place++) {
-          places.put(
-              List.of(spec.name(), spec.places().get(place).name()),
-              new Verdict.Subject(rule, place, 0, 0));
+          List<String> name = List.of(spec.name(), spec.places().get(place).name());
+          Verdict.Subject version = new Verdict.Subject(rule, place, 0, 0);
+          places.put(name, version);
+          firsts.putIfAbsent(name, version);
         }
       }
-      return new PlacesByName(places);
+      return new PlacesByName(places, firsts);
     }
   }
 
@@ -120,6 +128,35 @@ record Viewpoint(
         && mission().service(about.place()).earlierRows().stream()
             .anyMatch(
                 row -> !row.spec().region().equals(mission().agents().get(about.place()).region()));
+  }
+
+  @Override
+  public long heldSinceMs(int rule, int place) {
+    return outlook.named().stream()
+        .filter(named -> isOf(named, rule, place))
+        .mapToLong(named -> heldSinceMs(named, rule, place))
+        .min()
+        .orElse(0);
+  }
+
+  /** The region's home must have the place, and the roster must then give it to the region. */
+  private long heldSinceMs(String named, int rule, int place) {
+    KnownSlice home = slices.apply(homes.apply(named));
+    Verdict.Subject there =
+        homes.apply(named).equals(region)
+            ? new Verdict.Subject(rule, place, 0, 0)
+            : home.get(PlacesByName.class, PlacesByName::of)
+                .firsts()
+                .get(List.of(slice().names().rule(rule), slice().names().place(rule, place)));
+    if (there == null) {
+      return 0;
+    }
+    long copiedMs = Selector.heldFromMs(home.mission(), there.rule(), there.place());
+    return !outlook.confined() && home.mission().homes().isAllOf(named)
+        ? copiedMs
+        : Math.max(
+            copiedMs,
+            home.get(Regions.class, Regions::new).heldSinceMs(named, there.rule(), there.place()));
   }
 
   @Override

@@ -50,7 +50,7 @@ final class PossiblePieces {
               ? 0
               : place.distanceM(start.latE7(), start.lonE7()) / OUTWARD_FACTOR - marginM;
       long arrivesMs =
-          metres <= 0 ? startMs : (long) Math.min(carriedMs, startMs + 1000 * metres / speedMps);
+          metres <= 0 ? startMs : Math.min(carriedMs, (long) (startMs + 1000 * metres / speedMps));
       return new Period(Math.max(period.fromMs, arrivesMs), period.toMs);
     }
   }

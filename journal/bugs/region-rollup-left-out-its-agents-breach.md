@@ -34,4 +34,4 @@ The first fix left this as a limit. An independent tester (a model) staged it on
 
 **The cost.** A region with an unbounded agent is Unknown in each window in which a place within that agent's reach is, for good if the evidence is lost. A confined person learns that one fact. A `range` or `area` avoids both.
 
-**What remains.** If a place joins a region's with an Unknown in its past, that window's roll-up goes from Clear to Unknown, and has no mark. An agent that moves to another region takes its earlier breaches at outside places with it.
+**What remains.** If a place joins a region's with an Unknown in its past, that window's roll-up goes from Clear to Unknown, and has no mark. One run saw that after a stray, until the neighbour's jam ended. An agent that moves to another region takes its earlier breaches at outside places with it.

@@ -91,7 +91,8 @@ public final class Regions {
     RuleSpec spec = mission.rules().get(rule);
     RosterRegion own = new RosterRegion(region);
     PlaceSpec at = spec.places().get(place);
-    long ownedMs = owners.hasOwned(own, rule, place) ? owners.ownedSinceMs(own, at) : Mission.NO_END;
+    long ownedMs =
+        owners.hasOwned(own, rule, place) ? owners.ownedSinceMs(own, at) : Mission.NO_END;
     if (ownedMs <= at.span().fromMs()) {
       return ownedMs;
     }
@@ -102,7 +103,9 @@ public final class Regions {
                 _ -> PlacesInBounds.keysByPlace(mission, spec, rowsByStart(region)))
             .getOrDefault(place, List.of())
             .stream()
-            .reduce(Math.min(ownedMs, placelessTimes(region).nextPresent(at.span().fromMs())), Math::min);
+            .reduce(
+                Math.min(ownedMs, placelessTimes(region).nextPresent(at.span().fromMs())),
+                Math::min);
     return sinceMs < Mission.NO_END ? sinceMs : lastDepartureMs();
   }
 
@@ -162,7 +165,8 @@ public final class Regions {
       List<PlaceSpec> specs = mission.rules().get(rule).places();
       for (int place = 0; place < specs.size(); place++) {
         Span span = specs.get(place).span();
-        if (owners.hasOwned(own, rule, place) || holdsAll.intersects(span.fromMs(), span.toMs() - 1)) {
+        if (owners.hasOwned(own, rule, place)
+            || holdsAll.intersects(span.fromMs(), span.toMs() - 1)) {
           places.get(rule).set(place);
         }
       }

@@ -36,10 +36,8 @@ public final class ResourceGuard {
   /** Refused agents call again sooner than this, so a shortage is shown without a break. */
   private static final long SHOWN_FOR_MS = 60_000;
 
-  /** A stand-in for a node of another region opens up to this many files, within this time. */
-  private static final long STAND_IN_FILES = 300;
-
-  private static final long STAND_IN_START_MS = 10_000;
+  /** Agents are kept this long from files that were freed for other work. */
+  private static final long HELD_FOR_MS = 10_000;
 
   /** Who asks for a connection. */
   public enum Caller {
@@ -83,7 +81,8 @@ public final class ResourceGuard {
 
   private boolean isHeapFull;
   private long countedMs;
-  private long standInStartsUntilMs = Long.MIN_VALUE;
+  private long heldFiles;
+  private long heldUntilMs = Long.MIN_VALUE;
 
   ResourceGuard(Gauges gauges) {
     this.gauges = gauges;
@@ -116,14 +115,15 @@ public final class ResourceGuard {
   }
 
   /**
-   * Frees the files that a stand-in is about to open, if need be by closing agents' connections.
+   * Frees files that the caller is about to open, if need be by closing agents' connections.
    *
-   * @return false if that would not be enough. The stand-in must then wait, or the node would have
-   *     no files left for its own region
+   * @return false if that would not be enough. The caller must then wait, or the node would have no
+   *     files left for its present work
    */
-  public synchronized boolean makeRoomForStandIn() {
+  public synchronized boolean makeRoomFor(long files) {
     recount();
-    long lacking = roomForStandIn() - (mostFiles - openFiles);
+    long needed = files + reserve / 2;
+    long lacking = needed - (mostFiles - openFiles);
     if (lacking > 0) {
       note(Shortage.FILES);
     }
@@ -131,19 +131,16 @@ public final class ResourceGuard {
       return false;
     }
     closeNewestAgents(lacking);
-    standInStartsUntilMs = countedMs + STAND_IN_START_MS;
+    heldFiles = needed;
+    heldUntilMs = countedMs + HELD_FOR_MS;
     return true;
-  }
-
-  private long roomForStandIn() {
-    return STAND_IN_FILES + reserve / 2;
   }
 
   private boolean lacksFilesFor(Caller caller) {
     long free = mostFiles - openFiles;
-    boolean isStandInStarting = gauges.monotonicMs().getAsLong() < standInStartsUntilMs;
+    boolean areFilesHeld = gauges.monotonicMs().getAsLong() < heldUntilMs;
     return free <= reserve / caller.reserveDivisor
-        || (caller == Caller.AGENT && isStandInStarting && free <= roomForStandIn());
+        || (caller == Caller.AGENT && areFilesHeld && free <= heldFiles);
   }
 
   /** Counts an agent's connection, and may later close it to win back the reserve. */

@@ -61,7 +61,7 @@ class ResourceGuardTest {
   void agentsMakeRoomForAStandInAndStayOutWhileItStarts() {
     admitAll(Caller.AGENT);
 
-    assertThat(guard.makeRoomForStandIn()).isTrue();
+    assertThat(guard.makeRoomFor(300)).isTrue();
     openFiles -= closed.size();
     assertThat(1000 - openFiles).isGreaterThan(400);
     nowMs += 1000;
@@ -77,7 +77,7 @@ class ResourceGuardTest {
     guard = withFiles(450);
     assertThat(admitAll(Caller.AGENT)).isPositive();
 
-    assertThat(guard.makeRoomForStandIn()).isFalse();
+    assertThat(guard.makeRoomFor(300)).isFalse();
     assertThat(closed).isEmpty();
     assertThat(guard.shortages()).singleElement().asString().contains("open files", "450");
   }

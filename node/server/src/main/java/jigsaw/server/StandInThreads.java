@@ -38,6 +38,9 @@ final class StandInThreads implements StandInHost, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StandInThreads.class);
   private static final Duration RESTART_PAUSE = Duration.ofSeconds(2);
 
+  /** An estimate with a margin. A stand-in with one stripe opens about 170. */
+  private static final long FILES_PER_STAND_IN = 300;
+
   private final NodeFolder own;
   private final Control control;
   private final LongSupplier machineMs;
@@ -127,7 +130,7 @@ final class StandInThreads implements StandInHost, AutoCloseable {
   private void keepRunning(NodeFolder standIn, String folder) {
     while (running.containsKey(folder)) {
       try {
-        if (ResourceGuard.ofProcess().makeRoomForStandIn()) {
+        if (ResourceGuard.ofProcess().makeRoomFor(FILES_PER_STAND_IN)) {
           runOnce(standIn);
         } else {
           LOG.warn("{} cannot run until this node may open more files", standIn.name());

@@ -45,6 +45,15 @@ It could sign those for which its sources say that it has not moved. That was no
 A robot that is off until exactly the mission's end owes the last window's marker.
 Until an upgraded cluster is finalized, the cause is `too_close`, which pages only as a risk.
 
+## Going back to 0.7.0
+
+An independent tester (a model) gave a decider's saved state to release 0.7.0. Under `tolerance: none`, a window that only the promise broke, and that still waited for another agent, then settled as Clear.
+Nothing marked it when the robot signed its stay. The state said that the window was judged and unbroken, and 0.7.0 has no near stays without a tolerance.
+A first trial on real nodes missed this: there 0.7.0 judged the window again, probably since it replayed the shard's log from before any snapshot.
+
+So until `finalize`, the unsettled windows on which a promise bears are saved as unjudged (`BreachFinder.write`), and 0.7.0 gives them its own answer.
+With a tolerance they are saved as they are. There 0.7.0 calls them too close, whereas judging them again would give a Violation from the promise alone.
+
 ## Tests
 
 `PromisedStayTest`, `BorderSchedulesTest`, `AbandonedOrderTest`, `ParkedBreachesTest`, `ReturnFromOffTest`, and `ParkedCases` of the black-box checker.

@@ -12,6 +12,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
@@ -568,9 +569,19 @@ final class BreachFinder {
     return keptFrom;
   }
 
-  void write(ByteWriter out) {
+  /**
+   * Until the cluster is finalized, release 0.7.0 may go on from this state. With no tolerance it
+   * settles a window as Clear if that is judged and not broken, even if a promise breaks it. So the unsettled
+   * windows on which a promise bears are saved as still to be judged.
+   */
+  void write(ByteWriter out, long settledTo) {
     state.write(out.varint(keptFrom));
-    changed.write(out);
+    RangeSet unjudged = changed;
+    if (!FormatChange.PARKED_CAUSE.isInUse() && mission.tolerance().isNone()) {
+      unjudged = withoutBroken(state.nearMisses().promisedWindows(settledTo, endWindow));
+      unjudged.addAll(changed);
+    }
+    unjudged.write(out);
     broken.write(out);
     reserved.write(out);
     unbroken.write(out);

@@ -516,7 +516,7 @@ final class PlaceDecider {
   void write(ByteWriter out) {
     settlement.write(out);
     open.write(out);
-    findings.write(out);
+    findings.write(out, settlement.settledTo());
     lost.write(out);
     settlement.reviews().namedAsLost().write(out);
 

@@ -7,11 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Hours;
 import jigsaw.core.spec.Mission;
@@ -175,6 +180,41 @@ class PromisedStayTest {
 
     shard.run(20, 20, 0);
     assertThat(shard.verdict(0, 18).answer()).isEqualTo(Answer.VIOLATION);
+  }
+
+  /** Release 0.7.0 would otherwise go on from the saved state, and settle that window as Clear. */
+  @Test
+  void untilTheClusterIsFinalizedAnUnsettledWindowIsSavedAsUnjudged() {
+    assertThat(secondsSavedAsUnjudged()).containsExactly(10, 20, 30);
+    atNewestFormat(() -> assertThat(secondsSavedAsUnjudged()).containsExactly(30));
+  }
+
+  /** The windows before 30 s have been judged, and the first of them is settled. */
+  private static List<Integer> secondsSavedAsUnjudged() {
+    Mission mission = Edits.endless(Field.agent("g", 9)).withRules(List.of(ruleOf("hours")));
+    Rulebook rulebook = new Rulebook(mission);
+    Supplier<BreachFinder> empty =
+        () -> new BreachFinder(rulebook.rules().getFirst(), 0, new FleetCoverage(rulebook));
+    BreachFinder finder = empty.get();
+    ScriptedShard shard = new ScriptedShard(mission);
+    shard.reportAs(
+        report -> {
+          report.facts().forEach(finder::merge);
+          return report;
+        });
+    shard.record(0, Event.off(at(0), lat(0), lon(9), at(3600)));
+    shard.seal(10, 0);
+    shard.decide(10);
+    assertThat(finder.judge(mission.windowOf(at(30)), null, 0, 0, window -> window)).isEmpty();
+
+    ByteWriter saved = new ByteWriter();
+    finder.write(saved, mission.windowOf(at(10)));
+    BreachFinder restored = empty.get();
+    restored.restore(new ByteReader(saved.toBytes()));
+    RangeSet unjudged = restored.takeUnjudged(0, mission.windowOf(at(40)));
+    return Stream.of(0, 10, 20, 30)
+        .filter(second -> unjudged.contains(mission.windowOf(at(second))))
+        .toList();
   }
 
   private static void assertAwaitsParked(Verdict record) {

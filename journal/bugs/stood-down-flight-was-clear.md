@@ -25,5 +25,7 @@ It cannot tell those from the new ones by their times. So the new ones carry a f
 
 **Cost.** A robot that rides through a no-fly cell with its agent running breaks that rule. A stay is cut for up to one fix at a `resume`.
 A Clear that 0.7.0 gave over such a flight is marked if its squad folds that log again, and a proof of it that holds those fixes no longer verifies.
+A proof of 0.7.0 holds few of them, such as those of the last window before a `resume`. `verify` then names the agent and the change of meaning.
+It does not pass with a note, as a Clear that is only too close does, since the proof's own events show the rule broken.
 
 **Tests.** `StandDownTest` and `BorderSchedulesTest`. The oracle counts such fixes, so the property tests and the simulation's seeds with stand-downs cover them.

@@ -22,6 +22,7 @@ import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.StandDowns;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
@@ -276,6 +277,26 @@ final class Retrial {
     }
   }
 
+  /** Says why a Clear that an earlier release proved no longer follows from the same logs. */
+  private String noteOnStandDowns(Verdict claim, Verdict reached) {
+    if (claim.answer() != Answer.CLEAR
+        || claim.rule() == Verdict.LIMITS
+        || !rulebook.rules().get(claim.rule()).filter().reads().position()) {
+      return "";
+    }
+    long fromMs = reached.fromMs() - rulebook.rules().get(claim.rule()).lookbackMs();
+    for (EventRange range : reached.events()) {
+      StandDowns standDowns = mission.service(range.agent()).standDowns();
+      if (standDowns.holds(fromMs) || standDowns.nextFromMs(fromMs) < reached.toMs()) {
+        return ". That counts where "
+            + fold.nameOf(range.agent())
+            + " was while it was stood down, which releases before 0.8.0 did not."
+            + " If one of them made this proof, its 'jigsaw verify' checks what the Clear meant then";
+      }
+    }
+    return "";
+  }
+
   private void requireAnswer(Verdict claim, Verdict reached) {
     if (claim.answer() == Answer.CLEAR
         ? reached.isAllClear()
@@ -301,7 +322,9 @@ final class Retrial {
             Math.min(claim.toMs(), reached.toMs()),
             reached.events());
     throw new RejectedException(
-        "its logs give another answer: " + new VerdictText(mission).describe(part),
+        "its logs give another answer: "
+            + new VerdictText(mission).describe(part).replaceAll("\n *", "; ")
+            + noteOnStandDowns(claim, part),
         claim.answer() == Answer.CLEAR
             ? reached.missing().stream().map(Missing::agent).toList()
             : agents);

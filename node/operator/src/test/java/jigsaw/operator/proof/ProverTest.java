@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import jigsaw.core.change.Amendment;
+import jigsaw.core.change.StintChanges;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
@@ -224,6 +225,32 @@ class ProverTest {
       Verifier.Proved proved = Verifier.verify(proof.iterator());
       assertThat(proved.verdicts()).singleElement().matches(Verdict::isAllClear);
       assertThat(proved.tooClose()).isEqualTo(fixM == 300);
+    }
+  }
+
+  /** Release 0.7.0 gave such Clears, and its proofs may hold the fixes that it passed over. */
+  @Test
+  void aClearThatOnlyAStoodDownAgentsFixBreaksIsRejectedWithThatCause() {
+    Mission changed =
+        new StintChanges(MISSION, MISSION.startOf(BROKEN), 0).standDown(List.of(0)).orElseThrow().mission();
+    SignedFlight calm = new SignedFlight((_, _) -> false);
+    for (Mission mission : List.of(changed, MISSION)) {
+      String ending = mission.equals(changed) ? "what the Clear meant then" : "by a0 #9-10";
+      List<String> honest = new ArrayList<>();
+      TestWitness.writeWhole(
+          TestWitness.terms(mission),
+          (agent, _) -> calm.lines(agent, FIRST),
+          WITNESS,
+          List.of(calm.truth(BROKEN)),
+          honest::add);
+      List<String> proof = new ArrayList<>(honest.subList(0, 1));
+      proof.addAll(flight.lines(0, FIRST));
+      proof.addAll(flight.lines(1, FIRST));
+
+      assertThatThrownBy(() -> Verifier.verify(proof.iterator()))
+          .hasMessageContaining("its logs give another answer")
+          .hasMessageNotContaining("\n")
+          .hasMessageEndingWith(ending);
     }
   }
 

@@ -571,8 +571,8 @@ final class BreachFinder {
 
   /**
    * Until the cluster is finalized, release 0.7.0 may go on from this state. With no tolerance it
-   * settles a window as Clear if that is judged and not broken, even if a promise breaks it. So the unsettled
-   * windows on which a promise bears are saved as still to be judged.
+   * settles a window as Clear if that is judged and not broken, even if a promise breaks it. So the
+   * unsettled windows on which a promise bears are saved as still to be judged.
    */
   void write(ByteWriter out, long settledTo) {
     state.write(out.varint(keptFrom));

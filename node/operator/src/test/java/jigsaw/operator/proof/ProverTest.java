@@ -232,7 +232,10 @@ class ProverTest {
   @Test
   void aClearThatOnlyAStoodDownAgentsFixBreaksIsRejectedWithThatCause() {
     Mission changed =
-        new StintChanges(MISSION, MISSION.startOf(BROKEN), 0).standDown(List.of(0)).orElseThrow().mission();
+        new StintChanges(MISSION, MISSION.startOf(BROKEN), 0)
+            .standDown(List.of(0))
+            .orElseThrow()
+            .mission();
     SignedFlight calm = new SignedFlight((_, _) -> false);
     for (Mission mission : List.of(changed, MISSION)) {
       String ending = mission.equals(changed) ? "what the Clear meant then" : "by a0 #9-10";

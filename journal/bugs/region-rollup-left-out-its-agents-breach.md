@@ -34,4 +34,12 @@ The first fix left this as a limit. An independent tester (a model) staged it on
 
 **The cost.** A region with an unbounded agent is Unknown in each window in which a place within that agent's reach is, for good if the evidence is lost. A confined person learns that one fact. A `range` or `area` avoids both.
 
-**What remains.** If a place joins a region's with an Unknown in its past, that window's roll-up goes from Clear to Unknown, and has no mark. One run saw that after a stray, until the neighbour's jam ended. An agent that moves to another region takes its earlier breaches at outside places with it.
+**What remains.** If a place joins a region's with an Unknown in its past, that window's roll-up goes from Clear to Unknown, and has no mark. One run saw that after a stray, until the neighbour's jam ended.
+
+## An agent took its past to another region
+
+A verdict at an outside place went to the region that its agent is in now. So a move turned the old region's past Violation into Clear, and the new one's Clear into Violation. It was found by reading, and unit tests showed it.
+
+An agent now counts for the region that it was in during each window, as it did for `limits`. That holds for lists too, which must cover what roll-ups do. A record that spans the move is cut there, and runs are not joined across it.
+The window decides, and not the time of the piece: a piece from before the move can still hold the new region's later windows, for the rule's `within`.
+A confined person keeps what they could read before the move, and gets none of the past of an agent that joins them.

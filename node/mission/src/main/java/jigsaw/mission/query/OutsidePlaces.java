@@ -2,7 +2,6 @@ package jigsaw.mission.query;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
@@ -43,12 +42,17 @@ final class OutsidePlaces {
     return about.rule() != Verdict.LIMITS && !focus.holds(about);
   }
 
-  /** The part of such a place's record that rests on the reader's agents, or awaits them. */
-  Optional<Verdict> listedPart(Verdict record) {
-    long fromMs = Math.max(listedFromMs(record), record.fromMs());
-    return fromMs >= record.toMs()
-        ? Optional.empty()
-        : Optional.of(focus.shown(record.over(fromMs, record.toMs(), record.events())));
+  /** The parts of such a place's record that rest on the reader's agents, or await them. */
+  List<Verdict> listedParts(Verdict record) {
+    if (!focus.concerns(record)) {
+      return List.of();
+    }
+    return focus
+        .partsOf(record)
+        .map(part -> part.over(listedFromMs(part), part.toMs(), part.events()))
+        .filter(part -> part.fromMs() < part.toMs())
+        .map(focus::shown)
+        .toList();
   }
 
   /**
@@ -57,19 +61,20 @@ final class OutsidePlaces {
    * So can an open Violation, which the next window's may join.
    */
   RangeSet heldTimes(Verdict record) {
-    long toMs = Math.min(listedFromMs(record), record.toMs());
-    return (record.answer() == Answer.UNKNOWN || !record.settled())
-            && record.fromMs() < toMs
-            && !Selector.isForeign(mission, record.rule(), record.place())
-        ? possibleAmong(over(record.subject(), record.fromMs(), toMs))
-        : new RangeSet();
+    if ((record.answer() != Answer.UNKNOWN && record.settled())
+        || Selector.isForeign(mission, record.rule(), record.place())) {
+      return new RangeSet();
+    }
+    RangeSet times = possibleAmong(record.subject());
+    listedParts(record).forEach(listed -> times.remove(listed.fromMs(), listed.toMs() - 1));
+    return times;
   }
 
   /** All that the record adds to a roll-up. */
   List<Verdict> rolledUpParts(Verdict record) {
     List<Verdict> parts = new ArrayList<>();
     runsOf(record.subject(), heldTimes(record)).forEach(held -> parts.add(asHeld(record, held)));
-    listedPart(record).ifPresent(listed -> parts.addAll(markedIfUnforeseen(listed)));
+    listedParts(record).forEach(listed -> parts.addAll(markedIfUnforeseen(listed)));
     return parts;
   }
 
@@ -111,15 +116,12 @@ final class OutsidePlaces {
 
   /** An open run names its last window's blockers, of which some block only its later windows. */
   private long listedFromMs(Verdict record) {
-    if (!focus.concerns(record)) {
-      return Mission.NO_END;
-    }
     return record.answer() != Answer.UNKNOWN || record.settled()
         ? record.fromMs()
         : record.missing().stream()
-            .filter(gap -> focus.holdsAgent(gap.agent()))
+            .filter(gap -> focus.heldAgentDuring(gap.agent(), record))
             .mapToLong(Missing::sinceMs)
-            .map(sinceMs -> mission.startOf(mission.windowOf(sinceMs)))
+            .map(sinceMs -> Math.max(record.fromMs(), mission.startOf(mission.windowOf(sinceMs))))
             .min()
             .orElse(record.fromMs());
   }

@@ -37,7 +37,7 @@ final class OutsideTally implements ScanReducer<MissionStatus> {
   public void add(VerdictScan.Page page) {
     for (Verdict run : page.verdicts()) {
       if (outside.has(run.subject())) {
-        outside.listedPart(run).ifPresent(this::add);
+        outside.listedParts(run).forEach(this::add);
         heldByRule.computeIfAbsent(run.rule(), _ -> new RangeSet()).addAll(outside.heldTimes(run));
       }
     }

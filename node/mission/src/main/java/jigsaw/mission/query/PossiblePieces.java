@@ -29,7 +29,14 @@ final class PossiblePieces {
 
   private static final double OUTWARD_M = 10;
 
-  private record Period(long fromMs, long toMs) {}
+  /**
+   * When an agent could make a piece.
+   *
+   * @param member the windows in which the agent is the reader's, for which alone its pieces count
+   */
+  private record Period(long fromMs, long toMs, Membership member) {}
+
+  private record Membership(long fromMs, long toMs) {}
 
   /**
    * One row of an agent with no area or range.
@@ -51,7 +58,7 @@ final class PossiblePieces {
               : place.distanceM(start.latE7(), start.lonE7()) / OUTWARD_FACTOR - marginM;
       long arrivesMs =
           metres <= 0 ? startMs : Math.min(carriedMs, (long) (startMs + 1000 * metres / speedMps));
-      return new Period(Math.max(period.fromMs, arrivesMs), period.toMs);
+      return new Period(Math.max(period.fromMs, arrivesMs), period.toMs, period.member);
     }
   }
 
@@ -65,8 +72,10 @@ final class PossiblePieces {
   PossiblePieces(Mission mission, Focus focus) {
     this.mission = mission;
     for (int agent = 0; agent < mission.agents().size(); agent++) {
-      if (focus.holdsAgent(agent)) {
-        addRows(mission.rosterHistory(agent), Math.max(mission.startsMs(), mission.joinsMs(agent)));
+      long startMs = Math.max(mission.startsMs(), mission.joinsMs(agent));
+      for (Verdict.Subject held :
+          focus.partsOf(new Verdict.Subject(Verdict.LIMITS, agent, 0, Mission.NO_END))) {
+        addRows(mission.rosterHistory(agent), startMs, new Membership(held.fromMs(), held.toMs()));
       }
     }
   }
@@ -94,21 +103,27 @@ final class PossiblePieces {
 
   /** A piece counts for the rule's {@code within}, and a stay may last into the next window. */
   private void addAffected(RuleSpec rule, Period period, RangeSet times) {
-    if (period.fromMs < period.toMs) {
-      times.add(
-          mission.startOf(mission.windowOf(period.fromMs)),
-          period.toMs == Mission.NO_END
-              ? Mission.NO_END - 1
-              : mission.endOf(mission.windowOf(period.toMs + rule.withinMs())) - 1);
+    if (period.fromMs >= period.toMs) {
+      return;
+    }
+    long fromMs = Math.max(period.member.fromMs, mission.startOf(mission.windowOf(period.fromMs)));
+    long toMs =
+        period.toMs == Mission.NO_END
+            ? period.member.toMs
+            : Math.min(
+                period.member.toMs, mission.endOf(mission.windowOf(period.toMs + rule.withinMs())));
+    if (fromMs < toMs) {
+      times.add(fromMs, toMs - 1);
     }
   }
 
-  private void addRows(RosterHistory history, long startMs) {
+  private void addRows(RosterHistory history, long startMs, Membership member) {
     List<StandDown> standDowns = history.service().standDowns().all();
     long carriedMs = standDowns.isEmpty() ? Mission.NO_END : standDowns.getFirst().fromMs();
     long fromMs = startMs;
     for (ServicePeriod.Row row : history.rows()) {
-      Period period = new Period(fromMs, Math.min(row.untilMs(), history.service().leavesMs()));
+      Period period =
+          new Period(fromMs, Math.min(row.untilMs(), history.service().leavesMs()), member);
       if (row.spec().isBounded()) {
         boundedRows.computeIfAbsent(period, _ -> new ArrayList<>()).add(row.spec());
       } else {

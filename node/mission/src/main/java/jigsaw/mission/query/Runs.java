@@ -102,20 +102,34 @@ final class Runs {
 
   /**
    * Whether readers get both as one run. Breaches by different regions' agents stay apart, since a
-   * region would otherwise be given a neighbour's earlier windows along with its own.
+   * region would otherwise be given a neighbour's earlier windows along with its own. So do those
+   * on both sides of an agent's move to another region.
    */
   static boolean continues(Mission mission, Verdict run, Verdict next) {
     // The status's scan drops the events of old records.
     return run.isContinuedBy(next)
         && (run.rule() == Verdict.LIMITS
             || run.events().isEmpty()
-            || regionsOf(mission, run).equals(regionsOf(mission, next)));
+            || (regionsOf(mission, run).equals(regionsOf(mission, next))
+                && !hasMoveBetween(mission, run.fromMs(), next.toMs())));
   }
 
   private static Set<String> regionsOf(Mission mission, Verdict record) {
     return record.events().stream()
-        .map(range -> mission.agents().get(range.agent()).region())
+        .map(range -> mission.rosterHistory(range.agent()).at(record.fromMs()).region())
         .collect(Collectors.toSet());
+  }
+
+  private static boolean hasMoveBetween(Mission mission, long fromMs, long toMs) {
+    return mission.history().changesFromMs().stream()
+        .filter(changeMs -> fromMs < changeMs && changeMs < toMs)
+        .anyMatch(
+            changeMs ->
+                mission.history().services().keySet().stream()
+                    .map(mission::rosterHistory)
+                    .anyMatch(
+                        rows ->
+                            !rows.at(changeMs - 1).region().equals(rows.at(changeMs).region())));
   }
 
   private static void cut(NavigableMap<Long, Verdict> timeline, long atMs) {

@@ -52,6 +52,7 @@ class OutsidePlacesTest {
 
   private AgentSpec own = Field.agent("own", 0);
   private ServicePeriod service = ServicePeriod.WHOLE;
+  private List<Long> changesFromMs = List.of();
   private Focus focus = FOCUS;
 
   @Test
@@ -190,6 +191,38 @@ class OutsidePlacesTest {
   }
 
   @Test
+  void breachesAreJoinedByTheRegionsThatTheirAgentsWereInThen() {
+    service = ServicePeriod.WHOLE.after(new ServicePeriod.Row(own, timeOf(54)));
+    own = own.withGroups("theirs", "far");
+    changesFromMs = List.of(timeOf(54));
+    List<Verdict> stored =
+        List.of(
+            broken(50, 51, OTHER), broken(51, 52, OWN), broken(52, 54, OWN), broken(54, 55, OWN));
+
+    assertThat(Runs.covering(selector().mission(), far(50, 55), stored))
+        .containsExactly(broken(50, 51, OTHER), broken(51, 54, OWN), broken(54, 55, OWN));
+    List<Verdict> acrossTheMove = List.of(broken(53, 54, OWN), broken(54, 55, OWN));
+    assertThat(Runs.covering(selector().mission(), far(53, 55), acrossTheMove))
+        .isEqualTo(acrossTheMove);
+  }
+
+  @Test
+  void anAgentCountsOnlyForTheWindowsInWhichItWasTheReaders() {
+    focus = withAgentDuring(0, timeOf(54));
+    assertThat(rolledUp(broken(50, 56, OWN)))
+        .containsExactly("0-50 CLEAR", "50-54 VIOLATION", "54-60 CLEAR");
+    assertThat(rollups(broken(50, 56, OWN))).noneMatch(Rollup::contradicted);
+    assertThat(counted(broken(50, 56, OWN)).violation()).isEqualTo(4);
+    assertThat(rolledUp(jammed())).containsExactly("0-48 CLEAR", "48-54 UNKNOWN", "54-60 CLEAR");
+
+    focus = withAgentDuring(timeOf(54), Mission.NO_END);
+    assertThat(rolledUp(broken(50, 52, OWN))).containsExactly("0-60 CLEAR");
+    assertThat(rolledUp(broken(50, 56, OWN)))
+        .containsExactly("0-54 CLEAR", "54-56 VIOLATION", "56-60 CLEAR");
+    assertThat(rolledUp(jammed())).containsExactly("0-54 CLEAR", "54-60 UNKNOWN");
+  }
+
+  @Test
   void aViolationDoesNotTurnClearWhileItsShardIsAway() {
     Rollups rollups = new Rollups(selector(), Rollup.Level.RULE, ofRule(), focus);
     rollups.add(new VerdictScan.Page(List.of(ownClears()), List.of(far(0, WINDOWS)), true));
@@ -198,6 +231,34 @@ class OutsidePlacesTest {
         .filteredOn(Rollup::unavailable)
         .map(this::describe)
         .containsExactly("48-60 UNKNOWN");
+  }
+
+  /** A reader that has its agent only between these times. */
+  private static Focus withAgentDuring(long fromMs, long toMs) {
+    return new Focus() {
+      @Override
+      public boolean holds(int rule, int place) {
+        return place == 0 && (rule != Verdict.LIMITS || toMs == Mission.NO_END);
+      }
+
+      @Override
+      public boolean holds(Verdict.Subject about) {
+        return !partsOf(about).isEmpty();
+      }
+
+      @Override
+      public List<Verdict.Subject> partsOf(Verdict.Subject about) {
+        Verdict.Subject part =
+            about.rule() == Verdict.LIMITS
+                ? new Verdict.Subject(
+                    about.rule(),
+                    about.place(),
+                    Math.max(fromMs, about.fromMs()),
+                    Math.min(toMs, about.toMs()))
+                : about;
+        return about.place() == 0 && part.fromMs() < part.toMs() ? List.of(part) : List.of();
+      }
+    };
   }
 
   private List<String> rolledUp(Verdict... outside) {
@@ -243,7 +304,7 @@ class OutsidePlacesTest {
             first.agents(),
             first.areas(),
             first.rules(),
-            new MissionHistory(List.of(), Map.of(OWN, service), Map.of()));
+            new MissionHistory(changesFromMs, Map.of(OWN, service), Map.of()));
     List<Placement.Node> nodes =
         Stream.of("a", "b", "c").map(name -> new Placement.Node(name, "", name, 1, 2, 3)).toList();
     return new Selector(mission, PlacementPlanner.plan(mission, nodes, 1));

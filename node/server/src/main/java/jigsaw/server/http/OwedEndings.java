@@ -68,7 +68,7 @@ final class OwedEndings {
   /** The places that any other agent can block are the reader's own. */
   private boolean hasUnboundedAgent(Mission mission) {
     return IntStream.range(0, mission.agents().size())
-        .filter(focus::holdsAgent)
+        .filter(agent -> focus.holds(new Verdict.Subject(Verdict.LIMITS, agent, 0, Mission.NO_END)))
         .mapToObj(mission.agents()::get)
         .anyMatch(agent -> agent.tether() == null && agent.area() == AgentSpec.NO_AREA);
   }

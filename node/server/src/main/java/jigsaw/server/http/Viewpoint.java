@@ -175,7 +175,8 @@ record Viewpoint(
     if (!onlyAwaits(verdict)) {
       return verdict;
     }
-    List<Missing> own = verdict.missing().stream().filter(gap -> holdsAgent(gap.agent())).toList();
+    List<Missing> own =
+        verdict.missing().stream().filter(gap -> heldAgentDuring(gap.agent(), verdict)).toList();
     Verdict bare =
         verdict.answer() == Answer.CLEAR
             ? Verdict.questionedClear(verdict.subject(), own)

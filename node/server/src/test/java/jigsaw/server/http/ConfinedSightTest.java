@@ -15,6 +15,8 @@ import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
@@ -99,24 +101,51 @@ class ConfinedSightTest {
 
   @Test
   void anAgentsPastStaysWithTheRegionThatItWasIn() {
-    Mission first = Borderland.mission();
-    long movedMs = first.startsMs() + first.windowMs();
-    List<AgentSpec> rows = new ArrayList<>(first.agents());
-    rows.set(0, rows.getFirst().withGroups("west-squad", "east"));
-    Mission moved = Amendment.apply(first, first.withAgents(rows), movedMs).mission();
-    List<Placement.Node> nodes =
-        Stream.of("a", "b", "c").map(name -> new Placement.Node(name, "", name, 1, 2, 3)).toList();
-    List<Configuration> plain =
-        List.of(new Configuration(moved, PlacementPlanner.plan(moved, nodes, 1)));
+    long movedMs = BOUNDED.startsMs() + BOUNDED.windowMs();
+    List<Configuration> plain = withFirstAgentMoved("east", movedMs);
     Verdict broken =
         Verdict.limits(
-            0, first.startsMs(), movedMs + first.windowMs(), Limit.SPEED, List.of(), List.of());
+            0, BOUNDED.startsMs(), movedMs + BOUNDED.windowMs(), Limit.SPEED, List.of(), List.of());
     VerdictScan.Page page = new VerdictScan.Page(List.of(broken), List.of(), true);
 
     assertThat(viewsOf("west", plain).flatMap(view -> page.within(view).verdicts().stream()))
         .containsExactly(broken.over(broken.fromMs(), movedMs, List.of()));
     assertThat(viewsOf("east", plain).flatMap(view -> page.within(view).verdicts().stream()))
         .containsExactly(broken.over(movedMs, broken.toMs(), List.of()));
+  }
+
+  @Test
+  void soDoesItsPartInAVerdictAtAThirdRegionsPlace() {
+    long movedMs = BOUNDED.startsMs() + BOUNDED.windowMs();
+    List<Configuration> plain = withFirstAgentMoved("east", movedMs);
+    int far =
+        BOUNDED.rules().getFirst().places().stream().map(PlaceSpec::name).toList().indexOf("far");
+    Verdict.Subject both =
+        new Verdict.Subject(0, far, BOUNDED.startsMs(), movedMs + BOUNDED.windowMs());
+    Missing gap = new Missing(0, 1, 2, BOUNDED.startsMs(), Missing.Cause.SILENT);
+    Verdict broken =
+        Verdict.violation(both, Evidence.COMPLETE, List.of(new EventRange(0, 1, 2)), List.of());
+    Verdict waiting = Verdict.unknown(both, Evidence.INCOMPLETE, List.of(gap, gap.of(4)), false);
+    Verdict told = Verdict.unknown(both, Evidence.INCOMPLETE, List.of(gap), false);
+    VerdictScan.Page page = new VerdictScan.Page(List.of(broken, waiting), List.of(), true);
+
+    assertThat(viewsOf("west", plain).flatMap(view -> page.within(view).verdicts().stream()))
+        .containsExactly(
+            broken.over(both.fromMs(), movedMs, broken.events()),
+            told.over(both.fromMs(), movedMs, List.of()));
+    assertThat(viewsOf("east", plain).flatMap(view -> page.within(view).verdicts().stream()))
+        .containsExactly(
+            broken.over(movedMs, both.toMs(), broken.events()),
+            told.over(movedMs, both.toMs(), List.of()));
+  }
+
+  private static List<Configuration> withFirstAgentMoved(String region, long movedMs) {
+    List<AgentSpec> rows = new ArrayList<>(BOUNDED.agents());
+    rows.set(0, rows.getFirst().withGroups("west-squad", region));
+    Mission moved = Amendment.apply(BOUNDED, BOUNDED.withAgents(rows), movedMs).mission();
+    List<Placement.Node> nodes =
+        Stream.of("a", "b", "c").map(name -> new Placement.Node(name, "", name, 1, 2, 3)).toList();
+    return List.of(new Configuration(moved, PlacementPlanner.plan(moved, nodes, 1)));
   }
 
   private static List<String> seenBy(String region, List<Configuration> homes) {

@@ -43,3 +43,12 @@ A verdict at an outside place went to the region that its agent is in now. So a 
 An agent now counts for the region that it was in during each window, as it did for `limits`. That holds for lists too, which must cover what roll-ups do. A record that spans the move is cut there, and runs are not joined across it.
 The window decides, and not the time of the piece: a piece from before the move can still hold the new region's later windows, for the rule's `within`.
 A confined person keeps what they could read before the move, and gets none of the past of an agent that joins them.
+
+## A stray's Violation left the roll-up with its shard
+
+An unreadable outside place counted only in the windows in which the agents' limits allowed a piece there. A stray's Violation lies in the others, so the rule read Clear while that shard was away. It was found by reading, and a unit test showed it.
+
+Now every unreadable window of an outside place counts, and so does one that a take-over has made unavailable. The status counts each such window once, so that a confined person does not learn the number of places.
+The cost is that a region's roll-up of a rule needs every shard that has a place of that rule. Asking the agents' `limits` whether any has strayed would be tighter, but those records can be on the absent shard too.
+
+This holds only on the nodes where the region's agents are at home. The same code answers for a neighbour that is away, whose places are not foreign in its own slice, and a region that is cut off must go on.

@@ -65,7 +65,10 @@ final class OutsidePlaces {
         || Selector.isForeign(mission, record.rule(), record.place())) {
       return new RangeSet();
     }
-    RangeSet times = possibleAmong(record.subject());
+    RangeSet times =
+        record.awaits() == Awaited.TAKE_OVER
+            ? pieces().evenIfStraying(record.subject())
+            : pieces().among(record.subject());
     listedParts(record).forEach(listed -> times.remove(listed.fromMs(), listed.toMs() - 1));
     return times;
   }
@@ -82,7 +85,7 @@ final class OutsidePlaces {
   List<Verdict.Subject> unavailableParts(Verdict.Subject windows) {
     return Selector.isForeign(mission, windows.rule(), windows.place())
         ? List.of()
-        : runsOf(windows, possibleAmong(windows));
+        : runsOf(windows, pieces().evenIfStraying(windows));
   }
 
   /** A reader with no right to the place learns only that its roll-up waits for another's. */
@@ -101,7 +104,7 @@ final class OutsidePlaces {
     if (listed.answer() != Answer.VIOLATION) {
       return List.of(listed);
     }
-    RangeSet possible = possibleAmong(listed.subject());
+    RangeSet possible = pieces().among(listed.subject());
     List<Verdict> parts = new ArrayList<>();
     for (long fromMs = listed.fromMs(), toMs; fromMs < listed.toMs(); fromMs = toMs) {
       boolean foreseen = possible.contains(fromMs);
@@ -126,11 +129,11 @@ final class OutsidePlaces {
             .orElse(record.fromMs());
   }
 
-  private RangeSet possibleAmong(Verdict.Subject windows) {
+  private PossiblePieces pieces() {
     if (pieces == null) {
       pieces = new PossiblePieces(mission, focus);
     }
-    return pieces.among(windows);
+    return pieces;
   }
 
   private static List<Verdict.Subject> runsOf(Verdict.Subject at, RangeSet times) {

@@ -20,6 +20,9 @@ final class OutsideTally implements ScanReducer<MissionStatus> {
   /** A held window counts once, since the number of its places is not for every reader to know. */
   private final Map<Integer, RangeSet> heldByRule = new HashMap<>();
 
+  /** So does an unavailable one. */
+  private final Map<Integer, RangeSet> unavailableByRule = new HashMap<>();
+
   OutsideTally(Mission mission, Focus focus, MissionStatus status) {
     this.mission = mission;
     this.status = status;
@@ -44,7 +47,11 @@ final class OutsideTally implements ScanReducer<MissionStatus> {
     page.unavailable().stream()
         .filter(outside::has)
         .flatMap(windows -> outside.unavailableParts(windows).stream())
-        .forEach(counts::addUnavailable);
+        .forEach(
+            part ->
+                unavailableByRule
+                    .computeIfAbsent(part.rule(), _ -> new RangeSet())
+                    .add(part.fromMs(), part.toMs() - 1));
   }
 
   private void add(Verdict run) {
@@ -59,6 +66,7 @@ final class OutsideTally implements ScanReducer<MissionStatus> {
   @Override
   public MissionStatus finish() {
     heldByRule.forEach(counts::addUnknown);
+    unavailableByRule.forEach(counts::addUnavailable);
     return new MissionStatus(
         counts.rules(IntStream.empty()),
         status.blockers(),

@@ -66,6 +66,9 @@ final class PossiblePieces {
   private final Set<Roamer> roamers = new LinkedHashSet<>();
   private final Map<Period, List<AgentSpec>> boundedRows = new HashMap<>();
 
+  /** When the reader had an agent that is at home in this mission, and no guest. */
+  private final RangeSet withAgentAtHome = new RangeSet();
+
   /** By rule and place, the periods in which an area or a range touched it. */
   private final Map<Integer, Map<Integer, List<Period>>> touched = new HashMap<>();
 
@@ -76,6 +79,9 @@ final class PossiblePieces {
       for (Verdict.Subject held :
           focus.partsOf(new Verdict.Subject(Verdict.LIMITS, agent, 0, Mission.NO_END))) {
         addRows(mission.rosterHistory(agent), startMs, new Membership(held.fromMs(), held.toMs()));
+        if (!mission.isGuest(agent)) {
+          withAgentAtHome.add(held.fromMs(), held.toMs() - 1);
+        }
       }
     }
   }
@@ -99,6 +105,16 @@ final class PossiblePieces {
       }
     }
     return times.within(windows.fromMs(), windows.toMs() - 1);
+  }
+
+  /**
+   * The same if the agents may also have broken their limits, as a verdict that cannot be read may
+   * say. Guests are taken to keep theirs, so that their region goes on while this one is away.
+   */
+  RangeSet evenIfStraying(Verdict.Subject windows) {
+    RangeSet times = among(windows);
+    times.addAll(withAgentAtHome.within(windows.fromMs(), windows.toMs() - 1));
+    return times;
   }
 
   /** A piece counts for the rule's {@code within}, and a stay may last into the next window. */

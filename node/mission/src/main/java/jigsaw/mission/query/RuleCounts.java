@@ -60,10 +60,15 @@ final class RuleCounts {
 
   /** Counts each ended window among these milliseconds as one Unknown. */
   void addUnknown(int rule, RangeSet times) {
-    long ended = times.within(0, endedMs - 1).size() / mission.windowMs();
+    long ended = ended(times);
     if (ended > 0) {
       countsOf(rule).unknown += ended;
     }
+  }
+
+  /** Counts each ended window among these milliseconds as one that is unavailable. */
+  void addUnavailable(int rule, RangeSet times) {
+    countsOf(rule).unavailable += ended(times);
   }
 
   void addUnavailable(Verdict.Subject run) {
@@ -137,6 +142,10 @@ final class RuleCounts {
   private Counts countsOf(int rule) {
     return counts.computeIfAbsent(
         firstNamed.computeIfAbsent(rule, mission::firstRuleNamedAs), _ -> new Counts());
+  }
+
+  private long ended(RangeSet times) {
+    return times.within(0, endedMs - 1).size() / mission.windowMs();
   }
 
   private long windows(long fromMs, long toMs) {

@@ -1,6 +1,7 @@
 package jigsaw.mission.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +94,6 @@ class OutsidePlacesTest {
         List.of(
             jammed(),
             jammed().withRisk(false),
-            jammed().asUnavailable(),
             Verdict.unknown(far(10, 60), Evidence.LOST, List.of(blind), true),
             Verdict.violation(far(10, 60), Evidence.INCOMPLETE, ofOther, List.of()))) {
       assertThat(rolledUp(undecided)).containsExactly("0-48 CLEAR", "48-60 UNKNOWN");
@@ -230,7 +230,34 @@ class OutsidePlacesTest {
     assertThat(rollups.finish())
         .filteredOn(Rollup::unavailable)
         .map(this::describe)
-        .containsExactly("48-60 UNKNOWN");
+        .containsExactly("0-60 UNKNOWN");
+  }
+
+  @Test
+  void norDoesAStraysViolation() {
+    own = own.withTether(range(300));
+    focus = CONFINED;
+    assertThat(rolledUp(Verdict.clear(far(0, WINDOWS), false))).containsExactly("0-60 CLEAR");
+    assertThat(rolledUp(broken(2, 4, OWN))).contains("2-4 VIOLATION");
+
+    VerdictScan.Page away = new VerdictScan.Page(List.of(ownClears()), List.of(far(0, 30)), true);
+    Rollups rollups = new Rollups(selector(), Rollup.Level.RULE, ofRule(), focus);
+    rollups.add(away);
+    assertThat(rollups.finish())
+        .extracting(this::describe, Rollup::unavailable)
+        .containsExactly(tuple("0-30 UNKNOWN", true), tuple("30-60 CLEAR", false));
+    assertThat(counted(away, away))
+        .as("a window counts once, however many places are away")
+        .isEqualTo(new MissionStatus.Rule(0, Answer.UNKNOWN, WINDOWS, 0, 0, 0, 0, 30));
+  }
+
+  @Test
+  void norDoesOneThatATakeOverMayHaveLost() {
+    own = own.withTether(range(300));
+
+    assertThat(rollups(jammed().asUnavailable()))
+        .extracting(this::describe, Rollup::awaits)
+        .containsExactly(tuple("0-10 CLEAR", null), tuple("10-60 UNKNOWN", Awaited.TAKE_OVER));
   }
 
   /** A reader that has its agent only between these times. */
@@ -274,6 +301,12 @@ class OutsidePlacesTest {
   }
 
   private MissionStatus.Rule counted(Verdict... outside) {
+    return counted(
+        new VerdictScan.Page(
+            Stream.concat(Stream.of(ownClears()), Stream.of(outside)).toList(), List.of(), true));
+  }
+
+  private MissionStatus.Rule counted(VerdictScan.Page... pages) {
     MissionStatus ofOwnPlace =
         new MissionStatus(
             List.of(new MissionStatus.Rule(0, Answer.CLEAR, WINDOWS, 0, 0, 0, 0, 0)),
@@ -281,9 +314,7 @@ class OutsidePlacesTest {
             List.of(),
             new MissionStatus.Latest(timeOf(WINDOWS), List.of(), List.of()));
     OutsideTally tally = new OutsideTally(selector().mission(), focus, ofOwnPlace);
-    tally.add(
-        new VerdictScan.Page(
-            Stream.concat(Stream.of(ownClears()), Stream.of(outside)).toList(), List.of(), true));
+    Stream.of(pages).forEach(tally::add);
     return tally.finish().rules().getFirst();
   }
 

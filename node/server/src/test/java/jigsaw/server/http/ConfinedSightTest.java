@@ -26,6 +26,8 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.mission.query.AbsentShards;
+import jigsaw.mission.query.Rollup;
+import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.Selector;
 import jigsaw.mission.query.VerdictScan;
 import jigsaw.server.far.KnownSlice;
@@ -137,6 +139,21 @@ class ConfinedSightTest {
         .containsExactly(
             broken.over(movedMs, both.toMs(), broken.events()),
             told.over(movedMs, both.toMs(), List.of()));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAbsentPlaceOutOfRangeStopsOnlyARollupOnTheSameNodes(ClusterShape shape) {
+    Selection atEast = new Selection(0, "east", 0, Mission.NO_END);
+    List<Configuration> homes = shape.homesOf(BOUNDED);
+    Map<String, String> homeOf = homes.getFirst().mission().homes().ofRegion();
+
+    assertThat(
+            viewsOf("west", homes)
+                .flatMap(
+                    view -> view.queries().rollups(Rollup.Level.RULE, atEast, view).join().stream())
+                .anyMatch(Rollup::unavailable))
+        .isEqualTo(Objects.equals(homeOf.get("west"), homeOf.get("east")));
   }
 
   private static List<Configuration> withFirstAgentMoved(String region, long movedMs) {

@@ -34,8 +34,6 @@ The first fix left this as a limit. An independent tester (a model) staged it on
 
 **The cost.** A region with an unbounded agent is Unknown in each window in which a place within that agent's reach is, for good if the evidence is lost. A confined person learns that one fact. A `range` or `area` avoids both.
 
-**What remains.** If a place joins a region's with an Unknown in its past, that window's roll-up goes from Clear to Unknown, and has no mark. One run saw that after a stray, until the neighbour's jam ended.
-
 ## An agent took its past to another region
 
 A verdict at an outside place went to the region that its agent is in now. So a move turned the old region's past Violation into Clear, and the new one's Clear into Violation. It was found by reading, and unit tests showed it.
@@ -52,3 +50,15 @@ Now every unreadable window of an outside place counts, and so does one that a t
 The cost is that a region's roll-up of a rule needs every shard that has a place of that rule. Asking the agents' `limits` whether any has strayed would be tighter, but those records can be on the absent shard too.
 
 This holds only on the nodes where the region's agents are at home. The same code answers for a neighbour that is away, whose places are not foreign in its own slice, and a region that is cut off must go on.
+
+## A place joined with an Unknown in its past
+
+That window's roll-up went from Clear to Unknown with no mark. One run on real nodes saw it after a stray, until the neighbour's jam ended, and a unit test showed it.
+
+| option | result |
+|---|---|
+| Leave the Unknown out | The roll-up would read better than the list. And `Focus.heldSinceMs` errs late, so it could be Clear while the region's own place is Unknown. Not built |
+| Give it evidence `lost`, as a Clear in question has | The evidence may only be late, and `incomplete` from any other region hides that mark when roll-ups are merged. Not built |
+| Mark it `contradicted`, as the place's earlier Violations are | Built. It is marked only where no agent could reach the place and every other place is Clear, since the roll-up was not Clear otherwise |
+
+The mark goes when the place is decided Clear. Each region's nodes see only their own places, so with several the mark may also be set on a window that another region's Unknown had kept from being Clear.

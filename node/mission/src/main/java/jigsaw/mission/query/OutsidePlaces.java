@@ -88,6 +88,12 @@ final class OutsidePlaces {
         : runsOf(windows, pieces().evenIfStraying(windows));
   }
 
+  /** The parts of these windows in which the agents' limits rule out a piece at the place. */
+  List<Verdict.Subject> partsOutOfReach(Verdict.Subject windows) {
+    return runsOf(
+        windows, RangeSet.of(windows.fromMs(), windows.toMs() - 1).minus(pieces().among(windows)));
+  }
+
   /** A reader with no right to the place learns only that its roll-up waits for another's. */
   private Verdict asHeld(Verdict record, Verdict.Subject held) {
     if (focus.maySeeOtherPlaces() && record.answer() == Answer.UNKNOWN) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name of the rule, mission, squad, region or agent
  * @param missing what the run's last window lacks
- * @param contradicted it includes a contradicted Clear
+ * @param contradicted it includes a contradicted Clear, or may itself have been Clear before
  * @param unavailable it includes verdicts of a shard that is away or has stopped deciding
  * @param awaits for an Unknown whose last window no agent blocks
  */

@@ -37,6 +37,7 @@ final class RollupSweep {
     AT_RISK,
     CONTRADICTED,
     BACKDATED,
+    UNKNOWN_BEFORE_HELD,
     FORMER,
     FORMER_REVOKED,
     TAKEN_OVER,
@@ -177,6 +178,14 @@ final class RollupSweep {
     withDetail.add(RecordCodec.withMissing(proof, List.of()));
   }
 
+  /**
+   * Goes with a place's Unknown in windows that were rolled up without it. If every other place is
+   * Clear, then so was the roll-up, which is therefore marked.
+   */
+  void addUnknownBeforeHeld(Verdict.Subject about) {
+    count(about, Count.UNKNOWN_BEFORE_HELD, true);
+  }
+
   void addUnavailable(Verdict.Subject about) {
     count(about, Count.UNAVAILABLE, true);
   }
@@ -281,7 +290,12 @@ final class RollupSweep {
     boolean onlyByRevokedKey =
         answer == Answer.CLEAR && places == 0 && any.test(Count.FORMER_REVOKED);
     Evidence settled = any.test(Count.LOST) || onlyByRevokedKey ? Evidence.LOST : Evidence.COMPLETE;
-    boolean contradicted = any.test(Count.CONTRADICTED);
+    boolean takesClearBack =
+        answer == Answer.UNKNOWN
+            && any.test(Count.UNKNOWN_BEFORE_HELD)
+            && counts[Count.CLEAR.ordinal()] + counts[Count.UNKNOWN_BEFORE_HELD.ordinal()]
+                == places;
+    boolean contradicted = any.test(Count.CONTRADICTED) || takesClearBack;
     boolean unaccounted = counts[Count.SETTLED.ordinal()] + counts[Count.OPEN.ordinal()] < places;
     boolean atRisk =
         answer == Answer.UNKNOWN

@@ -74,6 +74,7 @@ final class Rollups implements ScanReducer<List<Rollup>> {
         addProof(verdict);
       } else if (!RollupSweep.isOfFormerMember(verdict)) {
         markedBeforeHeld(verdict).forEach(this::addInside);
+        noteUnknownBeforeHeld(verdict);
       } else if (isOfAgents(level)) {
         split(
             verdict.subject(),
@@ -91,18 +92,37 @@ final class Rollups implements ScanReducer<List<Rollup>> {
 
   /** A place joins a region's with its whole past, which the roll-up may have called Clear. */
   private List<Verdict> markedBeforeHeld(Verdict record) {
-    if (record.answer() != Answer.VIOLATION || record.rule() == Verdict.LIMITS) {
+    long cutMs = record.answer() == Answer.VIOLATION ? heldFromMs(record) : record.fromMs();
+    if (cutMs == record.fromMs()) {
       return List.of(record);
     }
-    long sinceMs = focus.heldSinceMs(record.rule(), record.place());
-    if (sinceMs < record.fromMs() + mission.windowMs()) {
-      return List.of(record);
-    }
-    long cutMs = Math.min(record.toMs(), mission.startOf(mission.windowOf(sinceMs)));
     Verdict marked = Runs.part(record, record.fromMs(), cutMs).asContradicted();
     return cutMs == record.toMs()
         ? List.of(marked)
         : List.of(marked, Runs.part(record, cutMs, record.toMs()));
+  }
+
+  /** Before it joined, the place held back only the windows in which the agents could reach it. */
+  private void noteUnknownBeforeHeld(Verdict record) {
+    if (record.answer() != Answer.UNKNOWN || record.isUnavailable()) {
+      return;
+    }
+    long cutMs = heldFromMs(record);
+    if (cutMs > record.fromMs()) {
+      outside
+          .partsOutOfReach(
+              new Verdict.Subject(record.rule(), record.place(), record.fromMs(), cutMs))
+          .forEach(part -> sweepOf(part).addUnknownBeforeHeld(part));
+    }
+  }
+
+  /** Where the record's windows from before its place became the reader's end. */
+  private long heldFromMs(Verdict record) {
+    long sinceMs =
+        record.rule() == Verdict.LIMITS ? 0 : focus.heldSinceMs(record.rule(), record.place());
+    return sinceMs < record.fromMs() + mission.windowMs()
+        ? record.fromMs()
+        : Math.min(record.toMs(), mission.startOf(mission.windowOf(sinceMs)));
   }
 
   private void addInside(Verdict record) {

@@ -161,23 +161,32 @@ class OutsidePlacesTest {
 
   @Test
   void soIsOneFromBeforeItsPlaceBecameTheReaders() {
-    focus =
-        new Focus() {
-          @Override
-          public boolean holds(int rule, int place) {
-            return place <= 1;
-          }
-
-          @Override
-          public long heldSinceMs(int rule, int place) {
-            return timeOf(4);
-          }
-        };
+    focus = withFarPlaceSince(timeOf(4));
 
     assertThat(rollups(broken(2, 6, OTHER)))
         .filteredOn(Rollup::contradicted)
         .map(this::describe)
         .containsExactly("2-4 VIOLATION");
+  }
+
+  @Test
+  void soIsAnUnknownFromThenIfItAloneTakesAClearBack() {
+    assertThat(rolledUp(jammed())).containsExactly("0-48 CLEAR", "48-60 UNKNOWN");
+
+    focus = withFarPlaceSince(timeOf(55));
+    assertThat(rollups(Verdict.clear(far(0, 10), false), jammed()))
+        .extracting(this::describe, Rollup::contradicted)
+        .containsExactly(
+            tuple("0-10 CLEAR", false),
+            tuple("10-48 UNKNOWN", true),
+            tuple("48-60 UNKNOWN", false));
+    assertThat(rolledUp(Verdict.clear(far(0, WINDOWS), false))).containsExactly("0-60 CLEAR");
+
+    Verdict atHome =
+        Verdict.unknown(ownClears().subject(), Evidence.INCOMPLETE, List.of(gap(OWN, 0)), true);
+    Rollups neverClear = new Rollups(selector(), Rollup.Level.RULE, ofRule(), focus);
+    neverClear.add(new VerdictScan.Page(List.of(atHome, jammed()), List.of(), true));
+    assertThat(neverClear.finish()).isNotEmpty().noneMatch(Rollup::contradicted);
   }
 
   @Test
@@ -258,6 +267,20 @@ class OutsidePlacesTest {
     assertThat(rollups(jammed().asUnavailable()))
         .extracting(this::describe, Rollup::awaits)
         .containsExactly(tuple("0-10 CLEAR", null), tuple("10-60 UNKNOWN", Awaited.TAKE_OVER));
+  }
+
+  private static Focus withFarPlaceSince(long sinceMs) {
+    return new Focus() {
+      @Override
+      public boolean holds(int rule, int place) {
+        return place <= (rule == Verdict.LIMITS ? OWN : 1);
+      }
+
+      @Override
+      public long heldSinceMs(int rule, int place) {
+        return place == 0 ? 0 : sinceMs;
+      }
+    };
   }
 
   /** A reader that has its agent only between these times. */

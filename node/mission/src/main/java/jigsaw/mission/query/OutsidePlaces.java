@@ -61,14 +61,10 @@ final class OutsidePlaces {
    * So can an open Violation, which the next window's may join.
    */
   RangeSet heldTimes(Verdict record) {
-    if ((record.answer() != Answer.UNKNOWN && record.settled())
-        || Selector.isForeign(mission, record.rule(), record.place())) {
+    if (record.answer() != Answer.UNKNOWN && record.settled()) {
       return new RangeSet();
     }
-    RangeSet times =
-        record.awaits() == Awaited.TAKE_OVER
-            ? pieces().evenIfStraying(record.subject())
-            : pieces().among(record.subject());
+    RangeSet times = awaitedTimes(record.subject(), record.awaits() == Awaited.TAKE_OVER);
     listedParts(record).forEach(listed -> times.remove(listed.fromMs(), listed.toMs() - 1));
     return times;
   }
@@ -83,9 +79,15 @@ final class OutsidePlaces {
 
   /** The parts of these unreadable windows whose verdict could rest on the reader's agents. */
   List<Verdict.Subject> unavailableParts(Verdict.Subject windows) {
-    return Selector.isForeign(mission, windows.rule(), windows.place())
-        ? List.of()
-        : runsOf(windows, pieces().evenIfStraying(windows));
+    return runsOf(windows, awaitedTimes(windows, true));
+  }
+
+  /** No roll-up waits for a foreign place, since a region that is cut off must go on. */
+  private RangeSet awaitedTimes(Verdict.Subject windows, boolean unavailable) {
+    if (Selector.isForeign(mission, windows.rule(), windows.place())) {
+      return new RangeSet();
+    }
+    return unavailable ? pieces().evenIfStraying(windows) : pieces().among(windows);
   }
 
   /** The parts of these windows in which the agents' limits rule out a piece at the place. */

@@ -137,3 +137,10 @@ Two of its three kills caused no election, against none of 0.6.0's, so the waits
 | decided within 2 s, % | 98.1, 98.1, 98.3 | 98.2, 98.1, 98.3 |
 
 One kill of each caused no election. The fixes took about 5% more CPU here, which the earlier runs did not show.
+
+## The fixes since 0.7.0
+
+`./jigsaw shares --agents 500 --duration 3h` with seeds 8111 to 8113, at `8b629fdf` and `b95468d9` in turn. Every share and every count of pages was the same in both, to the printed decimal, and no true breach ended as Clear.
+The worst hour had 75.0, 76.7 and 76.6% of sites decided, 78.8, 77.4 and 78.8% of zones, and 74.8, 74.8 and 74.9% of cells. That run has no real agents, so it does not show the new doubt about sources.
+
+The simulation's 500 seeds from 31000000000 failed five times at `8b629fdf` and three times at `7581559e`. All were late, and none wrong.

@@ -8,35 +8,34 @@
   <name>Swarm Jigsaw Monitor</name>
 
   <modules>
-    <!-- What runs on a robot -->
+    <!-- Each comes after those that it uses. -->
+    <module>model</module>
+    <module>rules</module>
+    <module>platform/schema</module>
+    <module>platform/host</module>
+    <module>tests/simhost</module>
+    <module>platform/wire</module>
+    <module>platform/net</module>
+    <module>platform/files</module>
+    <module>platform/consensus</module>
+    <module>api</module>
+    <module>client</module>
+    <module>summary</module>
+    <module>decide</module>
+    <module>tools/check</module>
     <module>agent</module>
     <module>robot</module>
-
-    <!-- What runs on a node -->
-    <module>node/schema</module>
-    <module>node/store</module>
-    <module>node/squad</module>
-    <module>node/consensus</module>
-    <module>node/migration</module>
-    <module>node/mission</module>
-    <module>node/operator</module>
-    <module>node/server</module>
-
-    <!-- What both use -->
-    <module>common/core</module>
-    <module>common/host</module>
-    <module>common/wire</module>
-    <module>common/net</module>
-    <module>common/files</module>
-
-    <!-- Tools -->
-    <module>client</module>
-    <module>tools/cli</module>
-    <module>tools/swarm</module>
-
-    <!-- Tests -->
-    <module>tests/simhost</module>
+    <module>migration</module>
+    <module>evidence</module>
+    <module>control</module>
+    <module>tools/local</module>
+    <module>shard</module>
+    <module>operator</module>
+    <module>regions</module>
+    <module>node</module>
     <module>tests/judge</module>
+    <module>tools/swarm</module>
+    <module>tools/cli</module>
     <module>tests/simulation</module>
     <module>tests/system-tests</module>
   </modules>

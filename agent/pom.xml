@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-rules</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
       <artifactId>jigsaw-host</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -37,7 +42,24 @@
     </dependency>
     <dependency>
       <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-summary</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
       <artifactId>jigsaw-simhost</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-decide</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-check</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
@@ -45,7 +67,7 @@
 
   <build>
     <plugins>
-      <!-- The robot's tests use SimAgent, so the jar must exist even when tests are skipped. -->
+      <!-- Other modules use these tests, so the jar must exist even when tests are skipped. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

@@ -12,7 +12,17 @@
   <dependencies>
     <dependency>
       <groupId>org.swarmjigsaw</groupId>
-      <artifactId>jigsaw-files</artifactId>
+      <artifactId>jigsaw-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-rules</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-host</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -27,8 +37,17 @@
     </dependency>
     <dependency>
       <groupId>org.swarmjigsaw</groupId>
-      <artifactId>jigsaw-mission</artifactId>
+      <artifactId>jigsaw-files</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -12,7 +12,17 @@
   <dependencies>
     <dependency>
       <groupId>org.swarmjigsaw</groupId>
-      <artifactId>jigsaw-agent</artifactId>
+      <artifactId>jigsaw-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-rules</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-host</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -21,9 +31,21 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.dronefleet.mavlink</groupId>
-      <artifactId>mavlink</artifactId>
-      <version>1.1.11</version>
+      <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-agent</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-simhost</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-check</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.swarmjigsaw</groupId>
@@ -33,10 +55,9 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>org.swarmjigsaw</groupId>
-      <artifactId>jigsaw-simhost</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
+      <groupId>io.dronefleet.mavlink</groupId>
+      <artifactId>mavlink</artifactId>
+      <version>1.1.11</version>
     </dependency>
   </dependencies>
 </project>

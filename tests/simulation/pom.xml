@@ -26,7 +26,7 @@
     </dependency>
     <dependency>
       <groupId>org.swarmjigsaw</groupId>
-      <artifactId>jigsaw-server</artifactId>
+      <artifactId>jigsaw-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

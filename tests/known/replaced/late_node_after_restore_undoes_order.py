@@ -61,7 +61,7 @@ def script(t):
             [
                 line.strip()
                 for line in (t.home(node) / "log").read_text().splitlines()
-                if "Exception" in line or "jigsaw.mission" in line
+                if "Exception" in line or "jigsaw.shard" in line
             ][:3],
         )
     if not halted:

@@ -7,27 +7,31 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import jigsaw.agent.RulebookCompiler.Own;
+import jigsaw.agent.clock.SteadyClock;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.SquadRoute;
 import jigsaw.agent.link.Uplink;
+import jigsaw.agent.mission.Member;
+import jigsaw.agent.mission.RulebookCompiler.Own;
+import jigsaw.agent.repair.Advice;
 import jigsaw.agent.spool.KeptBriefing;
+import jigsaw.agent.spool.KeptStamps;
 import jigsaw.agent.spool.LastOff;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.fold.AgentMonitor;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.region.BriefingUpdate;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
+import jigsaw.core.scope.BriefingUpdate;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
+import jigsaw.summary.AgentMonitor;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
@@ -124,7 +128,7 @@ public final class Agent {
                     .key()
                     .hello(mission.name(), name, group.loop().wallMs(), binding)
                     .knowing(group.clusterCache().stamp())
-                    .withPulse(group.clusterCache().pulse()),
+                    .withProgressToken(group.clusterCache().progressToken()),
             signer);
     uplink =
         new Uplink(

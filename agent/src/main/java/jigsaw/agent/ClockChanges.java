@@ -2,6 +2,9 @@ package jigsaw.agent;
 
 import java.util.HashMap;
 import java.util.Map;
+import jigsaw.agent.clock.Boot;
+import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.repair.StandIns;
 import jigsaw.agent.spool.SourceState;
 
 /**

@@ -2,6 +2,8 @@ package jigsaw.agent;
 
 import java.util.HashMap;
 import java.util.Map;
+import jigsaw.agent.clock.Boot;
+import jigsaw.agent.clock.RobotClock;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;

@@ -2,6 +2,8 @@ package jigsaw.agent;
 
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.mission.RulebookCompiler;
 import jigsaw.agent.spool.ClusterCache;
 import jigsaw.agent.spool.Spool;
 import jigsaw.core.rule.Rulebook;

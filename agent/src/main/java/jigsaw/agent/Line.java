@@ -1,6 +1,7 @@
 package jigsaw.agent;
 
 import jigsaw.agent.SourceClaims.Flag;
+import jigsaw.agent.clock.SteadyClock;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Concerns;
@@ -66,7 +67,7 @@ public record Line(
    * @param saidMs the time by the robot's system clock, which no conversion changes
    * @param spreadMs it happened at most this long before its event's time
    * @param ageMs how long after its time the agent took it, or {@link #UNTOLD}
-   * @param setting the {@link Boot#setting} when the agent took it
+   * @param setting the {@code Boot.setting} when the agent took it
    */
   public record Timing(
       boolean own, boolean corrected, long saidMs, long spreadMs, long ageMs, long setting) {

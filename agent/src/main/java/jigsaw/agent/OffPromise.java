@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import jigsaw.agent.clock.RobotClock;
 import jigsaw.agent.spool.LastOff;
 import jigsaw.agent.spool.SeenLine;
 import jigsaw.agent.spool.SpooledLog;

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import jigsaw.agent.clock.RobotClock;
 import jigsaw.agent.spool.Spool;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;

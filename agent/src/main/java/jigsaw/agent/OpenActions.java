@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import jigsaw.agent.clock.RobotClock;
 import jigsaw.agent.spool.OpenAction;
 import jigsaw.agent.spool.OpenDoubt.Cause;
 import jigsaw.agent.spool.SourceState;

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.repair.StandIns;
 import jigsaw.agent.spool.OpenDoubt;
 import jigsaw.agent.spool.OpenDoubt.Cause;
 import jigsaw.agent.spool.SourceState;

@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import jigsaw.agent.repair.Advice;
 import jigsaw.agent.spool.OpenDoubt.Cause;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;

@@ -1,5 +1,7 @@
 package jigsaw.agent;
 
+import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.repair.StandIns;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Event;

@@ -3,11 +3,14 @@ package jigsaw.agent;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.repair.ImportedCollects;
+import jigsaw.agent.repair.LateEvents;
+import jigsaw.agent.repair.StandIns;
 import jigsaw.agent.spool.OpenDoubt;
 import jigsaw.agent.spool.Spool;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.WaitingLines;
-import jigsaw.core.fold.AgentMonitor;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
@@ -19,6 +22,7 @@ import jigsaw.core.rule.Urgency;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.StandDowns;
+import jigsaw.summary.AgentMonitor;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
+import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.repair.StandIns;
 import jigsaw.agent.spool.SeenLine;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.Staging;

@@ -20,12 +20,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import jigsaw.agent.clock.Boot;
+import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.clock.SteadyClock;
 import jigsaw.agent.link.Alarm;
+import jigsaw.agent.mission.Member;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.RecoveredSpan;
-import jigsaw.core.region.Briefing;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.scope.Briefing;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.mission.Names;
@@ -38,7 +42,7 @@ import jigsaw.net.Kernel;
 import jigsaw.net.NettyHost;
 import jigsaw.net.RawClock;
 import jigsaw.net.SpoolLock;
-import jigsaw.net.TlsDialer;
+import jigsaw.net.link.TlsDialer;
 import jigsaw.wire.Placement;
 import jigsaw.wire.agent.ToAgent;
 import jigsaw.wire.keys.SigningKey;
@@ -597,7 +601,7 @@ public final class RobotAgent implements AutoCloseable {
     }
   }
 
-  static Boot boot() {
+  public static Boot boot() {
     // Its first reading is slow, and must not fall between those of two other clocks.
     var _ = RawClock.nowMs();
     boolean virtual = Kernel.isVirtual();

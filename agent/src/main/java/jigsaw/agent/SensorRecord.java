@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.repair.Alignment;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -17,7 +19,7 @@ import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
 
 /**
  * A sensor's own record of all that it collected in some spans, such as the pictures on a camera's

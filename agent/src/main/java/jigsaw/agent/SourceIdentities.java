@@ -1,6 +1,7 @@
 package jigsaw.agent;
 
 import java.util.function.LongSupplier;
+import jigsaw.agent.repair.Advice;
 import jigsaw.agent.spool.OpenDoubt.Cause;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import jigsaw.agent.repair.Advice;
 import jigsaw.agent.spool.OpenAction;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;

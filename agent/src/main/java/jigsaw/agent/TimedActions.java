@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import jigsaw.agent.clock.SteadyClock;
 
 /**
  * Runs the library's actions, and tells the agent when each begins and ends. {@link OpenActions}

@@ -3,6 +3,8 @@ package jigsaw.agent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import jigsaw.agent.mission.AllowedActions;
+import jigsaw.agent.repair.Advice;
 import jigsaw.agent.spool.OpenDoubt.Cause;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;

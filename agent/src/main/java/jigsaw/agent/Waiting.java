@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import jigsaw.agent.clock.Origin;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
@@ -20,7 +21,7 @@ sealed interface Waiting {
   /**
    * A line that has the cluster's time, and waits only for its turn.
    *
-   * @param looseMs as {@link RobotClock#looseByMs} was when it came
+   * @param looseMs as {@code RobotClock.looseByMs} was when it came
    */
   record Timed(Line line, long looseMs) implements Written {
     @Override
@@ -35,7 +36,7 @@ sealed interface Waiting {
    * A line, by the offset that its run had then.
    *
    * @param dated its run had had the cluster's time
-   * @param leaptMs as {@link RobotClock#leaptMs} was when it came
+   * @param leaptMs as {@code RobotClock.leaptMs} was when it came
    * @param ageMs how long before it came it is dated
    */
   record Said(Line line, boolean dated, long leaptMs, long ageMs) implements Written {
@@ -54,7 +55,7 @@ sealed interface Waiting {
    * The lines after it were let through by the robot's own clock, and hold only if that was right.
    *
    * @param timeMs when it was written, as a line that is {@link Said} would have it
-   * @param leaptMs as {@link RobotClock#leaptMs} was then
+   * @param leaptMs as {@code RobotClock.leaptMs} was then
    * @param readingMs what the robot's clock showed then
    * @param mostErrorMs how wrong that may have been
    */

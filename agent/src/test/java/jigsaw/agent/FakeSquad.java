@@ -19,7 +19,7 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.region.BriefingUpdate;
+import jigsaw.core.scope.BriefingUpdate;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
@@ -35,11 +35,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Three replicas with one shared memory, which fail the test if the agent ever contradicts itself.
  */
-final class FakeSquad {
+public final class FakeSquad {
   record Arrival(int node, long atMs, FromAgent.Events frame) {}
 
-  final NavigableMap<Long, Event> events = new TreeMap<>();
-  final NavigableMap<Long, Marker> markers = new TreeMap<>();
+  public final NavigableMap<Long, Event> events = new TreeMap<>();
+  public final NavigableMap<Long, Marker> markers = new TreeMap<>();
   final Map<Long, Long> markerArrivalsMs = new HashMap<>();
   final List<Arrival> arrivals = new ArrayList<>();
   final Set<Integer> withholding = new HashSet<>();
@@ -49,8 +49,8 @@ final class FakeSquad {
   final Set<Integer> polled = new HashSet<>();
   final List<Link> links = new ArrayList<>();
   long creditBytes = 64 << 10;
-  long welcomeDelayMs;
-  long pongDelayMs;
+  public long welcomeDelayMs;
+  public long pongDelayMs;
 
   /** What is due later is rejected. */
   long endsMs = Mission.NO_END;
@@ -65,7 +65,7 @@ final class FakeSquad {
   /** It is less than the newest until the cluster is finalized. */
   int grantedVersion = FromAgent.VERSION;
 
-  int futureRejections;
+  public int futureRejections;
   boolean conflicting;
 
   /** The marker before which all has expired. No other account of it is acknowledged. */
@@ -160,12 +160,12 @@ final class FakeSquad {
         .toList();
   }
 
-  List<Event> blinds() {
+  public List<Event> blinds() {
     return events.values().stream().filter(event -> event.type() == EventType.BLIND).toList();
   }
 
   /** The log has no hole, never runs backwards, and each marker is true of it. */
-  void assertSealed() {
+  public void assertSealed() {
     assertThat(events.lastKey()).isEqualTo(events.size());
     assertThat(events.values()).extracting(Event::timeMs).isSorted();
     DigestChain chain = new DigestChain(mission.windowMs());

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.agent.clock.Boot;
+import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.clock.SteadyClock;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;

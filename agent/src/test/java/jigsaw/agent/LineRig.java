@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import jigsaw.core.check.Checker;
+import jigsaw.check.Checker;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -22,14 +22,14 @@ import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
 
 /** A robot with a camera that stands at a site and speaks in lines. The rule wants two kinds. */
-final class LineRig {
+public final class LineRig {
   static final int LAT = 500_000_000;
   static final int LON = 100_000_000;
 
   final Mission mission;
-  final Rig rig;
-  final World world;
-  final FakeSquad squad;
+  public final Rig rig;
+  public final World world;
+  public final FakeSquad squad;
 
   /** The number of the last event of the numbered feed. */
   long number;
@@ -70,7 +70,7 @@ final class LineRig {
   }
 
   /** It starts two seconds before its mission. */
-  LineRig() {
+  public LineRig() {
     this(1, 10_000, 2000);
   }
 
@@ -78,7 +78,7 @@ final class LineRig {
     return Line.of(Event.position(rig.systemMs() - agoMs, LAT, LON));
   }
 
-  Line picture(long agoMs) {
+  public Line picture(long agoMs) {
     return Line.of(Event.collect(rig.systemMs() - agoMs, LAT, LON, "imagery", ""));
   }
 
@@ -90,29 +90,29 @@ final class LineRig {
     return Line.of(Event.off(rig.systemMs(), LAT, LON, untilMs));
   }
 
-  Line numbered(Line line) {
+  public Line numbered(Line line) {
     number += line.kind() == Line.Kind.EVENT ? 1 : 0;
     return line.numbered("main", number);
   }
 
-  Receipt tell(Line line) {
+  public Receipt tell(Line line) {
     return rig.tell(line);
   }
 
   /** A position each second. */
-  void work(long seconds, UnaryOperator<Line> feed) {
+  public void work(long seconds, UnaryOperator<Line> feed) {
     for (long i = 0; i < seconds; i++) {
       tell(feed.apply(position(0)));
       world.runFor(999);
     }
   }
 
-  void work(long seconds) {
+  public void work(long seconds) {
     work(seconds, line -> line);
   }
 
   /** Cuts the power, and comes back with its clock changed by so much. */
-  void reboot(long downMs, long clockStepMs) {
+  public void reboot(long downMs, long clockStepMs) {
     rig.robot.crash();
     world.runFor(downMs);
     rig.boot++;
@@ -121,7 +121,7 @@ final class LineRig {
   }
 
   /** Only the agent's process ends, and begins again. */
-  void restart(long downMs, boolean cleanly) {
+  public void restart(long downMs, boolean cleanly) {
     if (cleanly) {
       rig.onLoop(() -> rig.group().close(() -> {}));
       world.runFor(200);
@@ -139,7 +139,7 @@ final class LineRig {
   }
 
   /** Whether a blind covers a picture that was taken then. */
-  boolean doubtsPictureAt(long timeMs) {
+  public boolean doubtsPictureAt(long timeMs) {
     return squad.blinds().stream()
         .anyMatch(
             blind ->
@@ -148,11 +148,11 @@ final class LineRig {
                     && timeMs <= blind.value());
   }
 
-  List<Event> stored(EventType type) {
+  public List<Event> stored(EventType type) {
     return squad.events.values().stream().filter(event -> event.type() == type).toList();
   }
 
-  void assertAllClear() {
+  public void assertAllClear() {
     assertThat(verdicts()).isNotEmpty().allMatch(record -> record.answer() == Answer.CLEAR);
   }
 
@@ -172,7 +172,7 @@ final class LineRig {
   }
 
   /** The collection rule's records for what the squad holds, which must be sealed up to now. */
-  List<Verdict> verdicts() {
+  public List<Verdict> verdicts() {
     if (mission.endOf(squad.markers.lastKey() + 2) < world.wallMs()) {
       throw new AssertionError("the last marker is for window " + squad.markers.lastKey());
     }

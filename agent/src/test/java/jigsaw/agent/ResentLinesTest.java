@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import jigsaw.agent.repair.StandIns;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.check.Checker;
 import jigsaw.core.change.Amendment;
-import jigsaw.core.check.Checker;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Limit;

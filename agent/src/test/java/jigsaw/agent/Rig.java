@@ -6,6 +6,10 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import jigsaw.agent.clock.Boot;
+import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.clock.SteadyClock;
+import jigsaw.agent.mission.Member;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
@@ -26,7 +30,7 @@ import org.locationtech.jts.geom.GeometryFactory;
 /**
  * One robot and a {@link FakeSquad} in a simulated world. The mission has one cell, to the north.
  */
-final class Rig implements GroupListener {
+public final class Rig implements GroupListener {
   static final SigningKey KEY = new SigningKey(new byte[SigningKey.SEED_BYTES]);
   static final long WINDOW_MS = 10_000;
   static final Mission MISSION = mission("trial");
@@ -45,11 +49,11 @@ final class Rig implements GroupListener {
   private static final int LON_E7 = 100_000_000;
   private static final int CELL_EDGE_E7 = 500_000_000;
 
-  final World world;
-  final FakeSquad squad;
-  final Machine robot;
+  public final World world;
+  public final FakeSquad squad;
+  public final Machine robot;
   final RangeSet acknowledged = new RangeSet();
-  final List<Trouble> troubles = new ArrayList<>();
+  public final List<Trouble> troubles = new ArrayList<>();
   final List<Event> recorded = new ArrayList<>();
   int refusals;
   boolean inCell;
@@ -83,7 +87,7 @@ final class Rig implements GroupListener {
   private long slewedMs;
   private long slews;
 
-  Rig(long seed) {
+  public Rig(long seed) {
     this(seed, AgentSettings.DEFAULT);
   }
 
@@ -177,7 +181,7 @@ final class Rig implements GroupListener {
   }
 
   /** As a time daemon does, it moves the system clock and the monotonic one together. */
-  void slew(long byMs) {
+  public void slew(long byMs) {
     slewedMs += byMs;
     slews++;
     robot.stepClock(byMs);
@@ -232,13 +236,13 @@ final class Rig implements GroupListener {
   }
 
   /** Crosses the cell's edge, which is urgent. */
-  Event cross() {
+  public Event cross() {
     inCell = !inCell;
     return step();
   }
 
   /** Records twenty positions a second. */
-  void work(long forMs) {
+  public void work(long forMs) {
     for (long spentMs = 0; spentMs < forMs; spentMs += 50) {
       step();
       world.runFor(49);

@@ -6,9 +6,6 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.decide.Decider;
-import jigsaw.core.decide.Ownership;
-import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
@@ -18,6 +15,9 @@ import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.decide.Decider;
+import jigsaw.decide.coverage.Ownership;
+import jigsaw.summary.SquadFold;
 
 /** Judges what a {@link FakeSquad} holds with the cluster's fold and decider, by its markers. */
 final class SquadVerdicts implements EventSource {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
+import jigsaw.agent.clock.SteadyClock;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.EventType;
 import jigsaw.net.Authority;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import jigsaw.client.folder.KeyLog;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -190,7 +191,7 @@ public final class AgentKeyFiles {
   }
 
   /** Gives a key to each agent of a new cluster that has none. */
-  Mission issue(Mission mission, SecureRandom random) {
+  public Mission issue(Mission mission, SecureRandom random) {
     StringBuilder lines = new StringBuilder();
     List<AgentSpec> agents = new ArrayList<>();
     for (AgentSpec agent : mission.agents()) {

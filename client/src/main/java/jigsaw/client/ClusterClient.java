@@ -13,12 +13,14 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
-import jigsaw.core.region.WithheldMission;
+import jigsaw.client.reading.OnFirstUse;
+import jigsaw.client.reading.Polling;
+import jigsaw.client.reading.ShortLists;
+import jigsaw.core.scope.WithheldMission;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.text.Json;
-import jigsaw.files.trace.ExpiredLine;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
@@ -372,7 +374,7 @@ public final class ClusterClient {
   }
 
   /**
-   * Gives the consumer an agent's durable events in order, each once, as trace lines or an {@link
+   * Gives the consumer an agent's durable events in order, each once, as trace lines or an {@code
    * ExpiredLine}.
    *
    * @return false if they ended with {@link #LOG_AWAITED}
@@ -550,7 +552,7 @@ public final class ClusterClient {
         patience, () -> IntStream.range(0, placement().nodes().size()).boxed().toList());
   }
 
-  List<String> awaitServing(Duration patience, Supplier<List<Integer>> wanted) {
+  public List<String> awaitServing(Duration patience, Supplier<List<Integer>> wanted) {
     List<String> awaited = new ArrayList<>();
     boolean[] shown = {state.get().stamp().equals(HistoryStamp.NONE)};
     Polling.until(

@@ -15,18 +15,24 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.region.RegionMap;
+import jigsaw.api.region.SplitRecord;
+import jigsaw.client.folder.GivenRevocation;
+import jigsaw.client.folder.OperatorTokens;
+import jigsaw.client.folder.PartnerFile;
+import jigsaw.client.folder.PrometheusTargets;
+import jigsaw.client.folder.WholePlacement;
+import jigsaw.client.folder.Withdrawals;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.region.WithheldMission;
+import jigsaw.core.scope.WithheldMission;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
-import jigsaw.mission.atlas.Atlas;
-import jigsaw.mission.atlas.Descent;
-import jigsaw.mission.control.Configuration;
 import jigsaw.net.Authority;
 import jigsaw.net.FileDisk;
 import jigsaw.net.Pem;
@@ -35,7 +41,6 @@ import jigsaw.wire.Placement;
 import jigsaw.wire.agent.ToAgent;
 import jigsaw.wire.keys.KeyRing;
 import jigsaw.wire.keys.RevokedKeys;
-import jigsaw.wire.keys.SigningKey;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -48,7 +53,7 @@ import tools.jackson.databind.node.ObjectNode;
  * nodes. {@link #region} gives the same folder as that of one region alone.
  */
 public final class ClusterFolder extends SettingsFolder {
-  static final String AUTHORITY_KEY = "secrets/ca.key";
+  public static final String AUTHORITY_KEY = "secrets/ca.key";
   private static final String BROWSER_AUTHORITY = "browser-ca.pem";
   private static final String STAMP = "latest-stamp.txt";
   static final String PARTNER = "partner.bin";
@@ -76,11 +81,11 @@ public final class ClusterFolder extends SettingsFolder {
   /** If there is one, it is sent in place of both of the folder's own. */
   private final @Nullable Credential token;
 
-  ClusterFolder(Path path) {
+  public ClusterFolder(Path path) {
     this(path, "", null);
   }
 
-  ClusterFolder(Path path, String region, @Nullable Credential token) {
+  public ClusterFolder(Path path, String region, @Nullable Credential token) {
     super(path);
     this.token = token;
     this.region = region;
@@ -88,7 +93,7 @@ public final class ClusterFolder extends SettingsFolder {
 
   /** The regions that have nodes of their own; none if the cluster homes everything together. */
   public List<String> regions() {
-    return latestAtlas().names();
+    return latestRegionMap().names();
   }
 
   /** The region that this stands for, or empty for the whole cluster. */
@@ -121,7 +126,7 @@ public final class ClusterFolder extends SettingsFolder {
 
   /** Whether this is the whole of a regional cluster. */
   public boolean spansRegions() {
-    return region.isEmpty() && (has(ATLAS) || has(LATEST_ATLAS));
+    return region.isEmpty() && (has(REGION_MAP) || has(LATEST_REGION_MAP));
   }
 
   /** The same folder, for all regions. */
@@ -130,7 +135,7 @@ public final class ClusterFolder extends SettingsFolder {
   }
 
   @Override
-  Path fileOf(String name) {
+  public Path fileOf(String name) {
     return region.isEmpty() || !OF_EACH_REGION.contains(name)
         ? super.fileOf(name)
         : path().resolve("regions").resolve(fileName(region).replace(".", "%2E")).resolve(name);
@@ -144,14 +149,14 @@ public final class ClusterFolder extends SettingsFolder {
             parts().stream()
                 .map(part -> new Configuration(part.mission(), part.latestPlacement()))
                 .toList(),
-            atlas())
+            regionMap())
         : super.latestPlacement();
   }
 
   /** The nodes of {@link #latestPlacement}, found without reading any mission. */
-  List<Placement.Node> latestNodes() {
+  public List<Placement.Node> latestNodes() {
     return spansRegions()
-        ? WholePlacement.nodes(parts().stream().map(ClusterFolder::latestPlacement), atlas())
+        ? WholePlacement.nodes(parts().stream().map(ClusterFolder::latestPlacement), regionMap())
         : latestPlacement().nodes();
   }
 
@@ -186,16 +191,16 @@ public final class ClusterFolder extends SettingsFolder {
   }
 
   /**
-   * Gives each region that is new in the atlas its files. The atlas comes last, so it can be done
-   * again.
+   * Gives each region that is new in the region map its files. The region map comes last, so it can
+   * be done again.
    */
-  void split(Atlas told, Map<String, ClusterClient> sides) {
+  void split(RegionMap told, Map<String, ClusterClient> sides) {
     inTurn(
         () -> {
-          for (Atlas.Region entry : told.regions()) {
-            Descent descent = entry.descent();
-            if (descent != null && !regions().contains(entry.name())) {
-              ClusterFolder from = new ClusterFolder(path(), descent.taken().from(), token);
+          for (RegionMap.Region entry : told.regions()) {
+            SplitRecord splitRecord = entry.splitRecord();
+            if (splitRecord != null && !regions().contains(entry.name())) {
+              ClusterFolder from = new ClusterFolder(path(), splitRecord.taken().from(), token);
               ClusterFolder part = new ClusterFolder(path(), entry.name(), token);
               OF_EACH_REGION.stream()
                   .filter(from::has)
@@ -203,8 +208,8 @@ public final class ClusterFolder extends SettingsFolder {
             }
           }
           sides.forEach((name, side) -> new ClusterFolder(path(), name, token).keepSide(side));
-          keepPartners(latestAtlas().knowing(told));
-          write(LATEST_ATLAS, latestAtlas().knowing(told).encode());
+          keepPartners(latestRegionMap().knowing(told));
+          write(LATEST_REGION_MAP, latestRegionMap().knowing(told).encode());
           write(PrometheusTargets.FILE, PrometheusTargets.of(whole().latestNodes()));
         });
     sides.keySet().forEach(name -> new ClusterFolder(path(), name, token).updateNodeFolders());
@@ -226,10 +231,10 @@ public final class ClusterFolder extends SettingsFolder {
     inTurn(() -> write(HEARD_NODES, new ToAgent.Nodes(0, nodes).encode()));
   }
 
-  /** A robot gets only its own region's files, and so no atlas. */
-  void keepPartners(Atlas atlas) {
-    for (String name : atlas.names()) {
-      atlas
+  /** A robot gets only its own region's files, and so no region map. */
+  public void keepPartners(RegionMap regionMap) {
+    for (String name : regionMap.names()) {
+      regionMap
           .partnerOf(name)
           .map(PartnerFile::encode)
           .ifPresent(file -> new ClusterFolder(path(), name, token).write(PARTNER, file));
@@ -274,7 +279,7 @@ public final class ClusterFolder extends SettingsFolder {
     write(PLACEMENT, encoded.toBytes());
   }
 
-  /** Each agent's private key, by index, for {@link SigningKey#fromBase64}. */
+  /** Each agent's private key, by index, for {@code SigningKey.fromBase64}. */
   public List<String> agentSecrets() {
     return agentSecrets(enrolledMission().agents());
   }
@@ -299,7 +304,7 @@ public final class ClusterFolder extends SettingsFolder {
   }
 
   /** {@code order} adds what it has ended. */
-  void withdraw(UnaryOperator<Withdrawals> order) {
+  public void withdraw(UnaryOperator<Withdrawals> order) {
     if (!order.apply(Withdrawals.NONE).equals(Withdrawals.NONE) && Files.isWritable(path())) {
       inTurn(() -> write(WITHDRAWALS, order.apply(withdrawals()).encode()));
     }
@@ -378,7 +383,7 @@ public final class ClusterFolder extends SettingsFolder {
     forEachRegionIn(answer, (part, entry) -> part.catchUp(entry.path("revision").asLong()));
   }
 
-  void forEachRegionIn(JsonNode answer, BiConsumer<ClusterFolder, ObjectNode> task) {
+  public void forEachRegionIn(JsonNode answer, BiConsumer<ClusterFolder, ObjectNode> task) {
     if (answer.has("regions")) {
       answer
           .path("regions")
@@ -395,7 +400,7 @@ public final class ClusterFolder extends SettingsFolder {
   }
 
   /** An order that keeps nothing else here may be given from a folder that is read-only. */
-  void remember(HistoryStamp told) {
+  public void remember(HistoryStamp told) {
     if (told.isAfter(stamp()) && Files.isWritable(path())) {
       inTurn(() -> write(STAMP, stamp().orLater(told).text() + "\n"));
     }
@@ -476,12 +481,12 @@ public final class ClusterFolder extends SettingsFolder {
     }
   }
 
-  void useAdminToken(String token) {
+  public void useAdminToken(String token) {
     write(ADMIN_TOKEN, token + "\n");
   }
 
   /** Those that {@link #replaceTokens} has left, or is ordering now. */
-  List<String> unconfirmedAdminTokens() {
+  public List<String> unconfirmedAdminTokens() {
     return new FileDisk(path().resolve("secrets"))
         .list().stream()
             .filter(_ -> token == null)
@@ -547,7 +552,7 @@ public final class ClusterFolder extends SettingsFolder {
     return Files.isDirectory(pathOf(latestPlacement().nodes().get(node)));
   }
 
-  Path pathOf(Placement.Node node) {
+  public Path pathOf(Placement.Node node) {
     return path().resolve("nodes").resolve(node.name());
   }
 }

@@ -6,7 +6,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.region.WithheldMission;
+import jigsaw.core.scope.WithheldMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.wire.HistoryStamp;

@@ -1,5 +1,6 @@
 package jigsaw.client;
 
+import jigsaw.client.reading.ShortLists;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Roster;
 import tools.jackson.databind.node.ObjectNode;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import jigsaw.client.folder.OperatorTokens;
 import jigsaw.files.text.InputException;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;

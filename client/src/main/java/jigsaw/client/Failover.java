@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Puts a request to one node after another until one answers it. */
-final class Failover {
+public final class Failover {
   private static final long PAUSE_MS = 200;
 
   /** Long enough for a new leader to be elected. */
@@ -34,11 +34,11 @@ final class Failover {
   private volatile int favourite = NOBODY;
 
   /** One try at one node. */
-  interface Attempt<T> {
+  public interface Attempt<T> {
     T at(int node) throws IOException;
   }
 
-  Failover(NodeRequests requests) {
+  public Failover(NodeRequests requests) {
     this.requests = requests;
   }
 
@@ -53,7 +53,7 @@ final class Failover {
    * @param likeliest nodes to try before the others
    * @throws UnreachableException with each node's reason, if none answers
    */
-  <T> T ask(List<Integer> likeliest, Attempt<T> attempt) {
+  public <T> T ask(List<Integer> likeliest, Attempt<T> attempt) {
     return ask(likeliest, PATIENCE, attempt);
   }
 

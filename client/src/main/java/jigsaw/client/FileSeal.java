@@ -6,11 +6,11 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import jigsaw.api.configuration.FirstPlacement;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Checksums;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.spec.MissionCodec;
-import jigsaw.mission.control.FirstPlacement;
 
 /**
  * The checksum at the end of a folder's file. It travels with a file that is copied alone, and lies
@@ -31,7 +31,7 @@ enum FileSeal {
 
   /**
    * Empty for a file that people edit or other programs read, and for one whose damage can only
-   * fail a check: a key or a token. {@link PartnerFile} has a seal of its own.
+   * fail a check: a key or a token. {@code PartnerFile} has a seal of its own.
    */
   static Optional<FileSeal> of(String name) {
     if (name.matches(

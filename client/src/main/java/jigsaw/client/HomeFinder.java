@@ -11,10 +11,10 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import jigsaw.core.change.MissionItem;
-import jigsaw.core.region.MissionParts;
+import jigsaw.core.scope.MissionParts;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
 import jigsaw.files.text.InputException;
 import jigsaw.wire.Placement;
 

@@ -6,6 +6,7 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
+import jigsaw.client.folder.OperatorTokens;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -37,7 +38,7 @@ public record JoinToken(String secret, ClusterTrust trust, List<Placement.Node> 
   }
 
   private static Stream<Placement.Node> somePartnersOf(ClusterFolder home) {
-    return NewRegions.atlasKnownTo(home).knowerOf(home.region()).stream()
+    return NewRegions.regionMapKnownTo(home).knowerOf(home.region()).stream()
         .flatMap(partner -> partner.nodes().stream())
         .filter(node -> !node.isRevoked())
         .limit(MAX_PARTNERS);

@@ -7,6 +7,8 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import jigsaw.client.folder.OperatorTokens;
+import jigsaw.client.folder.PartnerFile;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.files.text.InputException;

@@ -4,9 +4,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import jigsaw.api.region.RegionMap;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.text.InputException;
-import jigsaw.mission.atlas.Atlas;
 import jigsaw.wire.Placement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +32,9 @@ public final class NewRegions {
    * @throws UnreachableException if a side of some split is away, or the split has not ended
    */
   public static void keep(ClusterFolder folder) {
-    Atlas told = atlasKnownTo(folder);
+    RegionMap told = regionMapKnownTo(folder);
     Map<String, ClusterClient> sides = new TreeMap<>();
-    for (Atlas.Region entry : told.regions()) {
+    for (RegionMap.Region entry : told.regions()) {
       if (!folder.regions().contains(entry.name())
           || !folder.regions().containsAll(told.splitOffFrom(entry.name()))) {
         ClusterClient side =
@@ -59,7 +59,7 @@ public final class NewRegions {
   }
 
   /** A reader can do without, and its folder may be read-only. */
-  static void tryToKeep(ClusterFolder folder) {
+  public static void tryToKeep(ClusterFolder folder) {
     try {
       keep(folder);
     } catch (UnreachableException | RefusedException | InputException | UncheckedIOException e) {
@@ -68,16 +68,16 @@ public final class NewRegions {
   }
 
   /** As the nodes that the folder stands for know it now. */
-  public static Atlas atlasKnownTo(ClusterFolder folder) {
-    return atlasIn(atlasOf(folder));
+  public static RegionMap regionMapKnownTo(ClusterFolder folder) {
+    return regionMapIn(regionMapOf(folder));
   }
 
-  static Atlas atlasIn(JsonNode document) {
-    return Atlas.decode(document.path("atlas").binaryValue());
+  public static RegionMap regionMapIn(JsonNode document) {
+    return RegionMap.decode(document.path("atlas").binaryValue());
   }
 
-  /** The document of {@code /v1/atlas}. */
-  static JsonNode atlasOf(ClusterFolder folder) {
+  /** The document of {@code /v1/regionMap}. */
+  public static JsonNode regionMapOf(ClusterFolder folder) {
     NodeRequests requests =
         new NodeRequests(
             folder.latestPlacement().nodes(), folder.trust().sslContext(), folder.forReading());

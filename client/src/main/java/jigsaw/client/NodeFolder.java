@@ -11,15 +11,17 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
-import jigsaw.consensus.GroupSettings;
+import jigsaw.api.configuration.ControlSettings;
+import jigsaw.api.configuration.Lineage;
+import jigsaw.client.folder.NodeHeap;
+import jigsaw.client.folder.OperatorTokens;
 import jigsaw.core.bytes.Release;
 import jigsaw.files.text.InputException;
-import jigsaw.mission.control.ControlSettings;
-import jigsaw.mission.control.Lineage;
 import jigsaw.net.Authority;
 import jigsaw.net.NodeIdentity;
 import jigsaw.net.OwnCertificate;
 import jigsaw.net.Pem;
+import jigsaw.wire.GroupSettings;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +112,7 @@ public final class NodeFolder extends SettingsFolder {
     return folder;
   }
 
-  static NodeFolder create(
+  public static NodeFolder create(
       Path path,
       Placement.Node node,
       Authority authority,

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
+import jigsaw.client.reading.Problems;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.text.Json;

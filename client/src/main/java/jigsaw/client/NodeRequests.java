@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
+import jigsaw.client.folder.OperatorTokens;
+import jigsaw.client.reading.AnyAddressSockets;
+import jigsaw.client.reading.ControlLine;
 import jigsaw.files.text.Json;
 import jigsaw.wire.Placement;
 import tools.jackson.core.JacksonException;
@@ -31,7 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Blocking requests to one node at a time. It uses the JDK's older client because only that one can
  * time out in the middle of a body, which is how a paused node shows itself.
  */
-final class NodeRequests {
+public final class NodeRequests {
   private static final int CONNECT_TIMEOUT_MS = 2_000;
 
   /** Every stream sends a heartbeat about once a second. */
@@ -68,7 +71,7 @@ final class NodeRequests {
   private final String region;
   private final List<Integer> preferred;
 
-  NodeRequests(List<Placement.Node> nodes, SSLContext trust, Credential token) {
+  public NodeRequests(List<Placement.Node> nodes, SSLContext trust, Credential token) {
     this(
         nodes,
         new AnyAddressSockets(trust.getSocketFactory(), InetAddress::getAllByName),
@@ -99,7 +102,7 @@ final class NodeRequests {
     return new NodeRequests(later, sockets, token, region, preferred);
   }
 
-  NodeRequests with(Credential otherToken) {
+  public NodeRequests with(Credential otherToken) {
     return new NodeRequests(nodes, sockets, otherToken, region, preferred);
   }
 
@@ -142,7 +145,7 @@ final class NodeRequests {
   }
 
   /** A path under /v1 and its query, from names and values in turn. Empty values are left out. */
-  static String target(String path, String... parameters) {
+  public static String target(String path, String... parameters) {
     StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
     for (int i = 0; i < parameters.length; i += 2) {
       if (!parameters[i + 1].isEmpty()) {
@@ -158,15 +161,15 @@ final class NodeRequests {
   }
 
   /** One JSON document, which the node may take some seconds to make. */
-  ObjectNode get(int node, String target) throws IOException {
+  public ObjectNode get(int node, String target) throws IOException {
     return documentIn(open(node, target));
   }
 
-  ObjectNode post(int node, String target, ObjectNode body) throws IOException {
+  public ObjectNode post(int node, String target, ObjectNode body) throws IOException {
     return documentIn(linesOf(postForBytes(node, target, body)));
   }
 
-  InputStream postForBytes(int node, String target, ObjectNode body) throws IOException {
+  public InputStream postForBytes(int node, String target, ObjectNode body) throws IOException {
     HttpsURLConnection http = connection(node, target);
     http.setDoOutput(true);
     http.setRequestProperty("Content-Type", "application/json");
@@ -275,11 +278,11 @@ final class NodeRequests {
   }
 
   /** Why a node gave no answer, for a person. */
-  String describe(int node, IOException failure) {
+  public String describe(int node, IOException failure) {
     return nodes.get(node).name() + ": " + reason(failure);
   }
 
-  static String reason(IOException failure) {
+  public static String reason(IOException failure) {
     return Objects.requireNonNullElse(failure.getMessage(), failure.getClass().getSimpleName());
   }
 

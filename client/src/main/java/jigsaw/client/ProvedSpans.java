@@ -8,8 +8,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The field of a packed feed's heartbeat by which a node gives its reader the argument of {@link
- * ShownProofs#narrowSpansTo}.
+ * The field of a packed feed's heartbeat by which a node gives its reader the argument of {@code
+ * ShownProofs.narrowSpansTo}.
  */
 public final class ProvedSpans {
   private static final String FIELD = "proved";

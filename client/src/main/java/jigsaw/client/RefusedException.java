@@ -15,7 +15,7 @@ public final class RefusedException extends RuntimeException {
     this.status = status;
   }
 
-  boolean isOfToken() {
+  public boolean isOfToken() {
     return status == HttpURLConnection.HTTP_UNAUTHORIZED;
   }
 

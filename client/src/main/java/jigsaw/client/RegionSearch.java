@@ -9,8 +9,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import jigsaw.core.region.Ground;
-import jigsaw.mission.atlas.Atlas;
+import jigsaw.api.region.RegionMap;
+import jigsaw.client.reading.Polling;
+import jigsaw.core.scope.Territory;
 import jigsaw.wire.Placement;
 
 /**
@@ -19,8 +20,8 @@ import jigsaw.wire.Placement;
 public final class RegionSearch {
   private RegionSearch() {}
 
-  /** The region's entry in the first atlas that has other nodes for it than {@code known}. */
-  static Optional<Atlas.Region> find(ClusterFolder region, Placement known) {
+  /** The region's entry in the first region map that has other nodes for it than {@code known}. */
+  static Optional<RegionMap.Region> find(ClusterFolder region, Placement known) {
     return entries(region)
         .filter(
             told ->
@@ -29,15 +30,15 @@ public final class RegionSearch {
   }
 
   /** The latest entry that the folder, or any other region that answers, has for it. */
-  public static Atlas.Region latest(ClusterFolder region) {
+  public static RegionMap.Region latest(ClusterFolder region) {
     return entries(region)
         .reduce(
-            region.latestAtlas().region(region.region()).orElseThrow(),
+            region.latestRegionMap().region(region.region()).orElseThrow(),
             (one, other) -> other.isAfter(one) ? other : one);
   }
 
   /** All nodes are asked at once, and their answers come as they arrive. */
-  private static Stream<Atlas.Region> entries(ClusterFolder region) {
+  private static Stream<RegionMap.Region> entries(ClusterFolder region) {
     List<Placement.Node> others =
         region.whole().parts().stream()
             .filter(other -> !other.region().equals(region.region()))
@@ -46,14 +47,16 @@ public final class RegionSearch {
             .toList();
     NodeRequests requests =
         new NodeRequests(others, region.trust().sslContext(), region.forReading());
-    BlockingQueue<Optional<Atlas.Region>> answers = new LinkedBlockingQueue<>();
+    BlockingQueue<Optional<RegionMap.Region>> answers = new LinkedBlockingQueue<>();
     for (int node : IntStream.range(0, others.size()).toArray()) {
-      Thread.startVirtualThread(() -> answers.add(atlasAt(requests, node).region(region.region())));
+      Thread.startVirtualThread(
+          () -> answers.add(regionMapAt(requests, node).region(region.region())));
     }
     return others.stream().flatMap(_ -> next(answers).stream());
   }
 
-  private static Optional<Atlas.Region> next(BlockingQueue<Optional<Atlas.Region>> answers) {
+  private static Optional<RegionMap.Region> next(
+      BlockingQueue<Optional<RegionMap.Region>> answers) {
     try {
       return answers.take();
     } catch (InterruptedException _) {
@@ -90,19 +93,19 @@ public final class RegionSearch {
     }
   }
 
-  private static boolean keepIfServing(ClusterFolder region, Atlas.Region entry) {
-    region.remember(new Atlas(List.of(entry), Ground.NONE));
+  private static boolean keepIfServing(ClusterFolder region, RegionMap.Region entry) {
+    region.remember(new RegionMap(List.of(entry), Territory.NONE));
     region.remember(
         new ClusterClient(region).at(entry.nodes()).refreshed().requireConfirmed().placement());
     return true;
   }
 
-  private static Atlas atlasAt(NodeRequests requests, int node) {
+  private static RegionMap regionMapAt(NodeRequests requests, int node) {
     try {
-      return Atlas.decode(
+      return RegionMap.decode(
           requests.get(node, NodeRequests.target("atlas")).path("atlas").binaryValue());
     } catch (IOException | RuntimeException _) {
-      return Atlas.NONE;
+      return RegionMap.NONE;
     }
   }
 }

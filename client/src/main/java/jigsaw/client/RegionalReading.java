@@ -10,13 +10,13 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.api.region.RegionMap;
 import jigsaw.core.region.SliceUnion;
-import jigsaw.core.region.WithheldMission;
+import jigsaw.core.scope.WithheldMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.text.InputException;
-import jigsaw.mission.atlas.Atlas;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.KeyRing;
@@ -52,7 +52,7 @@ final class RegionalReading {
    */
   ClusterState stateOf(JsonNode rows, NodeRequests requests, Failover failover) {
     List<JsonNode> regions = rows.valueStream().toList();
-    List<String> founders = folder.atlas().names();
+    List<String> founders = folder.regionMap().names();
     Predicate<JsonNode> asFounded =
         row -> row.path("version").asInt() <= 1 && founders.contains(row.path("region").asString());
     long revision = 1 + regions.stream().mapToLong(row -> row.path("version").asLong()).sum();
@@ -113,18 +113,20 @@ final class RegionalReading {
   JsonNode regionsFrom(NodeRequests requests, int node, String place) throws IOException {
     JsonNode told = requests.get(node, requests.scoped("regions", "place", place));
     if (hasMissedASplit(
-        requests.nodes().get(node).name(), NewRegions.atlasIn(told), folder.latestAtlas())) {
+        requests.nodes().get(node).name(),
+        NewRegions.regionMapIn(told),
+        folder.latestRegionMap())) {
       throw new IOException("its data is from before 'cluster add-region'");
     }
     return told;
   }
 
   /** Another region's split does not count, since a node may be cut off from that. */
-  static boolean hasMissedASplit(String node, Atlas told, Atlas known) {
+  static boolean hasMissedASplit(String node, RegionMap told, RegionMap known) {
     return known.regions().stream()
         .filter(home -> home.nodes().stream().anyMatch(one -> one.name().equals(node)))
-        .map(Atlas.Region::name)
-        .anyMatch(home -> told.descentsOf(home).count() < known.descentsOf(home).count());
+        .map(RegionMap.Region::name)
+        .anyMatch(home -> told.splitRecordsOf(home).count() < known.splitRecordsOf(home).count());
   }
 
   /** The nodes that are known keep their indexes. */
@@ -132,7 +134,7 @@ final class RegionalReading {
     Map<String, Placement.Node> nodes = new LinkedHashMap<>();
     Stream.concat(
             requests.nodes().stream(),
-            Atlas.decode(regions.path("atlas").binaryValue()).regions().stream()
+            RegionMap.decode(regions.path("atlas").binaryValue()).regions().stream()
                 .flatMap(region -> region.nodes().stream()))
         .filter(node -> !node.hasDeparted())
         .forEach(

@@ -18,7 +18,7 @@ final class SealNotice {
     if (isOn(name, content)) {
       return content;
     }
-    if (name.endsWith(SettingsFolder.ATLAS)) {
+    if (name.endsWith(SettingsFolder.REGION_MAP)) {
       return new ByteWriter().raw(FIELD).raw(content).toBytes();
     }
     if (!beginsWithNumber(name)) {
@@ -33,9 +33,9 @@ final class SealNotice {
         .toBytes();
   }
 
-  /** An atlas counts too if it ends within the notice, since none is empty. */
+  /** A region map counts too if it ends within the notice, since none is empty. */
   static boolean isOn(String name, byte[] file) {
-    if (name.endsWith(SettingsFolder.ATLAS)) {
+    if (name.endsWith(SettingsFolder.REGION_MAP)) {
       int length = Math.min(file.length, FIELD.length);
       return Arrays.equals(file, 0, length, FIELD, 0, length);
     }

@@ -16,6 +16,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.configuration.FirstPlacement;
+import jigsaw.api.region.RegionMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -23,9 +26,6 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.files.text.InputException;
 import jigsaw.host.Disk;
-import jigsaw.mission.atlas.Atlas;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.FirstPlacement;
 import jigsaw.net.ClusterTrust;
 import jigsaw.net.FileDisk;
 import jigsaw.wire.Placement;
@@ -37,15 +37,15 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
   static final String MISSION = "mission.bin";
   static final String PLACEMENT = "placement.bin";
   static final String LATEST_PLACEMENT = "latest-placement.bin";
-  static final String ATLAS = "atlas.bin";
-  static final String LATEST_ATLAS = "latest-atlas.bin";
+  public static final String REGION_MAP = "atlas.bin";
+  static final String LATEST_REGION_MAP = "latest-atlas.bin";
   static final String REVOKED_KEYS = "revoked-keys.bin";
   private static final String COPY = ".copy";
   private static final String LOCK = "latest-placement.lock";
-  static final String AUTHORITY = "ca.pem";
+  public static final String AUTHORITY = "ca.pem";
   static final String ADMIN_TOKEN = "secrets/admin.token";
-  static final String ADMIN_DIGEST = "secrets/admin.sha256";
-  static final String READ_TOKEN = "secrets/read.token";
+  public static final String ADMIN_DIGEST = "secrets/admin.sha256";
+  public static final String READ_TOKEN = "secrets/read.token";
 
   private final Path path;
 
@@ -82,18 +82,20 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
   }
 
   /** The regions that the cluster was made with. */
-  public Atlas atlas() {
-    return has(ATLAS) ? read(ATLAS, Atlas::decode) : Atlas.NONE;
+  public RegionMap regionMap() {
+    return has(REGION_MAP) ? read(REGION_MAP, RegionMap::decode) : RegionMap.NONE;
   }
 
   /** The same, with the latest nodes and epochs that this folder has heard of. */
-  public Atlas latestAtlas() {
-    return has(LATEST_ATLAS) ? read(LATEST_ATLAS, Atlas::decode) : atlas();
+  public RegionMap latestRegionMap() {
+    return has(LATEST_REGION_MAP) ? read(LATEST_REGION_MAP, RegionMap::decode) : regionMap();
   }
 
   /** The configuration that the cluster, or this region of it, was made with. */
   public Configuration firstConfiguration() {
-    return read(PLACEMENT, FirstPlacement::decode).configuration(mission()).withAtlas(atlas());
+    return read(PLACEMENT, FirstPlacement::decode)
+        .configuration(mission())
+        .withRegionMap(regionMap());
   }
 
   /** The last placement that was written here: where to find the nodes. */
@@ -117,9 +119,9 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
   }
 
   /** The placement comes last, because it marks the folder as complete. */
-  final void writeFirst(Configuration first) {
-    if (first.atlas().isRegional()) {
-      write(ATLAS, first.atlas().encode());
+  public final void writeFirst(Configuration first) {
+    if (first.regionMap().isRegional()) {
+      write(REGION_MAP, first.regionMap().encode());
     }
     write(MISSION, MissionCodec.encode(first.mission()));
     write(PLACEMENT, FirstPlacement.of(first).encode());
@@ -136,9 +138,9 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
     return has(REVOKED_KEYS) ? read(REVOKED_KEYS, RevokedKeys::decode) : RevokedKeys.NONE;
   }
 
-  public void remember(Atlas told) {
-    if (!latestAtlas().knowing(told).equals(latestAtlas())) {
-      inTurn(() -> write(LATEST_ATLAS, latestAtlas().knowing(told).encode()));
+  public void remember(RegionMap told) {
+    if (!latestRegionMap().knowing(told).equals(latestRegionMap())) {
+      inTurn(() -> write(LATEST_REGION_MAP, latestRegionMap().knowing(told).encode()));
     }
   }
 
@@ -171,19 +173,19 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
     return readText(READ_TOKEN, String::strip);
   }
 
-  Path fileOf(String name) {
+  public Path fileOf(String name) {
     return path.resolve(name);
   }
 
-  final boolean has(String name) {
+  public final boolean has(String name) {
     return Files.exists(fileOf(name));
   }
 
-  final <T> T readText(String name, Function<String, T> parse) {
+  public final <T> T readText(String name, Function<String, T> parse) {
     return read(name, bytes -> parse.apply(new String(bytes, StandardCharsets.UTF_8)));
   }
 
-  final <T> T read(String name, Function<byte[], T> parse) {
+  public final <T> T read(String name, Function<byte[], T> parse) {
     Path file = fileOf(name);
     try {
       return parse.apply(contentOf(name));
@@ -273,12 +275,12 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
     return this instanceof NodeFolder;
   }
 
-  final void write(String name, String text) {
+  public final void write(String name, String text) {
     write(name, text.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Durable on return. What lies under {@code secrets/} is for the folder's owner alone. */
-  final void write(String name, byte[] content) {
+  public final void write(String name, byte[] content) {
     Optional<byte[]> sealed = FileSeal.of(name).map(seal -> seal.seal(name, content));
     if (sealed.isPresent() && keepsCopies()) {
       store(name + COPY, sealed.get());

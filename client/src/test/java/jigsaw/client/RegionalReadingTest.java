@@ -4,20 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
-import jigsaw.core.region.Ground;
-import jigsaw.core.region.Secession;
-import jigsaw.mission.atlas.Atlas;
-import jigsaw.mission.atlas.Descent;
+import jigsaw.api.region.RegionMap;
+import jigsaw.api.region.SplitRecord;
+import jigsaw.core.region.SplitTerritory;
+import jigsaw.core.scope.Territory;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
 
 class RegionalReadingTest {
-  private final Atlas before = new Atlas(List.of(region("north"), region("far")), Ground.NONE);
-  private final Atlas after =
+  private final RegionMap before =
+      new RegionMap(List.of(region("north"), region("far")), Territory.NONE);
+  private final RegionMap after =
       before.knowing(
-          new Atlas(
+          new RegionMap(
               List.of(
-                  new Atlas.Region(
+                  new RegionMap.Region(
                       "south",
                       region("south").nodes(),
                       2,
@@ -25,25 +26,26 @@ class RegionalReadingTest {
                       0,
                       "south",
                       0,
-                      new Descent(
-                          new Secession("north", List.of("south"), List.of(), List.of(), List.of()),
+                      new SplitRecord(
+                          new SplitTerritory(
+                              "north", List.of("south"), List.of(), List.of(), List.of()),
                           false,
                           1,
                           1))),
-              Ground.NONE));
+              Territory.NONE));
 
   @Test
   void onlyANodeThatLacksItsOwnRegionsSplitIsPassedOver() {
     assertThat(Stream.of("north-1", "far-1"))
         .filteredOn(node -> RegionalReading.hasMissedASplit(node, before, after))
         .containsExactly("north-1");
-    assertThat(RegionalReading.hasMissedASplit("north-1", Atlas.NONE, after)).isTrue();
+    assertThat(RegionalReading.hasMissedASplit("north-1", RegionMap.NONE, after)).isTrue();
     assertThat(RegionalReading.hasMissedASplit("north-1", after, after)).isFalse();
     assertThat(RegionalReading.hasMissedASplit("north-1", after, before)).isFalse();
   }
 
-  private static Atlas.Region region(String name) {
-    return new Atlas.Region(
+  private static RegionMap.Region region(String name) {
+    return new RegionMap.Region(
         name, List.of(new Placement.Node(name + "-1", "s", name, 1, 2, 3)), 1, "", 0, name);
   }
 }

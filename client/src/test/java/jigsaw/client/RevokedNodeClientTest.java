@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.util.List;
 import javax.net.ssl.SSLContext;
+import jigsaw.client.folder.OperatorTokens;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
 

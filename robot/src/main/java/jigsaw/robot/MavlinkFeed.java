@@ -28,14 +28,14 @@ import jigsaw.agent.Receipt;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.files.text.FileProblem;
-import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.LiveVehicle;
-import jigsaw.robot.mavlink.PacketStream;
-import jigsaw.robot.mavlink.Question;
-import jigsaw.robot.mavlink.Signing;
-import jigsaw.robot.mavlink.StatusRequests;
 import jigsaw.robot.mavlink.Tlog;
-import jigsaw.robot.mavlink.UnjudgedFrames;
+import jigsaw.robot.mavlink.packet.Frame;
+import jigsaw.robot.mavlink.packet.PacketStream;
+import jigsaw.robot.mavlink.packet.Question;
+import jigsaw.robot.mavlink.packet.Signing;
+import jigsaw.robot.mavlink.packet.StatusRequests;
+import jigsaw.robot.mavlink.packet.UnjudgedFrames;
 import org.jspecify.annotations.Nullable;
 
 /** Records one vehicle's MAVLink messages, each at the time that the vehicle gives it. */

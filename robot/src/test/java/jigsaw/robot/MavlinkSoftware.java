@@ -9,8 +9,8 @@ import java.util.random.RandomGenerator;
 import jigsaw.agent.SimAgent;
 import jigsaw.robot.RobotTruth.Action;
 import jigsaw.robot.RobotTruth.Film;
-import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.LiveVehicle;
+import jigsaw.robot.mavlink.packet.Frame;
 import org.jspecify.annotations.Nullable;
 
 /** A vehicle that goes on whatever its agent does, and the link between the two. */

@@ -24,8 +24,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import jigsaw.core.log.Event;
 import jigsaw.robot.mavlink.Camera;
-import jigsaw.robot.mavlink.Frame;
-import jigsaw.robot.mavlink.Question;
+import jigsaw.robot.mavlink.packet.Frame;
+import jigsaw.robot.mavlink.packet.Question;
 import org.jspecify.annotations.Nullable;
 
 /** An autopilot and a camera, which give their state only when they are asked. */

@@ -3,7 +3,7 @@ package jigsaw.robot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import jigsaw.core.check.Checker;
+import jigsaw.check.Checker;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;

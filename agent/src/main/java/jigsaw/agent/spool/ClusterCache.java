@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.region.BriefingUpdate;
+import jigsaw.core.scope.BriefingUpdate;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
@@ -39,7 +39,7 @@ public final class ClusterCache {
   private HistoryStamp stamp = HistoryStamp.NONE;
 
   /** It is not stored, since it changes every second. */
-  private HistoryStamp pulse = HistoryStamp.NONE;
+  private HistoryStamp progressToken = HistoryStamp.NONE;
 
   private ToAgent.@Nullable Partner partner;
 
@@ -104,13 +104,13 @@ public final class ClusterCache {
     return stamp;
   }
 
-  public HistoryStamp pulse() {
-    return pulse;
+  public HistoryStamp progressToken() {
+    return progressToken;
   }
 
   public void keep(HistoryStamp told) {
-    if (told.isPulse()) {
-      pulse = told.givenMs() > pulse.givenMs() ? told : pulse;
+    if (told.isProgressToken()) {
+      progressToken = told.givenMs() > progressToken.givenMs() ? told : progressToken;
     } else if (told.isAfter(stamp)) {
       stamp = told;
       store();

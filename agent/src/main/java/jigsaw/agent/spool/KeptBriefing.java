@@ -6,7 +6,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.change.MissionUpdate;
-import jigsaw.core.region.BriefingUpdate.Known;
+import jigsaw.core.scope.BriefingUpdate.Known;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Disk;
 

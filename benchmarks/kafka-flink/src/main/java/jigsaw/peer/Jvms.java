@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import jigsaw.swarm.bench.Processes;
+import jigsaw.swarm.bench.machine.Processes;
 
 /** The peer's processes, by name. Each logs to a file of that name in the run's folder. */
 final class Jvms {

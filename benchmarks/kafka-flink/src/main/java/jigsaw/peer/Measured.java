@@ -2,8 +2,8 @@ package jigsaw.peer;
 
 import java.util.List;
 import jigsaw.judge.Run;
-import jigsaw.swarm.bench.FaultEvent;
-import jigsaw.swarm.bench.Usage;
+import jigsaw.swarm.bench.machine.FaultEvent;
+import jigsaw.swarm.bench.machine.Usage;
 import jigsaw.swarm.generate.Scenario;
 
 /**

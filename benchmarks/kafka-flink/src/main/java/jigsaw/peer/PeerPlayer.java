@@ -15,7 +15,7 @@ import jigsaw.files.trace.TraceSource;
 import jigsaw.peer.job.Pack;
 import jigsaw.peer.job.Round;
 import jigsaw.peer.job.Rules;
-import jigsaw.swarm.bench.Clock;
+import jigsaw.swarm.bench.machine.Clock;
 import jigsaw.swarm.generate.Scenario;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;

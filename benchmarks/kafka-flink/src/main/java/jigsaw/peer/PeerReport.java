@@ -20,7 +20,7 @@ import jigsaw.swarm.bench.Spread;
 import jigsaw.swarm.bench.Truth;
 import jigsaw.swarm.bench.Waits;
 import jigsaw.swarm.generate.Scenario;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Workload;
 
 /** Judges a run, and gives its figures as {@code jigsaw bench} does, with the headlines last. */
 final class PeerReport {

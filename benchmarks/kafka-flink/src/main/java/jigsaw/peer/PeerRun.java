@@ -17,11 +17,11 @@ import jigsaw.core.spec.Roster;
 import jigsaw.judge.Run;
 import jigsaw.peer.job.FlinkJob;
 import jigsaw.peer.job.Round;
-import jigsaw.swarm.bench.Clock;
-import jigsaw.swarm.bench.FaultEvent;
-import jigsaw.swarm.bench.Usage;
+import jigsaw.swarm.bench.machine.Clock;
+import jigsaw.swarm.bench.machine.FaultEvent;
+import jigsaw.swarm.bench.machine.Usage;
 import jigsaw.swarm.generate.Scenario;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Workload;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 

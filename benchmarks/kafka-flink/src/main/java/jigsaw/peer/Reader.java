@@ -11,7 +11,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.Run;
 import jigsaw.peer.job.Clients;
 import jigsaw.peer.job.Round;
-import jigsaw.swarm.bench.Clock;
+import jigsaw.swarm.bench.machine.Clock;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;

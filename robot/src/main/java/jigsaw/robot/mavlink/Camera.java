@@ -3,6 +3,7 @@ package jigsaw.robot.mavlink;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import jigsaw.robot.mavlink.packet.Frame;
 
 /**
  * A camera, as its operator declares it.

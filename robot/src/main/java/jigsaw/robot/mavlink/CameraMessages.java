@@ -40,6 +40,7 @@ import jigsaw.robot.mavlink.CameraReport.Shutter;
 import jigsaw.robot.mavlink.CameraReport.State;
 import jigsaw.robot.mavlink.CameraReport.Total;
 import jigsaw.robot.mavlink.CameraReport.Word;
+import jigsaw.robot.mavlink.packet.Frame;
 
 /** Reads the many ways in which autopilots and cameras tell of imagery. */
 final class CameraMessages {

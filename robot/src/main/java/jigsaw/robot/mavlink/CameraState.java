@@ -11,6 +11,8 @@ import jigsaw.robot.mavlink.CameraReport.Order;
 import jigsaw.robot.mavlink.CameraReport.State;
 import jigsaw.robot.mavlink.CameraReport.Total;
 import jigsaw.robot.mavlink.CameraReport.Word;
+import jigsaw.robot.mavlink.packet.Frame;
+import jigsaw.robot.mavlink.packet.PacketNumbers;
 
 /**
  * One camera, under the rule for all: it is idle only while each of its activities is ruled out, or

@@ -12,6 +12,8 @@ import jigsaw.robot.mavlink.CameraReport.Order;
 import jigsaw.robot.mavlink.CameraReport.State;
 import jigsaw.robot.mavlink.CameraReport.Total;
 import jigsaw.robot.mavlink.CameraReport.Word;
+import jigsaw.robot.mavlink.packet.DatedFrame;
+import jigsaw.robot.mavlink.packet.Frame;
 
 /**
  * A vehicle's cameras. It passes each report to the one that it concerns, and records as doubt all

@@ -12,6 +12,9 @@ import java.util.TreeMap;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.robot.mavlink.packet.DatedFrame;
+import jigsaw.robot.mavlink.packet.Frame;
+import jigsaw.robot.mavlink.packet.PacketNumbers;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -21,6 +21,8 @@ import jigsaw.robot.mavlink.CameraReport.Shutter;
 import jigsaw.robot.mavlink.CameraReport.State;
 import jigsaw.robot.mavlink.CameraReport.Total;
 import jigsaw.robot.mavlink.CameraReport.Word;
+import jigsaw.robot.mavlink.packet.DatedFrame;
+import jigsaw.robot.mavlink.packet.Frame;
 
 /** Turns what a vehicle's cameras report into collections, where and when they were made. */
 final class Imagery {

@@ -10,7 +10,11 @@ import java.util.stream.Stream;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
+import jigsaw.robot.mavlink.packet.DatedFrame;
+import jigsaw.robot.mavlink.packet.Frame;
+import jigsaw.robot.mavlink.packet.Question;
+import jigsaw.robot.mavlink.packet.Timeline;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,6 +12,10 @@ import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.files.text.Times;
+import jigsaw.robot.mavlink.packet.BootClock;
+import jigsaw.robot.mavlink.packet.DatedFrame;
+import jigsaw.robot.mavlink.packet.Frame;
+import jigsaw.robot.mavlink.packet.Timeline;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import jigsaw.robot.mavlink.CameraReport.Counter;
 import jigsaw.robot.mavlink.CameraReport.Picture;
+import jigsaw.robot.mavlink.packet.Frame;
 
 /** Follows a vehicle's picture numbers, to find its repeats and the pictures that went unheard. */
 final class PictureCounts {

@@ -24,6 +24,8 @@ import jigsaw.files.text.Durations;
 import jigsaw.files.text.FileProblem;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Times;
+import jigsaw.robot.mavlink.packet.Frame;
+import jigsaw.robot.mavlink.packet.Signing;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -17,6 +17,11 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.Height;
 import jigsaw.core.spec.Tolerance;
+import jigsaw.robot.mavlink.packet.BootClock;
+import jigsaw.robot.mavlink.packet.DatedFrame;
+import jigsaw.robot.mavlink.packet.Frame;
+import jigsaw.robot.mavlink.packet.Question;
+import jigsaw.robot.mavlink.packet.ReplayCheck;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one MAVLink system's dated frames into events, which need not come in order. */

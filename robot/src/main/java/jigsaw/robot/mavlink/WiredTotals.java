@@ -2,6 +2,7 @@ package jigsaw.robot.mavlink;
 
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.robot.mavlink.packet.Frame;
 
 /**
  * Adds up the totals of the cameras that are wired to an autopilot. ArduPilot answers for each in

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.robot.mavlink.packet.Frame;
 import org.junit.jupiter.api.Test;
 
 /** An autopilot sends a position every 100 ms, and a camera a heartbeat at each half past. */

@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.robot.mavlink.packet.Frame;
 
 /**
  * A vehicle that flies north at 15 m/s with ten positions a second, and the link that carries it.

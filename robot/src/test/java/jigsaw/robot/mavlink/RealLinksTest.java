@@ -36,6 +36,8 @@ import java.util.stream.Stream;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.robot.mavlink.packet.PacketStream;
+import jigsaw.robot.mavlink.packet.Signing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;

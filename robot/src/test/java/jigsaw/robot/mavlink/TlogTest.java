@@ -20,6 +20,7 @@ import java.util.zip.GZIPOutputStream;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.robot.mavlink.packet.Signing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -13,6 +13,9 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.placement.Restores;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
@@ -21,10 +24,7 @@ import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
 import jigsaw.judge.Run;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.Restores;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
 import org.jspecify.annotations.Nullable;
 
 /**

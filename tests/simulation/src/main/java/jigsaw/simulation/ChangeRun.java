@@ -11,6 +11,14 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.configuration.Plan;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.orders.MissionApplication;
+import jigsaw.control.orders.MissionChanges;
+import jigsaw.control.orders.Plans;
+import jigsaw.control.orders.RetentionSetting;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -22,14 +30,6 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.World;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.RandomLog;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.MissionApplication;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.Plan;
-import jigsaw.mission.control.Plans;
-import jigsaw.mission.control.RetentionSetting;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,7 @@ final class ChangeRun {
   private final NodeOrders nodeOrders;
   private final KeyOrders keyOrders;
   private final Departures departures;
-  private final StintSchedule stints;
+  private final StandDownSchedule servingPeriods;
   private final SimRobot lost;
   private final long jammedMs;
   private final long lostMs;
@@ -84,8 +84,8 @@ final class ChangeRun {
     world = new World(seed);
     random = new Random(world.random().nextLong());
     Setup drawn = lengthened(Setup.draw(random).forSeed(seed), random, LENGTH_MS + extraMs);
-    stints = new StintSchedule(drawn.mission(), seed);
-    stage = Stage.of(world, stints.followedIn(drawn).handingIn(seed));
+    servingPeriods = new StandDownSchedule(drawn.mission(), seed);
+    stage = Stage.of(world, servingPeriods.followedIn(drawn).handingIn(seed));
     latest = stage.mission();
     upgrade = upgrading ? new RollingUpgrade(stage) : null;
     Configuration first = stage.firstConfiguration();
@@ -189,7 +189,7 @@ final class ChangeRun {
     if (extraMs > 0) {
       setRetention();
     }
-    stints.order(stage, orders);
+    servingPeriods.order(stage, orders);
     world.runFor(extraMs + random.nextLong(8000, 20_000));
     storm.end();
     faults.mend();
@@ -239,7 +239,7 @@ final class ChangeRun {
         verdict ->
             !verdict.settled()
                 || awaitsLostRobot(verdict)
-                || ProgressCheck.awaitsStint(verdict, wiped);
+                || ProgressCheck.awaitsServingPeriod(verdict, wiped);
     List<Verdict> finals = settle(open);
     if (retiredAgentWorksOn || finals.stream().anyMatch(ProgressCheck::awaitsParked)) {
       // Nothing shows that the last pieces of a retired or parked agent are still being reported.

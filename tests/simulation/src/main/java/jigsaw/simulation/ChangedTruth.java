@@ -191,7 +191,7 @@ final class ChangedTruth {
                 StatedMission.rulesAt(mission, sinceMs))
             .withTolerance(mission.tolerance());
     Mission stated =
-        StintSchedule.withStandDowns(unchanging, agent -> mission.service(agent).standDowns());
+        StandDownSchedule.withStandDowns(unchanging, agent -> mission.service(agent).standDowns());
     return new Reference(stated, new Oracle(truth(stated, false)), new Oracle(truth(stated, true)));
   }
 

@@ -4,10 +4,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import jigsaw.api.configuration.Configuration;
 import jigsaw.core.spec.Mission;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.query.ShardNeeds;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
+import jigsaw.shard.query.ShardNeeds;
 
 /**
  * When every shard had heard that an agent's service ends. Until then one could rightly settle a

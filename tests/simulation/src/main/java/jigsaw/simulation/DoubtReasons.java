@@ -79,8 +79,8 @@ final class DoubtReasons {
 
   /**
    * Whether all that the gap can hide ended with its agent's service, and has left the lookback. A
-   * window that settled before the order stays as it is. So does the doubt of a stint that a later
-   * order has dated after the end of service.
+   * window that settled before the order stays as it is. So does the doubt of a serving period that
+   * a later order has dated after the end of service.
    */
   boolean isSpent(Missing gap, Cell cell) {
     ServicePeriod service = mission.service(gap.agent());

@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import jigsaw.control.orders.RetentionSetting;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Roster;
-import jigsaw.mission.control.RetentionSetting;
-import jigsaw.server.Node;
-import jigsaw.squad.query.EvidencePage;
+import jigsaw.evidence.query.EvidencePage;
+import jigsaw.node.roles.Node;
 
 /** Reads one agent's evidence from one node, and holds each page against the agent's own log. */
 final class EvidenceQuery {

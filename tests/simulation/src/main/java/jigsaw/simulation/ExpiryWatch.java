@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.report.NeededEvidence;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
@@ -22,7 +22,7 @@ import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
 
 /** Watches what every node lets expire during a run with retention, and judges it at the end. */
 final class ExpiryWatch {

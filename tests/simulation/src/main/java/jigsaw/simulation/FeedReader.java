@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.api.feed.Feed;
+import jigsaw.control.placement.Restores;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.Run;
-import jigsaw.mission.control.Restores;
-import jigsaw.mission.query.Feed;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
 import jigsaw.wire.Cursor;
 import org.jspecify.annotations.Nullable;
 

@@ -8,9 +8,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.control.admin.Outcome;
 import jigsaw.host.Disk;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.Outcome;
 import jigsaw.wire.Placement;
 
 /**

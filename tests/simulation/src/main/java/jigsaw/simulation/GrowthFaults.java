@@ -3,10 +3,10 @@ package jigsaw.simulation;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.control.placement.Growth;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.Growth;
 
 /** Faults that follow closely on the steps by which a region is added. */
 final class GrowthFaults {

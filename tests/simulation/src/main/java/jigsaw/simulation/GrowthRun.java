@@ -13,6 +13,11 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.configuration.Order;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.placement.Growth;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -24,11 +29,6 @@ import jigsaw.judge.Judge;
 import jigsaw.judge.Run;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Trace;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.Growth;
-import jigsaw.mission.control.Order;
-import jigsaw.mission.control.PlacementPlanner;
 
 /**
  * One seed's run in which three nodes become three or twelve regions on the same crowded ground. A
@@ -113,7 +113,7 @@ final class GrowthRun {
                   like.maxEmit(),
                   like.area(),
                   Setup.key(agents.size()).publicBase64())
-              .withTether(like.tether()));
+              .withRangeLimit(like.rangeLimit()));
     }
     return drawn.with(drawn.mission().withAgents(agents), drawn.actions(), drawn.placement());
   }
@@ -186,7 +186,7 @@ final class GrowthRun {
             () ->
                 added.latest().filter(known -> known.placement().nodes().getFirst().hasDeparted()));
     long position =
-        Objects.requireNonNull(founded.atlas().regions().getLast().descent()).position();
+        Objects.requireNonNull(founded.regionMap().regions().getLast().splitRecord()).position();
     splits.put(region, position);
     added.readAfter(position);
     await(

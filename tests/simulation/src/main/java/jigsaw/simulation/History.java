@@ -5,6 +5,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import jigsaw.api.configuration.ControlSettings;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.orders.MissionChanges;
+import jigsaw.control.orders.RetentionSetting;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
@@ -12,11 +17,6 @@ import jigsaw.host.sim.World;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.HandIns;
 import jigsaw.judge.sample.RandomLog;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.ControlSettings;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.RetentionSetting;
 
 /** What the agents do and what the operators order, apart from when any of it arrives. */
 final class History {

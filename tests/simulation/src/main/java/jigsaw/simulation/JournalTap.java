@@ -6,17 +6,17 @@ import java.util.List;
 import java.util.Objects;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.log.LogBase;
+import jigsaw.evidence.store.DiskStore;
+import jigsaw.evidence.store.EvidenceStore;
+import jigsaw.evidence.store.format.EncodedBatch;
+import jigsaw.evidence.store.format.JournalFrame;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
-import jigsaw.server.mirror.MirrorKeeper;
-import jigsaw.store.DiskStore;
-import jigsaw.store.EncodedBatch;
-import jigsaw.store.EvidenceStore;
-import jigsaw.store.JournalFrame;
+import jigsaw.regions.mirror.MirrorKeeper;
 
 /** Reads the evidence that one node writes to its journals, and notes when each sync returns. */
 final class JournalTap {

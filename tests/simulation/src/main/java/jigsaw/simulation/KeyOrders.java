@@ -1,9 +1,9 @@
 package jigsaw.simulation;
 
 import java.util.Map;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.KeyChanges;
-import jigsaw.server.Node;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.control.orders.KeyChanges;
+import jigsaw.node.roles.Node;
 import jigsaw.wire.keys.SigningKey;
 
 /** Rotates or revokes one robot's key while the storm lasts. Its log must carry on. */

@@ -1,12 +1,12 @@
 package jigsaw.simulation;
 
 import java.util.List;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.control.orders.ShardGrowth;
+import jigsaw.control.placement.NodeChanges;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Roster;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.NodeChanges;
-import jigsaw.mission.control.ShardGrowth;
-import jigsaw.store.EvidenceStore;
+import jigsaw.evidence.store.EvidenceStore;
 import jigsaw.wire.Placement;
 
 /** Adds a node, and drains one or rebalances, while the storm lasts. */

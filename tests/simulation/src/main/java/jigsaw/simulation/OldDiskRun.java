@@ -5,9 +5,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import jigsaw.control.placement.NodeChanges;
 import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.NodeChanges;
 
 /**
  * One seed's run in which two members of a shard decide while the third lags. Then one of the two

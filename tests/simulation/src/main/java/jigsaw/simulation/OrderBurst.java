@@ -1,9 +1,9 @@
 package jigsaw.simulation;
 
 import java.util.List;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.orders.MissionChanges;
 import jigsaw.core.spec.Mission;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.Outcome;
 
 /**
  * Operators who all give orders in the same moment, at any nodes. Every other order needs a fence:

@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.AuditEntry;
-import jigsaw.mission.control.Order;
-import jigsaw.mission.control.RefusedChangeException;
-import jigsaw.server.Node;
+import jigsaw.api.configuration.AuditEntry;
+import jigsaw.api.configuration.Order;
+import jigsaw.api.configuration.RefusedChangeException;
+import jigsaw.control.admin.Administration;
+import jigsaw.node.roles.Node;
 
 /** An operator who puts each order to one node after another, until it is committed or refused. */
 final class OrderSender {

@@ -10,8 +10,8 @@ import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Roster;
-import jigsaw.server.Node;
-import jigsaw.server.Pairs;
+import jigsaw.node.roles.Node;
+import jigsaw.node.roles.Pairs;
 import jigsaw.wire.Placement;
 
 /** Faults aimed at sets that have shrunk to two. X stays up, Y restarts, and Z is silent. */

@@ -6,15 +6,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import jigsaw.api.feed.Selection;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.Run;
-import jigsaw.mission.query.Rollup;
-import jigsaw.mission.query.Selection;
-import jigsaw.mission.query.VerdictScan;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
+import jigsaw.shard.answer.Rollup;
+import jigsaw.shard.answer.VerdictScan;
 
 /** Asks any node for all verdicts, or for the rules' roll-ups. */
 final class Poller {

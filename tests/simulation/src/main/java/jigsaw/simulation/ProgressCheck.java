@@ -50,7 +50,7 @@ final class ProgressCheck {
 
   private boolean waitsNeedlessly(Verdict verdict) {
     return verdict.rule() != Verdict.LIMITS
-        && (!verdict.settled() || awaitsStint(verdict, Set.of()) || awaitsParked(verdict))
+        && (!verdict.settled() || awaitsServingPeriod(verdict, Set.of()) || awaitsParked(verdict))
         && verdict.missing().stream().allMatch(missing -> heard.contains(missing.agent()));
   }
 
@@ -59,9 +59,10 @@ final class ProgressCheck {
   }
 
   /**
-   * Whether it lacks the end of a stint, of an agent whose log is not among those that are gone.
+   * Whether it lacks the end of a serving period, of an agent whose log is not among those that are
+   * gone.
    */
-  static boolean awaitsStint(Verdict verdict, Set<Integer> gone) {
+  static boolean awaitsServingPeriod(Verdict verdict, Set<Integer> gone) {
     return verdict.missing().stream()
         .anyMatch(gap -> gap.cause() == Missing.Cause.STOOD_DOWN && !gone.contains(gap.agent()));
   }

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
 
 /** Watches every Raft group's leaders, for a second group of the same name. */
 final class RaftLeaders {

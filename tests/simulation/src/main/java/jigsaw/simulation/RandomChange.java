@@ -144,7 +144,7 @@ final class RandomChange {
         tightened == 3 ? 0 : agent.maxEmit(),
         agent.area(),
         agent.key(),
-        agent.tether(),
+        agent.rangeLimit(),
         agent.tags(),
         agent.maxHeightM());
   }

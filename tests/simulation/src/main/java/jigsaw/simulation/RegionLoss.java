@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.Order;
+import jigsaw.api.region.RegionMap;
+import jigsaw.control.placement.Restores;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
-import jigsaw.mission.atlas.Atlas;
-import jigsaw.mission.control.Order;
-import jigsaw.mission.control.Restores;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
 
 /**
  * A region is cut off, and its partner takes it over. Its machines have burnt, or are down and will
@@ -120,8 +120,8 @@ final class RegionLoss {
     return entryAt(partner).epoch() > 0;
   }
 
-  private Atlas.Region entryAt(SimRegion region) {
-    return region.nodes().configuration().atlas().region(lost.name()).orElseThrow();
+  private RegionMap.Region entryAt(SimRegion region) {
+    return region.nodes().configuration().regionMap().region(lost.name()).orElseThrow();
   }
 
   private void await(Supplier<String> awaited) {

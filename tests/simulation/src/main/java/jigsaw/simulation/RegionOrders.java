@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import jigsaw.control.orders.MissionChanges;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.region.SliceUnion;
@@ -17,7 +18,6 @@ import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.Run;
-import jigsaw.mission.control.MissionChanges;
 import org.jspecify.annotations.Nullable;
 
 /** Orders on every side of the borders, whatever is cut, and the judgement of what they made. */
@@ -34,7 +34,7 @@ final class RegionOrders {
   private int agentCount;
 
   /** Each region amends its own places and roster twice. */
-  RegionOrders(Stage whole, List<SimRegion> regions, StintSchedule stints) {
+  RegionOrders(Stage whole, List<SimRegion> regions, StandDownSchedule servingPeriods) {
     this.whole = whole;
     this.regions = regions;
     random = new Random(whole.random().nextLong());
@@ -43,7 +43,7 @@ final class RegionOrders {
       OrderSender sender = new OrderSender(region.stage(), region.nodes(), () -> {});
       senders.put(region, sender);
       sender.after(random.nextInt(7000), () -> amend(region, sender, 2));
-      stints.order(region.stage(), sender);
+      servingPeriods.order(region.stage(), sender);
     }
     startNewRobots();
   }

@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.control.placement.Founding;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -21,7 +22,6 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Host;
 import jigsaw.host.sim.World;
 import jigsaw.judge.Run;
-import jigsaw.mission.control.Founding;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +68,8 @@ final class RegionRun {
     } else if (losesOne) {
       drawn = ChangeRun.lengthened(drawn, new Random(random.nextLong()), LOSS_LENGTH_MS);
     }
-    StintSchedule stints = new StintSchedule(drawn.mission(), changes ? seed : 0);
-    drawn = stints.followedIn(drawn);
+    StandDownSchedule servingPeriods = new StandDownSchedule(drawn.mission(), changes ? seed : 0);
+    drawn = servingPeriods.followedIn(drawn);
     Founding founding = found(drawn.mission());
     stage = Stage.of(world, drawn.with(founding.whole(), drawn.actions(), drawn.placement()));
     stage.invariantChecker().note("seed", seed + ": " + drawn.severity() + ", " + founding.whole());
@@ -87,7 +87,7 @@ final class RegionRun {
             .toList();
     regions.forEach(SimRegion::addRobots);
     regions.forEach(region -> region.nodes().tapStandInsBy(this::tapStandIn));
-    orders = changes ? new RegionOrders(stage, regions, stints) : null;
+    orders = changes ? new RegionOrders(stage, regions, servingPeriods) : null;
     borders = new BorderFaults(stage, regions);
     hiddenLag = new HiddenLag(world.network());
     world

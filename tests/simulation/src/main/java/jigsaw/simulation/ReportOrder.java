@@ -16,9 +16,9 @@ import jigsaw.core.report.Report;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.core.rule.budget.SquadTotal;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.OracleRule;
+import jigsaw.rules.budget.SquadTotal;
 import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 

@@ -10,10 +10,10 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Amounts;
-import jigsaw.core.rule.budget.SquadTotal;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.OracleRule;
 import jigsaw.judge.oracle.Trace;
+import jigsaw.rules.budget.SquadTotal;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.ToShard;
 

@@ -7,8 +7,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
-import jigsaw.mission.control.NodeChanges;
-import jigsaw.server.Node;
+import jigsaw.control.placement.NodeChanges;
+import jigsaw.node.roles.Node;
 
 /** The members that missed a revocation, and await nothing but the revoked node at their gates. */
 final class RevokedGates {

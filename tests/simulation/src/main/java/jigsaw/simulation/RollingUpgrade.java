@@ -14,16 +14,16 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.configuration.FormatSetting;
+import jigsaw.api.configuration.Order;
+import jigsaw.control.Control;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.bytes.Release;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.Control;
-import jigsaw.mission.control.FormatSetting;
-import jigsaw.mission.control.Order;
-import jigsaw.server.ForeignDataException;
-import jigsaw.server.Node;
+import jigsaw.node.roles.ForeignDataException;
+import jigsaw.node.roles.Node;
 
 /**
  * An operator who upgrades the nodes one by one, takes them back, upgrades them again and

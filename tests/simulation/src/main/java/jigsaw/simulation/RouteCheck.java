@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.Configuration;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.Names;
 import jigsaw.judge.Run;
-import jigsaw.mission.control.Configuration;
 import jigsaw.operator.alert.PageRehearsal;
 import tools.jackson.databind.JsonNode;
 
@@ -84,7 +84,10 @@ final class RouteCheck {
         });
   }
 
-  /** A stray's own region can prove a last window broken whose Clear the owner then marks. */
+  /**
+   * An out-of-bounds agent's own region can prove a last window broken whose Clear the owner then
+   * marks.
+   */
   private boolean lastsToTheEnd(Matter breach, long endsMs) {
     return Stream.of(breach, new Matter(CONTRADICTION, breach.rule, breach.place))
         .allMatch(matter -> shownToMs.getOrDefault(matter, 0L) >= endsMs);

@@ -10,13 +10,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import jigsaw.api.feed.Feed;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.query.Feed;
-import jigsaw.mission.query.Rollup;
+import jigsaw.shard.answer.Rollup;
 import jigsaw.wire.Cursor;
 import org.jspecify.annotations.Nullable;
 

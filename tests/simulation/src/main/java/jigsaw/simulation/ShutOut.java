@@ -3,8 +3,8 @@ package jigsaw.simulation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import jigsaw.mission.control.NodeChanges;
-import jigsaw.server.Node;
+import jigsaw.control.placement.NodeChanges;
+import jigsaw.node.roles.Node;
 
 /**
  * What a node's process does when it hears that a node is revoked: a moment later it refuses that

@@ -14,15 +14,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.configuration.RestoreMark;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
+import jigsaw.consensus.log.Leader;
+import jigsaw.control.placement.Restores;
 import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.RestoreMark;
-import jigsaw.mission.control.Restores;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 
@@ -242,8 +243,7 @@ final class SimNodes {
     placed.values().removeIf(members -> !members.contains(index));
     Stream.concat(node.missionTier().groups().stream(), node.control().member().stream())
         .map(Group::status)
-        .filter(
-            status -> status.serving() && status.leader() != Group.NO_LEADER && !status.paired())
+        .filter(status -> status.serving() && status.leader() != Leader.NONE && !status.paired())
         .forEach(
             status ->
                 placed.computeIfPresent(
@@ -271,7 +271,7 @@ final class SimNodes {
       RestoreMark.put(host.disk(RestoreMark.FOLDER), mark);
     }
     Setup setup = stage.setup();
-    if (first.atlas().isRegional()) {
+    if (first.regionMap().isRegional()) {
       SimProcess.Taps taps =
           (own, name, region, known) ->
               region.equals(first.region())

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.region.RegionMap;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -15,9 +17,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Host;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.RandomLog;
-import jigsaw.mission.atlas.Atlas;
-import jigsaw.mission.control.Configuration;
-import jigsaw.server.mirror.Partners;
+import jigsaw.regions.mirror.Partners;
 import jigsaw.wire.Placement;
 
 /**
@@ -74,7 +74,7 @@ final class SimRegion {
     return stage;
   }
 
-  /** With the places that a stray has had copied since the start. */
+  /** With the places that an out-of-bounds agent has had copied since the start. */
   SliceNumbers numbers() {
     return numbers(numbers.whole());
   }
@@ -126,7 +126,7 @@ final class SimRegion {
   }
 
   /** Its readers and operators follow a take-over. */
-  void passTo(SimRegion partner, Atlas.Region entry) {
+  void passTo(SimRegion partner, RegionMap.Region entry) {
     nodes.replaceBy(Partners.inService(entry).map(Placement.Node::name).toList(), partner.nodes);
     shown.takenOver();
     reader.followTakeOver();

@@ -15,7 +15,7 @@ import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.Network;
 import jigsaw.host.sim.World;
 import jigsaw.judge.Run;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
 import jigsaw.wire.Cursor;
 import org.jspecify.annotations.Nullable;
 

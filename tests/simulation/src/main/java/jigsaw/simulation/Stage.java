@@ -9,13 +9,13 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.configuration.FormatSetting;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.FormatSetting;
 
 /**
  * What the actors and the checks of one run share, or of one region in it.

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import jigsaw.consensus.GroupStatus;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.Network;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
 
 /**
  * Draws faults at random. Each run has its own choice of kinds, pace and durations, because a mix

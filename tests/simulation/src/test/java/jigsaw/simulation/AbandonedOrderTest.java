@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import jigsaw.api.configuration.AuditEntry;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -14,7 +15,6 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SummedZone;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.control.AuditEntry;
 import org.junit.jupiter.api.Test;
 
 /**

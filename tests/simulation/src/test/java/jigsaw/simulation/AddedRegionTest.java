@@ -6,6 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import jigsaw.api.configuration.AuditEntry;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.configuration.FormatSetting;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.orders.KeyChanges;
+import jigsaw.control.orders.MissionApplication;
+import jigsaw.control.orders.MissionChanges;
+import jigsaw.control.placement.Growth;
+import jigsaw.control.placement.NodeChanges;
+import jigsaw.control.placement.Restores;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
@@ -15,18 +26,7 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.AuditEntry;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.FormatSetting;
-import jigsaw.mission.control.Growth;
-import jigsaw.mission.control.KeyChanges;
-import jigsaw.mission.control.MissionApplication;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.NodeChanges;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.Restores;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -82,7 +82,7 @@ class AddedRegionTest {
     regions.intoNextWindow(3000);
     assertThat(borderAt(windowMs).answer()).isEqualTo(Answer.UNKNOWN);
 
-    assertThat(regions.configuration(neighbour).atlas().names()).doesNotContain("mid");
+    assertThat(regions.configuration(neighbour).regionMap().names()).doesNotContain("mid");
     regions.world.network().heal();
     regions.world.network().dropIf((_, _, _, _) -> false);
     long laterMs = regions.intoNextWindow(23_000) + 10_000;
@@ -216,7 +216,7 @@ class AddedRegionTest {
     regions.burn("n7", "n8", "n9");
     regions.takeOver("far", regions.node("n1"));
 
-    Configuration hosting = borrowed.withAtlas(west().atlas());
+    Configuration hosting = borrowed.withRegionMap(west().regionMap());
 
     assertThatThrownBy(() -> Growth.begin("west", NEW).applyTo(hosting, 0))
         .hasMessageContainingAll("runs stand-ins", "'cluster hand-back far'");
@@ -276,14 +276,14 @@ class AddedRegionTest {
     order();
     boot();
     regions.world.runFor(20_000);
-    assertThat(west().atlas().names()).doesNotContain("mid");
+    assertThat(west().regionMap().names()).doesNotContain("mid");
 
     regions.world.network().heal();
     regions.await("the new region", 20_000, () -> Growth.in(west()).isEmpty());
     regions.burn("n1", "n2", "n3");
     regions.takeOver("west", regions.node("n4"));
 
-    assertThat(regions.configuration("west").atlas().names()).contains("mid");
+    assertThat(regions.configuration("west").regionMap().names()).contains("mid");
   }
 
   @ParameterizedTest

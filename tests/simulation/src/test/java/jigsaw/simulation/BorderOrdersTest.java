@@ -12,6 +12,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.AuditEntry;
+import jigsaw.api.feed.Selection;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.orders.KeyChanges;
+import jigsaw.control.orders.MissionApplication;
+import jigsaw.control.orders.MissionChanges;
+import jigsaw.control.orders.Plans;
+import jigsaw.control.orders.StandDownOrders;
+import jigsaw.control.placement.Restores;
+import jigsaw.control.region.RegionAwayException;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
@@ -31,16 +41,6 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
-import jigsaw.mission.atlas.RegionAwayException;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.AuditEntry;
-import jigsaw.mission.control.KeyChanges;
-import jigsaw.mission.control.MissionApplication;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.Plans;
-import jigsaw.mission.control.Restores;
-import jigsaw.mission.control.StintOrders;
-import jigsaw.mission.query.Selection;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,8 +89,8 @@ class BorderOrdersTest {
         .isEqualTo(revision);
   }
 
-  private static StintOrders stintOrdersFor(String agent) {
-    return new StintOrders(
+  private static StandDownOrders servingPeriodOrdersFor(String agent) {
+    return new StandDownOrders(
         List.of(agent),
         "",
         MissionChanges.SOON,
@@ -102,7 +102,7 @@ class BorderOrdersTest {
   /** The cell has room for f-1 alone, and lies far beyond the range of w-1. */
   @Test
   void aStoodDownRobotIsCarriedPastAFarCellFreelyAndCountsInsideIt() {
-    regions.order("west", stintOrdersFor("w-1").standDown(true, 0));
+    regions.order("west", servingPeriodOrdersFor("w-1").standDown(true, 0));
     world.runFor(2 * WINDOW_MS);
     long carriedMs = regions.intoNextWindow(0);
     for (double eastM = 100; eastM < Borderland.FAR_M; eastM += 1000) {
@@ -126,7 +126,7 @@ class BorderOrdersTest {
 
   @Test
   void anAgentIsStoodDownDuringACutButResumedOnlyOnceItsNewNeighbourHasHeard() {
-    StintOrders orders = stintOrdersFor("w-1");
+    StandDownOrders orders = servingPeriodOrdersFor("w-1");
     Administration.Change resume =
         orders.resume(new Fix(0, Field.lat(0), Field.lon(Borderland.EAST_M)), 100);
     regions.cutOff("west");

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import jigsaw.mission.control.NodeChanges;
+import jigsaw.control.placement.NodeChanges;
 import jigsaw.wire.Membership;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.FormatSetting;
 import jigsaw.consensus.Group;
+import jigsaw.control.Control;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.orders.MissionChanges;
+import jigsaw.control.orders.StandDownOrders;
+import jigsaw.control.placement.Restores;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.Mission;
@@ -13,17 +19,11 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.evidence.query.EvidencePage;
 import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.Control;
-import jigsaw.mission.control.FormatSetting;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.Restores;
-import jigsaw.mission.control.StintOrders;
-import jigsaw.server.takeover.AwaitedLogs;
-import jigsaw.squad.query.EvidencePage;
+import jigsaw.regions.takeover.AwaitedLogs;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -392,7 +392,7 @@ class ExcusedAgentsTest {
       regions.order(
           regions.node(reader),
           (current, nowMs) ->
-              new StintOrders(
+              new StandDownOrders(
                       List.of(culprit),
                       "",
                       MissionChanges.SOON,

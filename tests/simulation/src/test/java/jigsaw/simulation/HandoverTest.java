@@ -6,6 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.configuration.Order;
+import jigsaw.api.feed.Selection;
+import jigsaw.api.region.RegionMap;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.orders.KeyChanges;
+import jigsaw.control.orders.MissionChanges;
+import jigsaw.control.placement.Restores;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.AgentSpec;
@@ -15,15 +24,6 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.atlas.Atlas;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.KeyChanges;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.Order;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.Restores;
-import jigsaw.mission.query.Selection;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.Tag;
@@ -102,7 +102,7 @@ class HandoverTest {
     regions.world.runFor(40_000);
 
     for (String region : List.of("west", "east")) {
-      assertThat(regions.configuration(region).atlas().regions())
+      assertThat(regions.configuration(region).regionMap().regions())
           .filteredOn(entry -> entry.epoch() > 0)
           .hasSize(2);
       assertThat(regions.configuration(region).audit())
@@ -219,8 +219,9 @@ class HandoverTest {
 
   private static Configuration mirroredByWest(Configuration east) {
     Placement next = east.placement().withNodes(east.placement().nodes());
-    Atlas.Region entry = new Atlas.Region("east", next.nodes(), next.version(), "west", 0, "east");
-    return east.withPlacement(next).withAtlas(east.atlas().with(entry));
+    RegionMap.Region entry =
+        new RegionMap.Region("east", next.nodes(), next.version(), "west", 0, "east");
+    return east.withPlacement(next).withRegionMap(east.regionMap().with(entry));
   }
 
   private void orderBehindTheCut(Administration.Change change) {

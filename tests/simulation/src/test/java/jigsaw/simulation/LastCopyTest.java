@@ -8,12 +8,12 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import jigsaw.api.configuration.Order;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.placement.NodeChanges;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.NodeChanges;
-import jigsaw.mission.control.Order;
-import jigsaw.mission.control.Outcome;
-import jigsaw.server.Node;
+import jigsaw.node.roles.Node;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
 

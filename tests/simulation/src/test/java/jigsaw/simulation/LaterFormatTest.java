@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import jigsaw.api.configuration.FormatSetting;
+import jigsaw.control.Control;
+import jigsaw.control.admin.Outcome;
 import jigsaw.core.bytes.Release;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.Control;
-import jigsaw.mission.control.FormatSetting;
-import jigsaw.mission.control.Outcome;
 import org.junit.jupiter.api.Test;
 
 /** A node with no mark on its disk learns from the control group that its program is too old. */

@@ -3,13 +3,13 @@ package jigsaw.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import jigsaw.control.orders.MissionChanges;
+import jigsaw.control.placement.Restores;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.Restores;
 import org.junit.jupiter.api.Test;
 
 /** An order burns with its region, and is given again while the agents run. */

@@ -2,9 +2,9 @@ package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import jigsaw.control.orders.MissionChanges;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.control.MissionChanges;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import jigsaw.control.orders.MissionChanges;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
@@ -12,7 +13,6 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.control.MissionChanges;
 import org.junit.jupiter.api.Test;
 
 /** West's zone holds all three regions, with a budget of 100 in 5 s. East and far sum it. */

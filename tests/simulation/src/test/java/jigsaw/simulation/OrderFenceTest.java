@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import jigsaw.api.configuration.Order;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.orders.MissionChanges;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.Order;
-import jigsaw.mission.control.Outcome;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

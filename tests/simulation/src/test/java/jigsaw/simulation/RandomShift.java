@@ -25,6 +25,11 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.RefusedChangeException;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.orders.MissionChanges;
+import jigsaw.control.orders.RetentionSetting;
+import jigsaw.control.orders.StandDownOrders;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
@@ -32,15 +37,10 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RangeLimit;
 import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.spec.Tether;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.RefusedChangeException;
-import jigsaw.mission.control.RetentionSetting;
-import jigsaw.mission.control.StintOrders;
 
 /** A seeded run of actions, faults and orders on {@link TwinClusters}. */
 final class RandomShift {
@@ -211,8 +211,8 @@ final class RandomShift {
   private void orderAgent(AgentSpec row) {
     String name = row.name();
     long edgeMs = (twins.nowMs() / WINDOW_MS + 2) * WINDOW_MS;
-    StintOrders stints =
-        new StintOrders(
+    StandDownOrders servingPeriods =
+        new StandDownOrders(
             List.of(name),
             "",
             edgeMs,
@@ -222,10 +222,10 @@ final class RandomShift {
     // Each region keeps a robot.
     int kind = random.nextInt(name.endsWith("-1") ? 3 : 5);
     if (stoodDown.remove(name)) {
-      tell(twins.order(row.region(), stints.resume(row.start(), 20)));
+      tell(twins.order(row.region(), servingPeriods.resume(row.start(), 20)));
     } else if (kind < 2) {
       stoodDown.add(name);
-      tell(twins.order(row.region(), stints.standDown(true, 0)));
+      tell(twins.order(row.region(), servingPeriods.standDown(true, 0)));
     } else if (kind == 2) {
       AgentSpec added =
           ThreeRegions.keyed(Borderland.agent(newName(), row.region(), any(SPOTS_M), 300));
@@ -270,8 +270,8 @@ final class RandomShift {
             row.area(),
             row.key(),
             column == 5
-                ? new Tether(start.latE7(), start.lonE7(), any(List.of(10, 300, 4000)))
-                : row.tether());
+                ? new RangeLimit(start.latE7(), start.lonE7(), any(List.of(10, 300, 4000)))
+                : row.rangeLimit());
     return before.stream().map(one -> one.equals(row) ? next : one).toList();
   }
 

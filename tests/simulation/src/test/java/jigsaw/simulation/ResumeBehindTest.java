@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.FormatSetting;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.Restores;
+import jigsaw.api.configuration.FormatSetting;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.placement.Restores;
 import org.junit.jupiter.api.Test;
 
 /** West goes on from a mirror that lacks the last {@code cluster finalize}. */

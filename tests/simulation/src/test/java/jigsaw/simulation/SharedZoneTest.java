@@ -6,6 +6,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.orders.MissionApplication;
+import jigsaw.control.orders.MissionChanges;
+import jigsaw.control.orders.RetentionSetting;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.LogBase;
@@ -20,10 +24,6 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.MissionApplication;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.RetentionSetting;
 import org.junit.jupiter.api.Test;
 
 /** A zone of west's, with a budget of 100 in 5 s, in which w-2 and east's e-2 stand. */

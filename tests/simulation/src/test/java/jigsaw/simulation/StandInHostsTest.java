@@ -5,17 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.NavigableMap;
+import jigsaw.api.region.RegionMap;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.placement.NodeChanges;
+import jigsaw.control.placement.Restores;
+import jigsaw.control.placement.Succession;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.atlas.Atlas;
-import jigsaw.mission.control.NodeChanges;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.Restores;
-import jigsaw.mission.control.Succession;
-import jigsaw.server.Node;
-import jigsaw.server.RevocationGuard;
-import jigsaw.server.mirror.Partners;
+import jigsaw.node.roles.Node;
+import jigsaw.node.roles.RevocationGuard;
+import jigsaw.regions.mirror.Partners;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -196,7 +196,7 @@ class StandInHostsTest {
   @Test
   void nodesThatWereHandedARegionTakeUpItsEpochIfTheirBackupLacksIt() {
     long brokenMs = breakTheRule();
-    Atlas.Region backedUp = regions.entryOf("west");
+    RegionMap.Region backedUp = regions.entryOf("west");
     takeWestOver();
     List<String> standIns = westsNodes();
     for (int number = 10; number <= 12; number++) {
@@ -210,7 +210,8 @@ class StandInHostsTest {
     regions.world.runFor(3000);
 
     regions.order(
-        "west", (now, _) -> new Outcome(now.withAtlas(now.atlas().with(backedUp)), List.of()));
+        "west",
+        (now, _) -> new Outcome(now.withRegionMap(now.regionMap().with(backedUp)), List.of()));
 
     assertWestServes(brokenMs);
     assertThat(Partners.own(regions.configuration("west")).epoch())

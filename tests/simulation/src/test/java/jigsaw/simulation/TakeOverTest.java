@@ -10,11 +10,24 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.api.configuration.AuditEntry;
+import jigsaw.api.configuration.Order;
+import jigsaw.api.configuration.RefusedChangeException;
+import jigsaw.api.feed.Feed;
+import jigsaw.api.feed.Selection;
+import jigsaw.api.region.RegionMap;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.orders.MissionChanges;
+import jigsaw.control.placement.NodeChanges;
+import jigsaw.control.placement.Restores;
+import jigsaw.control.placement.Succession;
+import jigsaw.control.region.RegionAwayException;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.region.Ground;
 import jigsaw.core.sample.Borderland;
+import jigsaw.core.scope.Territory;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
@@ -24,24 +37,11 @@ import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Peers;
 import jigsaw.host.sim.World;
-import jigsaw.mission.atlas.Atlas;
-import jigsaw.mission.atlas.RegionAwayException;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.AuditEntry;
-import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.NodeChanges;
-import jigsaw.mission.control.Order;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.RefusedChangeException;
-import jigsaw.mission.control.Restores;
-import jigsaw.mission.control.Succession;
-import jigsaw.mission.query.Feed;
-import jigsaw.mission.query.MissionQueries;
-import jigsaw.mission.query.Rollup;
-import jigsaw.mission.query.Selection;
-import jigsaw.server.Node;
-import jigsaw.server.mirror.Partners;
-import jigsaw.server.takeover.AwaitedLogs;
+import jigsaw.node.roles.Node;
+import jigsaw.regions.mirror.Partners;
+import jigsaw.regions.takeover.AwaitedLogs;
+import jigsaw.shard.answer.MissionQueries;
+import jigsaw.shard.answer.Rollup;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Tag;
@@ -146,21 +146,21 @@ class TakeOverTest {
       value = "a node that is not revoked can write its own region's atlas",
       withExceptions = MultipleFailuresError.class)
   void norThroughItsOwn() {
-    Atlas told = Atlas.decode(falseTakeOver());
+    RegionMap told = RegionMap.decode(falseTakeOver());
     regions.order(
         regions.node("n7"),
-        (now, _) -> new Outcome(now.withAtlas(now.atlas().knowing(told)), List.of("news")));
+        (now, _) -> new Outcome(now.withRegionMap(now.regionMap().knowing(told)), List.of("news")));
     world.runFor(20_000);
     boolean goesOn = westGoesOn();
     assertSoftly(bug -> bug.assertThat(goesOn).isTrue());
   }
 
   private byte[] falseTakeOver() {
-    Atlas.Region west = regions.entryOf("west");
-    Atlas.Region taken =
-        new Atlas.Region(
+    RegionMap.Region west = regions.entryOf("west");
+    RegionMap.Region taken =
+        new RegionMap.Region(
             "west", west.nodes(), west.placementVersion() + 1, "far", world.wallMs(), "east");
-    return new Atlas(List.of(taken), Ground.NONE).encode();
+    return new RegionMap(List.of(taken), Territory.NONE).encode();
   }
 
   private boolean westGoesOn() {

@@ -25,8 +25,20 @@ import jigsaw.agent.Agent;
 import jigsaw.agent.AgentGroup;
 import jigsaw.agent.AgentSettings;
 import jigsaw.agent.GroupListener;
-import jigsaw.agent.Member;
 import jigsaw.agent.Trouble;
+import jigsaw.agent.mission.Member;
+import jigsaw.api.configuration.AuditEntry;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.configuration.ControlSettings;
+import jigsaw.api.configuration.FormatSetting;
+import jigsaw.api.configuration.Order;
+import jigsaw.api.configuration.RestoreMark;
+import jigsaw.api.feed.Selection;
+import jigsaw.api.region.RegionMap;
+import jigsaw.control.admin.Administration;
+import jigsaw.control.admin.Outcome;
+import jigsaw.control.placement.Founding;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
@@ -42,27 +54,15 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.SummedZone;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.evidence.query.EvidencePage;
+import jigsaw.evidence.store.StoreSettings;
 import jigsaw.host.Loop;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
-import jigsaw.mission.atlas.Atlas;
-import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.AuditEntry;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.ControlSettings;
-import jigsaw.mission.control.FormatSetting;
-import jigsaw.mission.control.Founding;
-import jigsaw.mission.control.Order;
-import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.PlacementPlanner;
-import jigsaw.mission.control.RestoreMark;
-import jigsaw.mission.query.Selection;
-import jigsaw.mission.query.VerdictScan;
-import jigsaw.server.Node;
-import jigsaw.server.mirror.Partners;
-import jigsaw.squad.query.EvidencePage;
-import jigsaw.store.StoreSettings;
+import jigsaw.node.roles.Node;
+import jigsaw.regions.mirror.Partners;
+import jigsaw.shard.answer.VerdictScan;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.SigningKey;
 
@@ -254,11 +254,11 @@ final class ThreeRegions {
   }
 
   /** The latest entry that any running founder knows. */
-  Atlas.Region entryOf(String region) {
+  RegionMap.Region entryOf(String region) {
     return IntStream.rangeClosed(1, 9)
         .boxed()
         .flatMap(number -> running("n" + number).stream())
-        .flatMap(node -> node.control().current().atlas().region(region).stream())
+        .flatMap(node -> node.control().current().regionMap().region(region).stream())
         .reduce((one, other) -> other.isAfter(one) ? other : one)
         .orElseThrow();
   }
@@ -435,7 +435,7 @@ final class ThreeRegions {
                   AgentSettings.DEFAULT,
                   loop::wallMs,
                   Mission.NO_END,
-                  home.atlas().partnerOf(home.region()).orElse(null)),
+                  home.regionMap().partnerOf(home.region()).orElse(null)),
               List.of(member),
               this);
       agent = group.agents().getFirst();

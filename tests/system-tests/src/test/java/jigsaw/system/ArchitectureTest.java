@@ -40,24 +40,31 @@ class ArchitectureTest {
   private static final Map<String, List<String>> MAY_USE =
       """
       core:
+      rules:     core
       schema:
       host:      core
       wire:      core
-      files:     core
-      judge:     core
       net:       core host wire
-      store:     core host schema
-      consensus: core host schema
-      squad:     core host wire store schema migration
+      files:     core
+      consensus: core host wire schema
+      api:       core host wire schema
+      client:    core host wire net files schema api
+      summary:   core
+      decide:    core
+      check:     core files summary decide
+      agent:     core host wire net files summary
+      robot:     core host wire net files agent client check
       migration: core schema
-      mission:   core host wire consensus schema migration
-      agent:     core host wire net files
-      client:    core host wire net files consensus mission schema
-      operator:  core host wire files mission client schema
-      robot:     core host wire net files agent client
-      server:    core host wire net files store squad consensus mission client operator schema
-      swarm:     core host wire net files agent mission client judge
-      cli:       core host wire net files agent mission client operator robot server swarm
+      evidence:  core host wire schema summary migration
+      control:   core host wire schema consensus api
+      local:     core host wire schema net files api client control
+      shard:     core host wire schema consensus api decide migration control
+      operator:  core host wire schema files api client summary decide control shard
+      regions:   core host wire schema files consensus api client evidence decide control shard operator
+      node:      core host wire schema net files consensus api client evidence decide control shard operator regions
+      judge:     core
+      swarm:     core host wire net files api client agent check control local judge
+      cli:       core host wire net files api client agent robot check control operator node local swarm
       """
           .lines()
           .map(line -> List.of(line.split("[: ]+", 0)))
@@ -70,7 +77,7 @@ class ArchitectureTest {
   private static final DescribedPredicate<JavaClass> LOGIC =
       resideInAnyPackage(
               packagesOf(
-                  "net files client operator server robot swarm cli migration judge host.sim"))
+                  "net files client operator regions.merge regions.reads node robot swarm cli local check migration judge host.sim"))
           .negate()
           .<JavaClass>forSubtype()
           .and(JavaClass.Predicates.belongToAnyOf(RobotAgent.class).negate());
@@ -156,7 +163,8 @@ class ArchitectureTest {
             resideInAnyPackage("jigsaw..")
                 .and(
                     resideInAnyPackage(
-                            packagesOf("judge core.log core.spec core.verdict core.sample"))
+                            packagesOf(
+                                "judge core.text core.log core.spec core.verdict core.sample"))
                         .negate()))
         .check(PRODUCT);
   }

@@ -3,8 +3,8 @@ package jigsaw.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import jigsaw.client.LocalCluster;
 import jigsaw.core.spec.Mission;
+import jigsaw.local.LocalCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -3,7 +3,7 @@ package jigsaw.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import jigsaw.mission.control.NodeChanges;
+import jigsaw.control.placement.NodeChanges;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

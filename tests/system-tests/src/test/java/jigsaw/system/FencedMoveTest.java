@@ -2,7 +2,7 @@ package jigsaw.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import jigsaw.mission.control.NodeChanges;
+import jigsaw.control.placement.NodeChanges;
 import jigsaw.wire.Membership;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Tag;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import jigsaw.api.feed.Feed;
+import jigsaw.api.feed.Selection;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
@@ -13,9 +15,7 @@ import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.World;
-import jigsaw.mission.query.Feed;
-import jigsaw.mission.query.Rollup;
-import jigsaw.mission.query.Selection;
+import jigsaw.shard.answer.Rollup;
 import org.junit.jupiter.api.Test;
 
 /** Faults that users of similar systems have reported, on whole nodes. */

@@ -51,7 +51,8 @@ class FormatGuardTest {
 
   @BeforeAll
   static void addSchemasAndRecordARelease() throws IOException {
-    try (Stream<Path> schemas = Files.list(Path.of("../../node/schema/src/main/proto/jigsaw"))) {
+    try (Stream<Path> schemas =
+        Files.list(Path.of("../../platform/schema/src/main/proto/jigsaw"))) {
       for (Path schema : schemas.toList()) {
         NOW.addSchema(schema.getFileName().toString(), Files.readString(schema));
       }

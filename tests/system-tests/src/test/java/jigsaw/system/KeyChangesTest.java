@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import jigsaw.control.orders.KeyChanges;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.control.KeyChanges;
-import jigsaw.mission.query.MissionStatus;
 import jigsaw.operator.proof.DependentClears;
+import jigsaw.shard.answer.MissionStatus;
 import jigsaw.wire.agent.ToAgent;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;

@@ -3,11 +3,11 @@ package jigsaw.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import jigsaw.api.feed.Selection;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
-import jigsaw.mission.query.Selection;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

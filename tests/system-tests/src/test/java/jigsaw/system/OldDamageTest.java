@@ -6,9 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import jigsaw.core.log.RangeSet;
+import jigsaw.evidence.store.StoreSettings;
 import jigsaw.host.Disk;
 import jigsaw.host.sim.Machine;
-import jigsaw.store.StoreSettings;
 import org.junit.jupiter.api.Test;
 
 class OldDamageTest {

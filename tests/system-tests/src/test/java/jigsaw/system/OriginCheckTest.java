@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import jigsaw.api.configuration.Configuration;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.Configuration;
-import jigsaw.server.OriginCheck;
+import jigsaw.node.OriginCheck;
 import org.junit.jupiter.api.Test;
 
 class OriginCheckTest {

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
 import jigsaw.client.ClusterClient;
-import jigsaw.client.Layout;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.core.sample.Borderland;
 import jigsaw.files.mission.MissionFiles;
 import jigsaw.files.text.Times;
@@ -97,7 +97,7 @@ class PartialOrderTest {
 
   /** It asks that region's own node, so that no slow link is in the way. */
   private static boolean hasTheOrder(ClusterClient client, String home) {
-    int node = HOMES.indexOf(home) * Layout.MIN_NODES;
+    int node = HOMES.indexOf(home) * PlacementPlanner.MIN_NODES;
     try (BufferedReader audit = client.open(node, "audit", "region", home)) {
       return audit.lines().anyMatch(entry -> entry.contains("storm"));
     } catch (IOException e) {

@@ -16,16 +16,16 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.Credential;
 import jigsaw.client.FeedSubscription;
-import jigsaw.client.Layout;
-import jigsaw.client.LocalCluster;
-import jigsaw.client.NewFolders;
-import jigsaw.client.Polling;
+import jigsaw.client.reading.Polling;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
+import jigsaw.local.Layout;
+import jigsaw.local.LocalCluster;
+import jigsaw.local.NewFolders;
 import jigsaw.wire.Cursor;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -56,7 +56,7 @@ class RegionScopeTest {
   private static Mission mission() {
     Mission bounded = Borderland.mission().endingAt(Field.START_MS + WINDOWS * 10_000);
     return bounded
-        .withAgents(bounded.agents().stream().map(row -> row.withTether(null)).toList())
+        .withAgents(bounded.agents().stream().map(row -> row.withRangeLimit(null)).toList())
         .withRules(
             bounded.rules().stream()
                 .map(

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import jigsaw.client.ClusterClient;
-import jigsaw.client.Polling;
+import jigsaw.client.reading.Polling;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.files.mission.MissionFiles;

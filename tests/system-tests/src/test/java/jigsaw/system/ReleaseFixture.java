@@ -12,15 +12,15 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import jigsaw.agent.Agent;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.configuration.Order;
+import jigsaw.control.orders.KeyChanges;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.KeyChanges;
-import jigsaw.mission.control.Order;
-import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.wire.Placement;
 
 /** Plays a short mission, and keeps what this version leaves on a node's disk and in a spool. */

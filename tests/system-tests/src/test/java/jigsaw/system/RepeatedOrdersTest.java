@@ -331,7 +331,8 @@ class RepeatedOrdersTest {
     Pattern action = Pattern.compile("actions\\.put\\(\\s*\"([a-z-]+)\"");
     Set<String> kinds = new TreeSet<>();
     try (Stream<Path> files =
-        Files.list(Path.of("../../node/server/src/main/java/jigsaw/server/http"))) {
+        Files.walk(Path.of("../../node/src/main/java/jigsaw/node/http"))
+            .filter(Files::isRegularFile)) {
       for (Path file : files.toList()) {
         action
             .matcher(Files.readString(file))

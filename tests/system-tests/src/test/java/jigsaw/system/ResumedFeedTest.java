@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.FeedSubscription;
-import jigsaw.client.Polling;
+import jigsaw.client.reading.Polling;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import jigsaw.mission.control.NodeChanges;
-import jigsaw.mission.control.Order;
-import jigsaw.server.RevocationGuard;
-import jigsaw.squad.query.EvidencePage;
+import jigsaw.api.configuration.Order;
+import jigsaw.control.placement.NodeChanges;
+import jigsaw.evidence.query.EvidencePage;
+import jigsaw.node.roles.RevocationGuard;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;

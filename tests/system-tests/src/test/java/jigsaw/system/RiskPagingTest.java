@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.Polling;
+import jigsaw.client.reading.Polling;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

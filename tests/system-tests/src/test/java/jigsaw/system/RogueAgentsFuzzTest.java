@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.LongStream;
+import jigsaw.api.feed.Selection;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
@@ -17,8 +18,7 @@ import jigsaw.files.verdict.VerdictJson;
 import jigsaw.files.verdict.VerdictText;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
-import jigsaw.mission.query.Rollup;
-import jigsaw.mission.query.Selection;
+import jigsaw.shard.answer.Rollup;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 

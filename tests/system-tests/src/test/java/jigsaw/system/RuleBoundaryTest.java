@@ -23,14 +23,31 @@ import org.junit.jupiter.api.Test;
 
 /** Nothing outside a type of rule asks which type it is, by class, by name or by a flag. */
 class RuleBoundaryTest {
-  private static final String TYPES = "jigsaw.core.rule.*";
+  private static final String TYPES = "jigsaw.rules.*";
 
   private static final List<String> PRODUCT_FOLDERS =
-      List.of("agent", "client", "common", "node", "robot", "tools");
+      List.of(
+          "model",
+          "rules",
+          "agent",
+          "evidence",
+          "summary",
+          "decide",
+          "shard",
+          "control",
+          "regions",
+          "operator",
+          "migration",
+          "node",
+          "api",
+          "client",
+          "robot",
+          "platform",
+          "tools");
 
   /** The types themselves, and the code that states missions as a user would. */
   private static final Pattern MAY_NAME_TYPES =
-      Pattern.compile("/jigsaw/(core/rule/\\w+|core/sample|swarm/generate)/");
+      Pattern.compile("/jigsaw/(rules/\\w+|core/sample|swarm/generate)/");
 
   @Test
   void noOtherClassUsesATypesClasses() {
@@ -42,7 +59,7 @@ class RuleBoundaryTest {
         .resideInAPackage(TYPES)
         .check(ArchitectureTest.PRODUCT);
     slices()
-        .matching("jigsaw.core.rule.(*)")
+        .matching("jigsaw.rules.(*)")
         .should()
         .notDependOnEachOther()
         .check(ArchitectureTest.PRODUCT);

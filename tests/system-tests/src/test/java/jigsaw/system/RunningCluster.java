@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Predicate;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.LocalCluster;
+import jigsaw.local.LocalCluster;
 
 /** Three node processes, started and stopped by the real commands. */
 final class RunningCluster implements AutoCloseable {

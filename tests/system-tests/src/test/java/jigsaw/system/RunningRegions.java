@@ -12,14 +12,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import jigsaw.api.region.RegionMap;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.Layout;
-import jigsaw.client.LocalCluster;
-import jigsaw.client.NewFolders;
-import jigsaw.client.Polling;
+import jigsaw.client.reading.Polling;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.core.spec.Mission;
-import jigsaw.mission.atlas.Atlas;
+import jigsaw.local.Layout;
+import jigsaw.local.LocalCluster;
+import jigsaw.local.NewFolders;
 import jigsaw.swarm.proxy.Conditions;
 import jigsaw.swarm.proxy.FaultProxy;
 import jigsaw.swarm.proxy.ProxyLink;
@@ -41,12 +42,12 @@ final class RunningRegions implements AutoCloseable {
     folder = NewFolders.ofCluster(dir, mission, Layout.localRegions(regions, Ports.next()), 1);
     for (ClusterFolder caller : folder.parts()) {
       List<String> detours = new ArrayList<>();
-      for (Atlas.Region called : folder.atlas().regions()) {
+      for (RegionMap.Region called : folder.regionMap().regions()) {
         if (!called.name().equals(caller.region())) {
           called.nodes().forEach(node -> detours.add(lay(caller.region(), called.name(), node)));
         }
       }
-      for (int node = 0; node < Layout.MIN_NODES; node++) {
+      for (int node = 0; node < PlacementPlanner.MIN_NODES; node++) {
         Files.write(caller.node(node).settingsFile(), detours, StandardOpenOption.APPEND);
       }
     }

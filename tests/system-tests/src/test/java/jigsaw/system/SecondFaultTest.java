@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
+import jigsaw.control.placement.NodeChanges;
 import jigsaw.core.log.RangeSet;
-import jigsaw.mission.control.NodeChanges;
-import jigsaw.mission.query.MissionStatus;
-import jigsaw.server.Node;
-import jigsaw.server.Pairs;
+import jigsaw.node.roles.Node;
+import jigsaw.node.roles.Pairs;
+import jigsaw.shard.answer.MissionStatus;
 import org.junit.jupiter.api.Test;
 
 /** What goes on with one thing broken when a second comes, on whole nodes in virtual time. */

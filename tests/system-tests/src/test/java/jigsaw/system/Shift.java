@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.LocalCluster;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -15,8 +14,9 @@ import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
+import jigsaw.local.LocalCluster;
 import jigsaw.net.NettyHost;
-import jigsaw.net.TlsDialer;
+import jigsaw.net.link.TlsDialer;
 
 /**
  * A cluster in the fourth window of a mission of {@link Posts}. That window has minutes to run, so

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import jigsaw.mission.control.Configuration;
+import jigsaw.api.configuration.Configuration;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -36,7 +36,17 @@ class StateFatesTest {
     Set<String> found = new TreeSet<>();
     Stream.of(Configuration.class.getRecordComponents())
         .forEach(part -> found.add("Configuration." + part.getName()));
-    for (Path file : sourcesOf("node")) {
+    for (Path file :
+        sourcesOf(
+            "evidence",
+            "shard",
+            "control",
+            "regions",
+            "operator",
+            "migration",
+            "node",
+            "api",
+            "platform/consensus")) {
       String owner = file.getFileName().toString().replace(".java", ".");
       STORES
           .matcher(Files.readString(file))
@@ -44,7 +54,7 @@ class StateFatesTest {
           .map(use -> use.group(2))
           .forEach(name -> found.add(name.contains(".") ? name : owner + name));
     }
-    for (Path file : sourcesOf("client")) {
+    for (Path file : sourcesOf("client", "tools/local")) {
       FILE.matcher(Files.readString(file)).results().forEach(name -> found.add(name.group(1)));
     }
 
@@ -78,9 +88,15 @@ class StateFatesTest {
     return entries;
   }
 
-  private static List<Path> sourcesOf(String folder) throws IOException {
-    try (Stream<Path> files = Files.walk(ROOT.resolve(folder))) {
-      return files.filter(file -> file.toString().matches(".*/src/main/.*\\.java")).toList();
+  private static List<Path> sourcesOf(String... folders) throws IOException {
+    List<Path> sources = new ArrayList<>();
+    for (String folder : folders) {
+      try (Stream<Path> files = Files.walk(ROOT.resolve(folder))) {
+        files
+            .filter(file -> file.toString().matches(".*/src/main/.*\\.java"))
+            .forEach(sources::add);
+      }
     }
+    return sources;
   }
 }

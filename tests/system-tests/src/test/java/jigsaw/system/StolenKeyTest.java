@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import jigsaw.control.orders.KeyChanges;
+import jigsaw.control.orders.MissionChanges;
 import jigsaw.core.change.KeyTheft;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
@@ -12,9 +14,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.Thefts;
-import jigsaw.mission.control.KeyChanges;
-import jigsaw.mission.control.MissionChanges;
+import jigsaw.shard.Thefts;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;
 

@@ -18,23 +18,23 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.agent.AgentGroup;
 import jigsaw.agent.AgentSettings;
-import jigsaw.agent.Member;
 import jigsaw.agent.Trouble;
-import jigsaw.consensus.GroupSettings;
+import jigsaw.agent.mission.Member;
+import jigsaw.api.configuration.Configuration;
+import jigsaw.api.configuration.ControlSettings;
+import jigsaw.api.feed.Feed;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.evidence.query.EvidencePage;
+import jigsaw.evidence.store.StoreSettings;
 import jigsaw.files.trace.TraceWriter;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
-import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.ControlSettings;
-import jigsaw.mission.query.Feed;
-import jigsaw.server.Node;
-import jigsaw.squad.query.EvidencePage;
-import jigsaw.store.StoreSettings;
+import jigsaw.node.roles.Node;
+import jigsaw.wire.GroupSettings;
 
 /** Simulated machines whose disks can be saved as real files, and loaded from them. */
 final class StoredRun {

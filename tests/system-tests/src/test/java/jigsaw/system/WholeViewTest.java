@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.FeedSubscription;
-import jigsaw.client.Polling;
+import jigsaw.client.reading.Polling;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;

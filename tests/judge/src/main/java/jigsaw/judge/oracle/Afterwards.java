@@ -11,7 +11,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,8 @@ final class Afterwards {
       if (log.hasFix(seq) && log.timeMs(seq) >= fromMs) {
         Event fix = log.event(seq);
         return isSealed(loss.agent(), fix, held)
-                && fix.timeMs() < OracleStint.endOf(oracle.mission(), loss.agent(), loss.fromMs())
+                && fix.timeMs()
+                    < OracleServingPeriod.endOf(oracle.mission(), loss.agent(), loss.fromMs())
             ? new Fix(fix.timeMs(), fix.latE7(), fix.lonE7())
             : null;
       }

@@ -18,22 +18,24 @@ final class FixGaps {
     if (mission.tolerance().isNone() || rule.type() != OracleRule.Type.OCCUPANCY) {
       return losses;
     }
-    OracleStint.allOf(mission, agent).forEach(stint -> addGapsOf(stint, trace, agent, losses));
+    OracleServingPeriod.allOf(mission, agent)
+        .forEach(servingPeriod -> addGapsOf(servingPeriod, trace, agent, losses));
     return losses;
   }
 
-  private static void addGapsOf(OracleStint stint, Trace trace, int agent, List<Loss> losses) {
+  private static void addGapsOf(
+      OracleServingPeriod servingPeriod, Trace trace, int agent, List<Loss> losses) {
     Mission mission = trace.mission();
-    long startsMs = Math.max(trace.countsFromMs(agent), stint.fromMs());
+    long startsMs = Math.max(trace.countsFromMs(agent), servingPeriod.fromMs());
     OracleLog log = trace.log(agent);
-    Fix start = stint.fromMs() == 0 ? mission.agents().get(agent).start() : null;
+    Fix start = servingPeriod.fromMs() == 0 ? mission.agents().get(agent).start() : null;
     Fix last = start;
     int lastSeq = 0;
     boolean off = false;
     long offUntilMs = 0;
-    for (int seq = 1; seq <= log.size() && log.timeMs(seq) < stint.toMs(); seq++) {
+    for (int seq = 1; seq <= log.size() && log.timeMs(seq) < servingPeriod.toMs(); seq++) {
       Event event = log.event(seq);
-      if (event.timeMs() < stint.fromMs()) {
+      if (event.timeMs() < servingPeriod.fromMs()) {
         lastSeq = seq;
         continue;
       }
@@ -61,7 +63,7 @@ final class FixGaps {
       }
     }
     if (!off) {
-      add(mission, startsMs, agent, lastSeq, last, stint.toMs(), false, offUntilMs, losses);
+      add(mission, startsMs, agent, lastSeq, last, servingPeriod.toMs(), false, offUntilMs, losses);
     }
   }
 

@@ -13,7 +13,7 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.StandDown;
 import jigsaw.core.spec.Tolerance;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
@@ -39,8 +39,8 @@ final class Leeways {
   private final Map<Integer, Tallies> byPlace = new HashMap<>();
   private long offUntilMs;
 
-  /** The stint of the presence that is being added. */
-  private @Nullable OracleStint within;
+  /** The serving period of the presence that is being added. */
+  private @Nullable OracleServingPeriod within;
 
   /** The number of the late record that is being added, or 0. */
   private int lateSeq;
@@ -68,7 +68,7 @@ final class Leeways {
 
   List<Leeway> find() {
     if (rule.type() == OracleRule.Type.OCCUPANCY && !tolerance.isNone()) {
-      OracleStint.allOf(mission, agent).forEach(this::addStart);
+      OracleServingPeriod.allOf(mission, agent).forEach(this::addStart);
     }
     for (int seq = 1; seq <= log.size(); seq++) {
       Event event = log.event(seq);
@@ -77,7 +77,7 @@ final class Leeways {
         int next = trace.nextAboutPosition(agent, seq);
         addPresence(event, next <= log.size() ? log.event(next) : null, counts);
         if (counts) {
-          addWhileStoodDown(seq, event, OracleStint.isCarriedTo(trace, agent, seq + 1));
+          addWhileStoodDown(seq, event, OracleServingPeriod.isCarriedTo(trace, agent, seq + 1));
         }
       } else if (mayBeInMission(event) && rule.type() == OracleRule.Type.BUDGET) {
         addEmit(event);
@@ -203,14 +203,14 @@ final class Leeways {
   }
 
   /** The roster's position, or any, holds until the first fix that counts. */
-  private void addStart(OracleStint stint) {
-    long startsMs = Math.max(mission.startsMs(), stint.fromMs());
-    within = stint;
+  private void addStart(OracleServingPeriod servingPeriod) {
+    long startsMs = Math.max(mission.startsMs(), servingPeriod.fromMs());
+    within = servingPeriod;
     Event first = null;
     for (int seq = 1; seq <= log.size() && first == null; seq++) {
       first = log.timeMs(seq) >= startsMs ? log.event(seq) : null;
     }
-    Fix start = stint.fromMs() == 0 ? spec.start() : null;
+    Fix start = servingPeriod.fromMs() == 0 ? spec.start() : null;
     if (start != null) {
       addPresence(Event.position(start.timeMs(), start.latE7(), start.lonE7()), first, false);
     } else if (first != null) {
@@ -222,7 +222,7 @@ final class Leeways {
 
   private void addPresence(Event event, @Nullable Event next, boolean counts) {
     long t = event.timeMs();
-    within = OracleStint.at(mission, agent, t);
+    within = OracleServingPeriod.at(mission, agent, t);
     if (within == null) {
       return;
     }
@@ -284,9 +284,9 @@ final class Leeways {
     double radiusM = tolerance.fixM() + metresPerMs * (double) (clockMs + nextMs - t);
     double outwardM = tolerance.isNone() ? 0 : radiusM * 1.001 + OUTWARD_M;
     for (StandDown standDown : mission.service(agent).standDowns().all()) {
-      within = new OracleStint(standDown.fromMs(), standDown.untilMs(), null);
-      long fromMs = inStint(t - clockMs);
-      long toMs = inStint(nextMs + clockMs + 1);
+      within = new OracleServingPeriod(standDown.fromMs(), standDown.untilMs(), null);
+      long fromMs = inServingPeriod(t - clockMs);
+      long toMs = inServingPeriod(nextMs + clockMs + 1);
       if (fromMs == toMs) {
         continue;
       }
@@ -381,7 +381,7 @@ final class Leeways {
       }
       fromMs = Math.max(fromMs, mission.startOf(mission.windowOf(awaited.getFirst().fromMs())));
     }
-    counted(place, inStint(Math.max(fromMs, sureFromMs)), inStint(toMs))
+    counted(place, inServingPeriod(Math.max(fromMs, sureFromMs)), inServingPeriod(toMs))
         .forEach(part -> of(place).surely.add(part.fromMs(), part.toMs(), key, weight));
   }
 
@@ -395,14 +395,14 @@ final class Leeways {
   }
 
   private void addPossible(int place, long fromMs, long toMs, int key, long weight) {
-    counted(place, inStint(fromMs), inStint(toMs))
+    counted(place, inServingPeriod(fromMs), inServingPeriod(toMs))
         .forEach(part -> of(place).possibly.add(part.fromMs(), part.toMs(), key, weight));
     if (lateSeq > 0) {
       of(place).late.add(fromMs, toMs, lateSeq, weight);
     }
   }
 
-  private long inStint(long timeMs) {
+  private long inServingPeriod(long timeMs) {
     return within == null ? timeMs : Math.clamp(timeMs, within.fromMs(), within.toMs());
   }
 

@@ -15,8 +15,8 @@ import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.Tether;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.spec.RangeLimit;
+import jigsaw.core.text.Unicode;
 import jigsaw.core.verdict.Limit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ public final class Limits {
   private final List<OracleRule> rules;
   private final @Nullable OracleShape area;
   private FixSequence track;
-  private OracleStint stint = new OracleStint(0, Mission.NO_END, null);
+  private OracleServingPeriod servingPeriod = new OracleServingPeriod(0, Mission.NO_END, null);
   private final Map<Long, Long> emittedByWindow = new HashMap<>();
   private final List<Breach> breaches = new ArrayList<>();
   private final List<Event> withHeights = new ArrayList<>();
@@ -116,7 +116,7 @@ public final class Limits {
 
   private boolean worksWhileStoodDown(Event deed) {
     return deed.timeMs() >= mission.startsMs()
-        && OracleStint.at(mission, index, deed.timeMs()) == null
+        && OracleServingPeriod.at(mission, index, deed.timeMs()) == null
         && (deed.type() == EventType.EMIT
             || deed.type() == EventType.COLLECT
             || rules.stream().anyMatch(rule -> rule.mostAmount(deed) > 0)
@@ -124,11 +124,13 @@ public final class Limits {
                 && deed.height().aglM() > mission.tolerance().heightM()));
   }
 
-  /** Whether the agent serves at the event's time. Nothing of an earlier stint binds it. */
+  /**
+   * Whether the agent serves at the event's time. Nothing of an earlier serving period binds it.
+   */
   private boolean serves(Event event) {
-    OracleStint then = OracleStint.at(mission, index, event.timeMs());
-    if (then != null && then.fromMs() > stint.fromMs()) {
-      stint = then;
+    OracleServingPeriod then = OracleServingPeriod.at(mission, index, event.timeMs());
+    if (then != null && then.fromMs() > servingPeriod.fromMs()) {
+      servingPeriod = then;
       withHeights.clear();
       track = new FixSequence(agent.maxSpeedMps());
       lastFix = then.base();
@@ -185,7 +187,8 @@ public final class Limits {
     if (area != null && !area.holds(event.latE7(), event.lonE7())) {
       checkDistance(Limit.AREA, event, area.metresFrom(event.latE7(), event.lonE7()), errorM, true);
     }
-    OracleStint own = Objects.requireNonNull(OracleStint.at(mission, index, event.timeMs()));
+    OracleServingPeriod own =
+        Objects.requireNonNull(OracleServingPeriod.at(mission, index, event.timeMs()));
     Fix base = own.base();
     if (base != null) {
       checkDistance(
@@ -195,10 +198,10 @@ public final class Limits {
           reachM(base, event) - agent.sensorRangeM(),
           first);
     }
-    Tether tether = own.tether(agent.tether());
-    if (tether != null) {
-      double metres = Spot.at(tether.baseLatE7(), tether.baseLonE7()).metresTo(spot);
-      checkDistance(Limit.RANGE, event, metres, tether.rangeM() + errorM, true);
+    RangeLimit rangeLimit = own.rangeLimit(agent.rangeLimit());
+    if (rangeLimit != null) {
+      double metres = Spot.at(rangeLimit.baseLatE7(), rangeLimit.baseLonE7()).metresTo(spot);
+      checkDistance(Limit.RANGE, event, metres, rangeLimit.rangeM() + errorM, true);
     }
   }
 
@@ -236,9 +239,9 @@ public final class Limits {
     Stream<Fix> fixes =
         events.stream()
             .takeWhile(event -> event.seq() < collect.seq())
-            .filter(event -> event.hasFix() && event.timeMs() >= stint.fromMs())
+            .filter(event -> event.hasFix() && event.timeMs() >= servingPeriod.fromMs())
             .map(Markers::lastFixOf);
-    return Stream.concat(Stream.ofNullable(stint.anchor(agent.start())), fixes)
+    return Stream.concat(Stream.ofNullable(servingPeriod.anchor(agent.start())), fixes)
         .anyMatch(fix -> site.metresFrom(fix.latE7(), fix.lonE7()) > under(reachM(fix, collect)));
   }
 

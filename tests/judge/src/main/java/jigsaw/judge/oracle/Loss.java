@@ -15,7 +15,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,27 +74,30 @@ public record Loss(
   }
 
   /** What is left of it by the word of those who stood its agent down. */
-  Stream<Loss> inStints(Mission mission, OracleRule rule) {
+  Stream<Loss> inServingPeriods(Mission mission, OracleRule rule) {
     if (mission.service(agent).standDowns().isEmpty()) {
       return Stream.of(this);
     }
-    if (OracleStint.at(mission, agent, fromMs) == null
+    if (OracleServingPeriod.at(mission, agent, fromMs) == null
         && concern.isEmpty()
         && rule.type() != OracleRule.Type.OCCUPANCY) {
       return Stream.of(
           new Loss(agent, seq, fromMs, toMs, unsureUntilMs, null, true, concern, logged));
     }
-    return OracleStint.allOf(mission, agent).stream()
-        .filter(stint -> stint.fromMs() < Math.max(toMs, unsureUntilMs) && fromMs < stint.toMs())
+    return OracleServingPeriod.allOf(mission, agent).stream()
+        .filter(
+            servingPeriod ->
+                servingPeriod.fromMs() < Math.max(toMs, unsureUntilMs)
+                    && fromMs < servingPeriod.toMs())
         .map(
-            stint ->
+            servingPeriod ->
                 new Loss(
                     agent,
                     seq,
-                    Math.max(fromMs, stint.fromMs()),
-                    Math.min(toMs, stint.toMs()),
-                    Math.min(unsureUntilMs, stint.toMs()),
-                    stint.anchor(anchor),
+                    Math.max(fromMs, servingPeriod.fromMs()),
+                    Math.min(toMs, servingPeriod.toMs()),
+                    Math.min(unsureUntilMs, servingPeriod.toMs()),
+                    servingPeriod.anchor(anchor),
                     late,
                     concern,
                     logged));
@@ -119,9 +122,9 @@ public record Loss(
       }
       Event event = Lookalike.asBlind(log.event(seq));
       boolean blind = event.type() == EventType.BLIND;
-      long stintEndMs = OracleStint.endOf(trace.mission(), agent, event.timeMs());
+      long servingPeriodEndMs = OracleServingPeriod.endOf(trace.mission(), agent, event.timeMs());
       if (event.hasFix()) {
-        Fix fix = Markers.lastFixOf(event).heldOnlyUntil(stintEndMs);
+        Fix fix = Markers.lastFixOf(event).heldOnlyUntil(servingPeriodEndMs);
         anchor = event.timeMs() >= startsMs ? fix : earlyAnchor(fix, spec, trace.mission());
         fixedMs = event.timeMs();
       } else if (anchor != null && fixedMs >= startsMs && log.event(before).hasFix()) {
@@ -130,11 +133,13 @@ public record Loss(
       if (event.type() == EventType.OFF) {
         offUntilBySeq.put(
             (long) seq,
-            Math.max(Math.min(event.value(), stintEndMs), offUntilBySeq.lastEntry().getValue()));
+            Math.max(
+                Math.min(event.value(), servingPeriodEndMs), offUntilBySeq.lastEntry().getValue()));
       }
       Event held = LateRecord.heldBy(event);
       if (held != null && isLostOrUnplaced(held, rule, spec)) {
-        boolean carriedSince = fixedMs >= OracleStint.endOf(trace.mission(), agent, held.timeMs());
+        boolean carriedSince =
+            fixedMs >= OracleServingPeriod.endOf(trace.mission(), agent, held.timeMs());
         Loss late = ofLate(agent, held, carriedSince ? null : anchor, fixedMs, startsMs);
         losses.addAll(
             held.type() == EventType.BLIND

@@ -5,7 +5,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Fix;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
 import jigsaw.core.verdict.Limit;
 import org.jspecify.annotations.Nullable;
 

@@ -66,7 +66,7 @@ public final class Markers {
     OracleLog log = trace.log(agent);
     Fix fix =
         lastFixOf(log.event(seq))
-            .heldOnlyUntil(OracleStint.endOf(trace.mission(), agent, log.timeMs(seq)));
+            .heldOnlyUntil(OracleServingPeriod.endOf(trace.mission(), agent, log.timeMs(seq)));
     int next = trace.nextAboutPosition(agent, seq);
     return next <= lastSeq(agent, window) ? endedBy(fix, log.timeMs(seq), log.timeMs(next)) : fix;
   }

@@ -59,7 +59,7 @@ public final class OracleBlockers {
                     Stream.concat(
                         Loss.of(oracle.trace(), agent, rule).stream(),
                         FixGaps.of(oracle.trace(), agent, rule).stream()))
-            .flatMap(loss -> loss.inStints(mission, rule))
+            .flatMap(loss -> loss.inServingPeriods(mission, rule))
             .sorted(Comparator.comparingLong(Loss::fromMs))
             .toList();
     losses = all.stream().filter(loss -> loss.logged() == null).toList();
@@ -127,7 +127,7 @@ public final class OracleBlockers {
                   Predicate<Limits.Breach> counts =
                       breach ->
                           hearing.knows(agent, breach.seq(), endMs)
-                              && isOfOwedStint(agent, breach, sealed, window);
+                              && isOfOwedServingPeriod(agent, breach, sealed, window);
                   for (long w = sealed;
                       reaches(agent, w, place, window) || isKnownToStray(agent, w, counts);
                       w--) {
@@ -162,18 +162,28 @@ public final class OracleBlockers {
         .map(breach -> oracle.trace().log(agent).event((int) breach.seq()))
         .anyMatch(
             fix -> {
-              OracleStint stint = OracleStint.at(mission, agent, fix.timeMs());
-              return stint != null
-                  && reach.isBeyond(agent, stint.anchor(markers.anchor(agent, window)), fix);
+              OracleServingPeriod servingPeriod =
+                  OracleServingPeriod.at(mission, agent, fix.timeMs());
+              return servingPeriod != null
+                  && reach.isBeyond(
+                      agent, servingPeriod.anchor(markers.anchor(agent, window)), fix);
             });
   }
 
-  /** An agent that is stood down blocks only through a stint that still counts for the window. */
-  private boolean isOfOwedStint(int agent, Limits.Breach breach, long sealed, long window) {
-    OracleStint own =
-        OracleStint.at(mission, agent, oracle.trace().log(agent).timeMs((int) breach.seq()));
+  /**
+   * An agent that is stood down blocks only through a serving period that still counts for the
+   * window.
+   */
+  private boolean isOfOwedServingPeriod(int agent, Limits.Breach breach, long sealed, long window) {
+    OracleServingPeriod own =
+        OracleServingPeriod.at(
+            mission, agent, oracle.trace().log(agent).timeMs((int) breach.seq()));
     return anyOwed(
-        agent, sealed, window, surelyCountsFromMs(window), (stint, _) -> stint.equals(own));
+        agent,
+        sealed,
+        window,
+        surelyCountsFromMs(window),
+        (servingPeriod, _) -> servingPeriod.equals(own));
   }
 
   /** Whether the agent outran its speed in that window, and a seal of it has been heard of. */
@@ -347,7 +357,8 @@ public final class OracleBlockers {
             loss.agent(),
             Math.min(
                     window,
-                    mission.windowOf(OracleStint.endOf(mission, loss.agent(), loss.fromMs()) - 1))
+                    mission.windowOf(
+                        OracleServingPeriod.endOf(mission, loss.agent(), loss.fromMs()) - 1))
                 - 1,
             place,
             window);
@@ -418,13 +429,16 @@ public final class OracleBlockers {
         anchorWindow,
         window,
         surelyCountsFromMs(window),
-        (stint, byMs) ->
+        (servingPeriod, byMs) ->
             unsealedTimes(agent, anchorWindow, place, window).stream()
-                .filter(part -> part.toMs() > stint.fromMs() && part.fromMs() < byMs)
+                .filter(part -> part.toMs() > servingPeriod.fromMs() && part.fromMs() < byMs)
                 .anyMatch(
                     part ->
                         reach.surely(
-                            agent, stint.anchor(anchor), Math.min(byMs, part.toMs()), place)));
+                            agent,
+                            servingPeriod.anchor(anchor),
+                            Math.min(byMs, part.toMs()),
+                            place)));
   }
 
   /** The same, whenever the agent counts. */
@@ -435,7 +449,7 @@ public final class OracleBlockers {
         anchorWindow,
         window,
         surelyCountsFromMs(window),
-        (stint, byMs) -> reach.surely(agent, stint.anchor(anchor), byMs, place));
+        (servingPeriod, byMs) -> reach.surely(agent, servingPeriod.anchor(anchor), byMs, place));
   }
 
   /** When the agent counts, after what that window's marker seals and up to the other's end. */
@@ -492,22 +506,25 @@ public final class OracleBlockers {
         anchorWindow,
         window,
         countsFromMs,
-        (stint, byMs) ->
-            reach.possibly(agent, stint.anchor(anchor), byMs, place)
+        (servingPeriod, byMs) ->
+            reach.possibly(agent, servingPeriod.anchor(anchor), byMs, place)
                 && mayCount(agent, place, mission.endOf(anchorWindow), byMs));
   }
 
-  /** Tests each stint that is unsealed in the window or its lookback, with the end of that part. */
+  /**
+   * Tests each serving period that is unsealed in the window or its lookback, with the end of that
+   * part.
+   */
   private boolean anyOwed(
       int agent,
       long sealedWindow,
       long window,
       long countsFromMs,
-      BiPredicate<OracleStint, Long> test) {
-    for (OracleStint stint : OracleStint.allOf(mission, agent)) {
-      if (stint.fromMs() < mission.endOf(window)
-          && stint.toMs() > Math.max(countsFromMs, mission.endOf(sealedWindow))
-          && test.test(stint, Math.min(stint.toMs(), mission.endOf(window)))) {
+      BiPredicate<OracleServingPeriod, Long> test) {
+    for (OracleServingPeriod servingPeriod : OracleServingPeriod.allOf(mission, agent)) {
+      if (servingPeriod.fromMs() < mission.endOf(window)
+          && servingPeriod.toMs() > Math.max(countsFromMs, mission.endOf(sealedWindow))
+          && test.test(servingPeriod, Math.min(servingPeriod.toMs(), mission.endOf(window)))) {
         return true;
       }
     }

@@ -3,10 +3,10 @@ package jigsaw.judge.oracle;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.RangeLimit;
 import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.spec.Tether;
 import jigsaw.core.spec.Tolerance;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
@@ -57,12 +57,12 @@ final class OracleReach {
     OracleShape shape = rule.shape(place);
     OracleShape area = areaKept(agent, anchor, errorM * 1.001 + MEASURING_M);
     double rangeM = rangeM(agent);
-    Tether tether = tetherKept(agent, anchor, byMs, errorM * 1.001 + MEASURING_M);
-    if (tether != null
+    RangeLimit rangeLimit = rangeLimitKept(agent, anchor, byMs, errorM * 1.001 + MEASURING_M);
+    if (rangeLimit != null
         && !shape.within(
-            (tether.rangeM() + errorM + rangeM) * 0.9999 - MEASURING_M,
-            tether.baseLatE7(),
-            tether.baseLonE7())) {
+            (rangeLimit.rangeM() + errorM + rangeM) * 0.9999 - MEASURING_M,
+            rangeLimit.baseLatE7(),
+            rangeLimit.baseLonE7())) {
       return false;
     }
     if (anchor == null) {
@@ -94,10 +94,12 @@ final class OracleReach {
     OracleShape shape = rule.shape(place);
     OracleShape area = areaKept(agent, anchor, errorM * 0.999 - MEASURING_M);
     double rangeM = rangeM(agent);
-    Tether tether = tetherKept(agent, anchor, byMs, errorM * 0.999 - MEASURING_M);
-    if (tether != null
+    RangeLimit rangeLimit = rangeLimitKept(agent, anchor, byMs, errorM * 0.999 - MEASURING_M);
+    if (rangeLimit != null
         && !shape.within(
-            rounded(tether.rangeM() + errorM + rangeM), tether.baseLatE7(), tether.baseLonE7())) {
+            rounded(rangeLimit.rangeM() + errorM + rangeM),
+            rangeLimit.baseLatE7(),
+            rangeLimit.baseLonE7())) {
       return false;
     }
     return (anchor == null
@@ -111,21 +113,23 @@ final class OracleReach {
    * null if its range does not tell. This only saves time.
    */
   int @Nullable [] placesInRange(int agent) {
-    Tether tether = oracle.mission().agents().get(agent).tether();
-    if (tether == null || everywhere() || !oracle.mission().service(agent).standDowns().isEmpty()) {
+    RangeLimit rangeLimit = oracle.mission().agents().get(agent).rangeLimit();
+    if (rangeLimit == null
+        || everywhere()
+        || !oracle.mission().service(agent).standDowns().isEmpty()) {
       return null;
     }
     Markers markers = oracle.markers();
     for (long window = markers.firstWindow() - 1; window <= markers.lastWindow(); window++) {
-      if (tetherKept(agent, markers.anchor(agent, window), 0, errorM * 1.001 + MEASURING_M)
+      if (rangeLimitKept(agent, markers.anchor(agent, window), 0, errorM * 1.001 + MEASURING_M)
           == null) {
         return null;
       }
     }
     // A metre is at most 91 units of latitude, and up to 60 degrees at most twice that of
     // longitude.
-    double latE7 = 100 * (tether.rangeM() + errorM + rangeM(agent));
-    Envelope box = new Envelope(new Coordinate(tether.baseLonE7(), tether.baseLatE7()));
+    double latE7 = 100 * (rangeLimit.rangeM() + errorM + rangeM(agent));
+    Envelope box = new Envelope(new Coordinate(rangeLimit.baseLonE7(), rangeLimit.baseLatE7()));
     box.expandBy(2 * latE7, latE7);
     return new Envelope(-179e7, 179e7, -60e7, 60e7).contains(box)
         ? rule.placesTouching(box).stream().mapToInt(place -> place).sorted().toArray()
@@ -143,28 +147,31 @@ final class OracleReach {
   }
 
   /** The same for its range. */
-  private @Nullable Tether tetherKept(int agent, @Nullable Fix anchor, long byMs, double slackM) {
-    Tether tether = tetherAt(agent, anchor == null ? byMs - 1 : anchor.timeMs());
-    if (tether == null || anchor == null) {
-      return tether;
+  private @Nullable RangeLimit rangeLimitKept(
+      int agent, @Nullable Fix anchor, long byMs, double slackM) {
+    RangeLimit rangeLimit = rangeLimitAt(agent, anchor == null ? byMs - 1 : anchor.timeMs());
+    if (rangeLimit == null || anchor == null) {
+      return rangeLimit;
     }
     double metres =
-        Spot.at(tether.baseLatE7(), tether.baseLonE7())
+        Spot.at(rangeLimit.baseLatE7(), rangeLimit.baseLonE7())
             .metresTo(Spot.at(anchor.latE7(), anchor.lonE7()));
-    return metres <= tether.rangeM() * (slackM > errorM ? 1.001 : 0.999) + slackM ? tether : null;
+    return metres <= rangeLimit.rangeM() * (slackM > errorM ? 1.001 : 0.999) + slackM
+        ? rangeLimit
+        : null;
   }
 
-  private @Nullable Tether tetherAt(int agent, long timeMs) {
-    Tether stated = oracle.mission().agents().get(agent).tether();
+  private @Nullable RangeLimit rangeLimitAt(int agent, long timeMs) {
+    RangeLimit stated = oracle.mission().agents().get(agent).rangeLimit();
     if (stated == null || oracle.mission().service(agent).standDowns().isEmpty()) {
       return stated;
     }
-    OracleStint last =
-        OracleStint.allOf(oracle.mission(), agent).reversed().stream()
-            .filter(stint -> stint.fromMs() <= timeMs)
+    OracleServingPeriod last =
+        OracleServingPeriod.allOf(oracle.mission(), agent).reversed().stream()
+            .filter(servingPeriod -> servingPeriod.fromMs() <= timeMs)
             .findFirst()
             .orElse(null);
-    return last == null ? stated : last.tether(stated);
+    return last == null ? stated : last.rangeLimit(stated);
   }
 
   /** Whether the fix lies outside the disc for its own time, however that is rounded. */

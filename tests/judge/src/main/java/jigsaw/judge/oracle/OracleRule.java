@@ -10,7 +10,7 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.index.strtree.STRtree;

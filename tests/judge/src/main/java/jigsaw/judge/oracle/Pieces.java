@@ -12,7 +12,7 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.StandDown;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
 import org.locationtech.jts.geom.Envelope;
 
 /** Where each agent's events count under one rule, and what any part of them proves. */
@@ -284,7 +284,7 @@ public final class Pieces {
     for (StandDown standDown : mission.service(agent).standDowns().all()) {
       if (!visit.late
           && !Loss.names(event, "position")
-          && OracleStint.isCarriedTo(trace, agent, next)
+          && OracleServingPeriod.isCarriedTo(trace, agent, next)
           && held.event(agent, next)) {
         untilMs = Math.max(untilMs, trace.log(agent).timeMs(next));
       }
@@ -299,7 +299,7 @@ public final class Pieces {
   private long stayedUntilMs(Visit visit, Event event, Held held) {
     return Math.min(
         loggedStayUntilMs(visit, event, held),
-        OracleStint.endOf(mission, visit.agent, event.timeMs()));
+        OracleServingPeriod.endOf(mission, visit.agent, event.timeMs()));
   }
 
   private long loggedStayUntilMs(Visit visit, Event event, Held held) {

@@ -139,7 +139,9 @@ public final class Seals {
         offUntilMs =
             Math.max(
                 offUntilMs,
-                Math.min(last.value(), OracleStint.endOf(oracle.mission(), agent, last.timeMs())));
+                Math.min(
+                    last.value(),
+                    OracleServingPeriod.endOf(oracle.mission(), agent, last.timeMs())));
       }
       boolean off = oracle.mission().endOf(firstWindow + i) <= offUntilMs;
       atMs[i] = off ? atMs[i - 1] : Math.max(atMs[i], atMs[i - 1]);

@@ -12,9 +12,9 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
-import jigsaw.core.spec.Tether;
+import jigsaw.core.spec.RangeLimit;
+import jigsaw.judge.oracle.OracleServingPeriod;
 import jigsaw.judge.oracle.OracleShape;
-import jigsaw.judge.oracle.OracleStint;
 import jigsaw.judge.oracle.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ public final class RandomLog {
   private final boolean honest;
   private final boolean flaky;
   private final Map<Long, Long> emittedByWindow = new HashMap<>();
-  private @Nullable Tether tether;
+  private @Nullable RangeLimit rangeLimit;
   private long resumedMs;
   private long nowMs;
   private long latestMs;
@@ -45,7 +45,7 @@ public final class RandomLog {
     this.mission = mission;
     this.agent = agent;
     this.spec = mission.agents().get(agent);
-    tether = spec.tether();
+    rangeLimit = spec.rangeLimit();
     this.random = random;
     this.honest = honest;
     flaky = random.nextInt(4) == 0;
@@ -95,11 +95,11 @@ public final class RandomLog {
     if (spec.area() != AgentSpec.NO_AREA && honest) {
       eastM = Math.min(eastM, RandomMission.FENCE_M);
     }
-    if (tether != null && honest) {
-      double outEastM = eastM - Field.eastM(tether.baseLonE7());
-      double outNorthM = northM - Field.northM(tether.baseLatE7());
+    if (rangeLimit != null && honest) {
+      double outEastM = eastM - Field.eastM(rangeLimit.baseLonE7());
+      double outNorthM = northM - Field.northM(rangeLimit.baseLatE7());
       double beyond =
-          1 - tether.rangeM() / Math.max(tether.rangeM(), Math.hypot(outEastM, outNorthM));
+          1 - rangeLimit.rangeM() / Math.max(rangeLimit.rangeM(), Math.hypot(outEastM, outNorthM));
       eastM -= beyond * outEastM;
       northM -= beyond * outNorthM;
     }
@@ -112,18 +112,18 @@ public final class RandomLog {
 
   /** A robot that is stood down is carried about, and is often silent. */
   private @Nullable Event next() {
-    OracleStint stint = OracleStint.at(mission, agent, nowMs);
-    if (stint == null) {
+    OracleServingPeriod servingPeriod = OracleServingPeriod.at(mission, agent, nowMs);
+    if (servingPeriod == null) {
       eastM = random.nextInt(160);
       Event event = random.nextBoolean() ? null : act();
       boolean acts =
           event != null && (event.type() == EventType.EMIT || event.type() == EventType.COLLECT);
       return acts && (honest || random.nextInt(3) > 0) ? null : event;
     }
-    if (stint.fromMs() > resumedMs) {
-      resumedMs = stint.fromMs();
-      tether = stint.tether(spec.tether());
-      double[] place = RandomMission.placeAtStartOf(stint, random);
+    if (servingPeriod.fromMs() > resumedMs) {
+      resumedMs = servingPeriod.fromMs();
+      rangeLimit = servingPeriod.rangeLimit(spec.rangeLimit());
+      double[] place = RandomMission.placeAtStartOf(servingPeriod, random);
       eastM = place[0];
       northM = place[1];
     }
@@ -141,7 +141,7 @@ public final class RandomLog {
     heightM = cheats() ? random.nextInt(60) : heightM + Math.clamp(goalM - heightM, -mostM, mostM);
     heightMs = Math.max(event.timeMs(), nowMs);
     int given = random.nextInt(flaky ? 4 : 24);
-    boolean isInAVan = honest && OracleStint.at(mission, agent, event.timeMs()) == null;
+    boolean isInAVan = honest && OracleServingPeriod.at(mission, agent, event.timeMs()) == null;
     return event.at(
         new Height(
             given < 2 ? Double.NaN : isInAVan ? 0 : heightM,
@@ -194,7 +194,7 @@ public final class RandomLog {
     if (choice == 14) {
       nowMs =
           honest || random.nextBoolean()
-              ? Math.min(untilMs, OracleStint.endOf(mission, agent, nowMs))
+              ? Math.min(untilMs, OracleServingPeriod.endOf(mission, agent, nowMs))
               : nowMs;
       return Event.off(at.timeMs(), at.latE7(), at.lonE7(), untilMs);
     }

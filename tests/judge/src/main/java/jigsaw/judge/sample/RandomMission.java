@@ -14,13 +14,13 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RangeLimit;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.spec.StandDown;
 import jigsaw.core.spec.StandDowns;
-import jigsaw.core.spec.Tether;
 import jigsaw.core.spec.Tolerance;
-import jigsaw.judge.oracle.OracleStint;
+import jigsaw.judge.oracle.OracleServingPeriod;
 import org.locationtech.jts.geom.Geometry;
 
 /** Small, crowded missions with all three rule types, in which most things can go either way. */
@@ -93,8 +93,8 @@ public final class RandomMission {
                 agent ->
                     agent.start() == null || random.nextInt(4) == 0
                         ? agent
-                        : agent.withTether(
-                            new Tether(
+                        : agent.withRangeLimit(
+                            new RangeLimit(
                                 agent.start().latE7(),
                                 agent.start().lonE7(),
                                 random.nextInt(1, 50))))
@@ -134,9 +134,9 @@ public final class RandomMission {
         new MissionHistory(List.of(), Map.copyOf(services), Map.of()));
   }
 
-  /** Where a robot has been carried to by the stint's start, in metres east and north. */
-  public static double[] placeAtStartOf(OracleStint stint, Random random) {
-    Fix base = stint.base();
+  /** Where a robot has been carried to by the serving period's start, in metres east and north. */
+  public static double[] placeAtStartOf(OracleServingPeriod servingPeriod, Random random) {
+    Fix base = servingPeriod.base();
     if (base == null) {
       return new double[] {random.nextInt(40), random.nextInt(40)};
     }

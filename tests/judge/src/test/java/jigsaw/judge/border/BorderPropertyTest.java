@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * Random missions, split into regions whose links delay, lose, repeat and reorder letters and are
+ * Random missions, split into regions whose links delay, lose, repeat and reorder messages and are
  * cut, against the oracle on the whole mission. It takes the options of {@link EnginePropertyTest}.
  */
 @Tag("slow")
@@ -142,7 +142,7 @@ class BorderPropertyTest {
     world.slowestMs = List.of(1, 150, 600).get(random.nextInt(3));
     world.lossPercent = List.of(0, 5, 30).get(random.nextInt(3));
     world.dropsKnownFacts = random.nextBoolean();
-    // A letter is read at the first step after it arrives.
+    // A message is read at the first step after it arrives.
     Oracle oracle = new Oracle(trace, world.slowestMs + 3 * StagedRegions.STEP_MS);
     Deliveries deliveries = new Deliveries(oracle, world);
     Map<String, List<Runnable>> backups = new HashMap<>();
@@ -245,7 +245,7 @@ class BorderPropertyTest {
     Run run = new Run(arrivals, arrivals, Arrivals.NEVER, 0, List.of(feed), List.of(), verdicts);
 
     boolean abroad =
-        world.regions.values().stream().anyMatch(region -> region.hasReportedExcursions);
+        world.regions.values().stream().anyMatch(region -> region.hasReportedOutOfBoundsEvents);
     Findings findings = Judge.judgeVerdicts(oracle, run).findings();
     if (!findings.passed()) {
       throw new AssertionError(findings);

@@ -15,11 +15,11 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.KeyTheft;
-import jigsaw.core.change.StintChanges;
+import jigsaw.core.change.StandDownChanges;
 import jigsaw.core.log.Event;
-import jigsaw.core.region.MissionParts;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
+import jigsaw.core.scope.MissionParts;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
@@ -593,7 +593,10 @@ class BorderSchedulesTest {
     // West has not heard of the order.
     List<Integer> guest = List.of(new Roster(scene.east.mission()).agentNamed("e-2"));
     scene.east.amend(
-        new StintChanges(scene.east.mission(), at(10), 0).standDown(guest).orElseThrow().mission());
+        new StandDownChanges(scene.east.mission(), at(10), 0)
+            .standDown(guest)
+            .orElseThrow()
+            .mission());
     scene.runTo(11);
     fly("w-2", -1, 11);
     fly("e-2", 1, 21);
@@ -707,7 +710,7 @@ class BorderSchedulesTest {
                                     row.maxEmit(),
                                     row.area(),
                                     row.key())
-                                .withTether(row.tether()))
+                                .withRangeLimit(row.rangeLimit()))
                 .toList());
     return Amendment.apply(slice, stated, fromMs).mission();
   }

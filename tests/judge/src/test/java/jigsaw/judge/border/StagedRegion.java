@@ -15,14 +15,12 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.MissionItem;
-import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.Marker;
 import jigsaw.core.region.HomeStatement;
-import jigsaw.core.region.MissionParts;
-import jigsaw.core.region.StrayCopies;
+import jigsaw.core.region.OutOfBoundsCopies;
 import jigsaw.core.report.DoubtTerms;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
@@ -30,16 +28,18 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.scope.MissionParts;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionHistory;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.border.BorderMail;
 import jigsaw.schema.border.BorderLetter;
+import jigsaw.shard.region.BorderMail;
+import jigsaw.summary.SquadFold;
 import jigsaw.wire.Placement;
 
 /** One region's folds, evidence and shards. */
 final class StagedRegion implements BorderMail, EventSource {
-  /** So short that a stray needs several. */
+  /** So short that an out-of-bounds agent needs several. */
   private static final long LEASE_MS = 3000;
 
   final StagedRegions world;
@@ -51,7 +51,7 @@ final class StagedRegion implements BorderMail, EventSource {
   /** How far its time is ahead of the world's. */
   long aheadMs;
 
-  boolean hasReportedExcursions;
+  boolean hasReportedOutOfBoundsEvents;
   boolean answersRequests = true;
 
   private final Map<Integer, SquadFold> folds = new TreeMap<>();
@@ -167,7 +167,7 @@ final class StagedRegion implements BorderMail, EventSource {
     }
     Report report = outbox.take(Integer.MAX_VALUE);
     long from = stream;
-    hasReportedExcursions |=
+    hasReportedOutOfBoundsEvents |=
         report.doubts().stream()
             .anyMatch(
                 doubt ->
@@ -197,7 +197,8 @@ final class StagedRegion implements BorderMail, EventSource {
                   mission(),
                   OptionalInt.empty(),
                   Mission.NO_END,
-                  new StrayCopies(names, names.keySet(), mission().edgeFrom(timeMs() + LEASE_MS)));
+                  new OutOfBoundsCopies(
+                      names, names.keySet(), mission().edgeFrom(timeMs() + LEASE_MS)));
       if (!copied.changes().isEmpty()) {
         rules = new Rulebook(copied.mission());
         shards.forEach(shard -> shard.amend(rules));
@@ -275,8 +276,8 @@ final class StagedRegion implements BorderMail, EventSource {
   }
 
   @Override
-  public void send(String region, int node, BorderLetter letter, boolean backlog) {
-    world.post(name, region, letter, backlog);
+  public void send(String region, int node, BorderLetter message, boolean backlog) {
+    world.post(name, region, message, backlog);
   }
 
   @Override

@@ -29,7 +29,7 @@ import jigsaw.schema.border.BorderLetter;
 final class StagedRegions {
   static final long STEP_MS = 100;
 
-  private record Posted(long dueMs, long serial, String from, String to, BorderLetter letter) {}
+  private record Posted(long dueMs, long serial, String from, String to, BorderLetter message) {}
 
   final Random random;
   final Mission whole;
@@ -55,7 +55,7 @@ final class StagedRegions {
       new PriorityQueue<>(
           Comparator.comparingLong(Posted::dueMs).thenComparingLong(Posted::serial));
   private long nowMs;
-  private long letters;
+  private long messages;
 
   /** {@code whole} must have every agent and place that a slice ever gets. */
   StagedRegions(Mission whole, List<Mission> slices, IntSupplier shards, Random random) {
@@ -76,11 +76,11 @@ final class StagedRegions {
     return Objects.requireNonNull(regions.get(name));
   }
 
-  void post(String from, String to, BorderLetter letter, boolean backlog) {
+  void post(String from, String to, BorderLetter message, boolean backlog) {
     boolean passes = !cuts.contains(List.of(from, to)) && !(backlog && holdsBacklogs);
     for (int copy = random.nextInt(100) < lossPercent ? 2 : 1; passes && copy > 0; copy--) {
       if (random.nextInt(100) >= lossPercent) {
-        posted.add(new Posted(nowMs + random.nextLong(slowestMs), letters++, from, to, letter));
+        posted.add(new Posted(nowMs + random.nextLong(slowestMs), messages++, from, to, message));
       }
     }
   }
@@ -91,9 +91,9 @@ final class StagedRegions {
       Posted next = posted.remove();
       region(next.to)
           .shards
-          .get(next.letter.getToShard())
+          .get(next.message.getToShard())
           .crossing()
-          .receive(next.from, 0, next.letter);
+          .receive(next.from, 0, next.message);
     }
     regions.values().forEach(StagedRegion::step);
   }

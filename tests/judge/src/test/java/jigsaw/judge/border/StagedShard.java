@@ -13,18 +13,18 @@ import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.decide.Archive;
-import jigsaw.core.decide.Decider;
-import jigsaw.core.decide.ExportItems;
-import jigsaw.core.decide.Import;
-import jigsaw.core.decide.Recall;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.border.Crossing;
+import jigsaw.decide.Decider;
+import jigsaw.decide.archive.Archive;
+import jigsaw.decide.archive.ArchiveRead;
+import jigsaw.decide.region.ExportItems;
+import jigsaw.decide.region.state.Import;
+import jigsaw.shard.region.Crossing;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 
@@ -60,9 +60,9 @@ final class StagedShard implements Crossing.Shard {
   void elect() {
     StagedRegions world = region.world;
     afterCommit.clear();
-    Crossing.Spell spell =
-        new Crossing.Spell(index, world.random.nextLong() | 1, world::nowMs, region::timeMs);
-    crossing = new Crossing(spell, this, region);
+    Crossing.Tenure tenure =
+        new Crossing.Tenure(index, world.random.nextLong() | 1, world::nowMs, region::timeMs);
+    crossing = new Crossing(tenure, this, region);
     long history = crossing.history();
     if (index == Placement.BORDER_SHARD) {
       Stream.of(decider, follower).forEach(each -> each.beginHistory(history));
@@ -108,8 +108,8 @@ final class StagedShard implements Crossing.Shard {
         Optional.ofNullable(decider.hints().without(request, away)).ifPresent(this::askSquads);
       }
     }
-    for (Recall recall : decider.recalls().toList()) {
-      recall
+    for (ArchiveRead archiveRead : decider.archiveReads().toList()) {
+      archiveRead
           .read(address -> pages.get((int) address), List::of)
           .forEach(part -> propose(each -> each.accept(part)));
     }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.change.KeyTheft;
 import jigsaw.core.region.MissionSplit;
-import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.report.NeededEvidence;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
@@ -19,8 +19,8 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.EventRange;
-import jigsaw.mission.border.OwnersNeeds;
 import jigsaw.schema.border.GuestNeeds;
+import jigsaw.shard.region.OwnersNeeds;
 import org.junit.jupiter.api.Test;
 
 /** West owns a zone that holds all three regions, with a budget of 100 in 5 s. */

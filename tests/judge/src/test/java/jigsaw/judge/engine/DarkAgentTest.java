@@ -1,12 +1,12 @@
 package jigsaw.judge.engine;
 
-import static jigsaw.core.decide.ScriptedShard.CELLS;
-import static jigsaw.core.decide.ScriptedShard.SITES;
-import static jigsaw.core.decide.ScriptedShard.ZONES;
-import static jigsaw.core.decide.ScriptedShard.at;
 import static jigsaw.core.sample.Field.agent;
 import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
+import static jigsaw.decide.ScriptedShard.CELLS;
+import static jigsaw.decide.ScriptedShard.SITES;
+import static jigsaw.decide.ScriptedShard.ZONES;
+import static jigsaw.decide.ScriptedShard.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,14 +16,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import jigsaw.check.Checker;
 import jigsaw.core.change.Amendment;
-import jigsaw.core.check.Checker;
-import jigsaw.core.decide.ScriptedShard;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.decide.ScriptedShard;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.RandomLog;
 import jigsaw.judge.sample.RandomMission;

@@ -17,7 +17,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import jigsaw.core.check.Checker;
+import jigsaw.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;

@@ -4,9 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import jigsaw.core.decide.Decider;
-import jigsaw.core.decide.Ownership;
-import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -17,7 +14,10 @@ import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.decide.Decider;
+import jigsaw.decide.coverage.Ownership;
 import jigsaw.judge.oracle.Trace;
+import jigsaw.summary.SquadFold;
 import org.jspecify.annotations.Nullable;
 
 /** Plays a trace in which one agent delivers nothing until the mission has ended. */

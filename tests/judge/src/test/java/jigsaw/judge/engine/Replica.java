@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
@@ -29,6 +28,7 @@ import jigsaw.core.report.Report;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.judge.oracle.Arrivals;
+import jigsaw.summary.SquadFold;
 
 /** One node's folds of every squad, its store, and its stream of reports to each shard. */
 final class Replica implements FoldSink, EventSource {

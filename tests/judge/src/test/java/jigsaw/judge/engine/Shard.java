@@ -8,8 +8,6 @@ import java.util.Random;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
-import jigsaw.core.decide.Decider;
-import jigsaw.core.decide.Ownership;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
@@ -17,6 +15,8 @@ import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.decide.Decider;
+import jigsaw.decide.coverage.Ownership;
 
 /**
  * A shard's leader, and a follower that is now and then restored from a snapshot and must publish

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.Stream;
-import jigsaw.core.check.Checker;
+import jigsaw.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.TolerantState;

@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import jigsaw.core.check.Checker;
+import jigsaw.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.Height;
@@ -16,14 +16,14 @@ import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RangeLimit;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
-import jigsaw.core.spec.Tether;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.OracleRule;
+import jigsaw.judge.oracle.OracleServingPeriod;
 import jigsaw.judge.oracle.OracleShape;
-import jigsaw.judge.oracle.OracleStint;
 import jigsaw.judge.oracle.OracleTerms;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.RandomMission;
@@ -140,7 +140,7 @@ final class TrueMotion {
   private int[] insideAt(OracleRule rule, int place, long timeMs) {
     int step = (int) ((timeMs - mission.startsMs()) / STEP_MS);
     return IntStream.range(0, timeMs < mission.startsMs() ? 0 : paths.size())
-        .filter(agent -> OracleStint.at(mission, agent, timeMs) != null)
+        .filter(agent -> OracleServingPeriod.at(mission, agent, timeMs) != null)
         .filter(
             agent -> {
               Event at = paths.get(agent).get(step);
@@ -198,12 +198,12 @@ final class TrueMotion {
     double heightM = flies ? Math.min(spec.maxHeightM(), random.nextInt(40)) : Double.NaN;
     double goalM = heightM;
     for (long nowMs = mission.startsMs(); nowMs < mission.endsMs() + clockMs; nowMs += STEP_MS) {
-      OracleStint stint = OracleStint.at(mission, agent, nowMs);
-      if (stint == null) {
+      OracleServingPeriod servingPeriod = OracleServingPeriod.at(mission, agent, nowMs);
+      if (servingPeriod == null) {
         at = goals.next(agent);
-      } else if (stint.fromMs() > resumedMs) {
-        resumedMs = stint.fromMs();
-        at = RandomMission.placeAtStartOf(stint, random);
+      } else if (servingPeriod.fromMs() > resumedMs) {
+        resumedMs = servingPeriod.fromMs();
+        at = RandomMission.placeAtStartOf(servingPeriod, random);
       }
       Fix here = new Fix(nowMs, Field.lat(at[1]), Field.lon(at[0]));
       Height height = new Height(heightM, heightM + RandomTerms.GROUND_M);
@@ -213,9 +213,9 @@ final class TrueMotion {
         stampMs = Math.max(stampMs, nowMs + aheadMs);
         long mostGapMs = lapses ? 2 * tolerance.silenceMs() : tolerance.silenceMs() - 2 * clockMs;
         nextMs = nowMs + random.nextLong(Math.max(1, mostGapMs - STEP_MS));
-        Event truth = stint == null ? path.getLast() : act(spec, here).at(height);
+        Event truth = servingPeriod == null ? path.getLast() : act(spec, here).at(height);
         // An order goes by stamps, so a robot keeps quiet while its clock may be on the other side.
-        if (!Objects.equals(stint, OracleStint.at(mission, agent, stampMs))) {
+        if (!Objects.equals(servingPeriod, OracleServingPeriod.at(mission, agent, stampMs))) {
           continue;
         }
 
@@ -231,7 +231,10 @@ final class TrueMotion {
         double[] next = {
           at[0] + (goal[0] - at[0]) * stepM / leftM, at[1] + (goal[1] - at[1]) * stepM / leftM
         };
-        at = stint == null || isInRange(next, stint.tether(spec.tether())) ? next : at;
+        at =
+            servingPeriod == null || isInRange(next, servingPeriod.rangeLimit(spec.rangeLimit()))
+                ? next
+                : at;
       }
       heightM += Math.clamp(goalM - heightM, -stepM, stepM);
       goalM =
@@ -243,11 +246,12 @@ final class TrueMotion {
     paths.add(path);
   }
 
-  private static boolean isInRange(double[] at, @Nullable Tether tether) {
-    return tether == null
+  private static boolean isInRange(double[] at, @Nullable RangeLimit rangeLimit) {
+    return rangeLimit == null
         || Math.hypot(
-                at[0] - Field.eastM(tether.baseLonE7()), at[1] - Field.northM(tether.baseLatE7()))
-            <= 0.995 * tether.rangeM();
+                at[0] - Field.eastM(rangeLimit.baseLonE7()),
+                at[1] - Field.northM(rangeLimit.baseLatE7()))
+            <= 0.995 * rangeLimit.rangeM();
   }
 
   private Event act(AgentSpec spec, Fix at) {

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.GivenRevocation;
+import jigsaw.client.folder.GivenRevocation;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Times;
 import org.jspecify.annotations.Nullable;

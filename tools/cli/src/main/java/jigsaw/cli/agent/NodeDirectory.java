@@ -17,7 +17,7 @@ import jigsaw.client.ClusterFolder;
 import jigsaw.files.text.InputException;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
-import jigsaw.net.TlsDialer;
+import jigsaw.net.link.TlsDialer;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
 
@@ -48,7 +48,7 @@ final class NodeDirectory {
 
   private long lookedNanos = System.nanoTime() - LOOK_EVERY_NANOS;
 
-  /** The loop must come from {@link NettyHost#newLoop}. */
+  /** The loop must come from {@code NettyHost.newLoop}. */
   NodeDirectory(ClusterFolder folder, Loop loop, Consumer<String> notes) {
     this.folder = folder;
     this.loop = loop;

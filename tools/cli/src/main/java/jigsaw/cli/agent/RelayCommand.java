@@ -8,7 +8,7 @@ import jigsaw.cli.io.Output;
 import jigsaw.client.ClusterFolder;
 import jigsaw.files.text.InputException;
 import jigsaw.net.NettyHost;
-import jigsaw.net.SquadRelay;
+import jigsaw.net.link.SquadRelay;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

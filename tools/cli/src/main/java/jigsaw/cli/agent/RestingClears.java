@@ -16,7 +16,7 @@ import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.change.KeyTheft;
 import jigsaw.core.change.MissionItem;
-import jigsaw.core.region.MissionParts;
+import jigsaw.core.scope.MissionParts;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.client.ClusterClient;
-import jigsaw.client.NodeBackup;
 import jigsaw.client.UnreachableException;
+import jigsaw.client.admin.NodeBackup;
 import jigsaw.files.text.InputException;
 import jigsaw.wire.Placement;
 

@@ -46,9 +46,9 @@ final class ClusterResumeCommand implements Callable<Integer> {
 
   /** A node that was deployed from an old copy of its folder takes any backup. */
   private static void requireEverySplit(ClusterFolder region) {
-    long splits = region.latestAtlas().descentsOf(region.region()).count();
+    long splits = region.latestRegionMap().splitRecordsOf(region.region()).count();
     if (splits > 0
-        && NewRegions.atlasKnownTo(region).descentsOf(region.region()).count() < splits) {
+        && NewRegions.regionMapKnownTo(region).splitRecordsOf(region.region()).count() < splits) {
       throw new InputException(
           region.region(),
           0,

@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.Layout;
-import jigsaw.client.LocalCluster;
-import jigsaw.client.NewFolders;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.MissionFiles;
 import jigsaw.files.text.InputException;
+import jigsaw.local.Layout;
+import jigsaw.local.LocalCluster;
+import jigsaw.local.NewFolders;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -101,7 +102,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     Placement placement =
         Layout.local(
             mission,
-            Objects.requireNonNullElse(nodes, Layout.MIN_NODES),
+            Objects.requireNonNullElse(nodes, PlacementPlanner.MIN_NODES),
             Objects.requireNonNullElse(basePort, 0),
             stripes.count());
     return NewFolders.ofCluster(dir, mission, placement);

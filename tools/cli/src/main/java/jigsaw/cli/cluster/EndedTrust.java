@@ -4,7 +4,7 @@ import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.RefusedException;
-import jigsaw.client.Withdrawals;
+import jigsaw.client.folder.Withdrawals;
 import jigsaw.files.text.Json;
 import tools.jackson.databind.node.ObjectNode;
 

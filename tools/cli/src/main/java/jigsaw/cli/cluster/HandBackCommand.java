@@ -5,10 +5,10 @@ import java.util.concurrent.Callable;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.Layout;
-import jigsaw.client.Settling;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
+import jigsaw.local.Settling;
 import jigsaw.wire.Placement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +34,7 @@ final class HandBackCommand implements Callable<Integer> {
             .toList();
     List<String> standIns =
         nodes.stream().filter(Placement.Node::isStandIn).map(Placement.Node::name).toList();
-    if (nodes.size() - standIns.size() < Layout.MIN_NODES) {
+    if (nodes.size() - standIns.size() < PlacementPlanner.MIN_NODES) {
       throw new InputException(
           name,
           0,

@@ -6,12 +6,12 @@ import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.NewRegions;
-import jigsaw.client.Polling;
 import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
+import jigsaw.client.reading.Polling;
+import jigsaw.control.placement.Duties;
 import jigsaw.files.text.Json;
-import jigsaw.mission.control.Duties;
-import jigsaw.server.RevocationGuard;
+import jigsaw.node.roles.RevocationGuard;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -84,6 +84,6 @@ final class HostedStandIns {
   private static List<Duties.StandIn> on(String host, ClusterFolder home) {
     return home.region().isEmpty()
         ? List.of()
-        : Duties.of(host, home.region(), NewRegions.atlasKnownTo(home)).standIns();
+        : Duties.of(host, home.region(), NewRegions.regionMapKnownTo(home)).standIns();
   }
 }

@@ -3,14 +3,14 @@ package jigsaw.cli.cluster;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import jigsaw.cli.io.AuditText;
 import jigsaw.cli.io.OrderOptions;
-import jigsaw.cli.shift.AuditCommand;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.Layout;
-import jigsaw.client.Settling;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
+import jigsaw.local.Settling;
 import jigsaw.wire.Placement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,7 +49,7 @@ final class RebalanceCommand implements Callable<Integer> {
         order.send("rebalance", Json.MAPPER.createObjectNode()).path("revision").asLong(0);
     if (!order.dryRun()) {
       System.err.println(
-          AuditCommand.describe(Settling.awaitRebalanced(folder, patience.length(), revision)));
+          AuditText.describe(Settling.awaitRebalanced(folder, patience.length(), revision)));
       folder.remember(Settling.await(folder, patience.length(), List.of()));
     }
     ClusterClient client = ClusterClient.connect(folder, revision);
@@ -58,7 +58,8 @@ final class RebalanceCommand implements Callable<Integer> {
     ObjectNode fields = terms.deepCopy().put("most", mostShards);
     running.forEach(fields.putArray("nodes")::add);
     boolean grown =
-        Math.min(mostShards, running.size() / Layout.MIN_NODES) > client.placement().shardCount()
+        Math.min(mostShards, running.size() / PlacementPlanner.MIN_NODES)
+                > client.placement().shardCount()
             && order.sendUnlessIdle("shards-add", fields);
     if (grown) {
       folder.remember(Settling.await(folder, patience.length(), List.of()));

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import jigsaw.cli.io.Output;
 import jigsaw.client.ClusterFolder;
-import jigsaw.core.region.MissionParts;
+import jigsaw.core.scope.MissionParts;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 

@@ -14,15 +14,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import jigsaw.cli.io.MutedThreads;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.Layout;
-import jigsaw.client.NewFolders;
 import jigsaw.client.NodeFolder;
-import jigsaw.client.Polling;
+import jigsaw.client.reading.Polling;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.core.spec.Mission;
+import jigsaw.local.Layout;
+import jigsaw.local.NewFolders;
 import jigsaw.net.NettyHost;
-import jigsaw.server.NodeProcess;
-import jigsaw.swarm.bench.Folders;
+import jigsaw.node.NodeProcess;
 import jigsaw.swarm.bench.Watchers;
+import jigsaw.swarm.bench.machine.Folders;
 import jigsaw.swarm.generate.RehearsalTrace;
 import jigsaw.swarm.play.Swarm;
 import jigsaw.swarm.play.SwarmOptions;
@@ -43,7 +44,7 @@ final class Rehearsal {
 
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("rehearsal").factory());
-  private final CountDownLatch serving = new CountDownLatch(Layout.MIN_NODES);
+  private final CountDownLatch serving = new CountDownLatch(PlacementPlanner.MIN_NODES);
   private final CompletableFuture<Void> outcome = new CompletableFuture<>();
   private final CountDownLatch beforeOutage;
 
@@ -90,7 +91,7 @@ final class Rehearsal {
     Mission mission = trace.mission();
     ClusterFolder cluster = NewFolders.ofCluster(folder, mission, Layout.ephemeral(mission));
     Future<?> first = startNode(cluster.node(0));
-    for (int node = 1; node < Layout.MIN_NODES; node++) {
+    for (int node = 1; node < PlacementPlanner.MIN_NODES; node++) {
       Future<?> _ = startNode(cluster.node(node));
     }
     Future<?> _ = fork(() -> Swarm.play(cluster, trace, SwarmOptions.LIGHT));

@@ -1,6 +1,6 @@
 package jigsaw.cli.cluster;
 
-import jigsaw.client.Layout;
+import jigsaw.local.Layout;
 import picocli.CommandLine.Option;
 
 /** The option by which a new cluster is sized to its machines' cores. */

@@ -2,6 +2,7 @@ package jigsaw.cli.cluster;
 
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import jigsaw.api.region.RegionMap;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
@@ -10,7 +11,6 @@ import jigsaw.client.UnreachableException;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Spelling;
-import jigsaw.mission.atlas.Atlas;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -84,9 +84,9 @@ final class TakeOverCommand implements Callable<Integer> {
    * given again goes to the stand-ins' hosts.
    */
   private static String partnerOf(ClusterFolder lost) {
-    Atlas.Region entry = RegionSearch.latest(lost);
+    RegionMap.Region entry = RegionSearch.latest(lost);
     String partner = entry.partner();
-    for (String host : lost.latestAtlas().hostsOf(entry)) {
+    for (String host : lost.latestRegionMap().hostsOf(entry)) {
       if (partner.isEmpty() || answers(lost.region(host))) {
         return host;
       }

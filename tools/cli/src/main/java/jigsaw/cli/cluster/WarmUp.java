@@ -8,8 +8,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import jigsaw.client.NodeFolder;
-import jigsaw.client.Polling;
-import jigsaw.swarm.bench.Folders;
+import jigsaw.client.reading.Polling;
+import jigsaw.swarm.bench.machine.Folders;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.TextFile;
 import jigsaw.robot.mavlink.Camera;
-import jigsaw.robot.mavlink.Signing;
+import jigsaw.robot.mavlink.packet.Signing;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

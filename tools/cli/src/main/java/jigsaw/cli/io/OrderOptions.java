@@ -9,13 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import jigsaw.cli.shift.AuditCommand;
-import jigsaw.client.AdminClient;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.HomeFinder;
-import jigsaw.client.OperatorTokens;
 import jigsaw.client.UnreachableException;
+import jigsaw.client.admin.AdminClient;
+import jigsaw.client.folder.OperatorTokens;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
@@ -294,14 +293,14 @@ public final class OrderOptions {
       if (json) {
         out.data(answer.toString());
       } else if (dryRun) {
-        out.text("A dry run: nothing has been changed." + AuditCommand.changesOf(answer));
+        out.text("A dry run: nothing has been changed." + AuditText.changesOf(answer));
       } else {
-        out.text(AuditCommand.describe(answer));
+        out.text(AuditText.describe(answer));
       }
     }
     if (!dryRun) {
       repeat
-          .linesFor(command, AuditCommand.changesOf(answer))
+          .linesFor(command, AuditText.changesOf(answer))
           .forEach(
               line ->
                   System.err.println("To repeat it after a restore: " + Output.printable(line)));
@@ -311,7 +310,7 @@ public final class OrderOptions {
 
   /** Only the operator knows whether a lost plan's cancellation was lost with it. */
   private static void requirePlan(ObjectNode rehearsed) {
-    if (!RepeatCommand.makesPlan(AuditCommand.changesOf(rehearsed))) {
+    if (!RepeatCommand.makesPlan(AuditText.changesOf(rehearsed))) {
       throw new InputException(
           RepeatCommand.PLANNED,
           0,
@@ -362,11 +361,11 @@ public final class OrderOptions {
     if (entry.path("changes").isEmpty()) {
       return false;
     }
-    String told = action + ":" + AuditCommand.changesOf(entry);
+    String told = action + ":" + AuditText.changesOf(entry);
     if (!dryRun) {
       entry = client().commit(action, withRegion(fields), who, reason);
       keep.accept(entry);
-      told = AuditCommand.describe(entry);
+      told = AuditText.describe(entry);
     }
     told.lines().map(Output::printable).forEach(System.err::println);
     return !dryRun;
@@ -379,7 +378,7 @@ public final class OrderOptions {
       return;
     }
     ObjectNode entry = client().commit(action, withRegion(fields), who, reason);
-    AuditCommand.describe(entry).lines().map(Output::printable).forEach(System.err::println);
+    AuditText.describe(entry).lines().map(Output::printable).forEach(System.err::println);
     try (Output out = new Output()) {
       out.data(json ? entry.put(name, secret).toString() : secret);
     }

@@ -4,7 +4,7 @@ import java.util.List;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.core.region.MissionSplit;
-import jigsaw.core.spec.Unicode;
+import jigsaw.core.text.Unicode;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Spelling;
 import picocli.CommandLine.Mixin;

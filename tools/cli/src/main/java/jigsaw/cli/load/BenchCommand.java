@@ -11,7 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import jigsaw.cli.cluster.WarmUp;
 import jigsaw.cli.io.Output;
-import jigsaw.client.Layout;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.files.text.Durations;
 import jigsaw.files.text.InputException;
 import jigsaw.swarm.bench.Bench;
@@ -19,9 +19,9 @@ import jigsaw.swarm.bench.BenchOptions;
 import jigsaw.swarm.bench.BenchReport;
 import jigsaw.swarm.bench.BenchResult;
 import jigsaw.swarm.bench.LoadMachine;
-import jigsaw.swarm.bench.NodeFault;
-import jigsaw.swarm.generate.Preset;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.bench.machine.NodeFault;
+import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.swarm.generate.fleet.Workload;
 import jigsaw.swarm.play.Portion;
 import jigsaw.swarm.play.SharedClock;
 import org.jspecify.annotations.Nullable;
@@ -275,7 +275,7 @@ public final class BenchCommand implements Callable<Integer> {
       }
       workload = workloadFile == null ? workload : Workload.read(workloadFile);
       int nodeCount =
-          workload.preset().isRegional() ? Layout.MIN_NODES * workload.regions() : nodes;
+          workload.preset().isRegional() ? PlacementPlanner.MIN_NODES * workload.regions() : nodes;
       return new BenchOptions(
           workload,
           lead != null ? Durations.parse(lead) : usualLeadMs(workload),

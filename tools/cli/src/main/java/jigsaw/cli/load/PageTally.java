@@ -9,7 +9,7 @@ import jigsaw.files.text.Json;
 import jigsaw.operator.alert.PageRehearsal;
 import jigsaw.operator.incident.Incident;
 import jigsaw.swarm.generate.Scenario;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Workload;
 import jigsaw.swarm.shares.Shares;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;

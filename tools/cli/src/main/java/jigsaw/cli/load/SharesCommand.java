@@ -9,7 +9,7 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.swarm.generate.Scenario;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Workload;
 import jigsaw.swarm.shares.Shares;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

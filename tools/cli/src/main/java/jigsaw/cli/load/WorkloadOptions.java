@@ -1,8 +1,8 @@
 package jigsaw.cli.load;
 
 import jigsaw.files.text.Durations;
-import jigsaw.swarm.generate.Preset;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.swarm.generate.fleet.Workload;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

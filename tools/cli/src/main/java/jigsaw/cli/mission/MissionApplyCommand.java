@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.WholeMission;
+import jigsaw.client.admin.WholeMission;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
@@ -161,7 +161,7 @@ final class MissionApplyCommand implements Callable<Integer> {
     for (AgentSpec row : stated.agents()) {
       int agent = roster.agentNamed(row.name());
       Fix is = row.start();
-      if (agent >= 0 && is != null && row.tether() == null) {
+      if (agent >= 0 && is != null && row.rangeLimit() == null) {
         Fix was = current.agents().get(agent).start();
         if (was == null || was.latE7() != is.latE7() || was.lonE7() != is.lonE7()) {
           moved.add(MissionItem.ofAgent(row.name()));

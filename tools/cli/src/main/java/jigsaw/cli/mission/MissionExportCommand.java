@@ -5,7 +5,7 @@ import java.util.concurrent.Callable;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.RegionOption;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.WholeMission;
+import jigsaw.client.admin.WholeMission;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.MissionFiles;
 import picocli.CommandLine.Command;

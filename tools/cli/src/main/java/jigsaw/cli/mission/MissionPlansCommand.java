@@ -2,9 +2,9 @@ package jigsaw.cli.mission;
 
 import java.util.List;
 import java.util.concurrent.Callable;
+import jigsaw.cli.io.AuditText;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.RegionOption;
-import jigsaw.cli.shift.AuditCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +29,7 @@ final class MissionPlansCommand implements Callable<Integer> {
         if (json) {
           out.data(plan.toString());
         } else {
-          out.text(AuditCommand.describe(plan));
+          out.text(AuditText.describe(plan));
         }
       }
       if (plans.isEmpty() && !json) {

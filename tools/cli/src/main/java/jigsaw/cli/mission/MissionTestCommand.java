@@ -4,11 +4,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import jigsaw.check.Scenarios;
 import jigsaw.cli.io.Notes;
 import jigsaw.cli.io.Output;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.MissionFiles;
-import jigsaw.files.trace.Scenarios;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
+import jigsaw.cli.io.AuditText;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.RegionOption;
 import jigsaw.files.text.Json;
@@ -41,36 +41,12 @@ public final class AuditCommand implements Callable<Integer> {
         if (json) {
           out.data(entry.toString());
         } else {
-          out.text(describe(entry));
+          out.text(AuditText.describe(entry));
         }
       }
       if (entries.isEmpty() && !json) {
         out.text("Nothing has been changed since the cluster was made.");
       }
     }
-  }
-
-  public static String describe(JsonNode entry) {
-    return "%s#%d  %s  %s by %s: %s%s"
-        .formatted(
-            entry.has("region") ? entry.path("region").asString() + " " : "",
-            entry.path("revision").asLong(),
-            entry.path("at").asString(),
-            entry.path("action").asString(),
-            Output.printable(
-                entry.path("who").asString()
-                    + (entry.has("account")
-                        ? " (account " + entry.path("account").asString() + ")"
-                        : "")),
-            Output.printable(entry.path("reason").asString()),
-            changesOf(entry));
-  }
-
-  public static String changesOf(JsonNode entry) {
-    return entry
-        .path("changes")
-        .valueStream()
-        .map(change -> Output.DETAIL + Output.printable(change.asString()))
-        .collect(Collectors.joining());
   }
 }

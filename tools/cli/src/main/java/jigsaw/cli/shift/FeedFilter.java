@@ -79,7 +79,7 @@ final class FeedFilter {
   /** Returns the name as the mission spells it. */
   private static String require(String what, String typed, Stream<String> existing) {
     List<String> all = existing.distinct().toList();
-    String name = Names.spelling(all, typed);
+    String name = Spelling.spelling(all, typed);
     if (!name.isEmpty() && !all.contains(name)) {
       throw new InputException("--" + what, 0, Spelling.unknown(what, name, all));
     }

@@ -4,7 +4,7 @@ import java.util.concurrent.Callable;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.ReadOptions;
 import jigsaw.client.ClusterClient;
-import jigsaw.client.ShortLists;
+import jigsaw.client.reading.ShortLists;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

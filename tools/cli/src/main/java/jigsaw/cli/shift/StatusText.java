@@ -9,7 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import jigsaw.cli.io.Output;
 import jigsaw.client.ClusterClient;
-import jigsaw.client.ShortLists;
+import jigsaw.client.reading.ShortLists;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictText;

@@ -2,6 +2,7 @@ package jigsaw.cli.shift;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import jigsaw.cli.io.AuditText;
 import jigsaw.cli.io.Output;
 import jigsaw.files.text.Json;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ class NoteTextTest {
             .put("note", forged);
     ObjectNode incident = Json.MAPPER.createObjectNode();
     incident.putArray("notes").add(entry);
-    assertThat(AuditCommand.describe(entry)).hasLineCount(1);
+    assertThat(AuditText.describe(entry)).hasLineCount(1);
     assertThat(IncidentsCommand.describe(incident)).hasLineCount(2);
   }
 }

@@ -2,10 +2,11 @@ package jigsaw.swarm.bench;
 
 import java.nio.file.Path;
 import java.util.List;
-import jigsaw.client.Layout;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.files.text.InputException;
-import jigsaw.swarm.generate.Preset;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.bench.machine.NodeFault;
+import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.swarm.generate.fleet.Workload;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +90,7 @@ public record BenchOptions(
   }
 
   static int regionOf(int node) {
-    return node / Layout.MIN_NODES;
+    return node / PlacementPlanner.MIN_NODES;
   }
 
   /** One way. Regions are 40 to 80 ms apart, by round trip. */

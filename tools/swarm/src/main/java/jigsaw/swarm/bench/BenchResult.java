@@ -3,8 +3,10 @@ package jigsaw.swarm.bench;
 import java.util.List;
 import jigsaw.core.spec.Mission;
 import jigsaw.judge.Judgement;
+import jigsaw.swarm.bench.machine.FaultEvent;
+import jigsaw.swarm.bench.machine.Usage;
 import jigsaw.swarm.generate.Outage;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Workload;
 import jigsaw.swarm.play.PlayReport;
 
 /**

@@ -15,6 +15,13 @@ import java.util.function.Consumer;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.NodeFolder;
 import jigsaw.judge.Run;
+import jigsaw.swarm.bench.machine.Clock;
+import jigsaw.swarm.bench.machine.FaultEvent;
+import jigsaw.swarm.bench.machine.FaultyClock;
+import jigsaw.swarm.bench.machine.FaultyHost;
+import jigsaw.swarm.bench.machine.Folders;
+import jigsaw.swarm.bench.machine.NodeFault;
+import jigsaw.swarm.bench.machine.PeerLinks;
 
 /** Inflicts a run's faults on its local nodes, each at its time, and undoes them. */
 final class FaultInjector implements AutoCloseable {

@@ -9,7 +9,7 @@ import jigsaw.judge.Timing;
 import jigsaw.judge.oracle.OracleLog;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.swarm.generate.Outage;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Workload;
 import org.jspecify.annotations.Nullable;
 
 /** How fast and how fairly the cluster took evidence, from the agents' acknowledgements. */

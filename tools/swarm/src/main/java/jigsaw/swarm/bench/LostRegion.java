@@ -1,10 +1,10 @@
 package jigsaw.swarm.bench;
 
 import java.time.Duration;
-import jigsaw.client.AdminClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.RefusedException;
 import jigsaw.client.RegionSearch;
+import jigsaw.client.admin.AdminClient;
 import jigsaw.files.text.Json;
 
 /** The orders that an operator gives when a region's machines are gone. */
@@ -19,7 +19,7 @@ final class LostRegion {
     ClusterFolder lost = folder.parts().get(region);
     AdminClient partner =
         new AdminClient(
-            folder.region(lost.latestAtlas().region(lost.region()).orElseThrow().partner()));
+            folder.region(lost.latestRegionMap().region(lost.region()).orElseThrow().partner()));
     long orderedMs = order(partner, lost.region());
     RegionSearch.awaitTakenOver(lost, Duration.ofMinutes(2));
     long servingMs = System.currentTimeMillis();

@@ -10,7 +10,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import jigsaw.client.ClusterFolder;
-import jigsaw.client.LocalCluster;
+import jigsaw.local.LocalCluster;
+import jigsaw.swarm.bench.machine.Folders;
+import jigsaw.swarm.bench.machine.NodeFault;
+import jigsaw.swarm.bench.machine.Processes;
+import jigsaw.swarm.bench.machine.Usage;
 
 /** The benchmark's own node processes, on this machine. */
 final class Nodes implements Testbed {

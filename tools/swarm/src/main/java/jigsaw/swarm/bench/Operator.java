@@ -30,6 +30,7 @@ import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.judge.Run;
 import jigsaw.judge.oracle.Delegates;
+import jigsaw.swarm.bench.machine.Clock;
 import jigsaw.wire.Cursor;
 import tools.jackson.databind.JsonNode;
 

@@ -18,7 +18,7 @@ final class PlaceHomes {
   PlaceHomes(Mission mission) {
     MissionSplit split = new MissionSplit(mission, MissionSplit.regionsOf(mission));
     whole = split.whole();
-    sharing = new Sharing(whole, split.ground());
+    sharing = new Sharing(whole, split.territory());
   }
 
   String of(int rule, int place) {

@@ -2,12 +2,12 @@ package jigsaw.swarm.bench;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Answer;
 import jigsaw.judge.Run;
 import jigsaw.judge.oracle.Arrivals;
-import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.wire.Placement;
 
 /** A span in which the first region's aggregators could not reach the mission tier. */

@@ -17,8 +17,9 @@ import jigsaw.judge.Run;
 import jigsaw.judge.Timing;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Oracle;
+import jigsaw.swarm.bench.machine.NodeFault;
 import jigsaw.swarm.generate.Scenario;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Workload;
 import jigsaw.swarm.play.Portion;
 
 /**

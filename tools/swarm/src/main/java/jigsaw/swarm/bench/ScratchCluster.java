@@ -6,12 +6,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import jigsaw.client.Layout;
-import jigsaw.client.LocalCluster;
-import jigsaw.client.NewFolders;
 import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.text.InputException;
+import jigsaw.local.Layout;
+import jigsaw.local.LocalCluster;
+import jigsaw.local.NewFolders;
+import jigsaw.swarm.bench.machine.Folders;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import jigsaw.client.ClusterFolder;
 import jigsaw.judge.Run;
+import jigsaw.swarm.bench.machine.FaultEvent;
+import jigsaw.swarm.bench.machine.NodeFault;
+import jigsaw.swarm.bench.machine.Usage;
 
 /** The cluster that a benchmark plays into, and what befalls it meanwhile. */
 interface Testbed {

@@ -11,6 +11,7 @@ import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.judge.Timing;
 import jigsaw.judge.Timing.Wait;
+import jigsaw.swarm.bench.machine.FaultEvent;
 import jigsaw.swarm.generate.Outage;
 
 /** A run's waits, sorted by rule and by what else was going on. */

@@ -11,12 +11,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import jigsaw.client.AdminClient;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.RefusedException;
+import jigsaw.client.admin.AdminClient;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.text.Json;
+import jigsaw.swarm.bench.machine.Clock;
 
 /**
  * People who watch a run: a console that is open on each node, and a webhook that takes every

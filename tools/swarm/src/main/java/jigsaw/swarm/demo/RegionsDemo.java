@@ -15,18 +15,18 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.FeedRecord;
 import jigsaw.client.FeedSubscription;
-import jigsaw.client.Layout;
-import jigsaw.client.LocalCluster;
-import jigsaw.client.Polling;
+import jigsaw.client.reading.Polling;
+import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.verdict.VerdictText;
-import jigsaw.swarm.bench.PeerLinks;
+import jigsaw.local.LocalCluster;
 import jigsaw.swarm.bench.ScratchCluster;
-import jigsaw.swarm.generate.Preset;
+import jigsaw.swarm.bench.machine.PeerLinks;
 import jigsaw.swarm.generate.Scenario;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.swarm.generate.fleet.Workload;
 import jigsaw.swarm.play.PlayReport;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
@@ -66,7 +66,9 @@ public final class RegionsDemo {
       for (int node : IntStream.range(0, nodes.size()).toArray()) {
         List<String> dials =
             links.layFrom(
-                node, nodes, other -> other / Layout.MIN_NODES != node / Layout.MIN_NODES);
+                node,
+                nodes,
+                other -> other / PlacementPlanner.MIN_NODES != node / PlacementPlanner.MIN_NODES);
         Files.write(folder.node(node).settingsFile(), dials, StandardOpenOption.APPEND);
       }
       cluster.up();

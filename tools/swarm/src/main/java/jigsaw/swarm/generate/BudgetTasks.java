@@ -4,6 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import jigsaw.swarm.generate.fleet.Assignment;
+import jigsaw.swarm.generate.fleet.Bookings;
+import jigsaw.swarm.generate.fleet.Fleet;
+import jigsaw.swarm.generate.fleet.Stop;
+import jigsaw.swarm.generate.fleet.WorkArea;
+import jigsaw.swarm.generate.fleet.Workload;
+import jigsaw.swarm.generate.fleet.Zone;
 import org.jspecify.annotations.Nullable;
 
 /**

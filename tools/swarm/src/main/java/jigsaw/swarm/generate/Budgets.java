@@ -7,6 +7,12 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.swarm.generate.fleet.Assignment;
+import jigsaw.swarm.generate.fleet.Fleet;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.WorkArea;
+import jigsaw.swarm.generate.fleet.Workload;
+import jigsaw.swarm.generate.fleet.Zone;
 
 /**
  * Sets each zone's budget from the routine traffic that its routes bring, and then sizes the

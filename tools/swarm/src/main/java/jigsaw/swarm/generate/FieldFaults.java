@@ -5,7 +5,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
-import jigsaw.swarm.generate.FieldFault.Kind;
+import jigsaw.swarm.generate.fleet.Assignment;
+import jigsaw.swarm.generate.fleet.FieldFault;
+import jigsaw.swarm.generate.fleet.FieldFault.Kind;
+import jigsaw.swarm.generate.fleet.Fleet;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.Stop;
+import jigsaw.swarm.generate.fleet.Workload;
 
 /**
  * Plans what real fleets do, before any task is planted. docs/internals/workloads.md gives the

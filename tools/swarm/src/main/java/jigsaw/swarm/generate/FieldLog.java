@@ -12,6 +12,9 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.files.trace.TraceLine;
+import jigsaw.swarm.generate.fleet.FieldFault;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.Preset;
 
 /**
  * What a real robot records of what it did: by its own stamps, and less what its field faults lose.

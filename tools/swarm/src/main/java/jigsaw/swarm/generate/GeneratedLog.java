@@ -6,6 +6,13 @@ import java.util.SplittableRandom;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.files.trace.TraceLine;
+import jigsaw.swarm.generate.fleet.Assignment;
+import jigsaw.swarm.generate.fleet.Bookings;
+import jigsaw.swarm.generate.fleet.FieldFault;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.swarm.generate.fleet.Site;
+import jigsaw.swarm.generate.fleet.Workload;
 
 /** What one agent does, at the true times. Its events depend on no other agent's log. */
 final class GeneratedLog implements EventLog {

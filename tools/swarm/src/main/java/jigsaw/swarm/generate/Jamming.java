@@ -8,6 +8,10 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import jigsaw.swarm.generate.fleet.Fleet;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.swarm.generate.fleet.Workload;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whose links are jammed, and when. One agent's outages never overlap. */

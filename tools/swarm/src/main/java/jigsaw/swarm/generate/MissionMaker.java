@@ -6,8 +6,16 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RangeLimit;
 import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.spec.Tether;
+import jigsaw.swarm.generate.fleet.Cell;
+import jigsaw.swarm.generate.fleet.Fleet;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.swarm.generate.fleet.Site;
+import jigsaw.swarm.generate.fleet.WorkArea;
+import jigsaw.swarm.generate.fleet.Workload;
+import jigsaw.swarm.generate.fleet.Zone;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
@@ -82,7 +90,7 @@ final class MissionMaker {
         AgentSpec.NO_AREA,
         "",
         preset.hasRanges()
-            ? new Tether(base.latE7(), base.lonE7(), Math.ceil(route.furthestM()))
+            ? new RangeLimit(base.latE7(), base.lonE7(), Math.ceil(route.furthestM()))
             : null);
   }
 

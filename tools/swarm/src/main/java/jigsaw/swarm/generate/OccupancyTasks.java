@@ -3,6 +3,9 @@ package jigsaw.swarm.generate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import jigsaw.swarm.generate.fleet.Assignment;
+import jigsaw.swarm.generate.fleet.Cell;
+import jigsaw.swarm.generate.fleet.WorkArea;
 import org.jspecify.annotations.Nullable;
 
 /**

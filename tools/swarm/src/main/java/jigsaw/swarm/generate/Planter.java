@@ -8,6 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import jigsaw.swarm.generate.fleet.Assignment;
+import jigsaw.swarm.generate.fleet.Fleet;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.swarm.generate.fleet.Site;
+import jigsaw.swarm.generate.fleet.WorkArea;
+import jigsaw.swarm.generate.fleet.Workload;
 
 /** Plants attacks and near misses: picks a time, then a free place and agents who can get there. */
 final class Planter {

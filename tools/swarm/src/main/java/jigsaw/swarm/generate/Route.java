@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import jigsaw.swarm.generate.fleet.Assignment;
 
 /** Where an agent is at each moment: straight lines between timed points of its work area. */
 final class Route {

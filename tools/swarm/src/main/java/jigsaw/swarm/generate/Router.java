@@ -2,6 +2,13 @@ package jigsaw.swarm.generate;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import jigsaw.swarm.generate.fleet.Assignment;
+import jigsaw.swarm.generate.fleet.Cell;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.Site;
+import jigsaw.swarm.generate.fleet.Stop;
+import jigsaw.swarm.generate.fleet.Workload;
+import jigsaw.swarm.generate.fleet.Zipf;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one agent's route: its assignments on time, and routine work in between. */

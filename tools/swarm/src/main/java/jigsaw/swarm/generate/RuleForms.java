@@ -19,6 +19,9 @@ import jigsaw.core.spec.PlaceTerms;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
+import jigsaw.swarm.generate.fleet.Assignment;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.Site;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -18,6 +18,14 @@ import jigsaw.files.text.InputException;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceSource;
 import jigsaw.files.trace.TraceWriter;
+import jigsaw.swarm.generate.fleet.Cell;
+import jigsaw.swarm.generate.fleet.FieldFault;
+import jigsaw.swarm.generate.fleet.Fleet;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.swarm.generate.fleet.WorkArea;
+import jigsaw.swarm.generate.fleet.Workload;
+import jigsaw.swarm.generate.fleet.Zone;
 import tools.jackson.core.JacksonException;
 
 /**

@@ -1,8 +1,9 @@
 package jigsaw.swarm.generate;
 
 import java.util.SplittableRandom;
-import jigsaw.agent.RobotClock;
+import jigsaw.agent.clock.RobotClock;
 import jigsaw.core.spec.Tolerance;
+import jigsaw.swarm.generate.fleet.Bookings;
 
 /**
  * A robot's stamps: the agent library's own {@link RobotClock}, on a machine whose clock is out and

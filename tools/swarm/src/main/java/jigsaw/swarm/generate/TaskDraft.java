@@ -2,6 +2,9 @@ package jigsaw.swarm.generate;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import jigsaw.swarm.generate.fleet.Assignment;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.WorkArea;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,6 +11,13 @@ import java.util.function.Function;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
+import jigsaw.swarm.generate.fleet.Assignment;
+import jigsaw.swarm.generate.fleet.Cell;
+import jigsaw.swarm.generate.fleet.PlannedAgent;
+import jigsaw.swarm.generate.fleet.Site;
+import jigsaw.swarm.generate.fleet.Stop;
+import jigsaw.swarm.generate.fleet.WorkArea;
+import jigsaw.swarm.generate.fleet.Zone;
 
 /**
  * Applies the rules to what one work area's robots really did: their paths, and every action at its

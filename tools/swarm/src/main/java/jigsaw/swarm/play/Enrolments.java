@@ -9,7 +9,7 @@ import jigsaw.client.HomeFinder;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import jigsaw.net.TlsDialer;
+import jigsaw.net.link.TlsDialer;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.SigningKey;
 

@@ -13,7 +13,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.files.text.InputException;
 import jigsaw.files.trace.TraceSource;
 import jigsaw.swarm.generate.Scenario;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Workload;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -16,7 +16,7 @@ import java.util.function.IntPredicate;
 import jigsaw.client.ClusterFolder;
 import jigsaw.net.NettyHost;
 import jigsaw.swarm.generate.Scenario;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Workload;
 
 /** A process that hosts some of a swarm's agents. It ends with the process that started it. */
 public final class Worker {

@@ -64,7 +64,7 @@ public final class FaultProxy implements AutoCloseable {
   public InProcessAddress entrance(ProxyLink link, InetSocketAddress target) {
     return new InProcessAddress() {
       @Override
-      protected Channel newChannel() {
+      public Channel newChannel() {
         return new MemoryChannel(this, caller -> link.add(caller, target));
       }
 

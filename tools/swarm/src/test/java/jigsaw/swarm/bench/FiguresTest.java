@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.judge.Timing;
+import jigsaw.swarm.bench.machine.NodeFault;
+import jigsaw.swarm.bench.machine.Processes;
 import org.junit.jupiter.api.Test;
 
 class FiguresTest {

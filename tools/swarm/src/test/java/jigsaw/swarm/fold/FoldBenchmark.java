@@ -16,8 +16,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.fold.AgentMonitor;
-import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
@@ -29,6 +27,8 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.summary.AgentMonitor;
+import jigsaw.summary.SquadFold;
 import jigsaw.swarm.fold.Frames.Frame;
 
 /**

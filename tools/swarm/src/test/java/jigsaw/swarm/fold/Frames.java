@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.fold.AgentMonitor;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -16,9 +15,10 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceSource;
-import jigsaw.swarm.generate.Preset;
+import jigsaw.summary.AgentMonitor;
 import jigsaw.swarm.generate.Scenario;
-import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.swarm.generate.fleet.Workload;
 
 /** The standard workload as its agents batch it, in the order in which the frames leave them. */
 record Frames(Mission mission, List<Frames.Frame> frames) {

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import jigsaw.core.check.Checker;
+import jigsaw.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
@@ -16,6 +16,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceSource;
 import jigsaw.swarm.bench.TruthCheck;
+import jigsaw.swarm.generate.fleet.Preset;
 import org.junit.jupiter.api.Test;
 
 class FieldTest {

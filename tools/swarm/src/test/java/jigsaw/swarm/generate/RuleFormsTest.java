@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import jigsaw.core.check.Checker;
+import jigsaw.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
@@ -15,6 +15,8 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.mission.MissionBundle;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceSource;
+import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.swarm.generate.fleet.Workload;
 import org.junit.jupiter.api.Test;
 
 class RuleFormsTest {

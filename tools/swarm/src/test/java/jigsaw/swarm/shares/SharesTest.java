@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import jigsaw.core.check.Checker;
+import jigsaw.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceSource;
-import jigsaw.swarm.generate.Preset;
 import jigsaw.swarm.generate.Scenario;
+import jigsaw.swarm.generate.fleet.Preset;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -1,0 +1,2 @@
+/** The cluster's time on a robot, which {@code RobotClock} keeps across restarts. */
+package jigsaw.agent.clock;

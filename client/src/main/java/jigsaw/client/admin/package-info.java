@@ -1,0 +1,2 @@
+/** Gives a cluster orders, through {@code AdminClient}, and backs up its nodes. */
+package jigsaw.client.admin;

@@ -1,0 +1,2 @@
+/** Fetches, unpacks and bounds what nodes answer. */
+package jigsaw.client.reading;

@@ -1,7 +1,0 @@
-package jigsaw.core.decide;
-
-/** Where a shard puts the state of old windows, for good. It comes back by a {@link Recall}. */
-public interface Archive {
-  /** Returns the page's address, which depends only on what was stored before it. */
-  long append(byte[] page);
-}

@@ -1,5 +1,0 @@
-/**
- * Finds how much of an agent's log may expire ({@code Truncator}), and what verdicts still need of
- * it.
- */
-package jigsaw.core.retain;

@@ -1,5 +1,0 @@
-/**
- * The rule that emissions in a zone stay under a budget within the lookback. Squads report totals,
- * and name the events behind them when asked.
- */
-package jigsaw.core.rule.budget;

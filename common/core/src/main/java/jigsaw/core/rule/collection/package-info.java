@@ -1,5 +1,0 @@
-/**
- * The rule that the fleet does not collect every listed kind for one site within the lookback.
- * Squads report first and last sightings.
- */
-package jigsaw.core.rule.collection;

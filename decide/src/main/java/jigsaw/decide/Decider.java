@@ -1,0 +1,756 @@
+package jigsaw.decide;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.DeferredWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.BorderNames;
+import jigsaw.core.report.Breach;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Doubt;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.LaterOrders;
+import jigsaw.core.report.Outline;
+import jigsaw.core.report.ProvedViolation;
+import jigsaw.core.report.Report;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.decide.archive.Archive;
+import jigsaw.decide.archive.ArchiveRead;
+import jigsaw.decide.archive.MemoryArchive;
+import jigsaw.decide.coverage.AgentSeal;
+import jigsaw.decide.coverage.FleetCoverage;
+import jigsaw.decide.coverage.LateSeals;
+import jigsaw.decide.coverage.LostHistory;
+import jigsaw.decide.coverage.Offenders;
+import jigsaw.decide.coverage.Ownership;
+import jigsaw.decide.coverage.WindowProgress;
+import jigsaw.decide.facts.PendingRequest;
+import jigsaw.decide.region.Exports;
+import jigsaw.decide.region.Imports;
+import jigsaw.decide.region.state.ExportPosition;
+import jigsaw.decide.region.state.Import;
+import jigsaw.decide.region.state.OutOfBoundsArea;
+import jigsaw.decide.region.state.OutOfBoundsPiece;
+import jigsaw.decide.settle.PlaceDeciders;
+import jigsaw.decide.urgency.Hints;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's decisions. Deterministic: the same calls give the same records, also across {@link
+ * #write} and {@link #restore}. Queries change no later record. Where another decider has given the
+ * records for some input, this one {@linkplain #adopt adopts} them instead, and can go on from
+ * there.
+ */
+public final class Decider {
+  /** Of the saved state. */
+  private static final int FORMAT = 6;
+
+  /** While a backlog is replayed, state is dropped this often, and not only as a window ends. */
+  private static final int BACKLOG_WINDOWS = 16;
+
+  /** For a report that has no coverage. */
+  private static final long NO_STREAM = 0;
+
+  private Mission mission;
+  private final FleetCoverage coverage;
+  private final LimitsDecider limits;
+  private final Offenders offenders;
+  private final LateSeals lateSeals;
+  private final AnnounceTimer announceTimer = new AnnounceTimer();
+  private final PlaceDeciders placeDeciders;
+  private final Exports exports;
+  private final Imports imports;
+  private WindowProgress now;
+
+  private LaterOrders laterOrders;
+  private long shownTo;
+
+  private WorkQueue workQueue;
+  private PlaceDeciderRunner runner;
+  private long keptFrom;
+
+  private final Archive archive;
+
+  /** Whether the archive is part of the saved state. */
+  private final boolean savesArchive;
+
+  private Hints hints;
+
+  /** One that keeps its archive in memory, and saves it with its state. */
+  public Decider(Rulebook rulebook, Ownership ownership) {
+    this(rulebook, ownership, new MemoryArchive(), true);
+  }
+
+  /**
+   * The archive is not saved with it. Unless it is in memory, answer {@link #archiveReads} from it.
+   */
+  public Decider(Rulebook rulebook, Ownership ownership, Archive archive) {
+    this(rulebook, ownership, archive, false);
+  }
+
+  private Decider(Rulebook rulebook, Ownership ownership, Archive archive, boolean savesArchive) {
+    this.archive = archive;
+    this.savesArchive = savesArchive;
+    mission = rulebook.mission();
+    coverage = new FleetCoverage(rulebook);
+    limits = new LimitsDecider(mission, ownership);
+    lateSeals = new LateSeals(mission);
+    placeDeciders = new PlaceDeciders(rulebook, ownership, coverage, archive);
+    hints = new Hints(rulebook, placeDeciders, coverage, ShardArea.of(rulebook, ownership));
+    workQueue = new WorkQueue(placeDeciders.all().size(), rulebook.roster().squadCount());
+    laterOrders = heedingAfter(0);
+    offenders =
+        new Offenders(
+            mission, coverage, (rule, place) -> placeDeciders.of(rule, place).settledTo());
+    runner =
+        new PlaceDeciderRunner(placeDeciders, offenders, workQueue, archive, () -> laterOrders);
+    exports = new Exports(rulebook, placeDeciders, coverage, archive, () -> laterOrders);
+    imports = new Imports(rulebook, coverage, placeDeciders);
+    now = WindowProgress.at(mission, -1);
+    shownTo = now.begun();
+  }
+
+  private LaterOrders heedingAfter(int changeNumber) {
+    return new LaterOrders(mission, coverage::sealedSeq, changeNumber);
+  }
+
+  /** Takes a stream's next report. Each stream's reports must come in order, with none left out. */
+  public void accept(long stream, Report report) {
+    if (exports.isKept()) {
+      exports.note(report, limits::exempts);
+    }
+    long revision = coverage.revision();
+    merge(stream, report);
+    if (exports.isKept()) {
+      exports.shares.noteMerged(report.facts());
+    }
+    placeDeciders.admitClosures(report.doubts(), revision);
+  }
+
+  private void merge(long stream, Report report) {
+    report.breaches().forEach(this::accept);
+    List<Doubt> spreading = new ArrayList<>(0);
+    for (Doubt doubt : report.doubts()) {
+      if (doubt.terms().isOnlyForOtherRegions() || doubt.isOfCrossing() || wasCounted(doubt)) {
+        continue;
+      }
+      if (mission.isDelegate(doubt.agent()) && !doubt.isOfLatePiece()) {
+        acceptShare(doubt);
+      } else if (doubt.isOfKnownPiece()) {
+        question(doubt);
+      } else if (doubt.isOfLatePiece()) {
+        placeDeciders.noteLatePiece(doubt, now.nowMs());
+      } else {
+        spreading.add(doubt);
+      }
+    }
+    placeDeciders.accept(spreading);
+    report.facts().forEach(fact -> placeDeciders.accept(fact, laterOrders));
+    report.coverage().forEach(entry -> accept(stream, entry));
+    for (Outline outline : report.outlines()) {
+      coverage.accept(stream, outline);
+    }
+  }
+
+  /**
+   * Whether a new fold could not add a piece to its expired second, though an earlier one has
+   * sealed it. That one had counted it first, or raised this doubt itself.
+   */
+  private boolean wasCounted(Doubt doubt) {
+    return doubt.cause() == Missing.Cause.EXPIRED
+        && doubt.anchor() != null
+        && coverage.sealedSeq(doubt.agent()) >= doubt.seq();
+  }
+
+  private void acceptShare(Doubt word) {
+    coverage.shares().accept(word);
+    int number = placeDeciders.numberOf(word.rule(), word.place());
+    placeDeciders.touch(number).acceptShare(word);
+    workQueue.add(number, WorkQueue.SETTLE);
+    coverage.noteNews();
+  }
+
+  private void accept(long stream, Coverage entry) {
+    int agent = entry.agent();
+    long sealedMs = coverage.sealed(agent).throughMs();
+    coverage.accept(stream, entry);
+    if (entry.mayRestOnStolenKey(mission)) {
+      coverage.endStolenOff(agent);
+    }
+    if (coverage.sealed(agent).throughMs() > sealedMs) {
+      coverage.noteNews();
+      if (limits.owns(agent)) {
+        lateSeals.sealedBeyond(agent, sealedMs);
+      }
+    }
+  }
+
+  /** Takes facts and breaches, which count once and in any order, ahead of their stream. */
+  public void acceptUrgent(Report report) {
+    accept(NO_STREAM, orderlessPartOf(report));
+  }
+
+  /** Takes a part of another region's export. Any part may come at any time, and more than once. */
+  public void accept(Import part) {
+    imports.noteClock(part, now.nowMs());
+    if (part.changeNumber() != mission.changeNumber()) {
+      return;
+    }
+    long revision = coverage.revision();
+    boolean inTurn = imports.advanceBy(part);
+    for (Report report :
+        List.of(
+            inTurn ? part.report() : orderlessPartOf(part.report()),
+            imports.allowanceForClocks(part))) {
+      merge(NO_STREAM, report);
+      report.facts().forEach(imports::keep);
+    }
+    for (ProvedViolation proof : part.proofs()) {
+      int number = placeDeciders.numberOf(proof.rule(), proof.place());
+      placeDeciders.touch(number).findings().accept(proof);
+      // It may take the place of an event request, for which settling has waited.
+      workQueue.add(number, WorkQueue.SETTLE);
+    }
+    part.outOfBoundsPieces().forEach(coverage.folded()::add);
+    coverage.folded().outOfBoundsAreas().addAll(part.outOfBoundsAreas());
+    if (inTurn) {
+      part.report().doubts().stream()
+          .filter(Doubt::isOfCrossing)
+          .forEach(placeDeciders::noteCrossing);
+      imports.takeCoverage(part, this::accept);
+      if (part.hasCoverage()) {
+        endOutOfBoundsPiecesFrom(part.region());
+      }
+    }
+    placeDeciders.admitClosures(part.report().doubts(), revision);
+  }
+
+  private void endOutOfBoundsPiecesFrom(String region) {
+    for (long place : coverage.folded().endOutOfBoundsPiecesFrom(region)) {
+      workQueue.add(
+          placeDeciders.numberOf(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)),
+          WorkQueue.SETTLE);
+    }
+    if (coverage.folded().endOutOfBoundsAreasFrom(region)) {
+      workQueue.addToAll(WorkQueue.SETTLE);
+    }
+  }
+
+  private static Report orderlessPartOf(Report report) {
+    return new Report(report.facts(), List.of(), report.breaches(), List.of());
+  }
+
+  /** How much of that region's export it has taken. */
+  public ExportPosition importedFrom(String region) {
+    return imports.heldOf(region);
+  }
+
+  /**
+   * The places for which that region's coverage speaks, each a {@link
+   * jigsaw.core.report.HotPlaces#key}.
+   */
+  public Set<Long> foldedBy(String region) {
+    return coverage.folded().placesOf(region);
+  }
+
+  /** Where that region's agents have been outside their bounds, and it has yet to fold. */
+  public List<OutOfBoundsPiece> awaitedOutOfBoundsPiecesFrom(String region) {
+    return coverage
+        .folded()
+        .awaitedOutOfBoundsPieces(outOfBoundsPiece -> outOfBoundsPiece.home().equals(region));
+  }
+
+  /** That region's agents that block places here until they are guests. */
+  public List<BorderNames.Log> outOfBoundsAgentsFrom(String region) {
+    return coverage.folded().outOfBoundsAreas().stream()
+        .filter(one -> one.home().equals(region))
+        .map(OutOfBoundsArea::log)
+        .toList();
+  }
+
+  /** From the first call on, it keeps {@link #exports}. See {@link ExportPosition#history}. */
+  public void beginHistory(long history) {
+    exports.beginHistory(history);
+  }
+
+  /**
+   * Logs for export what the input since the last call has brought, once that is decided.
+   *
+   * @param archives false where records are {@linkplain #adopt adopted}
+   */
+  public void endInput(boolean archives) {
+    if (exports.isKept()) {
+      exports.endInput(now.nowMs());
+      if (archives) {
+        exports.archiveOldest();
+      }
+    }
+  }
+
+  public Exports exports() {
+    return exports;
+  }
+
+  private void accept(Breach breach) {
+    Breach.Pieces pieces = breach.pieces();
+    if (pieces != null) {
+      if (placeDeciders.owns(pieces.rule(), pieces.place())
+          && !mission.isForeign(pieces.rule(), pieces.place())
+          && !limits.exempts(breach)) {
+        offenders.accept(breach, pieces, now.nowMs());
+      }
+      return;
+    }
+    AgentSeal sealed = coverage.sealed(breach.agent());
+    long clearToMs = Math.max(sealed.throughMs(), sealed.revokedThroughMs());
+    // No roll-up waits for an agent that has left, or is stood down.
+    ServicePeriod service = mission.service(breach.agent());
+    long breachMs = mission.startOf(breach.window());
+    boolean left = service.isOverBy(breachMs) || service.standDowns().holds(breachMs);
+    limits.accept(breach, left ? now.nowMs() : Math.min(now.nowMs(), clearToMs));
+  }
+
+  /**
+   * Takes a piece that its agent had ruled out. Only older windows need this: all tiers still hold
+   * the state of the latest, and simply add the piece.
+   */
+  private void question(Doubt piece) {
+    Fix at = piece.anchor();
+    if (at != null && mission.windowOf(piece.fromMs()) < now.begun() - Rulebook.SPARE_WINDOWS) {
+      placeDeciders.question(piece, at);
+    }
+  }
+
+  /** Forgets the stream's coverage. Its facts stay. */
+  public void closeStream(long stream) {
+    coverage.closeStream(stream);
+  }
+
+  public void accept(EventResponse eventResponse) {
+    placeDeciders.accept(eventResponse);
+  }
+
+  /**
+   * Takes a part of the answer to an archive read. One that is repeated or out of order is ignored.
+   */
+  public void accept(ArchiveRead.Part part) {
+    placeDeciders.accept(part, laterOrders);
+    if (exports.isKept()) {
+      exports.shares.sum(part.rule(), part.place(), 0, Event.MAX_TIME_MS);
+    }
+    runner.readBack(placeDeciders.numberOf(part.rule(), part.place()));
+  }
+
+  /**
+   * The Violations that were proved ahead of the windows that have begun by now. This is the quick
+   * first step of {@link #decide}, for a caller that wants to show them before the rest is done.
+   */
+  public List<Verdict> begin(long nowMs) {
+    long begun = WindowProgress.at(mission, Math.max(nowMs, now.nowMs())).begun();
+    List<Verdict> records = begun > shownTo ? foreseen() : new ArrayList<>();
+    if (begun > shownTo && now.foreseen() > shownTo) {
+      runner.begun();
+    }
+    shownTo = begun;
+    return shown(records);
+  }
+
+  /** What {@link #begin} would give if the next window began now. It changes no record. */
+  public List<Verdict> foreseen() {
+    List<Verdict> records = new ArrayList<>();
+    if (now.foreseen() > shownTo) {
+      runner.begin(shownTo, records);
+    }
+    return records;
+  }
+
+  /**
+   * Does some of the work for the next {@link #begin} early. Like a query, it changes no record.
+   *
+   * @return whether it stopped at {@code maxPlaces} and should be called again
+   */
+  public boolean prepare(int maxPlaces) {
+    return now.foreseen() > shownTo && runner.prepare(shownTo, maxPlaces);
+  }
+
+  /** The feed's next records, in order. A time earlier than one given before counts as that one. */
+  public List<Verdict> decide(long nowMs) {
+    return decide(nowMs, Long.MAX_VALUE, TaskScope.ALL);
+  }
+
+  /**
+   * The same for all that new facts and responses prove. Routine work is left to {@link #doTasks}.
+   */
+  public List<Verdict> decideNews(long nowMs) {
+    return decide(nowMs, 0, TaskScope.ALL);
+  }
+
+  /** Whether Clears, Unknowns or the next window's proofs would wait after so much work. */
+  public boolean hasTasksBeyond(long workUnits, TaskScope scope) {
+    return workQueue.hasMoreThan(workUnits / WorkCost.FOR_A_PLACE, heldFrom(scope));
+  }
+
+  /** Does that much routine work. A place with nothing to say takes four units. */
+  public List<Verdict> doTasks(long workUnits, TaskScope scope) {
+    boolean announces = scope.announces() || now.overdue() > mission.lastWindow();
+    if (!announces) {
+      announceTimer.withheld(now.nowMs());
+    }
+    return decide(now.nowMs(), workUnits, new TaskScope(scope.settlesLatest(), announces));
+  }
+
+  private long heldFrom(TaskScope scope) {
+    return scope.settlesLatest() ? Long.MAX_VALUE : now.ended() - 1;
+  }
+
+  private List<Verdict> decide(long nowMs, long workUnits, TaskScope scope) {
+    List<Verdict> records = begin(nowMs);
+    queueTasksDueBy(nowMs);
+    BitSet touched = placeDeciders.touched();
+    hints.mayBeHot(touched);
+    // Facts touch places by the hundred, whose routine work must still wait its turn.
+    int waiting = WorkQueue.ANNOUNCE | (workUnits == 0 ? WorkQueue.SETTLE : 0);
+    for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
+      if (placeDeciders.staysUnbroken(i, now.before(placeDeciders.fenceWindow()))) {
+        continue;
+      }
+      int tasks = workQueue.take(i);
+      workQueue.add(i, tasks & waiting);
+      runner.attend(i, tasks & ~waiting, scope, now, keptFrom, records);
+    }
+    placeDeciders.clearTouched();
+    for (long left = workUnits; left > 0; ) {
+      int i = workQueue.next(heldFrom(scope));
+      if (i < 0) {
+        break;
+      }
+      left -= runner.attend(i, workQueue.take(i), scope, now, keptFrom, records);
+    }
+    if (coverage.takeLossesChanged()) {
+      placeDeciders.finishSaving();
+      for (int i = 0; i < placeDeciders.all().size(); i++) {
+        placeDeciders.get(i).review(records);
+        runner.finish(i, now, records);
+      }
+    }
+    limits.decide(now.before(placeDeciders.fenceWindow()), records);
+    offenders.decide(now.before(placeDeciders.fenceWindow()), records);
+    return shown(records);
+  }
+
+  /**
+   * A foreign place is decided like any other by this region's facts, but shows only its
+   * Violations.
+   */
+  private List<Verdict> shown(List<Verdict> records) {
+    if (!mission.homes().isSlice()) {
+      return records;
+    }
+    List<Verdict> shown = new ArrayList<>(records.size());
+    for (Verdict record : records) {
+      if (record.settled()
+          && isOfForeignPlace(record)
+          && exports.isKept()
+          && exports.shares.isSummed(record.rule(), record.place())) {
+        exports.shares.noteSettled(record, now.nowMs());
+      }
+      if (!isOfForeignPlace(record)) {
+        shown.add(record);
+      } else if ((record.answer() == Answer.VIOLATION
+              || (record.contradicted() && !record.events().isEmpty()))
+          && exports.mayProveAt(record.rule(), record.place())) {
+        shown.add(
+            record.answer() == Answer.VIOLATION
+                ? record
+                : Verdict.lateProof(record.subject(), record.events()));
+        exports.noteShown(record);
+      }
+    }
+    return shown;
+  }
+
+  private boolean isOfForeignPlace(Verdict record) {
+    return record.rule() != Verdict.LIMITS && mission.isForeign(record.rule(), record.place());
+  }
+
+  /**
+   * In place of a decision: takes the records that another decider, perhaps of another release, has
+   * given for the input since the last one. No later record goes back on them, and whatever this
+   * decider would have said besides comes with its next decision.
+   *
+   * <p>Nothing moves to the archive here, so memory grows until that decision.
+   */
+  public void adopt(long nowMs, List<Verdict> records) {
+    long begun = WindowProgress.at(mission, Math.max(nowMs, now.nowMs())).begun();
+    if (begun > shownTo) {
+      runner.forgetForeseen(shownTo);
+    }
+    shownTo = begun;
+    queueTasksDueBy(nowMs);
+    if (coverage.takeLossesChanged()) {
+      IntStream.range(0, placeDeciders.all().size())
+          .forEach(i -> placeDeciders.touch(i).findReviews());
+    }
+    for (Verdict record : records) {
+      if (isOfForeignPlace(record)) {
+        // No record says how far such a place has settled, so this decider does that by itself.
+        runner.adopt(
+            Verdict.violation(record.subject(), Evidence.INCOMPLETE, record.events(), List.of()),
+            now);
+        exports.noteShown(record);
+      } else if (record.rule() != Verdict.LIMITS) {
+        runner.adopt(record, now);
+      }
+      record
+          .contradicts()
+          .forEach(clear -> runner.adopt(Verdict.contradictedClear(clear, record.events()), now));
+    }
+    limits.adopt(now.before(placeDeciders.fenceWindow()), records);
+    offenders.adopt(now, records);
+  }
+
+  private void queueTasksDueBy(long nowMs) {
+    WindowProgress before = now;
+    advanceTo(Math.max(nowMs, before.nowMs()));
+    boolean newSecond = now.nowMs() / 1000 > before.nowMs() / 1000;
+    lateSeals.arrivedBy(now.nowMs());
+    exports.extendPromises(now.nowMs());
+    if (!now.sameWindows(before)) {
+      workQueue.windowEnded();
+    }
+    if (now.foreseen() > before.foreseen()) {
+      workQueue.addToAll(WorkQueue.JUDGE);
+    }
+    if (now.overdue() > before.overdue()
+        || (newSecond && keepableFrom() > keptFrom + BACKLOG_WINDOWS)) {
+      keptFrom = keepableFrom();
+      workQueue.addToAll(WorkQueue.ANNOUNCE);
+    }
+    if (announceTimer.fires(
+        now.nowMs(), before.overdue() > mission.lastWindow(), coverage.news())) {
+      workQueue.addToAll(WorkQueue.ANNOUNCE);
+    }
+    Arrays.stream(coverage.takeChanged()).forEach(workQueue::coverageChanged);
+  }
+
+  private long keepableFrom() {
+    return mission.windowOf(coverage.markedThroughMs()) - Rulebook.SPARE_WINDOWS;
+  }
+
+  /**
+   * Goes on under a later version of the mission. It keeps all but what the orders in between have
+   * made {@code Stale}. Call {@link #fence} next.
+   *
+   * @param ownership must leave each place where it was
+   */
+  public void amend(Rulebook next, Ownership ownership) {
+    Mission before = mission;
+    mission = next.mission();
+    Arrays.stream(coverage.takeChanged()).forEach(workQueue::coverageChanged);
+    workQueue =
+        workQueue.renumbered(placeDeciders.follow(next, ownership), next.roster().squadCount());
+    coverage.follow(next);
+    limits.follow(mission, ownership);
+    offenders.follow(mission);
+    lateSeals.follow(mission);
+    laterOrders = heedingAfter(laterOrders.heededAfter());
+    hints = new Hints(next, placeDeciders, coverage, ShardArea.of(next, ownership));
+    runner =
+        new PlaceDeciderRunner(placeDeciders, offenders, workQueue, archive, () -> laterOrders);
+    advanceTo(now.nowMs());
+    shownTo = now.begun();
+    new Revision(before, laterOrders, now, coverage, placeDeciders, limits).carryOut();
+    exports.follow(next);
+    merge(NO_STREAM, Report.of(imports.follow(next)));
+    index();
+  }
+
+  /** Decides nothing from that time on. {@link Mission#NO_END} lifts the fence. */
+  public void fence(long fromMs) {
+    placeDeciders.fenceAt(mission.windowOf(fromMs - 1) + 1);
+    workQueue.addToAll(WorkQueue.JUDGE | WorkQueue.SETTLE);
+    trimStays();
+  }
+
+  /** It is not saved, so give it again before {@link #restore}. */
+  public void follow(LostHistory lost) {
+    coverage.follow(lost);
+  }
+
+  /** Marks the Clears from that time on. Orders that applied to them may have been lost. */
+  public void questionClearsFrom(long fromMs) {
+    for (int i = 0; i < placeDeciders.all().size(); i++) {
+      placeDeciders.touch(i).questionClearsFrom(mission.windowOf(fromMs));
+    }
+  }
+
+  /**
+   * Marks those windows' Clears that rest on the exemption of an agent whose home has lost them.
+   */
+  public void questionExemptions(String home, RangeSet windows) {
+    for (int i = 0; i < placeDeciders.all().size() && !windows.isEmpty(); i++) {
+      placeDeciders.touch(i).questionExemptions(home, windows);
+    }
+  }
+
+  public boolean isFenced() {
+    return placeDeciders.fenceWindow() <= mission.windowOf(Mission.NO_END - 1);
+  }
+
+  /**
+   * Trims the stays that release 0.2.0 reported. That depends on the coverage, so it must happen at
+   * the same entry on every member.
+   */
+  private void trimStays() {
+    for (int i = 0; i < placeDeciders.all().size(); i++) {
+      if (placeDeciders.toChange(i).trimStays(now)) {
+        workQueue.add(i, WorkQueue.JUDGE);
+        runner.index(i, now);
+      }
+    }
+  }
+
+  /** When the time next gives {@link #decide} work, or {@link Long#MAX_VALUE}. */
+  public long nextDueMs() {
+    return Math.min(now.nextChangeMs(mission), announceTimer.dueMs());
+  }
+
+  public DeciderView view() {
+    return new DeciderView(
+        mission,
+        placeDeciders,
+        limits,
+        offenders,
+        coverage,
+        lateSeals,
+        now,
+        Math.max(exports.reachesMs(), imports.keptThroughMs()),
+        exports);
+  }
+
+  public Hints hints() {
+    return hints;
+  }
+
+  public boolean hasArchiveReads() {
+    return runner.hasArchiveReads();
+  }
+
+  /** What places wait to have read from the archive, longest first. */
+  public Stream<ArchiveRead> archiveReads() {
+    return runner.archiveReads();
+  }
+
+  /** The event requests that no response has yet settled. */
+  public List<EventRequest> eventRequests() {
+    return runner.eventRequests();
+  }
+
+  /**
+   * Those that a leader asks about at one time: a bounded number for each place. Raise {@code turn}
+   * now and then, so that none waits for good behind others that get no answer.
+   */
+  public List<EventRequest> eventRequestsInTurn(long turn) {
+    return runner.eventRequestsInTurn(turn);
+  }
+
+  /** Whether the event response says more than an open event request has from its squad. */
+  public boolean needs(EventResponse eventResponse) {
+    PendingRequest open =
+        pendingRequestFor(eventResponse.rule(), eventResponse.place(), eventResponse.window());
+    return open != null && open.gains(eventResponse);
+  }
+
+  private @Nullable PendingRequest pendingRequestFor(int rule, int place, long window) {
+    return placeDeciders.owns(rule, place)
+        ? placeDeciders.of(rule, place).findings().pendingRequest(window)
+        : null;
+  }
+
+  public void write(ByteWriter out) {
+    DeferredWriter whole = new DeferredWriter();
+    write(whole);
+    out.raw(whole.toBytes());
+  }
+
+  /** Saves the present state. Later calls may go on while the writer encodes it. */
+  public void write(DeferredWriter out) {
+    placeDeciders.finishSaving();
+    placeDeciders.bundles().write(out.now());
+    out.now().u8(FORMAT).signed(now.nowMs());
+    Arrays.stream(coverage.takeChanged()).forEach(workQueue::coverageChanged);
+    out.now().signed(keptFrom).varint(workQueue.turn()).varint(placeDeciders.fenceWindow());
+    out.now().varint(mission.changeNumber()).varint(laterOrders.heededAfter());
+    coverage.write(out);
+    limits.write(out.now());
+    offenders.write(out.now());
+    lateSeals.write(out.now());
+    announceTimer.write(out.now());
+    if (mission.homes().isSlice()) {
+      exports.write(out.now());
+      imports.write(out.now());
+    }
+    if (savesArchive && archive instanceof MemoryArchive memory) {
+      memory.write(out.now());
+    }
+    placeDeciders.write(out, workQueue.tasks());
+  }
+
+  /** Loads a snapshot into a new decider of the same version of the mission. */
+  public void restore(ByteReader in) {
+    placeDeciders.bundles().restore(in);
+    in.version(FORMAT, "the shard's state");
+    advanceTo(in.signed());
+    shownTo = now.begun();
+    keptFrom = in.signed();
+    workQueue.resumeAt(in.index());
+    placeDeciders.fenceAt(in.varint());
+    if (in.index() != mission.changeNumber()) {
+      throw new MalformedException("the shard's state is of another version of the mission");
+    }
+    laterOrders = heedingAfter((int) in.varint());
+    coverage.restore(in);
+    limits.restore(in);
+    offenders.restore(in);
+    lateSeals.restore(in);
+    announceTimer.restore(in);
+    if (mission.homes().isSlice()) {
+      exports.restore(in);
+      imports.restore(in);
+    }
+    if (savesArchive && archive instanceof MemoryArchive memory) {
+      memory.restore(in);
+    }
+    placeDeciders.restore(in, workQueue::add);
+    index();
+  }
+
+  private void index() {
+    IntStream.range(0, placeDeciders.all().size()).forEach(i -> runner.index(i, now));
+    hints.anyMayBeHot();
+  }
+
+  private void advanceTo(long nowMs) {
+    now = WindowProgress.at(mission, nowMs);
+    hints.advanceTo(nowMs);
+    coverage.advanceTo(nowMs, mission.startOf(now.foreseen()));
+  }
+}

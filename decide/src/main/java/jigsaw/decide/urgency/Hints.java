@@ -1,0 +1,257 @@
+package jigsaw.decide.urgency;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import jigsaw.core.geo.Box;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.rule.Outlook;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.decide.coverage.FleetCoverage;
+import jigsaw.decide.settle.Forecast;
+import jigsaw.decide.settle.PlaceDecider;
+import jigsaw.decide.settle.PlaceDeciders;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of a shard's places are so near their limit that their pieces should hurry. It changes no
+ * verdict.
+ */
+public final class Hints {
+  /** A squad is asked for its agents' own entries so many windows before they can matter. */
+  private static final int NEAR_LEAD_WINDOWS = 3;
+
+  /** A place that is already broken needs no hints until the next window is this near. */
+  private static final long LEAD_MS = 1000;
+
+  /** The breach of a window that begins this soon cannot wait for an ordinary commit. */
+  private static final long IMMINENT_MS = 200;
+
+  /**
+   * A hot place makes all its agents' pieces urgent. With more agents, that delays every verdict.
+   */
+  private static final int MOST_HINTED_AGENTS = 1000;
+
+  /**
+   * A crowd is proved only by the next events of those already inside. Were they hinted after the
+   * newcomer, those events would make a second pass, so a full cell is hot beforehand. Where most
+   * cells hold one agent that would be all traffic, hence a bound.
+   */
+  private static final int MOST_HINTED_OCCUPANTS = 100;
+
+  private final Mission mission;
+  private final Roster roster;
+  private final PlaceDeciders placeDeciders;
+  private final FleetCoverage coverage;
+  private final List<Box> shardArea;
+  private final BitSet maybeHot = new BitSet();
+  private final BitSet maybeFull = new BitSet();
+  private final BitSet maybeAnticipated = new BitSet();
+
+  /** The places that have an outlook. No others are ever hot. */
+  private final BitSet watched = new BitSet();
+
+  /** The places found crowded in the present second. Counting is too slow to do for each report. */
+  private final BitSet crowded = new BitSet();
+
+  private long countedInSecond;
+  private long decidedMs;
+
+  public Hints(
+      Rulebook rulebook, PlaceDeciders placeDeciders, FleetCoverage coverage, List<Box> shardArea) {
+    this.mission = rulebook.mission();
+    this.roster = rulebook.roster();
+    this.placeDeciders = placeDeciders;
+    this.coverage = coverage;
+    this.shardArea = shardArea;
+    for (int i = 0; i < placeDeciders.all().size(); i++) {
+      watched.set(i, !outlookOf(placeDeciders.get(i)).equals(Outlook.NONE));
+    }
+  }
+
+  public void advanceTo(long nowMs) {
+    decidedMs = nowMs;
+  }
+
+  public void mayBeHot(BitSet changedPlaces) {
+    maybeHot.or(changedPlaces);
+    maybeFull.or(changedPlaces);
+    maybeAnticipated.or(changedPlaces);
+  }
+
+  public void anyMayBeHot() {
+    mayBeHot(watched);
+  }
+
+  /** The squads whose outlines are not enough here, so that each agent's entry is needed. */
+  public RangeSet nearSquads() {
+    RangeSet near = coverage.near(shardArea, NEAR_LEAD_WINDOWS * mission.windowMs());
+    placeDeciders.addAwaitedSquads(near);
+    return near;
+  }
+
+  /** What these facts, all of one owned place, would do to it right now. */
+  public Forecast forecast(List<Fact> unmerged, long nowMs) {
+    int number = placeDeciders.numberOf(unmerged.getFirst().rule(), unmerged.getFirst().place());
+    PlaceDecider placeDecider = placeDeciders.get(number);
+    PlaceState ahead =
+        canStillBreak(placeDecider, nowMs)
+            ? placeDecider.findings().state().preview(unmerged, nowMs)
+            : null;
+    if (ahead == null) {
+      return Forecast.NOTHING;
+    }
+    List<PlaceState.Finding> findings = new ArrayList<>();
+    long last = mission.windowOf(nowMs + IMMINENT_MS);
+    for (long window = mission.windowOf(nowMs - PlaceState.PREVIEW_MS); window <= last; window++) {
+      PlaceState.Finding finding =
+          placeDecider.isInForce(window) && !placeDecider.findings().isBroken(window)
+              ? ahead.judge(window)
+              : null;
+      if (finding != null) {
+        findings.add(finding);
+      }
+    }
+    // A place that these facts break needs no more pieces, unless the next window is near.
+    boolean open = findings.isEmpty() || mission.windowOf(nowMs + LEAD_MS) > last;
+    boolean hot = open && !crowded.get(number) && ahead.outlook().nearLimit(nowMs);
+    if (hot && isCrowded(ahead.outlook().activeSquads(nowMs))) {
+      crowded.set(number);
+    }
+    return new Forecast(hot && !crowded.get(number), findings);
+  }
+
+  /** One that proves the same window without the regions of these guest squads, if there is one. */
+  public @Nullable EventRequest without(EventRequest request, List<Integer> silent) {
+    List<Integer> squads =
+        coverage.guestSquadsByHome().stream()
+            .filter(ofHome -> !Collections.disjoint(ofHome, silent))
+            .flatMap(List::stream)
+            .toList();
+    return placeDeciders
+        .of(request.rule(), request.place())
+        .findings()
+        .requestWithout(request.window(), squads);
+  }
+
+  /** The answers of those of its squads that are delegates, which nobody need be asked for. */
+  public List<EventResponse> delegatesAnswersTo(EventRequest request) {
+    return placeDeciders.of(request.rule(), request.place()).findings().delegatesAnswersTo(request);
+  }
+
+  public HotPlaces hotPlaces() {
+    long nowMs = decidedMs;
+    if (nowMs / 1000 != countedInSecond) {
+      countedInSecond = nowMs / 1000;
+      crowded.clear();
+    }
+    Set<Long> hot = new HashSet<>();
+    maybeHot.and(watched);
+    for (int i = maybeHot.nextSetBit(0); i >= 0; i = maybeHot.nextSetBit(i + 1)) {
+      PlaceDecider placeDecider = placeDeciders.get(i);
+      Outlook place = outlookOf(placeDecider);
+      // A broken place stays near its limit for a whole lookback, and this runs often.
+      if (crowded.get(i) || !canStillBreak(placeDecider, nowMs)) {
+        continue;
+      }
+      if (!place.nearLimit(nowMs)) {
+        maybeHot.clear(i);
+      } else if (isCrowded(place.activeSquads(nowMs))) {
+        crowded.set(i);
+      } else {
+        hot.add(placeDecider.hotKey());
+      }
+    }
+    return new HotPlaces(hot);
+  }
+
+  /** A bit for each rule with a place that {@link #hotPlaces} has left out for its many agents. */
+  public long crowdedRules() {
+    return crowded.stream()
+        .mapToLong(i -> 1L << HotPlaces.ruleOf(placeDeciders.get(i).hotKey()))
+        .reduce(0, (a, b) -> a | b);
+  }
+
+  /** Some or all of the places that one more agent would break. */
+  public HotPlaces fullPlaces() {
+    long nowMs = decidedMs;
+    Set<Long> full = new HashSet<>();
+    int occupants = 0;
+    maybeFull.and(watched);
+    for (int i = maybeFull.nextSetBit(0); i >= 0; i = maybeFull.nextSetBit(i + 1)) {
+      PlaceDecider placeDecider = placeDeciders.get(i);
+      int inside = outlookOf(placeDecider).occupantsIfFull();
+      if (inside == 0) {
+        maybeFull.clear(i);
+      } else if (occupants + inside <= MOST_HINTED_OCCUPANTS
+          && canStillBreak(placeDecider, nowMs)) {
+        occupants += inside;
+        full.add(placeDecider.hotKey());
+      }
+    }
+    return new HotPlaces(full);
+  }
+
+  /** The requests that would prove the likely breaches of the seconds that hold these two times. */
+  public List<EventRequest> anticipated(long nowMs, long soonMs) {
+    List<EventRequest> requests = new ArrayList<>();
+    maybeAnticipated.and(watched);
+    for (int i = maybeAnticipated.nextSetBit(0); i >= 0; i = maybeAnticipated.nextSetBit(i + 1)) {
+      PlaceDecider placeDecider = placeDeciders.get(i);
+      Outlook place = outlookOf(placeDecider);
+      boolean likely = false;
+      for (long second = nowMs / 1000; second <= soonMs / 1000; second++) {
+        EventRequest request = place.anticipate((second + 1) * 1000);
+        likely |= request != null;
+        if (request != null
+            && placeDecider.isInForce(request.window())
+            && !placeDecider.findings().isBroken(request.window())
+            && !isCrowded(request.squads().stream().mapToInt(squad -> squad))) {
+          requests.add(request);
+        }
+      }
+      maybeAnticipated.set(i, likely);
+    }
+    return requests;
+  }
+
+  /** What is held back may break a window that has just ended, even if the next is broken. */
+  private boolean canStillBreak(PlaceDecider placeDecider, long nowMs) {
+    long heldMs = Math.min(outlookOf(placeDecider).longestHeldMs(), mission.windowMs());
+    long from = mission.windowOf(Math.max(placeDecider.settledThroughMs(), nowMs - heldMs));
+    long last = mission.windowOf(nowMs + LEAD_MS);
+    for (long window = Math.min(from, last); window <= last; window++) {
+      if (placeDecider.isInForce(window) && !placeDecider.findings().isBroken(window)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Outlook outlookOf(PlaceDecider placeDecider) {
+    return placeDecider.findings().state().outlook();
+  }
+
+  private boolean isCrowded(IntStream squads) {
+    return squads
+            .mapToObj(roster::members)
+            .mapToInt(
+                members ->
+                    mission.isDelegate(members.getFirst())
+                        ? MOST_HINTED_AGENTS + 1
+                        : members.size())
+            .sum()
+        > MOST_HINTED_AGENTS;
+  }
+}

@@ -1,0 +1,274 @@
+package jigsaw.evidence.replication;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.log.RangeSet;
+import jigsaw.evidence.context.Counters;
+import jigsaw.evidence.context.Priority;
+import jigsaw.evidence.context.Scheduler;
+import jigsaw.evidence.context.StoredLogs;
+import jigsaw.evidence.context.StripeContext;
+import jigsaw.evidence.peer.Peer;
+import jigsaw.evidence.peer.PeerChannels;
+import jigsaw.evidence.peer.PeerMessage;
+import jigsaw.evidence.state.AgentReplica;
+import jigsaw.evidence.store.format.EncodedBatch;
+import jigsaw.wire.Timings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one {@link ReplicationStream} of one run of a peer. A block is stored as it comes. Once
+ * it is synced here and the sender says that it has synced too, it is durable, and only then is it
+ * acknowledged. So a replica knows of all that may have been acknowledged on its word.
+ */
+final class StreamReceiver {
+  /** A replay's probes queue behind its blocks. */
+  private static final long REPLAY_SILENCE_MS = Timings.DEAD_MS;
+
+  private static final class PendingBlock {
+    final PeerMessage.Append append;
+
+    /** By record, its agent once it is stored, or null if it was declined. */
+    final List<@Nullable AgentReplica> agents = new ArrayList<>();
+
+    boolean hurried;
+    boolean synced;
+    boolean orphaned;
+
+    PendingBlock(PeerMessage.Append append) {
+      this.append = append;
+      hurried = append.prompt();
+    }
+
+    ByteReader records() {
+      return new ByteReader(append.records(), 0, append.length());
+    }
+  }
+
+  final long streamId;
+
+  private final StripeContext stripe;
+  private final Priority priority;
+  private final StoredLogs logs;
+  private final LocalCopy copy;
+  private final PeerChannels channels;
+  private final Peer peer;
+  private final EncodedBatch view = new EncodedBatch();
+  private final int[] agents = new int[256];
+
+  /** The blocks that wait for a sync, here or at the sender. The sender's window bounds them. */
+  private final Deque<PendingBlock> unsynced = new ArrayDeque<>();
+
+  // The exceptions, by position. Every acknowledgement repeats them until the sender is past them.
+  private final RangeSet declined = new RangeSet();
+  private final TreeMap<Long, RangeSet> conflicts = new TreeMap<>();
+
+  private int unanswered;
+  private long received;
+  private long senderSynced;
+  private long answered;
+  private long acknowledged;
+  private long heardMs;
+  private boolean closed;
+
+  StreamReceiver(
+      StripeContext stripe,
+      Priority priority,
+      StoredLogs logs,
+      LocalCopy copy,
+      PeerChannels channels,
+      Peer peer,
+      long streamId) {
+    this.stripe = stripe;
+    this.priority = priority;
+    this.logs = logs;
+    this.copy = copy;
+    this.channels = channels;
+    this.peer = peer;
+    this.streamId = streamId;
+  }
+
+  boolean isBusy() {
+    return unanswered > 0;
+  }
+
+  void onAppend(PeerMessage.Append append) {
+    heardMs = stripe.nowMs();
+    senderSynced = Math.max(senderSynced, append.synced());
+    received = Math.max(received, append.answered());
+    declined.remove(0, append.answered() - 1);
+    while (!conflicts.isEmpty() && conflicts.firstKey() < append.answered()) {
+      conflicts.pollFirstEntry();
+    }
+    if (append.through() > received && append.from() != received) {
+      channels.send(
+          peer, Priority.LIVE, new PeerMessage.Rewind(streamId, append.attempt(), received));
+    } else if (append.through() > received) {
+      received = append.through();
+      PendingBlock block = new PendingBlock(append);
+      unsynced.add(block);
+      unanswered++;
+      stripe.scheduler().run(priority, () -> store(block));
+    }
+    PendingBlock latest = unsynced.peekLast();
+    if (append.prompt() && latest != null && !latest.hurried) {
+      latest.hurried = true;
+      if (!latest.synced) {
+        logs.sync(priority, () -> {});
+      }
+    }
+    advance();
+    if (append.probe() || (append.prompt() && acknowledged < answered)) {
+      acknowledge();
+    }
+  }
+
+  /**
+   * Each agent's state has left the cache since its last batch. Reading all of a block's in one
+   * tight loop lets the processor wait for many misses at once.
+   */
+  private void prefetch(PendingBlock block) {
+    int count = 0;
+    for (ByteReader in = block.records(); in.remaining() > 0 && count < agents.length; ) {
+      in.varint();
+      agents[count++] = view.readRecord(block.append.records(), in).agent();
+    }
+    copy.prefetch(agents, count);
+  }
+
+  private int store(PendingBlock block) {
+    prefetch(block);
+    int events = 0;
+    logs.old.begin();
+    block.orphaned = false;
+    int record = 0;
+    for (ByteReader in = block.records(); in.remaining() > 0 && !closed; record++) {
+      in.varint();
+      EncodedBatch batch = view.readRecord(block.append.records(), in);
+      // Those after a repeat that has to be fetched are only looked at, so that one fetch serves
+      // all.
+      if (record >= block.agents.size() && copy.isReadyFor(batch) && !logs.old.hasMissed()) {
+        block.agents.add(copy.storeFrom(peer, batch));
+        events += batch.count();
+      }
+    }
+    if (logs.old.hasMissed()) {
+      logs.old.resume(priority.queue, () -> store(block));
+      return Scheduler.costOf(events);
+    }
+    logs.store()
+        .afterNextSync(
+            () -> {
+              block.synced = true;
+              advance();
+            });
+    if (block.hurried) {
+      logs.sync(priority, () -> {});
+    }
+    return Scheduler.costOf(events);
+  }
+
+  private void advance() {
+    while (!unsynced.isEmpty()
+        && unsynced.getFirst().synced
+        && unsynced.getFirst().append.through() <= senderSynced) {
+      PendingBlock block = unsynced.removeFirst();
+      stripe.scheduler().run(priority, () -> settle(block));
+    }
+  }
+
+  private int settle(PendingBlock block) {
+    if (closed) {
+      orphan(block);
+      return 0;
+    }
+    prefetch(block);
+    int events = 0;
+    long position = block.append.from();
+    ByteReader in = block.records();
+    for (AgentReplica agent : block.agents) {
+      long head = in.varint();
+      position += head >> 1;
+      EncodedBatch batch = view.readRecord(block.append.records(), in);
+      events += batch.count();
+      RangeSet refused = agent == null ? null : settle(agent, batch, (head & 1) != 0);
+      if (refused == null) {
+        declined.add(position, position);
+        stripe.count(Counters.Name.BATCHES_DECLINED, 1);
+      } else if (!refused.isEmpty()) {
+        conflicts.put(position, refused);
+      }
+      position++;
+    }
+    answered = block.append.through();
+    unanswered--;
+    if (block.hurried) {
+      acknowledge();
+    }
+    return Scheduler.costOf(events);
+  }
+
+  private @Nullable RangeSet settle(AgentReplica agent, EncodedBatch batch, boolean urgent) {
+    if (agent.squad.partners().contains(peer)) {
+      return copy.settle(agent, batch, peer, urgent);
+    }
+    // The sender's copy has ceased to count since the block came.
+    agent.markUnconfirmed(batch);
+    return null;
+  }
+
+  private void acknowledge() {
+    acknowledged = answered;
+    channels.send(
+        peer,
+        Priority.LIVE,
+        new PeerMessage.Ack(streamId, answered, !isBusy(), declined, conflicts));
+  }
+
+  /**
+   * Syncs and acknowledges the blocks that nobody waits for. If the sender has fallen silent, this
+   * replica must find its own second copy for those that are left.
+   */
+  void tick() {
+    if (acknowledged < answered || (!unsynced.isEmpty() && !unsynced.getLast().synced)) {
+      logs.store()
+          .sync(
+              () -> {
+                if (acknowledged < answered && !closed) {
+                  acknowledge();
+                }
+              });
+    }
+    if (!unsynced.isEmpty()
+        && stripe.nowMs() - heardMs
+            > (priority == Priority.LIVE ? Timings.STREAM_SILENCE_MS : REPLAY_SILENCE_MS)) {
+      unsynced.stream().filter(b -> b.append.through() > senderSynced).forEach(this::orphan);
+    }
+  }
+
+  /** The sender has restarted, perhaps without its disk, so its word no longer counts. */
+  void close() {
+    closed = true;
+    unsynced.forEach(this::orphan);
+    unsynced.clear();
+  }
+
+  private void orphan(PendingBlock block) {
+    if (block.orphaned || block.agents.isEmpty()) {
+      return;
+    }
+    block.orphaned = true;
+    ByteReader in = block.records();
+    for (AgentReplica agent : block.agents) {
+      in.varint();
+      EncodedBatch batch = view.readRecord(block.append.records(), in);
+      if (agent != null) {
+        agent.markUnconfirmed(batch);
+      }
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package jigsaw.evidence.replication;
+
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.evidence.context.Counters;
+import jigsaw.evidence.context.Priority;
+import jigsaw.evidence.context.StripeContext;
+import jigsaw.evidence.peer.Peer;
+import jigsaw.evidence.peer.PeerChannels;
+import jigsaw.evidence.peer.PeerMessage;
+import jigsaw.wire.Timings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one stream to one peer, a window ahead of its answers. Nothing is sent twice unless the
+ * peer says that it has missed it, so a slow peer causes no more work.
+ */
+final class StreamSender {
+  /** A peer handles a block in one step. */
+  private static final int BLOCK_BYTES = 32 << 10;
+
+  private static final int WINDOW_BYTES = 4 << 20;
+
+  final Peer peer;
+
+  /** Entries before this position are answered, or the peer's answer is no longer awaited. */
+  long answered;
+
+  /** The furthest acknowledgement, until {@link #answered} has reached it. */
+  PeerMessage.@Nullable Ack ack;
+
+  /** When it last acknowledged anything new. */
+  long progressMs = Long.MIN_VALUE / 2;
+
+  /** When it last sent any acknowledgement. */
+  long repliedMs = Long.MIN_VALUE / 2;
+
+  private final StripeContext stripe;
+  private final PeerChannels channels;
+  private final Priority priority;
+  private final long streamId;
+  private final StreamBuffer buffer;
+  private final ByteWriter block = new ByteWriter();
+  private long sent;
+  private long probedMs = Long.MIN_VALUE / 2;
+
+  /** The entries before this position are to be sent now. */
+  private long due;
+
+  /** The peer is to sync at once until it has answered up to here. */
+  private long promptUntil;
+
+  /** How far the peer has been told that this node has synced. */
+  private long toldSynced;
+
+  /** Counts the rewinds, so that all the blocks behind one loss cause only one. */
+  private long attempt;
+
+  /** Whether it was left behind, and gets nothing until it has worked off what it has. */
+  private boolean paused;
+
+  StreamSender(
+      StripeContext stripe,
+      PeerChannels channels,
+      Priority priority,
+      long streamId,
+      StreamBuffer buffer,
+      Peer peer) {
+    this.stripe = stripe;
+    this.channels = channels;
+    this.priority = priority;
+    this.streamId = streamId;
+    this.buffer = buffer;
+    this.peer = peer;
+    answered = buffer.start();
+    due = buffer.end();
+  }
+
+  /** Lets the entries before the position go with the next {@link #send}. */
+  void release(long position) {
+    due = Math.max(due, position);
+  }
+
+  /** As {@link #release}, and has the peer sync them at once. */
+  void hurry(long position) {
+    release(position);
+    promptUntil = position;
+  }
+
+  /** Sends what is due, and tells the peer if what it has been sent is now synced here. */
+  void send(long synced) {
+    sent = Math.max(sent, answered);
+    while (!paused && sent < due && buffer.bytesBetween(answered, sent) < WINDOW_BYTES) {
+      long from = sent;
+      fillBlock();
+      if (block.size() == 0 && from == answered) {
+        answered = sent;
+      } else {
+        append(from, synced, false);
+      }
+    }
+    if (Math.max(toldSynced, answered) < Math.min(synced, sent)) {
+      block.clear();
+      append(sent, synced, false);
+    }
+  }
+
+  /**
+   * Asks a peer that owes an answer where it stands, which reveals any loss in either direction.
+   */
+  void probe(long synced, long nowMs) {
+    sent = Math.max(sent, answered);
+    if ((paused || answered < sent)
+        && nowMs - Math.max(progressMs, probedMs) >= Timings.STREAM_PROBE_MS) {
+      probedMs = nowMs;
+      block.clear();
+      append(sent, synced, true);
+    }
+  }
+
+  boolean hasAckToFollow() {
+    return ack != null && answered < ack.through();
+  }
+
+  void onAck(PeerMessage.Ack next) {
+    repliedMs = stripe.nowMs();
+    paused &= !next.idle();
+    if (next.through() > (ack == null ? answered : Math.max(answered, ack.through()))) {
+      ack = next;
+      progressMs = stripe.nowMs();
+    }
+  }
+
+  void onRewind(PeerMessage.Rewind rewind) {
+    if (rewind.attempt() == attempt) {
+      attempt++;
+      sent = Math.clamp(rewind.position(), answered, buffer.end());
+      stripe.count(Counters.Name.STREAM_REWINDS, 1);
+    }
+  }
+
+  /** Stops awaiting its answer to the oldest entry. If it lacks that, it has to fetch it. */
+  void leaveBehind() {
+    answered++;
+    paused = true;
+    stripe.count(Counters.Name.BATCHES_LEFT_TO_REPAIR, 1);
+  }
+
+  /** Each record follows the number of entries that it passes over, and whether it is urgent. */
+  private void fillBlock() {
+    block.clear();
+    for (long passed = 0; sent < due && block.size() < BLOCK_BYTES; sent++) {
+      StreamEntry entry = buffer.at(sent);
+      if (entry.partners.contains(peer)) {
+        buffer.copyRecord(entry, block.varint(passed << 1 | (entry.urgent ? 1 : 0)));
+        passed = 0;
+      } else {
+        passed++;
+      }
+    }
+  }
+
+  private void append(long from, long synced, boolean probe) {
+    toldSynced = synced;
+    channels.send(
+        peer,
+        priority,
+        new PeerMessage.Append(
+            streamId,
+            attempt,
+            answered,
+            from,
+            sent,
+            synced,
+            answered < promptUntil,
+            probe,
+            block.array(),
+            block.size()));
+  }
+}

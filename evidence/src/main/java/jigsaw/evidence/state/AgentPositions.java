@@ -1,0 +1,99 @@
+package jigsaw.evidence.state;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import jigsaw.core.geo.Shape;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.evidence.context.StripeContext;
+
+/**
+ * Where a squad's agents were at the end of the frames that they sent to this replica. Hints go by
+ * this and not by the fold, so the replica that an agent uses can give them even as a standby.
+ */
+public final class AgentPositions {
+  private final StripeContext stripe;
+  private final List<AgentReplica> agents;
+
+  /** By slot, latitude and longitude side by side, so that a search reads one array. */
+  private int[] positions = {};
+
+  private long[] seqs = {};
+
+  /** The places last asked about, which change far more seldom than frames come. */
+  private HotPlaces resolved = HotPlaces.NONE;
+
+  private Shape[] shapes = {};
+  private long[] ruleBits = {};
+
+  /** Takes the squad's live list of agents by slot. */
+  AgentPositions(StripeContext stripe, List<AgentReplica> agents) {
+    this.stripe = stripe;
+    this.agents = agents;
+  }
+
+  public void note(int agent, long seq, int latE7, int lonE7) {
+    int slot = slotOf(agent);
+    if (slot >= seqs.length) {
+      seqs = Arrays.copyOf(seqs, agents.size());
+      positions = Arrays.copyOf(positions, 2 * agents.size());
+    }
+    if (seq > seqs[slot]) {
+      seqs[slot] = seq;
+      positions[2 * slot] = latE7;
+      positions[2 * slot + 1] = lonE7;
+    }
+  }
+
+  /** The rules that are near their limit where the agent is; none if it has moved to a peer. */
+  public long hotRules(int agent, HotPlaces hot) {
+    int slot = slotOf(agent);
+    if (slot >= seqs.length || seqs[slot] < agents.get(slot).durable().events().max()) {
+      return 0;
+    }
+    resolve(hot);
+    long mask = 0;
+    for (int i = 0; i < shapes.length; i++) {
+      mask |= holds(shapes[i], slot) ? ruleBits[i] : 0;
+    }
+    return mask;
+  }
+
+  /** Names the agents that lie in one of the places, perhaps more than once. */
+  public void forEachAgentIn(HotPlaces places, IntConsumer agent) {
+    for (long key : places.keys()) {
+      Shape shape = shapeOf(key);
+      for (int slot = 0; slot < seqs.length; slot++) {
+        if (holds(shape, slot)) {
+          agent.accept(agents.get(slot).index);
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing the sets would cost what this is to save.
+  private void resolve(HotPlaces hot) {
+    if (hot != resolved) {
+      resolved = hot;
+      shapes = new Shape[hot.keys().size()];
+      ruleBits = new long[shapes.length];
+      int i = 0;
+      for (long key : hot.keys()) {
+        shapes[i] = shapeOf(key);
+        ruleBits[i++] = 1L << HotPlaces.ruleOf(key);
+      }
+    }
+  }
+
+  private Shape shapeOf(long hotKey) {
+    return stripe.rulebook().shape(HotPlaces.ruleOf(hotKey), HotPlaces.placeOf(hotKey));
+  }
+
+  private boolean holds(Shape shape, int slot) {
+    return shape.contains(positions[2 * slot], positions[2 * slot + 1]);
+  }
+
+  private int slotOf(int agent) {
+    return stripe.rulebook().roster().slotOf(agent);
+  }
+}

@@ -1,0 +1,324 @@
+package jigsaw.evidence;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.evidence.context.Counters;
+import jigsaw.evidence.report.Reports;
+import jigsaw.evidence.store.format.EncodedBatch;
+import jigsaw.host.sim.World;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReportingTest {
+  private final TestCluster cluster = new TestCluster(4);
+  private final World world = cluster.world;
+  private final StandInShard shard = cluster.shard;
+
+  private void markFirstWindow(int agent, List<Event> events) {
+    TestLink link = cluster.connect(agent, 1);
+    link.send(cluster.firstMarker(agent, events));
+    cluster.await(() -> !link.ackedWindows.isEmpty(), 200);
+  }
+
+  @Test
+  void urgentPiecesOfTwoSquadsBecomeAViolationWithoutWaitingForATimer() {
+    TestLink one = cluster.connect(0, 0);
+    TestLink other = cluster.connect(2, 1);
+    one.sendUrgent(cluster.emission(0, 1, 50));
+    other.sendUrgent(cluster.emission(2, 1, 50));
+    cluster.await(() -> shard.hasViolation(0), 15);
+    assertThat(shard.feed.getFirst().events())
+        .containsExactlyInAnyOrder(new EventRange(0, 1, 1), new EventRange(2, 1, 1));
+  }
+
+  @Test
+  void aPieceThatIsNotUrgentLeavesWithinTheBound() {
+    cluster.connect(0, 0).send(cluster.emission(0, 1, 100));
+    cluster.await(() -> shard.hasViolation(0), 250);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 120})
+  void aPieceThatAJamHeldUpDoesNotWaitForTheNextBatch(int phaseMs) {
+    EventBatch piece = cluster.emission(0, 1, 100);
+    world.runFor(5000 + phaseMs);
+    cluster.connect(0, 0).replay(piece);
+    cluster.await(() -> shard.hasViolation(0), 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 120})
+  void aPieceThatAShortJamHeldUpDoesNotWaitEither(int phaseMs) {
+    EventBatch piece = cluster.emission(0, 1, 100);
+    world.runFor(1500 + phaseMs);
+
+    cluster.connect(0, 0).replay(piece);
+
+    cluster.await(() -> shard.hasViolation(0), 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8, 16})
+  void aBacklogsUrgentPieceWaitsForNoTick(int phaseMs) {
+    EventBatch piece = cluster.emission(0, 1, 100);
+    world.runFor(5000 + phaseMs);
+
+    cluster.connect(0, 1).sendFrame(new FromAgent.Events(Lane.REPLAY, true, piece).encode());
+
+    cluster.await(() -> shard.hasViolation(0), 15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 120})
+  void aClearDoesNotWaitForTheNextBatch(int phaseMs) {
+    world.runFor(TestCluster.WINDOW_MS + phaseMs);
+    for (int agent = 0; agent < TestCluster.AGENTS; agent++) {
+      markFirstWindow(agent, List.of());
+    }
+    cluster.await(() -> shard.firstWindowAnswer() == Answer.CLEAR, 30);
+  }
+
+  @Test
+  void onlyAnAgentOnASlowLinkIsToldOfAFullPlace() {
+    TestLink quick = cluster.connect(0, 0);
+    TestLink slow = cluster.connect(1, 0);
+    EventBatch delayed = cluster.emission(1, 1, 1);
+    world.runFor(40);
+    slow.sendUrgent(delayed);
+    quick.sendUrgent(cluster.emission(0, 1, 1));
+    world.runFor(200);
+    shard.full = new HotPlaces(Set.of(HotPlaces.key(0, 0)));
+    cluster.await(() -> slow.hotRules == 1, 200);
+    world.runFor(600);
+    assertThat(quick.hotRules).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 120})
+  void aPieceThatAJamHeldUpDoesNotWaitForUrgentReportsToEnd(int phaseMs) {
+    EventBatch piece = cluster.emission(0, 1, 100);
+    world.runFor(5000 + phaseMs);
+    TestLink link = cluster.connect(0, 0);
+    cluster.node(4).pause();
+    cluster.connect(1, 0).sendUrgent(cluster.emission(1, 1, 1));
+    world.runFor(5);
+    link.replay(piece);
+    world.runFor(50);
+    assertThat(cluster.counter(0, Counters.Name.FACTS_REPORTED)).isEqualTo(2);
+  }
+
+  @Test
+  void anAgentInAZoneNearItsBudgetIsTold() {
+    TestLink link = cluster.connect(0, 0);
+    link.send(cluster.emission(0, 1, 99));
+    cluster.await(() -> link.hotRules == 1, 500);
+  }
+
+  @Test
+  void anAgentThatIsBackOnIsNotReportedAsOverdueUntilItsMarkerIsDue() {
+    long onMs = World.START_MS + 3 * TestCluster.WINDOW_MS;
+    List<Event> off =
+        List.of(
+            Event.off(0, TestCluster.LAT_E7, TestCluster.LON_E7, onMs).stamped(1, World.START_MS));
+    cluster.store(0, new EventBatch(0, off));
+    world.runFor(TestCluster.WINDOW_MS);
+    markFirstWindow(0, off);
+    world.runFor(onMs - world.wallMs());
+
+    Event back = Event.position(0, TestCluster.LAT_E7, TestCluster.LON_E7).stamped(2, onMs);
+    cluster.store(0, new EventBatch(0, List.of(back)));
+    world.runFor(TestCluster.WINDOW_MS / 2);
+    assertThat(shard.decider.view().coverageOf(0).received().isEmpty()).isTrue();
+    world.runFor(TestCluster.WINDOW_MS);
+    assertThat(shard.decider.view().coverageOf(0).received().contains(2)).isTrue();
+  }
+
+  @Test
+  void reportsFindANewLeader() {
+    shard.elect(5);
+    cluster.node(4).crash();
+    cluster.store(0, cluster.emission(0, 1, 100));
+    cluster.await(() -> shard.hasViolation(0), 500);
+  }
+
+  @Test
+  void stateThatWasNeverCommittedSurvivesInTheCheckpointAndPrecedesCoverage() {
+    world.network().isolate(4);
+    EventBatch piece = cluster.emission(0, 1, 100);
+    cluster.store(0, piece);
+    world.runFor(TestCluster.WINDOW_MS);
+    for (int agent = 0; agent < TestCluster.AGENTS; agent++) {
+      markFirstWindow(agent, agent == 0 ? piece.events() : List.of());
+    }
+    world.runFor(6000);
+    for (int node = 0; node < 3; node++) {
+      cluster.node(node).restart();
+    }
+    world.network().heal();
+    world.checkAlways(() -> assertThat(shard.firstWindowAnswer()).isNotEqualTo(Answer.CLEAR));
+
+    cluster.await(() -> shard.hasViolation(0), 2000);
+    assertThat(cluster.counter(0, Counters.Name.EVENTS_DURABLE)).isZero();
+  }
+
+  @Test
+  void aStreamThatTheShardHasForgottenIsReopenedWithAllCoverage() {
+    world.runFor(TestCluster.WINDOW_MS);
+    markFirstWindow(0, List.of());
+    markFirstWindow(2, List.of());
+    world.runFor(500);
+    shard.forgetStreams();
+    markFirstWindow(1, List.of());
+    markFirstWindow(3, List.of());
+    cluster.await(() -> shard.firstWindowAnswer() == Answer.CLEAR, 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShardThatHasLostCommittedFactsGetsThemAgainBeforeAnyCoverage(boolean squadsRestart) {
+    EventBatch piece = cluster.emission(0, 1, 100);
+    cluster.store(0, piece);
+    world.runFor(TestCluster.WINDOW_MS);
+    for (int agent = 0; agent < TestCluster.AGENTS; agent++) {
+      markFirstWindow(agent, agent == 0 ? piece.events() : List.of());
+    }
+    world.runFor(6000);
+    shard.forgetEverything();
+    for (int node = 0; squadsRestart && node < 3; node++) {
+      cluster.node(node).restart();
+    }
+    world.checkAlways(() -> assertThat(shard.firstWindowAnswer()).isNotEqualTo(Answer.CLEAR));
+
+    cluster.await(() -> shard.hasViolation(0), 5000);
+    world.runFor(3000);
+    assertThat(cluster.counter(0, Counters.Name.REFOLDS)).isEqualTo(2);
+  }
+
+  @Test
+  void anOutboxThatOverflowsIsDroppedAndFoldedAgainWhenTheShardIsBack() {
+    int seconds = Reports.MAX_WAITING_ITEMS + 1000;
+    world.runFor(1000);
+    for (int node = 0; node <= TestCluster.SPARE + 3; node++) {
+      cluster.node(node).stepClock(seconds * 1000L);
+    }
+    world.network().isolate(4);
+    // Each node reports at once what its two peers receive.
+    List<TestLink> windowFillers =
+        List.of(cluster.connect(1, 0), cluster.connect(1, 1), cluster.connect(1, 2));
+    for (int seq = 1; seq <= 195; seq++) {
+      Event emit = Event.emit(0, TestCluster.LAT_E7, TestCluster.LON_E7, 1);
+      long timeMs = World.START_MS + seq * 10_000L;
+      windowFillers.get(seq % 3).sendUrgent(new EventBatch(1, List.of(emit.stamped(seq, timeMs))));
+      world.runFor(20);
+    }
+    List<Event> events = new ArrayList<>();
+    for (int seq = 1; seq <= seconds; seq++) {
+      events.add(
+          Event.emit(0, TestCluster.LAT_E7, TestCluster.LON_E7, seq == seconds ? 100 : 1)
+              .stamped(seq, World.START_MS + (seq - 1) * 1000L));
+    }
+    cluster.store(0, new EventBatch(0, events));
+    world.runFor(11_000);
+
+    shard.runAheadBy(seconds * 1000L);
+    world.network().heal();
+    cluster.await(() -> shard.hasViolation(0), 20_000);
+    assertThat(cluster.counter(0, Counters.Name.REFOLDS)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 1000", "125, 1500", "175, 2000"})
+  void aBacklogOfReportsReachesADistantNewLeaderInAFewRounds(int oneWayMs, int limitMs) {
+    int seconds = 150_000;
+    world.runFor(1000);
+    for (int node = 0; node <= TestCluster.SPARE + 3; node++) {
+      cluster.node(node).stepClock(seconds * 1000L);
+    }
+    for (int node = 0; node <= TestCluster.SPARE; node++) {
+      world.network().delay(node, 5, oneWayMs);
+      world.network().delay(5, node, oneWayMs);
+    }
+    shard.runAheadBy(seconds * 1000L);
+    world.network().isolate(4);
+    List<Event> events = new ArrayList<>();
+    for (int seq = 1; seq <= seconds; seq++) {
+      events.add(
+          Event.emit(0, TestCluster.LAT_E7, TestCluster.LON_E7, 1)
+              .stamped(seq, World.START_MS + (seq - 1) * 1000L));
+    }
+    cluster.store(0, new EventBatch(0, events));
+    world.runFor(500);
+
+    shard.elect(5);
+    world.network().heal();
+    Event live = Event.emit(0, TestCluster.LAT_E7, TestCluster.LON_E7, 100);
+    long nowMs = world.wallMs() + seconds * 1000L;
+    cluster.connect(1, 0).sendUrgent(new EventBatch(1, List.of(live.stamped(1, nowMs))));
+    cluster.await(() -> shard.hasViolation(0), limitMs);
+  }
+
+  @Test
+  void aDurableBlockThatCannotBeFoldedIsNotDroppedAsABadMessage() {
+    EventBatch batch = cluster.emission(0, 1, 77);
+    EncodedBatch encoded = EncodedBatch.of(batch);
+    String rows = new String(encoded.bytes(), 0, encoded.length(), ISO_8859_1);
+    TestLink link = cluster.connect(0, 1);
+    // The block is then settled by the message that tells of its sender's sync.
+    cluster.node(1).disk().syncTime(20_000, 20_000);
+    world
+        .network()
+        .dropIf(
+            (_, to, _, message) -> {
+              int at = new String(message, ISO_8859_1).indexOf(rows);
+              if (to == 0 && at >= 0) {
+                message[at + rows.length() - 1] |= (byte) 0x80;
+              }
+              return false;
+            });
+
+    link.sendUrgent(batch);
+
+    assertThatThrownBy(() -> world.runFor(100))
+        .hasRootCauseInstanceOf(MalformedException.class)
+        .hasStackTraceContaining("cannot be folded");
+  }
+
+  @Test
+  void aViolationBuriedInABacklogIsReportedBeforeTheRestIsStored() {
+    EventBatch backlog = TestCluster.positions(0, 1, 200_000);
+    TestLink link = cluster.connect(0, 0);
+    link.replay(backlog);
+    cluster.await(() -> link.ackedEvents.contains(10_000), 1000);
+    EventBatch piece = cluster.emission(1, 5000, 100);
+    cluster.connect(1, 0).sendFrame(new FromAgent.Events(Lane.REPLAY, true, piece).encode());
+    cluster.await(() -> shard.hasViolation(0), 100);
+    assertThat(link.hasAck(backlog)).isFalse();
+  }
+
+  @Test
+  void aBacklogDoesNotHoldUpLiveEvidenceOfTheSameAgent() {
+    EventBatch backlog = TestCluster.positions(0, 1, 200_000);
+    TestLink link = cluster.connect(0, 0);
+    link.replay(backlog);
+    cluster.await(() -> link.ackedEvents.contains(10_000), 1000);
+    link.sendUrgent(cluster.emission(0, 200_001, 100));
+    cluster.await(() -> shard.hasViolation(0), 15);
+    assertThat(link.hasAck(backlog)).isFalse();
+    cluster.await(() -> link.hasAck(backlog), 2000);
+  }
+}

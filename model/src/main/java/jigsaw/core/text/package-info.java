@@ -1,0 +1,2 @@
+/** Names and lengths of time as people write them. */
+package jigsaw.core.text;

@@ -1,8 +1,0 @@
-package jigsaw.mission.control;
-
-/** Mission files state what is already so. */
-public final class NothingToChangeException extends RefusedChangeException {
-  public NothingToChangeException(String message) {
-    super(message);
-  }
-}

@@ -1,8 +1,0 @@
-package jigsaw.mission.control;
-
-/** An order that cannot be carried out. The message says why, for the operator. */
-public class RefusedChangeException extends RuntimeException {
-  public RefusedChangeException(String message) {
-    super(message);
-  }
-}

@@ -1,2 +1,0 @@
-/** Holds a running node's files as they were at one moment, while a backup reads them. */
-package jigsaw.server.backup;

@@ -1,2 +1,0 @@
-/** Upgrading a cluster one node at a time. Start at {@link jigsaw.server.release.Upgrades}. */
-package jigsaw.server.release;

@@ -1,2 +1,0 @@
-/** What every part of a stripe works with: its loop, scheduler, counters and store. */
-package jigsaw.squad.context;

@@ -1,2 +1,0 @@
-/** The messages between a squad's replicas, their channels, and whether each peer is healthy. */
-package jigsaw.squad.peer;

@@ -1,2 +1,0 @@
-/** Deletes evidence that has expired, or whose squad has moved to other nodes. */
-package jigsaw.squad.retention;

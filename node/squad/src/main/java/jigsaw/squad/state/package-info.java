@@ -1,2 +1,0 @@
-/** What a stripe knows of its squads and agents. Start at {@code SquadReplica}. */
-package jigsaw.squad.state;

@@ -1,0 +1,2 @@
+/** The operators' API. {@code HttpApi} lists every route. */
+package jigsaw.node.http;

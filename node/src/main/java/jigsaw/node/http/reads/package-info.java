@@ -1,0 +1,2 @@
+/** The routes that read verdicts, evidence, incidents and explanations. */
+package jigsaw.node.http.reads;

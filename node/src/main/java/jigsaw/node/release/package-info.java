@@ -1,0 +1,2 @@
+/** Upgrading a cluster one node at a time. Start at {@link jigsaw.node.release.Upgrades}. */
+package jigsaw.node.release;

@@ -1,0 +1,60 @@
+package jigsaw.net.link;
+
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+import jigsaw.net.NettyHost;
+import jigsaw.net.NettyLoop;
+import jigsaw.net.NodeIdentity;
+import jigsaw.net.ResourceGuard;
+
+/** A node's port for agents. It hands each link to the loop that serves its agent. */
+public final class AgentListener {
+  private AgentListener() {}
+
+  /**
+   * Listens until the host closes, and returns the port. Either function may throw {@code
+   * MalformedException} to close the link.
+   *
+   * @param otherPorts further ones to listen on, whenever they are free
+   * @param ready until it holds, connections are refused
+   * @param loopFor picks the loop by the link's first frame; it is called on the listener's thread
+   * @param accept takes the link and that frame on the picked loop, and must close a link whose
+   *     agent does not prove its key
+   */
+  public static int open(
+      NettyHost host,
+      Supplier<NodeIdentity> identity,
+      InetSocketAddress address,
+      Supplier<Set<Integer>> otherPorts,
+      BooleanSupplier ready,
+      Function<byte[], Loop> loopFor,
+      BiFunction<Link, byte[], Link.Handler> accept)
+      throws BindException {
+    return new Acceptor(
+            NettyLoop.requireSockets(host.newLoop("agent-door")),
+            new RenewedContext(identity, Tls::fromAgents),
+            ResourceGuard.Caller.AGENT,
+            Link.MAX_FRAME_BYTES,
+            (connection, _, hello) ->
+                connection.moveTo(
+                    NettyLoop.requireSockets(loopFor.apply(hello)),
+                    () -> accept.apply(counted(connection), hello)))
+        .alsoOn(address, () -> ready.getAsBoolean() ? otherPorts.get() : Set.of())
+        .openWhen(ready, address);
+  }
+
+  /** Call it on the loop at which the connection stays. */
+  private static Link counted(Connection connection) {
+    Runnable close = () -> connection.loop().execute(connection::breakOff);
+    ResourceGuard.ofProcess().add(close);
+    connection.channel().closeFuture().addListener(_ -> ResourceGuard.ofProcess().remove(close));
+    return connection;
+  }
+}

@@ -1,0 +1,149 @@
+package jigsaw.shard.commit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.shard.ledger.EncodedRecords;
+import jigsaw.shard.ledger.Ledger;
+import jigsaw.shard.state.ConfigEntry;
+import jigsaw.shard.state.Decision;
+import jigsaw.shard.state.Entry;
+import jigsaw.shard.state.Pace;
+import jigsaw.shard.state.ShardDecider;
+import jigsaw.shard.state.ShardInput;
+import jigsaw.shard.state.ShardState;
+import jigsaw.shard.state.StateCopy;
+
+/**
+ * A leader's copy of the shard, which decides each input before it is proposed. So input and
+ * records are committed together, in one round. Nothing is read from it, and it is thrown away when
+ * one of its decisions fails to commit.
+ */
+final class Draft {
+  private final long number;
+  private final Pace pace;
+  private final LongSupplier nanos;
+  private final Ledger ledger;
+  private final ShardDecider decider;
+  private final List<Decision.Output> outputs = new ArrayList<>();
+
+  /**
+   * Records that the ledger lacks. It needs them only to place a page, and no Violation should wait
+   * for that.
+   */
+  private final List<EncodedRecords> unplaced = new ArrayList<>();
+
+  private Decision.Id latest;
+  private EncodedRecords expected = EncodedRecords.of(List.of());
+
+  /** No other draft of the shard may have that number. */
+  Draft(long number, ShardState state, StateCopy stateCopy, LongSupplier nanos) {
+    this.number = number;
+    this.nanos = nanos;
+    pace = state.pace();
+    ledger = state.ledger().draft();
+    decider = stateCopy.lent();
+    decider.archiveTo(this::archive);
+    latest = state.latest();
+  }
+
+  Decision decide(ShardInput input) {
+    place();
+    long ledgerBytes = ledger.sizeBytes();
+    outputs.clear();
+    if (input instanceof ConfigEntry.Renumber(long position, _, long _)) {
+      ledger.skipTo(position, decider.timeMs());
+    }
+    int doubts = doubtsIn(input);
+    long startNanos = doubts > 0 ? nanos.getAsLong() : 0;
+    decider.decideNews(input, this::add);
+    if (doubts > 0) {
+      pace.measuredDoubts(doubts, nanos.getAsLong() - startNanos);
+    }
+    if (input instanceof Entry entry && entry.workUnits() > 0) {
+      doTasks(entry);
+    }
+    if (!(input instanceof ShardInput.Checkpoint)) {
+      decider.endInput();
+    }
+    Decision decision =
+        new Decision(
+            latest,
+            number,
+            input,
+            List.copyOf(outputs),
+            decider.timeMs(),
+            decider.fenceMs(),
+            ledgerBytes);
+    latest = decision.id();
+    return decision;
+  }
+
+  /**
+   * Catches up with the last decision. Call it once that is committed, or the next will have to.
+   */
+  void place() {
+    unplaced.forEach(records -> ledger.append(records, decider.timeMs(), () -> {}));
+    unplaced.clear();
+    ledger.flush();
+  }
+
+  ShardInput.Checkpoint checkpoint() {
+    return new ShardInput.Checkpoint(decider.toBytes());
+  }
+
+  /** See {@code Decider.prepare}. */
+  boolean prepare(int maxPlaces) {
+    return decider.decider().prepare(maxPlaces);
+  }
+
+  /** Packs the next window's first records. The work is used if they are still the same by then. */
+  void packForeseen() {
+    expected = EncodedRecords.of(decider.decider().foreseen());
+  }
+
+  private static int doubtsIn(ShardInput input) {
+    int doubts = 0;
+    if (input instanceof Entry entry) {
+      for (Entry.StreamReport next : entry.reports()) {
+        doubts += next.report().doubts().size();
+      }
+    }
+    return doubts;
+  }
+
+  private void doTasks(Entry entry) {
+    long startNanos = nanos.getAsLong();
+    List<Verdict> records = decider.doTasks(entry);
+    add(records);
+    long tookNanos = nanos.getAsLong() - startNanos;
+    if (decider.decider().hasTasksBeyond(0, entry.scope())) {
+      pace.measured(entry.workUnits(), tookNanos);
+    }
+    if (records.stream().anyMatch(one -> one.answer() == Answer.UNKNOWN && !one.settled())) {
+      pace.announced(tookNanos);
+    }
+  }
+
+  private void add(List<Verdict> records) {
+    for (Verdict record : records) {
+      if (record.namesNothing()) {
+        throw new IllegalStateException("an Unknown must say what it awaits: " + record);
+      }
+    }
+    if (!records.isEmpty()) {
+      EncodedRecords packed =
+          records.equals(expected.records()) ? expected : EncodedRecords.of(records);
+      outputs.add(new Decision.Records(packed));
+      unplaced.add(packed);
+    }
+  }
+
+  private long archive(byte[] page) {
+    place();
+    outputs.add(new Decision.Page(page));
+    return ledger.append(page);
+  }
+}

@@ -1,0 +1,145 @@
+package jigsaw.shard.commit;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.shard.region.Crossing;
+import jigsaw.shard.state.ShardState;
+import jigsaw.shard.state.Source;
+import jigsaw.wire.Placement;
+import jigsaw.wire.Timings;
+import jigsaw.wire.report.FromShard;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader tells the squads unasked: that it leads, and its hot places. */
+final class LeaderNotices {
+  private static final long REFRESH_NANOS = 1_000_000_000;
+
+  /** Squads hold back continuations only while they hear, at each wake, what is hot. */
+  private static final long HINT_REFRESH_NANOS = Timings.HOT_REFRESH_MS * 1_000_000;
+
+  /** Between nodes this far apart a hint is slow on every link, so a full cell counts as hot. */
+  private static final long DISTANT_NANOS = 20_000_000;
+
+  private static final long ALL_RULES = -1;
+
+  private final FromShard.Leader leader;
+
+  private final ShardState state;
+  private final Stripes stripes;
+  private final Lookahead lookahead;
+
+  /** Places that uncommitted facts have made hot, until committed state can say so. */
+  private final Set<Long> heated = new HashSet<>();
+
+  private @Nullable Crossing crossing;
+  private boolean hasNews;
+  private long unhintedRules;
+  private HotPlaces hot = HotPlaces.NONE;
+  private byte[] full = bytesOf(HotPlaces.NONE);
+  private RangeSet nearSquads = new RangeSet();
+  private Set<Source> everyStripe = Set.of();
+  private Set<Source> nearStripes = Set.of();
+  private long placementVersion = -1;
+  private long regularHintNanos;
+  private long refreshAtNanos;
+
+  LeaderNotices(
+      FromShard.Leader leader,
+      ShardState state,
+      Stripes stripes,
+      Lookahead lookahead,
+      long nowNanos) {
+    this.lookahead = lookahead;
+    this.leader = leader;
+
+    this.state = state;
+    this.stripes = stripes;
+    this.refreshAtNanos = nowNanos;
+  }
+
+  /** From now on, hints also pass between regions. */
+  void shareWith(Crossing other) {
+    crossing = other;
+  }
+
+  /** Sends what is due again. A commit's time says how far apart the nodes are. */
+  void update(long nowNanos, long quickestCommitNanos) {
+    boolean refresh = nowNanos - refreshAtNanos >= 0;
+    if (!refresh && nowNanos - regularHintNanos < HINT_REFRESH_NANOS) {
+      return;
+    }
+    regularHintNanos = nowNanos;
+    if (refresh || stripes.placement().get().version() != placementVersion) {
+      findStripes();
+    }
+    if (refresh) {
+      refreshAtNanos = nowNanos + REFRESH_NANOS;
+      stripes.send(everyStripe, leader);
+    }
+    heated.removeIf(place -> !lookahead.hasUncommitted(place));
+    hot = state.latestDecider().hints().hotPlaces();
+    HotPlaces nowFull = state.latestDecider().hints().fullPlaces();
+    if (crossing != null) {
+      // A hint takes a round trip to cross a border, so there too a full cell counts as hot.
+      hot = hot.union(crossing.hotPlaces()).union(crossing.sharedAmong(nowFull));
+    }
+    full = bytesOf(nowFull);
+    if (quickestCommitNanos > DISTANT_NANOS) {
+      hot = hot.union(nowFull);
+    }
+    // Another region does not say which of its places are too crowded to hint.
+    unhintedRules = crossing != null ? ALL_RULES : state.latestDecider().hints().crowdedRules();
+    sendHot(everyStripe);
+  }
+
+  /** Takes a {@link HotPlaces#key}. */
+  void heat(long place) {
+    hasNews |= heated.add(place) && !hot.keys().contains(place);
+  }
+
+  void sendNews() {
+    if (hasNews) {
+      sendHot(nearStripes);
+    }
+  }
+
+  private void sendHot(Set<Source> to) {
+    hasNews = false;
+    hot = hot.union(new HotPlaces(heated));
+    if (crossing != null) {
+      crossing.hint(hot);
+    }
+    int missionVersion = state.config().rules().mission().version();
+    stripes.send(
+        to,
+        new FromShard.Hot(
+            leader.shard(), missionVersion, bytesOf(hot), full, nearSquads, unhintedRules));
+  }
+
+  private static byte[] bytesOf(HotPlaces places) {
+    ByteWriter out = new ByteWriter();
+    places.write(out);
+    return out.toBytes();
+  }
+
+  /** In a large fleet that takes too long to do for each message. */
+  private void findStripes() {
+    Placement placement = stripes.placement().get();
+    // Any agent may be a guest elsewhere, and only entries cross a border.
+    RangeSet near =
+        crossing != null && leader.shard() == Placement.BORDER_SHARD
+            ? RangeSet.of(0, state.config().rules().roster().squadCount() - 1L)
+            : state.latestDecider().hints().nearSquads();
+    if (placement.version() != placementVersion || !near.equals(nearSquads)) {
+      placementVersion = placement.version();
+      nearSquads = near;
+      int squads = placement.squadReplicas().size();
+      everyStripe = stripes.holding(IntStream.range(0, squads));
+      nearStripes = stripes.holding(IntStream.range(0, squads).filter(near::contains));
+    }
+  }
+}

@@ -1,0 +1,400 @@
+package jigsaw.shard.commit;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import jigsaw.consensus.Group;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
+import jigsaw.core.report.Near;
+import jigsaw.core.report.Report;
+import jigsaw.core.spec.Mission;
+import jigsaw.decide.TaskScope;
+import jigsaw.decide.region.state.Import;
+import jigsaw.host.Loop;
+import jigsaw.host.WallClock;
+import jigsaw.schema.border.BorderLetter;
+import jigsaw.shard.query.ShardProgress;
+import jigsaw.shard.region.BorderMail;
+import jigsaw.shard.region.Crossing;
+import jigsaw.shard.state.Entry;
+import jigsaw.shard.state.ShardState;
+import jigsaw.shard.state.Source;
+import jigsaw.wire.Placement;
+import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.ToShard;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term as a shard's leader: turns reports, event responses and the time into log entries. What
+ * would show a Violation gets a small entry of its own at once. All else goes in short slices, two
+ * at a time, so that an urgent entry finds little ahead of it on any member.
+ */
+public final class Leadership {
+  /** Enough that an urgent entry waits for no earlier commit, even between distant nodes. */
+  private static final int MAX_ENTRIES_IN_FLIGHT = 32;
+
+  private static final long MAX_SLEEP_MS = 100;
+  private static final long POLL_MICROS = 200;
+
+  /**
+   * Deciding a slice holds the loop, so it gives an urgent entry this long to be sent and
+   * committed.
+   */
+  private static final long RIGHT_OF_WAY_MS = 4;
+
+  private static final long NOT_YIELDING = Long.MAX_VALUE;
+
+  private record Proposal(Entry entry, RoutineQueue.@Nullable Slice slice, long atNanos) {}
+
+  private final Group group;
+  private final Proposer proposer;
+  private final Loop loop;
+  private final ShardState state;
+  private final WallClock clock;
+  private final InputReader input;
+  private final ReportSequencer intake;
+  private final LeaderNotices notices;
+  private final EventRequester eventRequester;
+  private final Lookahead lookahead;
+  private final ArchiveReads archiveReads;
+  private final Runnable onFailure;
+  private final Runnable onReportsLost;
+  private final Stripes stripes;
+  private final int shard;
+  private final long term;
+  private final RoutineQueue routine;
+  private final Supplier<Crossing> newCrossing;
+
+  /** Only where there are other regions. */
+  private @Nullable Crossing crossing;
+
+  /** The history that the next entry begins. */
+  private long exportHistory = Entry.SAME_HISTORY;
+
+  private int entriesInFlight;
+  private long proposedTimeMs;
+  private int urgentInFlight;
+  private long yieldedMs = NOT_YIELDING;
+  private long proposedNanos;
+
+  /** It falls at once and rises slowly, so it follows the distance and not the load. */
+  private long quickestCommitNanos;
+
+  private boolean considering;
+  private boolean ended;
+  private Loop.@Nullable Timer alarm;
+  private long alarmForMs;
+
+  /**
+   * {@code onFailure} must {@link #end} this tenure: what it has queued may no longer follow on.
+   */
+  public Leadership(
+      FromShard.Leader self,
+      Group group,
+      Proposer proposer,
+      ShardState state,
+      WallClock clock,
+      Stripes stripes,
+      ArchiveReader archive,
+      BorderMail mail,
+      Runnable onFailure,
+      Runnable onReportsLost) {
+    this.onReportsLost = onReportsLost;
+    this.group = group;
+    this.proposer = proposer;
+    this.loop = group.loop();
+    this.state = state;
+    this.clock = clock;
+    this.onFailure = onFailure;
+    this.stripes = stripes;
+    this.shard = self.shard();
+    this.term = self.term();
+    this.input = new InputReader(state);
+    this.lookahead = new Lookahead(state);
+    this.routine = new RoutineQueue(state);
+    this.eventRequester = new EventRequester(shard, state, stripes, loop, this::askGuests);
+    this.archiveReads = new ArchiveReads(state, loop, archive, this::considerSoon, group::handOver);
+    this.intake = new ReportSequencer(self.shard(), input, state, stripes, this::enqueue);
+    this.notices = new LeaderNotices(self, state, stripes, lookahead, loop.monotonicNanos());
+    LedShard led =
+        new LedShard(shard, state, loop, archive, this::enqueue, eventRequester, notices);
+    long tenure =
+        new SplittableRandom(stripes.peers().incarnation() ^ loop.monotonicNanos() ^ (term << 44))
+                .nextLong()
+            | 1;
+    newCrossing =
+        () ->
+            new Crossing(
+                new Crossing.Tenure(
+                    shard, tenure, () -> loop.monotonicNanos() / 1_000_000, this::timeMs),
+                led,
+                mail);
+    proposedNanos = loop.monotonicNanos() - ShardProgress.BEAT_MS * 1_000_000;
+    loop.execute(this::wake);
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public void end() {
+    ended = true;
+  }
+
+  public void receive(int from, ToShard message) {
+    if (message instanceof ToShard.Relayed(int stripe, int node, byte[] bytes)) {
+      ToShard inner = ToShard.read(bytes);
+      if (inner.stripe() != stripe || node >= stripes.placement().get().nodes().size()) {
+        throw new MalformedException("a relayed message is from no known stripe");
+      }
+      // The member that passed it on may not have heard of a revocation yet.
+      if (!stripes.placement().get().nodes().get(node).isRevoked()) {
+        take(from, node, inner);
+      }
+    } else {
+      take(from, from, message);
+    }
+  }
+
+  /** Takes a message that this node of another region wrote. */
+  public void receive(String region, int node, BorderLetter borderMessage) {
+    if (crossing != null) {
+      crossing.receive(region, node, borderMessage);
+      considerSoon();
+    }
+  }
+
+  private void askGuests(EventRequest request) {
+    if (crossing != null) {
+      crossing.ask(request);
+    }
+  }
+
+  private void openBorderIfRegional() {
+    if (crossing == null && state.config().rules().mission().homes().isSlice()) {
+      crossing = newCrossing.get();
+      notices.shareWith(crossing);
+      exportHistory = shard == Placement.BORDER_SHARD ? crossing.history() : Entry.SAME_HISTORY;
+    }
+  }
+
+  private void take(int from, int node, ToShard message) {
+    stripes.heard(new Source(node, message.stripe()), from);
+    if (message.missionVersion() > state.config().rules().mission().version()) {
+      // The sender has heard of a change first, and will send again.
+      return;
+    }
+    switch (message) {
+      case ToShard.Numbered sent -> intake.offer(new Source(node, sent.stripe()), sent);
+      case ToShard.Claim claim -> check(new Source(node, claim.stripe()), claim.committed());
+      case ToShard.Relayed _, ToShard.Returned _, ToShard.Echo _ ->
+          throw new MalformedException("such a message cannot be relayed");
+      case ToShard.Answer answer -> {
+        EventResponse response = input.eventResponse(answer);
+        eventRequester.accept(response);
+        if (crossing != null) {
+          crossing.answered(response);
+        }
+        considerSoon();
+      }
+    }
+  }
+
+  /**
+   * Tells a stripe if the shard has lost reports that it had acknowledged. A linearizable read
+   * comes first, since a deposed leader would lack them merely by being behind.
+   */
+  private void check(Source source, ToShard.Prerequisite claimed) {
+    if (!intake.has(source.stripe(), claimed)) {
+      group.read(
+          current -> {
+            if (current && !ended && !intake.has(source.stripe(), claimed)) {
+              onReportsLost.run();
+              stripes.send(source, new FromShard.Forgotten(shard, claimed.position()));
+            }
+          });
+    }
+  }
+
+  private void enqueue(ReportSequencer.Waiting arrived) {
+    Report report = arrived.report().report();
+    // Only what is committed can make a fact redundant.
+    Report news =
+        state.isDeciderAtHand()
+            ? state.decider().view().withoutKnown(report)
+            : state.latestDecider().view().ownPart(report);
+    routine.add(arrived.with(news), timeMs());
+    lookahead.add(news);
+    Mission mission = state.config().rules().mission();
+    // Only a foreign place's owner can tell whether a fact is urgent, and it hears only of commits.
+    if (crossing != null
+        && news.facts().stream()
+            .anyMatch(
+                fact -> !(fact instanceof Near) && mission.isForeign(fact.rule(), fact.place()))) {
+      routine.dueBy(0);
+    }
+    considerSoon();
+  }
+
+  private void enqueue(Import part) {
+    routine.add(part, timeMs());
+    lookahead.add(part.report());
+  }
+
+  /** Waits only for the messages that have already arrived. */
+  private void considerSoon() {
+    if (!considering) {
+      considering = true;
+      loop.execute(
+          () -> {
+            considering = false;
+            consider();
+          });
+    }
+  }
+
+  private void consider() {
+    if (ended) {
+      return;
+    }
+    openBorderIfRegional();
+    long nowMs = timeMs();
+    if (proposedTimeMs > 0 && nowMs - proposedTimeMs > LostPositions.LEAP_MS) {
+      // The feed must skip before its next record.
+      onFailure.run();
+      return;
+    }
+    lookahead.weigh(nowMs, notices::heat, eventRequester::askEarly);
+    while (entriesInFlight < MAX_ENTRIES_IN_FLIGHT
+        && (lookahead.hasUrgent()
+            || !eventRequester.urgent.isEmpty()
+            || timeIsDue(nowMs)
+            || beatIsDue())) {
+      proposeUrgent(nowMs);
+    }
+    notices.sendNews();
+    if (crossing != null && clock.isAgreed()) {
+      crossing.update();
+    }
+    if (lookahead.takeOverflowed() || archiveReads.hasParts()) {
+      routine.dueBy(0);
+    } else if (!eventRequester.routine.isEmpty()) {
+      routine.expectInput(nowMs);
+    }
+    long sliceMs = routine.dueMs(nowMs);
+    if (nowMs >= sliceMs
+        && urgentInFlight > 0
+        && nowMs < yieldingSinceMs(nowMs) + RIGHT_OF_WAY_MS) {
+      sliceMs = nowMs + 1;
+    } else if (nowMs >= sliceMs) {
+      yieldedMs = NOT_YIELDING;
+      proposeSlice(nowMs);
+      // One at a time, so that what has arrived meanwhile goes before the next.
+      sliceMs = Math.max(nowMs + 1, routine.dueMs(nowMs));
+    }
+    long dueMs = state.latestDecider().nextDueMs();
+    wakeBy(Math.min(sliceMs, dueMs > nowMs ? dueMs : Long.MAX_VALUE), nowMs);
+  }
+
+  private long yieldingSinceMs(long nowMs) {
+    yieldedMs = Math.min(yieldedMs, nowMs);
+    return yieldedMs;
+  }
+
+  private boolean timeIsDue(long nowMs) {
+    long dueMs = state.latestDecider().nextDueMs();
+    return nowMs >= dueMs && proposedTimeMs < dueMs;
+  }
+
+  /** Readers tell a quiet shard from a stalled one by these entries. */
+  private boolean beatIsDue() {
+    return loop.monotonicNanos() - proposedNanos >= ShardProgress.BEAT_MS * 1_000_000;
+  }
+
+  private void proposeUrgent(long nowMs) {
+    List<EventResponse> proofs = eventRequester.urgent.take();
+    propose(
+        new Entry(
+            nowMs, lookahead.takeUrgent(proofs), List.of(), proofs, List.of(), 0, TaskScope.ALL),
+        null);
+  }
+
+  private void proposeSlice(long nowMs) {
+    RoutineQueue.Slice slice = routine.take(nowMs, quickestCommitNanos);
+    propose(slice.toEntry(nowMs, eventRequester.routine.take(), archiveReads.takeParts()), slice);
+  }
+
+  private void propose(Entry entry, RoutineQueue.@Nullable Slice slice) {
+    routine.noteLateness(entry.timeMs());
+    entriesInFlight++;
+    urgentInFlight += slice == null ? 1 : 0;
+    proposedTimeMs = entry.timeMs();
+    proposedNanos = loop.monotonicNanos();
+    Proposal proposal = new Proposal(entry, slice, loop.monotonicNanos());
+    proposer.propose(entry.beginning(exportHistory), committed -> onOutcome(committed, proposal));
+    exportHistory = Entry.SAME_HISTORY;
+  }
+
+  private void onOutcome(boolean committed, Proposal proposal) {
+    if (ended) {
+      return;
+    }
+    if (!committed) {
+      onFailure.run();
+      return;
+    }
+    entriesInFlight--;
+    urgentInFlight -= proposal.slice == null ? 1 : 0;
+    long tookNanos = loop.monotonicNanos() - proposal.atNanos;
+    quickestCommitNanos += (tookNanos - quickestCommitNanos) / 64;
+    quickestCommitNanos = Math.min(quickestCommitNanos, tookNanos);
+    lookahead.committed(proposal.entry);
+    if (crossing != null) {
+      proposal.entry.imports().forEach(crossing::committed);
+    }
+    proposal.entry.eventResponses().forEach(eventRequester::committed);
+    eventRequester.update(timeMs());
+    archiveReads.update();
+    if (proposal.slice != null) {
+      routine.applied(proposal.slice);
+      intake.onCommitted(proposal.slice.reports());
+      notices.update(loop.monotonicNanos(), quickestCommitNanos);
+    }
+    considerSoon();
+  }
+
+  /** A shard's time never goes back, so a clock that nobody has confirmed must not set it. */
+  private long timeMs() {
+    return clock.isAgreed() ? Math.max(0, clock.nowMs()) : 0;
+  }
+
+  private void wake() {
+    if (!ended) {
+      alarmForMs = Long.MAX_VALUE;
+      eventRequester.update(timeMs());
+      archiveReads.update();
+      consider();
+      notices.update(loop.monotonicNanos(), quickestCommitNanos);
+    }
+  }
+
+  /** It also wakes often enough for retries, and for a clock that steps. */
+  private void wakeBy(long dueMs, long nowMs) {
+    long wakeMs = Math.min(dueMs, nowMs + MAX_SLEEP_MS);
+    if (wakeMs >= alarmForMs) {
+      return;
+    }
+    if (alarm != null) {
+      alarm.cancel();
+    }
+    alarmForMs = wakeMs;
+    long delayMicros = (alarmForMs - nowMs) * 1000;
+    if (alarmForMs == state.latestDecider().nextDueMs()) {
+      // The clock gives whole milliseconds, and Violations wait for a window's first.
+      delayMicros = Math.max(delayMicros - 1000, POLL_MICROS);
+    }
+    alarm = loop.schedule(delayMicros, this::wake);
+  }
+}

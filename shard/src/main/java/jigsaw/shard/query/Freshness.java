@@ -1,0 +1,41 @@
+package jigsaw.shard.query;
+
+import jigsaw.consensus.Group;
+
+/**
+ * Whether this member has lately had all that its shard has committed. Hearing a leader does not
+ * show that: a member that cannot be heard still gets heartbeats, but no entries.
+ */
+final class Freshness {
+  private static final long RENEW_AFTER_NANOS = 200_000_000;
+  private static final long STALE_AFTER_NANOS = 4 * RENEW_AFTER_NANOS;
+
+  private final Group group;
+  private long confirmedAtNanos;
+  private boolean renewing;
+
+  Freshness(Group group) {
+    this.group = group;
+    confirmedAtNanos = group.loop().monotonicNanos() - STALE_AFTER_NANOS;
+  }
+
+  boolean isFresh() {
+    return ageNanos() < STALE_AFTER_NANOS;
+  }
+
+  /** All readers share one linearizable read. */
+  void renew() {
+    if (!renewing && ageNanos() >= RENEW_AFTER_NANOS) {
+      renewing = true;
+      group.read(
+          current -> {
+            renewing = false;
+            confirmedAtNanos = current ? group.loop().monotonicNanos() : confirmedAtNanos;
+          });
+    }
+  }
+
+  private long ageNanos() {
+    return group.loop().monotonicNanos() - confirmedAtNanos;
+  }
+}

@@ -1,0 +1,331 @@
+package jigsaw.shard.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import jigsaw.api.feed.Selector;
+import jigsaw.consensus.Group;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.decide.Decider;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.shard.answer.Fencing;
+import jigsaw.shard.answer.MatchedRules;
+import jigsaw.shard.answer.ShardQuery;
+import jigsaw.shard.answer.Situation;
+import jigsaw.shard.ledger.DamagedLedgerException;
+import jigsaw.shard.ledger.LedgerRepair;
+import jigsaw.shard.state.ShardView;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers questions about one shard, on the shard's loop. Any serving member answers; one that
+ * cannot refuses, and the asker tries another. So do all members of a shard that has stopped
+ * deciding, since its state says nothing of the present.
+ */
+public final class QueryServer {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryServer.class);
+
+  record Call(int node, long number, String replyTopic) {}
+
+  private final int shard;
+  private final Fencing.Keeper fences;
+  private final Peers peers;
+  private final Group group;
+  private final Loop loop;
+  private final Loop worker;
+  private final ShardView state;
+  private final LedgerRepair repair;
+  private final CallsInHand inHand;
+  private final ShardProgress progress;
+  private final FeedPublisher feed;
+  private final FeedRouter ownReaders;
+
+  public QueryServer(
+      int shard,
+      Peers peers,
+      Group group,
+      Loop worker,
+      ShardView state,
+      LedgerRepair repair,
+      Fencing.Keeper fences,
+      BooleanSupplier diskIsSlow,
+      FeedRouter ownReaders) {
+    this.ownReaders = ownReaders;
+    this.shard = shard;
+    this.fences = fences;
+    this.peers = peers;
+    this.group = group;
+    this.loop = group.loop();
+    this.worker = worker;
+    this.state = state;
+    this.repair = repair;
+    inHand = new CallsInHand(loop, this::askToWait);
+    progress = new ShardProgress(loop, state);
+    feed = new FeedPublisher(group, state, progress, diskIsSlow, this::answer);
+    peers.listen(
+        ShardQuery.topic(shard),
+        loop,
+        (node, incarnation, message) -> receive(node, new ByteReader(message)));
+  }
+
+  /** Pushes new records to the readers that wait for them. */
+  public void onApplied() {
+    feed.publish();
+  }
+
+  /** Call it after each entry of the log. */
+  public void onEntry() {
+    progress.onEntry();
+  }
+
+  private void receive(int node, ByteReader in) {
+    in.version(ShardQuery.FORMAT, "a question to a shard");
+    long number = in.int64();
+    ShardQuery question = ShardQuery.read(in);
+    Call call =
+        new Call(
+            node,
+            number,
+            question instanceof ShardQuery.Follow
+                ? ShardQuery.FEED_REPLY_TOPIC
+                : ShardQuery.REPLY_TOPIC);
+    if (inHand.has(call)) {
+      return;
+    }
+    if (!group.serving() || state.isBehindFormer()) {
+      refuse(call);
+      return;
+    }
+    switch (question) {
+      case ShardQuery.Follow follow -> follow(call, follow.position());
+      case ShardQuery.Head _ ->
+          whenDeciding(
+              call,
+              false,
+              () -> {
+                inHand.end(call);
+                answer(
+                    call,
+                    out ->
+                        out.signed(group.leader())
+                            .varint(state.timeMs())
+                            .varint(state.ledger().records()));
+              });
+      case ShardQuery.Loads _ ->
+          whenDeciding(
+              call,
+              false,
+              () -> {
+                inHand.end(call);
+                answer(call, state.loads()::write);
+              });
+      case ShardQuery.Needed _ ->
+          whenCurrent(call, true, () -> answerOnWorker(call, ShardNeeds.of(state)::write));
+      case ShardQuery.Unsealed unsealed -> whenCurrent(call, false, () -> tell(call, unsealed));
+      case ShardQuery.Look look -> whenDeciding(call, true, () -> look(call, look));
+      case ShardQuery.Matched asked -> whenDeciding(call, true, () -> findMatched(call, asked));
+      case ShardQuery.LookAt one -> whenDeciding(call, false, () -> lookAt(call, one));
+      case ShardQuery.Scan scan -> whenDeciding(call, true, () -> scan(call, scan));
+      case ShardQuery.Fence(long revision, long fromMs) -> {
+        Fencing outcome = fences.fence(revision, fromMs);
+        if (outcome == null) {
+          refuse(call);
+        } else {
+          answer(call, outcome::write);
+        }
+      }
+    }
+  }
+
+  private void follow(Call call, long position) {
+    if (!feed.subscribe(call, position) && takeInHand(call, true)) {
+      answerOnWorker(call, feed.read(position));
+    }
+  }
+
+  private int changeNumber() {
+    return state.selector().mission().changeNumber();
+  }
+
+  private boolean takeInHand(Call call, boolean costly) {
+    if (inHand.take(call, costly)) {
+      return true;
+    }
+    if (inHand.isProgressing() && progress.isMoving()) {
+      askToWait(call);
+    } else {
+      refuse(call);
+    }
+    return false;
+  }
+
+  private void whenDeciding(Call call, boolean costly, Runnable then) {
+    whenCurrent(
+        call,
+        costly,
+        () ->
+            progress.confirm(
+                orRefuse(
+                    call,
+                    () -> {
+                      inHand.begin(call);
+                      then.run();
+                    })));
+  }
+
+  private void whenCurrent(Call call, boolean costly, Runnable then) {
+    if (takeInHand(call, costly)) {
+      group.read(orRefuse(call, then));
+    }
+  }
+
+  private Consumer<Boolean> orRefuse(Call call, Runnable then) {
+    return able -> {
+      if (able && state.isDeciderAtHand() && !state.isBehindFormer()) {
+        then.run();
+      } else {
+        refuse(call);
+      }
+    };
+  }
+
+  private void tell(Call call, ShardQuery.Unsealed asked) {
+    if (asked.agent() >= state.selector().mission().agents().size()) {
+      refuse(call);
+      return;
+    }
+    long fromMs = state.decider().view().unsealedFromMsAt(asked.agent(), asked.timeMs());
+    inHand.end(call);
+    answer(call, out -> out.signed(fromMs));
+  }
+
+  private void look(Call call, ShardQuery.Look look) {
+    Selector selector = state.selector();
+    IntStream agents =
+        IntStream.range(0, selector.mission().agents().size())
+            .filter(
+                agent ->
+                    look.everyAgent()
+                        || selector.isOwner(shard, new Selector.Place(Verdict.LIMITS, agent)));
+    Situation.Builder situation = new Situation.Builder(state.decider(), agents);
+    build(call, look.changeNumber(), situation::copyNext, situation::write);
+  }
+
+  private void lookAt(Call call, ShardQuery.LookAt one) {
+    Situation found = new Situation(new ArrayList<>(), List.of());
+    build(
+        call,
+        one.changeNumber(),
+        () -> {
+          found.agents().add(state.decider().view().coverageOf(one.agent()));
+          return false;
+        },
+        found::write);
+  }
+
+  private void findMatched(Call call, ShardQuery.Matched asked) {
+    MatchedRules.Builder matched =
+        new MatchedRules.Builder(state.decider(), state.selector().mission());
+    build(call, asked.changeNumber(), matched::lookAtNext, matched::write);
+  }
+
+  private void scan(Call call, ShardQuery.Scan scan) {
+    PageBuilder page = new PageBuilder(scan, state.selector(), shard);
+    build(
+        call,
+        scan.changeNumber(),
+        () -> page.copyNext(state),
+        out -> page.write(out, inHand::noteProgress));
+  }
+
+  /**
+   * Copies in slices, and then answers. An answer by one version would leave out places of another,
+   * and could roll up to a false Clear. A state that is restored meanwhile may be an older one.
+   */
+  private void build(
+      Call call, int changeNumber, BooleanSupplier copyNext, Consumer<ByteWriter> body) {
+    Decider begunOn = state.decider();
+    group
+        .slices()
+        .repeat(
+            () -> {
+              if (!group.serving()
+                  || changeNumber != changeNumber()
+                  || !state.isDeciderAtHand()
+                  || !begunOn.equals(state.decider())) {
+                refuse(call);
+                return false;
+              }
+              boolean more;
+              try {
+                more = copyNext.getAsBoolean();
+              } catch (RuntimeException e) {
+                LOG.error("shard {}: a query has failed", shard, e);
+                refuse(call);
+                return false;
+              }
+              inHand.noteProgress();
+              if (!more) {
+                answerOnWorker(call, body);
+              }
+              return more;
+            });
+  }
+
+  private void answerOnWorker(Call call, Consumer<ByteWriter> body) {
+    worker.execute(
+        () -> {
+          try {
+            ByteWriter out = reply(call, true);
+            body.accept(out);
+            inHand.noteProgress();
+            // First, because the answer may bring the same call's next question.
+            loop.execute(() -> inHand.end(call));
+            send(call, out);
+          } catch (DamagedLedgerException e) {
+            LOG.warn("shard {}: {}; repairing it from the other members", shard, e.getMessage());
+            loop.execute(
+                () -> {
+                  refuse(call);
+                  repair.scrub();
+                });
+          } catch (RuntimeException e) {
+            LOG.error("shard {}: a query has failed", shard, e);
+            loop.execute(() -> refuse(call));
+          }
+        });
+  }
+
+  private void answer(Call call, Consumer<ByteWriter> body) {
+    ByteWriter out = reply(call, true);
+    body.accept(out);
+    send(call, out);
+  }
+
+  private void send(Call call, ByteWriter reply) {
+    if (call.node == peers.self() && call.replyTopic.equals(ShardQuery.FEED_REPLY_TOPIC)) {
+      ownReaders.deliver(call.node, reply.toBytes());
+    } else {
+      peers.send(call.node, call.replyTopic, reply.toBytes());
+    }
+  }
+
+  private void refuse(Call call) {
+    inHand.end(call);
+    send(call, reply(call, false).bool(false));
+  }
+
+  private void askToWait(Call call) {
+    send(call, reply(call, false).bool(true));
+  }
+
+  private static ByteWriter reply(Call call, boolean answered) {
+    return new ByteWriter().u8(ShardQuery.FORMAT).int64(call.number).bool(answered);
+  }
+}

@@ -1,0 +1,72 @@
+package jigsaw.shard.state;
+
+/**
+ * How much routine work the leader puts into an entry. A Violation may have to wait for one such
+ * slice, so slices are short. But each costs a commit, so they grow with the distance between the
+ * members, and with the time that their work has waited. The amount is written in the entry.
+ */
+public final class Pace {
+  private static final long LEAST_SLICE_NANOS = 1_000_000;
+  private static final long MOST_SLICE_NANOS = 15_000_000;
+  private static final long SLICE_NANOS_PER_MS_WAITED = 10_000;
+
+  private static final double COLD_UNIT_NANOS = 10_000;
+  private static final double LEAST_UNIT_NANOS = 1000;
+
+  /** With less, an entry's own cost would outweigh its work, and being behind would add to it. */
+  private static final long LEAST_WORK_UNITS = 100;
+
+  /**
+   * A doubt visits every place in its agent's reach, so it may cost nothing or milliseconds. An
+   * entry of many would hold the loop for so long that the others elect a new leader.
+   */
+  private static final int MOST_DOUBTS = 128;
+
+  private static final double COLD_DOUBT_NANOS = 1_000_000;
+
+  private double doubtNanos = COLD_DOUBT_NANOS;
+  private double unitNanos = COLD_UNIT_NANOS;
+  private long announcingNanos;
+
+  /** How long this member has ever spent on routine work that gave Unknowns. */
+  public long announcingNanos() {
+    return announcingNanos;
+  }
+
+  public void announced(long nanos) {
+    announcingNanos += nanos;
+  }
+
+  public long leastUnits() {
+    return units(0, 0);
+  }
+
+  /** In the units of {@code Decider.doTasks}. */
+  public long units(long quickestCommitNanos, long waitedMs) {
+    long sliceNanos =
+        Math.clamp(
+            Math.max(quickestCommitNanos / 4, waitedMs * SLICE_NANOS_PER_MS_WAITED),
+            LEAST_SLICE_NANOS,
+            MOST_SLICE_NANOS);
+    return Math.max(LEAST_WORK_UNITS, (long) ((double) sliceNanos / unitNanos));
+  }
+
+  /** An entry takes no more reports once it has this many doubts. */
+  public long doubts(long quickestCommitNanos) {
+    return Math.clamp(
+        (long) ((double) Math.max(MOST_SLICE_NANOS, quickestCommitNanos) / doubtNanos),
+        1,
+        MOST_DOUBTS);
+  }
+
+  public void measuredDoubts(int doubts, long nanos) {
+    doubtNanos += ((double) nanos / doubts - doubtNanos) / 2;
+  }
+
+  /** Learns from a slice that used all its work. One that lost its core counts for little. */
+  public void measured(long workUnits, long nanos) {
+    double latest =
+        Math.clamp((double) nanos / (double) workUnits, LEAST_UNIT_NANOS, 2 * unitNanos);
+    unitNanos += (latest - unitNanos) / 4;
+  }
+}

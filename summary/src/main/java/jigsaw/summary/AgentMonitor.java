@@ -1,0 +1,126 @@
+package jigsaw.summary;
+
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.log.RecoveredSpan;
+import jigsaw.core.rule.BatchLeeway;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.Urgency;
+import jigsaw.core.rule.Watch;
+import jigsaw.core.spec.RosterHistory;
+import jigsaw.summary.late.LatePieces;
+import jigsaw.summary.limits.LimitsCheck;
+
+/** An agent's own partial state: which of its events are urgent, and its verdict on its limits. */
+public final class AgentMonitor {
+  private final long startsMs;
+  private int agent;
+  private final RangeSet breachedWindows = new RangeSet();
+  private Watch[] watches;
+  private BatchLeeway[] leeways;
+  private LimitsCheck limits;
+  private RosterHistory rosterHistory;
+  private long hotRules;
+  private long easedRules;
+
+  public AgentMonitor(Rulebook rulebook, int agent) {
+    this.agent = agent;
+    startsMs = rulebook.mission().countsFromMs(agent);
+    rosterHistory = rulebook.mission().rosterHistory(agent);
+    watches = newWatches(rulebook);
+    leeways = newLeeways(rulebook);
+    limits = newLimits(rulebook);
+  }
+
+  /** Goes on under a later version. What it has seen of each place is news again, once. */
+  public void follow(Rulebook rulebook, int indexThere) {
+    agent = indexThere;
+    watches = newWatches(rulebook);
+    leeways = newLeeways(rulebook);
+    if (!rosterHistory.equals(rulebook.mission().rosterHistory(agent))) {
+      rosterHistory = rulebook.mission().rosterHistory(agent);
+      limits = newLimits(rulebook);
+    }
+  }
+
+  private Watch[] newWatches(Rulebook rulebook) {
+    return rulebook.rules().stream()
+        .map(rule -> rule.summary().newWatch(agent))
+        .toArray(Watch[]::new);
+  }
+
+  private BatchLeeway[] newLeeways(Rulebook rulebook) {
+    return rulebook.rules().stream()
+        .map(rule -> rule.summary().newLeeway(agent))
+        .toArray(BatchLeeway[]::new);
+  }
+
+  private LimitsCheck newLimits(Rulebook rulebook) {
+    return new LimitsCheck(
+        rulebook,
+        agent,
+        () -> null,
+        (breach, _) -> breachedWindows.add(breach.window(), breach.window()));
+  }
+
+  /** Takes the agent's next event, already numbered. */
+  public Urgency observe(Event event) {
+    if (event.timeMs() < startsMs) {
+      limits.acceptEarly(event);
+      return Urgency.LATER;
+    }
+    long lastBreached = breachedWindows.max();
+    Event late = LateRecord.heldBy(event);
+    if (!LatePieces.isExempt(event, late, RecoveredSpan.of(event), rosterHistory.service())) {
+      limits.accept(event);
+    }
+    limits.checkLate(event, late);
+    boolean lateAction = late != null && late.type() != EventType.POSITION;
+    Urgency urgency =
+        lateAction || breachedWindows.max() > lastBreached ? Urgency.NOW : Urgency.LATER;
+    for (int rule = 0; rule < watches.length; rule++) {
+      Urgency forRule = watches[rule].observe(event, (hotRules & 1L << rule) != 0);
+      if (forRule != Urgency.LATER || easedRules != 0) {
+        forRule = leeways[rule].relax(event, forRule, (easedRules & ~hotRules & 1L << rule) != 0);
+      }
+      if (forRule.compareTo(urgency) > 0) {
+        urgency = forRule;
+      }
+    }
+    return urgency;
+  }
+
+  /**
+   * Takes a hint: bit {@code rule % 64} says that the agent's place is near that rule's limit.
+   *
+   * @return whether unsent events have just become urgent
+   */
+  public boolean setHotRules(long mask) {
+    boolean hotter = (mask & ~hotRules) != 0;
+    hotRules = mask;
+    return hotter;
+  }
+
+  /** Takes the rules, as in a hint, for which a hint would reach the agent in time. */
+  public void setEasedRules(long mask) {
+    easedRules = mask;
+  }
+
+  /** See {@link BatchLeeway#learn}. */
+  public void learn(int rule, int place, int kind, long timeMs) {
+    leeways[rule].learn(place, kind, timeMs);
+  }
+
+  /** All events so far are on their way. */
+  public void sent() {
+    for (BatchLeeway leeway : leeways) {
+      leeway.sent();
+    }
+  }
+
+  public boolean withinLimits(long window) {
+    return !breachedWindows.contains(window);
+  }
+}

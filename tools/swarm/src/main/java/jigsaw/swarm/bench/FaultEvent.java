@@ -1,4 +1,0 @@
-package jigsaw.swarm.bench;
-
-/** Something that was done to a node. */
-public record FaultEvent(String what, long atMs) {}

@@ -1,0 +1,4 @@
+package jigsaw.swarm.bench.machine;
+
+/** Something that was done to a node. */
+public record FaultEvent(String what, long atMs) {}

@@ -31,6 +31,7 @@ import jigsaw.core.rule.Urgency;
 import jigsaw.core.scope.BriefingUpdate;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
+import jigsaw.core.stamp.Stamp;
 import jigsaw.summary.AgentMonitor;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
@@ -499,6 +500,10 @@ public final class Agent {
   }
 
   private void appended(Event event, Urgency urgency) {
+    if (urgency != Urgency.LATER) {
+      Stamp.RECORDED.events(
+          mission(), log.agent(), event.seq(), event.seq(), urgency == Urgency.NOW);
+    }
     batcher.add(event, urgency);
     scheduleMarkerAfterEnd();
   }

@@ -8,6 +8,7 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Marker;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.stamp.Stamp;
 import jigsaw.host.Dialer;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
@@ -42,6 +43,7 @@ final class ReplicaLink implements Link.Handler {
   final DueGate gate;
 
   private final Loop loop;
+  private final Mission mission;
   private final UnaryOperator<Marker> signer;
   private final Owner owner;
   private final long[] sentBytes = new long[2];
@@ -83,6 +85,7 @@ final class ReplicaLink implements Link.Handler {
     detector = new FailureDetector(backoff);
     this.node = node;
     this.loop = loop;
+    this.mission = mission;
     this.owner = owner;
     gate = new DueGate(loop, mission);
     dialledMs = Alarm.nowMs(loop);
@@ -181,6 +184,8 @@ final class ReplicaLink implements Link.Handler {
   /** Returns the frame's length. */
   int send(FromAgent.Events events, long nowMs) {
     long lastSeq = events.batch().lastSeq();
+    Stamp.SENT.events(
+        mission, events.batch().agent(), events.batch().firstSeq(), lastSeq, events.urgent());
     outstanding.events().add(events.batch().firstSeq(), lastSeq);
     if (events.lane() == Lane.REPLAY) {
       latestReplaySeq = lastSeq;
@@ -194,6 +199,7 @@ final class ReplicaLink implements Link.Handler {
 
   /** Returns the frame's length. */
   int send(FromAgent.Markers markers, long nowMs) {
+    Stamp.SENT.markers(mission, markers.markers());
     markers.markers().forEach(each -> outstanding.windows().add(each.window(), each.window()));
     List<Marker> readable = markers.markers().stream().map(this::inItsVersion).toList();
     return send(

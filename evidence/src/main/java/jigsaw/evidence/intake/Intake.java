@@ -14,6 +14,7 @@ import jigsaw.core.log.LogKind;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.stamp.Stamp;
 import jigsaw.evidence.context.Counters;
 import jigsaw.evidence.context.Priority;
 import jigsaw.evidence.context.Scheduler;
@@ -209,6 +210,7 @@ final class Intake {
       return 0;
     }
     boolean urgent = FromAgent.isUrgent(frame);
+    Stamp.READ.events(stripe.mission(), batch.agent(), batch.first(), batch.last(), urgent);
     if (!admits(session, batch, reader.timeMs() - firstMs, urgent)) {
       return batch.count();
     }
@@ -291,6 +293,7 @@ final class Intake {
       return 0;
     }
     Mission mission = stripe.mission();
+    Stamp.READ.markers(mission, sent.markers());
     List<Marker> due = new ArrayList<>();
     for (Marker marker : sent.markers()) {
       long window = marker.window();

@@ -15,6 +15,7 @@ import jigsaw.core.log.EventReader;
 import jigsaw.core.log.Marker;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Reducer;
+import jigsaw.core.stamp.Stamp;
 import jigsaw.evidence.context.Coalesced;
 import jigsaw.evidence.context.Counters;
 import jigsaw.evidence.context.Scheduler;
@@ -262,9 +263,11 @@ public final class Folds {
     }
     try {
       if (batch.isMarker()) {
+        Stamp.DURABLE.marker(stripe.mission(), batch.agent(), batch.first());
         reports.beginFolding(urgent, stripe.mission().endOf(batch.first()));
         fold.fold(batch.marker());
       } else {
+        Stamp.DURABLE.events(stripe.mission(), batch.agent(), batch.first(), batch.last(), urgent);
         reader.open(batch.bytes(), batch.offset(), batch.length()).next();
         reports.beginFolding(urgent, reader.timeMs());
         if (urgent) {

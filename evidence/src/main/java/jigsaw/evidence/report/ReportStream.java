@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.ReportOutbox;
+import jigsaw.core.stamp.Stamp;
 import jigsaw.evidence.context.Counters;
 import jigsaw.evidence.context.StripeContext;
 import jigsaw.evidence.state.OpenReports;
@@ -266,6 +267,7 @@ public final class ReportStream {
 
     unacknowledged.add(new Sent(nextNumber++, stripe.nowMs(), report, needed, message));
     unacknowledgedBytes += message.length;
+    Stamp.REPORTED.facts(stripe.mission(), report.facts());
     stripe.count(Counters.Name.REPORTS, 1);
     stripe.count(Counters.Name.FACTS_REPORTED, report.facts().size());
     stripe.count(Counters.Name.COVERAGE_BYTES_TO_MISSION_TIER, coverageBytes);

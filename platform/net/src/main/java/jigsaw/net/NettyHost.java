@@ -23,6 +23,10 @@ public final class NettyHost implements Host, AutoCloseable {
   private static final int HALT_STATUS = 70;
   private static final int STOP_WAIT_MS = 5_000;
 
+  static {
+    StampFile.openIfAsked();
+  }
+
   private final Path dataFolder;
   private final Consumer<Throwable> onFailure;
   private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();

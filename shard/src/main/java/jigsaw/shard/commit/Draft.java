@@ -3,6 +3,7 @@ package jigsaw.shard.commit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import jigsaw.core.stamp.Stamp;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.shard.ledger.EncodedRecords;
@@ -78,6 +79,7 @@ final class Draft {
             decider.fenceMs(),
             ledgerBytes);
     latest = decision.id();
+    Stamp.PROPOSED.decision(latest.draft(), latest.serial());
     return decision;
   }
 
@@ -134,6 +136,7 @@ final class Draft {
       }
     }
     if (!records.isEmpty()) {
+      Stamp.DECIDED.violations(decider.config().rules().mission(), records);
       EncodedRecords packed =
           records.equals(expected.records()) ? expected : EncodedRecords.of(records);
       outputs.add(new Decision.Records(packed));

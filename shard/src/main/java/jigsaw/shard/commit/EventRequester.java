@@ -11,6 +11,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.stamp.Stamp;
 import jigsaw.decide.facts.PendingRequest;
 import jigsaw.host.Loop;
 import jigsaw.shard.state.ShardState;
@@ -104,6 +105,7 @@ final class EventRequester {
   }
 
   void accept(EventResponse eventResponse) {
+    stamp(Stamp.ANSWERED, keyOf(eventResponse));
     anticipated.accept(eventResponse);
     Open one = open.get(keyOf(eventResponse));
     if (one != null
@@ -224,12 +226,17 @@ final class EventRequester {
   }
 
   void askStripes(EventRequest eventRequest) {
+    stamp(Stamp.ASKED, new Key(eventRequest.rule(), eventRequest.place(), eventRequest.window()));
     ByteWriter out = new ByteWriter();
     eventRequest.write(out);
     int missionVersion = state.config().rules().mission().version();
     stripes.send(
         stripes.holding(eventRequest.squads().stream().mapToInt(squad -> squad)),
         new FromShard.Ask(shard, missionVersion, out.toBytes()));
+  }
+
+  private void stamp(Stamp step, Key key) {
+    step.window(state.config().rules().mission(), key.rule(), key.place(), key.window());
   }
 
   private static Key keyOf(EventResponse eventResponse) {

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import jigsaw.core.report.Report;
+import jigsaw.core.stamp.Stamp;
 import jigsaw.shard.state.Entry;
 import jigsaw.shard.state.ShardState;
 import jigsaw.shard.state.Source;
@@ -81,6 +82,7 @@ final class ReportSequencer {
       return;
     }
     Report report = input.report(sent);
+    Stamp.AT_LEADER.facts(state.config().rules().mission(), report.facts());
     Waiting arrived =
         new Waiting(
             new Entry.StreamReport(

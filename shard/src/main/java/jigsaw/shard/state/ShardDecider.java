@@ -158,7 +158,7 @@ public final class ShardDecider {
     return decider;
   }
 
-  ShardConfig config() {
+  public ShardConfig config() {
     return config;
   }
 

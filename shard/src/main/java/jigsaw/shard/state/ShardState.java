@@ -9,6 +9,7 @@ import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.stamp.Stamp;
 import jigsaw.decide.Decider;
 import jigsaw.migration.FormerShard;
 import jigsaw.schema.shard.StoredDecision;
@@ -88,6 +89,7 @@ public final class ShardState implements ShardView {
     }
     Decision decision = Decision.of(stored, config().rules());
     latest = decision.id();
+    Stamp.COMMITTED.decision(latest.draft(), latest.serial());
     // Records may name what a change adds, so their readers must first be told its version.
     boolean advances = decision.input() instanceof ConfigEntry.Advance;
     follow(decision, entry, record(decision, advances ? () -> {} : show));

@@ -44,6 +44,7 @@ final class Stopwatch {
         }
       }
     }
+    List<Timing.Wait> clears = new ArrayList<>();
     long decidable = 0;
     long decided = 0;
     for (int i = 0; i < seenMs.length; i++) {
@@ -56,9 +57,13 @@ final class Stopwatch {
       if (idealMs <= promptMs && mission.endOf(window) > subject.run().liveFromMs()) {
         decidable++;
         decided += seenMs[i] <= (double) promptMs ? 1 : 0;
+        if (!broken.get(i) && Double.isFinite(seenMs[i])) {
+          long endMs = mission.endOf(window);
+          clears.add(waitOf(Timing.Kind.CLEAR, window, false, endMs, endMs, seenMs[i]));
+        }
       }
     }
-    return new Timing(waits, decidable, decided);
+    return new Timing(waits, clears, decidable, decided);
   }
 
   /** Returns when an ideal monitor has the Violation. */
@@ -203,15 +208,24 @@ final class Stopwatch {
       long fromMs,
       long certainMs,
       double seenMs) {
-    waits.add(
-        new Timing.Wait(
-            kind,
-            subject.rule(),
-            subject.place(),
-            window,
-            opensBreach,
-            fromMs,
-            seenMs - (double) fromMs,
-            certainMs));
+    waits.add(waitOf(kind, window, opensBreach, fromMs, certainMs, seenMs));
+  }
+
+  private Timing.Wait waitOf(
+      Timing.Kind kind,
+      long window,
+      boolean opensBreach,
+      long fromMs,
+      long certainMs,
+      double seenMs) {
+    return new Timing.Wait(
+        kind,
+        subject.rule(),
+        subject.place(),
+        window,
+        opensBreach,
+        fromMs,
+        seenMs - (double) fromMs,
+        certainMs);
   }
 }

@@ -90,6 +90,9 @@ class JudgeTest {
     assertThat(judgement.answers()).isEqualTo(Map.of(Answer.VIOLATION, 2L, Answer.CLEAR, 22L));
     assertThat(waits(judgement, Timing.Kind.LIVE)).containsExactly(7.0, 1.0);
     assertThat(waits(judgement, Timing.Kind.LATE_CLEAR)).hasSize(6).containsOnly(250.0);
+    assertThat(judgement.timing().clears())
+        .hasSize(16)
+        .allMatch(clear -> clear.ms() > 0 && clear.ms() <= Timing.PROMPT_MS);
     assertThat(judgement.timing().decidable()).isEqualTo(18);
     assertThat(judgement.timing().decided()).isEqualTo(18);
   }

@@ -128,6 +128,9 @@ public final class BenchReport {
         "decided within 2 s, % of the ideal's " + timing.decidable(),
         100.0 * (double) timing.decided() / (double) timing.decidable(),
         "99.5");
+    add("clears_half_ms", "half of a window's Clears are shown after, ms", waits.clearsMs(50), "");
+    add("clears_p90_ms", "the same for 90%, ms", waits.clearsMs(90), "");
+    add("clears_last_ms", "the same for the last, ms", waits.clearsMs(100), "");
     add(
         "replay_live_p99_ms",
         "live wait during the replay, p99, ms",
@@ -266,6 +269,9 @@ public final class BenchReport {
     ObjectNode json = Json.MAPPER.createObjectNode().put("version", 1);
     json.put("preset", workload.preset().label()).put("seed", workload.seed());
     json.put("agents", workload.agents()).put("duration_ms", workload.durationMs());
+    json.put("live_from_ms", workload.liveFromMs());
+    ArrayNode faults = json.putArray("faults_ms");
+    result.moments().forEach(moment -> faults.add(moment.atMs()));
     json.put("events", result.play().events());
     ObjectNode verdicts = json.putObject("verdicts");
     result.judgement().answers().forEach((answer, count) -> verdicts.put(Json.word(answer), count));
@@ -302,7 +308,7 @@ public final class BenchReport {
                 rows.add(
                     String.format(
                         Locale.ROOT,
-                        "%d,%.1f,%s,%b,%s,%s,%s,%b",
+                        "%d,%.2f,%s,%b,%s,%s,%s,%b",
                         wait.fromMs(),
                         wait.ms(),
                         Json.word(wait.kind()),

@@ -2,6 +2,7 @@ package jigsaw.swarm.bench;
 
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import jigsaw.judge.Timing;
 
@@ -19,6 +20,10 @@ public record Spread(String of, int samples, double p50Ms, double p99Ms, double 
         .mapToDouble(figure)
         .max()
         .orElse(Double.NaN);
+  }
+
+  static double percentile(DoubleStream values, int percent) {
+    return rank(values.sorted().toArray(), percent);
   }
 
   private static double rank(double[] sorted, int percent) {

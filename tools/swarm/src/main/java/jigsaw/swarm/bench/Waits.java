@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.RuleSpec;
@@ -76,7 +77,11 @@ public final class Waits {
         result.workload().liveFromMs(),
         result.outages(),
         result.moments(),
-        new Timing(all.waits().stream().filter(chosen).toList(), all.decidable(), all.decided()));
+        new Timing(
+            all.waits().stream().filter(chosen).toList(),
+            all.clears(),
+            all.decidable(),
+            all.decided()));
   }
 
   public Waits(
@@ -104,6 +109,18 @@ public final class Waits {
     }
     late.add(Spread.of("late Violations, any jam", of(Timing.Kind.LATE_VIOLATION)));
     late.add(Spread.of("late Clears, any jam", of(Timing.Kind.LATE_CLEAR)));
+  }
+
+  /**
+   * When that share of a window's Clears had been shown, from its end. It is the median of the
+   * windows, or NaN if none had a Clear.
+   */
+  double clearsMs(int percent) {
+    return Spread.percentile(
+        timing.clears().stream().collect(Collectors.groupingBy(Wait::window)).values().stream()
+            .mapToDouble(
+                ofWindow -> Spread.percentile(ofWindow.stream().mapToDouble(Wait::ms), percent)),
+        50);
   }
 
   public List<Spread> all() {

@@ -1,0 +1,1 @@
+"""Says where a benchmark's time went. The launcher is benchmarks/phases."""

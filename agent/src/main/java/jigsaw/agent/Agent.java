@@ -90,6 +90,7 @@ public final class Agent {
   private final boolean keyIsUnknown;
 
   private boolean updating;
+  private Urgency lastUrgency = Urgency.LATER;
 
   /** Whether its cell is near its limit, so that its marker may be what proves a crowd. */
   private boolean inCrowd;
@@ -389,6 +390,21 @@ public final class Agent {
         : Math.max(hasStagedLines() ? 1 : 0, endMs + SEAL_MS - group.presentMs());
   }
 
+  /** How urgent it found the last event that it logged. */
+  public Urgency lastUrgency() {
+    return lastUrgency;
+  }
+
+  /** Whether a hint, or a hint that may be on its way, can make its next events more urgent. */
+  public boolean isHurried() {
+    return monitor.isHinted() || batcher.isEager() || inCrowd;
+  }
+
+  /** An agent that is not hurried keeps an event for at least this long, unless it sends another. */
+  public static long gatherMs(Urgency urgency) {
+    return Batcher.gatherMs(urgency);
+  }
+
   /** Sends what has gathered without waiting for more. */
   public void flush() {
     batcher.flush(false);
@@ -504,6 +520,7 @@ public final class Agent {
       Stamp.RECORDED.events(
           mission(), log.agent(), event.seq(), event.seq(), urgency == Urgency.NOW);
     }
+    lastUrgency = urgency;
     batcher.add(event, urgency);
     scheduleMarkerAfterEnd();
   }

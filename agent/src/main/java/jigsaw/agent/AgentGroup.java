@@ -128,7 +128,7 @@ public final class AgentGroup {
             setup.stopsMs(),
             listener);
     for (int i = 0; i < members.size(); i++) {
-      agents.add(new Agent(parts, spool.logs().get(i), members.get(i)));
+      agents.add(new Agent(parts.of(members.get(i)), spool.logs().get(i), members.get(i)));
     }
   }
 

@@ -97,6 +97,19 @@ final class Batcher {
     alarm = new Alarm(group.loop(), () -> flush(timedFor == Urgency.NOW && isLive()));
   }
 
+  /** The least time for which an event waits for others, while it is not {@link #isEager}. */
+  static long gatherMs(Urgency urgency) {
+    return switch (urgency) {
+      case NOW -> 0;
+      case SOON, ON_HINT -> SOON_MS;
+      case LATER -> LATER_MS;
+    };
+  }
+
+  boolean isEager() {
+    return group.clockMs().getAsLong() <= eagerUntilMs;
+  }
+
   boolean isEmpty() {
     return nothingGathered() && syncsAwaited == 0;
   }

@@ -1,5 +1,7 @@
 package jigsaw.agent;
 
+import java.util.Objects;
+import jigsaw.agent.mission.Member;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.clock.RobotClock;
@@ -30,6 +32,13 @@ record GroupParts(
   /** The real time, also while the past is being played. */
   long presentMs() {
     return robotClock.presentMs();
+  }
+
+  /** The same parts, as that member sees them. */
+  GroupParts of(Member member) {
+    Loop own = Objects.requireNonNullElse(member.loop(), loop);
+    return new GroupParts(
+        rulebook, placement, settings, clockMs, robotClock, own, signer, random, spool, clusterCache, compiler, stopsMs, listener);
   }
 
   Mission mission() {

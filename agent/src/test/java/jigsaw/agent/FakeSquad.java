@@ -82,7 +82,7 @@ public final class FakeSquad {
   private long history;
   private VerifyingKey key;
 
-  FakeSquad(World world, Mission mission) {
+  public FakeSquad(World world, Mission mission) {
     this.world = world;
     this.mission = mission;
     key = VerifyingKey.fromBase64(mission.agents().getFirst().key());

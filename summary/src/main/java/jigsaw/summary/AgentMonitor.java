@@ -103,6 +103,10 @@ public final class AgentMonitor {
     return hotter;
   }
 
+  public boolean isHinted() {
+    return hotRules != 0;
+  }
+
   /** Takes the rules, as in a hint, for which a hint would reach the agent in time. */
   public void setEasedRules(long mask) {
     easedRules = mask;

@@ -38,6 +38,9 @@ public final class Scenario {
   static final double LOSSY_LOSS = 0.01;
   private static final long FLAP_EVERY_MS = 800;
 
+  /** Making an agent's events several at a time fetches its state less often. */
+  private static final int EVENTS_PER_SLICE = 8;
+
   private final Workload workload;
   private final Fleet fleet;
   private final List<PlannedAgent> members;
@@ -134,7 +137,8 @@ public final class Scenario {
 
   /** Exactly the lines of the whole trace that concern these agents. */
   public TraceSource trace(IntPredicate agents) {
-    int sliceMs = (int) Math.ceil(1000 / workload.eventsPerS());
+    double periodMs = 1000 / workload.eventsPerS();
+    int sliceMs = (int) Math.ceil(Math.max(periodMs, Math.min(1000, EVENTS_PER_SLICE * periodMs)));
     return new MergedLogs(
         logs(agents), links(agents), mission.startsMs(), mission.endsMs(), sliceMs);
   }

@@ -1,5 +1,7 @@
 package jigsaw.swarm.play;
 
+import java.util.concurrent.ConcurrentHashMap;
+import jigsaw.summary.AgentMonitor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ final class Enrolments {
   private final Mission whole;
   private final List<String> secrets;
   private final Map<String, String> homes = new HashMap<>();
-  private final Map<String, Region> regions = new HashMap<>();
+  private final Map<String, Region> regions = new ConcurrentHashMap<>();
 
   Enrolments(ClusterFolder cluster, long endsMs) {
     this.cluster = cluster;
@@ -51,6 +53,11 @@ final class Enrolments {
 
   int indexAtHome(int agent) {
     return region(homeOf(agent)).rulebook.roster().agentNamed(whole.agents().get(agent).name());
+  }
+
+  /** On any thread. */
+  AgentMonitor newMonitor(int agent) {
+    return new AgentMonitor(region(homeOf(agent)).rulebook, indexAtHome(agent));
   }
 
   private Region read(String name) {

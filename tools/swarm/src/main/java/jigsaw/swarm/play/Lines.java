@@ -1,5 +1,6 @@
 package jigsaw.swarm.play;
 
+import jigsaw.core.rule.Urgency;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceSource;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 interface Lines {
   /** The next line, or null if it is not ready or the trace has {@link #ended}. */
   @Nullable TraceLine peek();
+
+  /** How urgent the agent may find that line's event. */
+  default Urgency foreseen() {
+    return Urgency.NOW;
+  }
 
   void advance();
 

@@ -1,5 +1,6 @@
 package jigsaw.swarm.play;
 
+import jigsaw.core.rule.Urgency;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -19,7 +20,6 @@ final class Player {
   /** In the past, how much is played between two looks at the cluster's progress. */
   private static final int ITEMS_PER_LOOK = 20_000;
 
-  private static final int AGENTS_PER_TURN = 16;
   private static final int ITEMS_PER_MARKER = 10;
   private static final long POLL_MICROS = 2000;
 
@@ -92,7 +92,7 @@ final class Player {
     long dueMs = Math.min(lineMs, windowEndMs);
     if (dueMs == Long.MAX_VALUE) {
       units.forEach(Unit::resume);
-      units.forEach(Player::markNow);
+      units.forEach(Unit::markNow);
       await(PlayerWaits.drained(units), () -> finished.complete(null));
       return false;
     }
@@ -114,8 +114,12 @@ final class Player {
       endWindow(past);
       return true;
     }
-    trace.advance();
-    int lines = line instanceof TraceLine.Recorded first ? recordBurst(first, dueMs) : 1;
+    int lines = 1;
+    if (line instanceof TraceLine.Recorded first) {
+      lines = recordBurst(first.agent(), dueMs, past);
+    } else {
+      trace.advance();
+    }
     linesInTurn += lines;
     if (dueMs >= liveFromMs && live) {
       tally.lateness.record(dueMs, lateMicros, lines);
@@ -130,38 +134,24 @@ final class Player {
     linesInTurn++;
     itemsSinceLook += ITEMS_PER_MARKER * units.size();
     if (past) {
-      units.forEach(Player::markNow);
+      units.forEach(Unit::markNow);
     } else {
-      markCompleteFrom(0);
+      units.forEach(Unit::alive);
     }
   }
 
-  /** A few agents at a time: all at once would hold up the new window's first events. */
-  private void markCompleteFrom(int first) {
-    int end = Math.min(units.size(), first + AGENTS_PER_TURN);
-    units.subList(first, end).forEach(Unit::alive);
-    if (end < units.size()) {
-      loop.schedule(POLL_MICROS / 2, () -> markCompleteFrom(end));
-    }
-  }
-
-  private static void markNow(Unit unit) {
-    unit.alive();
-    unit.agent().markEndedWindows();
-  }
-
-  /** Records the line and those of its agent that follow and are due with it, and counts them. */
-  private int recordBurst(TraceLine.Recorded first, long dueMs) {
-    Unit unit = unit(first.agent());
-    unit.record(first.event());
-    int lines = 1;
+  /** Records the next lines, as far as they are this agent's and due, and counts them. */
+  private int recordBurst(int agent, long dueMs, boolean past) {
+    Unit unit = unit(agent);
+    int lines = 0;
     while (lines < LINES_PER_TURN
         && cast.accepting()
         && trace.peek() instanceof TraceLine.Recorded next
-        && next.agent() == first.agent()
+        && next.agent() == agent
         && next.timeMs() <= dueMs) {
+      // The past is played faster than timers run, so none of it can be left to one.
+      unit.record(next.event(), past ? Urgency.NOW : trace.foreseen());
       trace.advance();
-      unit.record(next.event());
       lines++;
     }
     tally.events += lines;

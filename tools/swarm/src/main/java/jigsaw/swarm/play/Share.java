@@ -72,7 +72,7 @@ final class Share {
     FaultProxy proxy = new FaultProxy(index, Transport.eventsOf(loop));
 
     TraceClock clock = new TraceClock();
-    Loop ticking = new TickingLoop(loop);
+    RewindingLoop ticking = new RewindingLoop(new TickingLoop(loop), clock);
     Host host =
         Forwarding.withDisks(
             stage.host(), disk -> new TimedDisk(disk, stage.run().liveFromMs(), tally.syncs));
@@ -88,6 +88,7 @@ final class Share {
           Mission mission = region.rulebook().mission();
           List<Member> members = new ArrayList<>();
           List<ProxyLink> links = new ArrayList<>();
+          List<LazyFeed> feeds = new ArrayList<>();
           for (int agent : agents) {
             ProxyLink link = proxy.newLink();
             Dialer dialer =
@@ -99,11 +100,13 @@ final class Share {
                             node ->
                                 proxy.entrance(link, resolved(region.dialer().addressOf(node)))));
             links.add(link);
-            members.add(new Member(enrolments.indexAtHome(agent), enrolments.keyOf(agent), dialer));
+            LazyFeed feed = new LazyFeed(ticking, tally.lateness);
+            feeds.add(feed);
+            members.add(new Member(enrolments.indexAtHome(agent), enrolments.keyOf(agent), feed.watching(dialer), feed));
           }
           AgentGroup.Setup setup =
               new AgentGroup.Setup(
-                  region.rulebook(), region.placement(), SETTINGS, clock, mission.endsMs());
+                  region.rulebook(), region.placement(), SETTINGS, ticking::clockMs, mission.endsMs());
           AgentGroup group =
               new AgentGroup(
                   host,
@@ -114,7 +117,8 @@ final class Share {
                   new Reporter(mission));
           groups.add(group);
           for (int i = 0; i < members.size(); i++) {
-            units.put(agents.get(i), new Unit(group.agents().get(i), links.get(i)));
+            feeds.get(i).feed(group.agents().get(i), group::accepting);
+            units.put(agents.get(i), new Unit(feeds.get(i), links.get(i)));
           }
         });
     cast = new Cast(loop, groups, List.copyOf(units.values()), clock);

@@ -1,5 +1,6 @@
 package jigsaw.swarm.play;
 
+import jigsaw.core.rule.Urgency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,13 +12,15 @@ import jigsaw.swarm.proxy.ProxyLink;
 
 /** An agent, the feed that hands it the trace's events, and its link through the fault proxy. */
 final class Unit {
+  private final LazyFeed feed;
   private final Agent agent;
   private final ProxyLink link;
   private final List<Event> held = new ArrayList<>();
   private boolean paused;
 
-  Unit(Agent agent, ProxyLink link) {
-    this.agent = agent;
+  Unit(LazyFeed feed, ProxyLink link) {
+    this.feed = feed;
+    agent = feed.agent();
     this.link = link;
   }
 
@@ -29,30 +32,35 @@ final class Unit {
     return link;
   }
 
-  void record(Event event) {
+  void record(Event event, Urgency foreseen) {
     if (paused) {
       held.add(event);
-    } else if (agent.record(event) == null) {
-      String name = agent.rows().latest().name();
-      throw new IllegalStateException(name + " has no room in its spool for the trace");
+    } else {
+      feed.record(event, foreseen);
     }
   }
 
   /** Says that the trace has nothing more up to now, unless the feed is paused. */
   void alive() {
     if (!paused) {
-      agent.alive();
+      feed.alive();
     }
+  }
+
+  /** The same, and it marks the windows that have ended without waiting for its timer. */
+  void markNow() {
+    alive();
+    feed.catchUp();
+    agent.markEndedWindows();
   }
 
   /** Hands over what a paused feed has held. */
   void resume() {
     if (paused) {
       paused = false;
-      held.forEach(this::record);
+      held.forEach(event -> record(event, Urgency.NOW));
       held.clear();
-      agent.alive();
-      agent.markEndedWindows();
+      markNow();
       agent.flush();
     }
   }
@@ -64,7 +72,11 @@ final class Unit {
 
   /** Whether the link has carried all that it can, in its present state, of what is recorded. */
   boolean drained() {
+    feed.catchUp();
     agent.flush();
+    if (!feed.isEmpty()) {
+      return false;
+    }
     if (inTouch()) {
       return agent.allAnswered();
     }

@@ -42,11 +42,12 @@ public final class Worker {
     List<CompletableFuture<byte[]>> tallies = new ArrayList<>();
     for (int share : run.layout().sharesOf(process)) {
       IntPredicate own = agent -> run.layout().shareOf(agent) == share;
+      Foresight foresight = new Foresight(stage.enrolments()::newMonitor);
       Lines trace =
           scenario == null
-              ? new ReadAhead(TraceParts.open(run.folder(), share))
+              ? new ReadAhead(TraceParts.open(run.folder(), share), foresight)
               : burstMs == 1
-                  ? new ReadAhead(scenario.trace(own))
+                  ? new ReadAhead(scenario.trace(own), foresight)
                   : Lines.generatedBy(scenario.bursts(own, burstMs));
       tallies.add(new Share(stage, share).play(trace, burstMs));
     }

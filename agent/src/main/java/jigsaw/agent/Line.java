@@ -318,7 +318,9 @@ public record Line(
   }
 
   Line with(Event other) {
-    return new Line(kind, other, timing, source, number, concerns, claims);
+    @SuppressWarnings("ReferenceEquality") // Nearly every line passes here, with its own event.
+    boolean same = other == event;
+    return same ? this : new Line(kind, other, timing, source, number, concerns, claims);
   }
 
   private Line with(Timing other) {

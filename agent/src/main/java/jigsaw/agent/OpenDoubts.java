@@ -120,7 +120,8 @@ final class OpenDoubts {
   Line unsureIfOfOtherClock(Line line) {
     long saidMs = line.timing().saidMs();
     boolean unsure =
-        line.takesOwnNumber()
+        !staging.doubts().isEmpty()
+            && line.takesOwnNumber()
             && !line.timing().corrected()
             && line.ownTime()
             && line.isDated()
@@ -272,6 +273,9 @@ final class OpenDoubts {
   }
 
   private List<OpenDoubt> of(Cause cause, String source) {
+    if (staging.doubts().isEmpty()) {
+      return List.of();
+    }
     return staging.doubts().stream()
         .filter(doubt -> doubt.cause() == cause && doubt.source().equals(source))
         .toList();

@@ -154,7 +154,10 @@ final class Sources {
   /** The time that every awaited source has reached. */
   long throughMs() {
     long throughMs = pauses.throughMs();
-    for (SourceState source : staging.sources()) {
+    // This runs several times for each line, so it makes no iterator.
+    List<SourceState> all = staging.sources();
+    for (int i = 0; i < all.size(); i++) {
+      SourceState source = all.get(i);
       throughMs = isAwaited(source) ? Math.min(throughMs, source.throughMs()) : throughMs;
     }
     return throughMs;

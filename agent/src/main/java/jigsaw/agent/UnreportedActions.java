@@ -65,7 +65,9 @@ final class UnreportedActions {
         advice.unreported(Concerns.of(blind), timeMs);
       }
     }
-    due.forEach(recorder.doubts()::noteLasting);
+    if (!due.isEmpty()) {
+      due.forEach(recorder.doubts()::noteLasting);
+    }
     return due;
   }
 

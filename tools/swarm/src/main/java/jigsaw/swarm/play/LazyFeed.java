@@ -65,7 +65,12 @@ final class LazyFeed implements Loop {
 
   /** Takes an event that is due now. See {@link Foresight} for its urgency. */
   void record(Event event, Urgency foreseen) {
-    take(event, foreseen);
+    if (foreseen == Urgency.NOW && waiting.isEmpty() && hasRoom.getAsBoolean()) {
+      recordNow(event);
+      review();
+    } else {
+      take(event, foreseen);
+    }
   }
 
   /** Says that the trace has nothing more up to now. */
@@ -110,14 +115,20 @@ final class LazyFeed implements Loop {
 
   private void give(Waiting next) {
     loop.rewindTo(next.clockMs, next.nanos);
-    Agent to = agent();
     if (next.event == null) {
-      to.alive();
-    } else if (to.record(next.event) == null) {
-      throw new IllegalStateException(
-          to.rows().latest().name() + " has no room in its spool for the trace");
-    } else if (to.lastUrgency().compareTo(next.foreseen) > 0) {
+      agent().alive();
+      return;
+    }
+    recordNow(next.event);
+    if (agent().lastUrgency().compareTo(next.foreseen) > 0) {
       lateness.record(next.clockMs, loop.lagMicros(), 1);
+    }
+  }
+
+  private void recordNow(Event event) {
+    if (agent().record(event) == null) {
+      throw new IllegalStateException(
+          agent().rows().latest().name() + " has no room in its spool for the trace");
     }
   }
 

@@ -17,6 +17,9 @@ final class Player {
   /** Sockets get their turn after this many lines. */
   private static final int LINES_PER_TURN = 256;
 
+  /** So many lines share one reading of the clock. */
+  private static final int LINES_PER_STEP = 32;
+
   /** In the past, how much is played between two looks at the cluster's progress. */
   private static final int ITEMS_PER_LOOK = 20_000;
 
@@ -115,8 +118,8 @@ final class Player {
       return true;
     }
     int lines = 1;
-    if (line instanceof TraceLine.Recorded first) {
-      lines = recordBurst(first.agent(), dueMs, past);
+    if (line instanceof TraceLine.Recorded) {
+      lines = recordDue(dueMs, past);
     } else {
       trace.advance();
     }
@@ -140,17 +143,15 @@ final class Player {
     }
   }
 
-  /** Records the next lines, as far as they are this agent's and due, and counts them. */
-  private int recordBurst(int agent, long dueMs, boolean past) {
-    Unit unit = unit(agent);
+  /** Records a few of the next lines, as far as they are events and due, and counts them. */
+  private int recordDue(long dueMs, boolean past) {
     int lines = 0;
-    while (lines < LINES_PER_TURN
+    while (lines < LINES_PER_STEP
         && cast.accepting()
         && trace.peek() instanceof TraceLine.Recorded next
-        && next.agent() == agent
         && next.timeMs() <= dueMs) {
       // The past is played faster than timers run, so none of it can be left to one.
-      unit.record(next.event(), past ? Urgency.NOW : trace.foreseen());
+      unit(next.agent()).record(next.event(), past ? Urgency.NOW : trace.foreseen());
       trace.advance();
       lines++;
     }

@@ -1,9 +1,8 @@
 package jigsaw.swarm.play;
 
+import org.agrona.collections.Long2ObjectHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import jigsaw.host.Loop;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,7 @@ final class TickingLoop implements Loop {
 
   private final Loop loop;
   private final long originMicros;
-  private final Map<Long, List<Entry>> byTick = new HashMap<>();
+  private final Long2ObjectHashMap<List<Entry>> byTick = new Long2ObjectHashMap<>();
 
   TickingLoop(Loop loop) {
     this.loop = loop;

@@ -113,3 +113,33 @@ At 6 million events a second the generator takes 3.5 to 4.1 cores, in three runs
 - Shenandoah with huge pages and compact headers: the same CPU. The parallel collector saved 8%, and made lines 61 ms late at worst.
 - Growing the spool's log in larger steps. A sync takes 0.5 ms, 1.2 ms with 128 KiB of growth, and 32 ms with 6 MiB.
 - A shorter lead for `bench --quick`. On eight cores the fleet needs 25 s to connect, and runs that began sooner collapsed.
+
+## Playing an agent only when it would act
+
+**Problem.** The generator took 0.39 cores for each thousand agents, so large runs measured it as much as the cluster. In a profile, recording was 65% of the
+Java samples on the agents' threads, spread over some 25 objects of an agent that had left the cache. Plain bursts of 250 ms had shown a bound of −43%, but they change when frames leave.
+
+**Choice.** A routine event waits until its agent wakes, or for as long as the agent would have kept it anyway (230 or 900 ms). It is then recorded with the agent's clocks set back (`LazyFeed`).
+A second monitor, on the thread that makes the trace, says which events cannot wait (`Foresight`). A hinted agent gets each event at once.
+`LazyFeedTest` records every frame of seven agents for 40 s, under random hints, and finds the same bytes at the same milliseconds both ways. Without foresight it finds a difference.
+In a real run, an event that waited and proved urgent counts in the generator's lateness.
+
+| 4,000 agents on three cores of a busy machine, seed 8122, one run each, 20 s of the live part | before | after |
+|---|---|---|
+| the agents' threads, cores | 1.33 | 1.05 |
+| the whole process, cores | 1.55 | 1.28 |
+
+That is −17%, with some garbage taken out of `OpenDoubts`, `Line` and `Sources` at the same time. **The aim was −50%, so this is a miss.**
+
+**What stands in the way.** The profile is now flat: no method has over 3.3%, the kernel has 14% and the JVM 8%. Recording is still 47% of the Java samples. We had counted on five
+wake-ups of an agent a second, but every acknowledgement and every timer of the uplink is one too, and so is each deadline of 230 ms that an eased agent would not have had.
+
+**Considered, and not built.**
+
+- Catching up only before a flush, a marker or a hint, by calls inside `Agent`. It should save another tenth. But each new way to wake an agent would then have to remember the call, where the
+  present wrappers are right whatever the agent does.
+- Agents that pull their own events, so that the player touches no routine line. The player's loop is 17% of the Java samples.
+- A dry run of the agent's own monitor, which would know when an eased agent can wait for 900 ms. Every rule type would need a way to copy its watch.
+
+**A side effect.** A sign of life now costs almost nothing until the agent wakes, so all agents get theirs at the window's very end. Before, 16 got it each millisecond, and a crowd that formed
+at an edge waited up to 47 ms for the generator. Runs against earlier commits include that gain, which is the generator's and not the cluster's.

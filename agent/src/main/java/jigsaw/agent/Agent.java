@@ -400,7 +400,9 @@ public final class Agent {
     return monitor.isHinted() || batcher.isEager() || inCrowd;
   }
 
-  /** An agent that is not hurried keeps an event for at least this long, unless it sends another. */
+  /**
+   * An agent that is not hurried keeps an event for at least this long, unless it sends another.
+   */
   public static long gatherMs(Urgency urgency) {
     return Batcher.gatherMs(urgency);
   }

@@ -1,10 +1,10 @@
 package jigsaw.agent;
 
 import java.util.Objects;
-import jigsaw.agent.mission.Member;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.mission.Member;
 import jigsaw.agent.mission.RulebookCompiler;
 import jigsaw.agent.spool.ClusterCache;
 import jigsaw.agent.spool.Spool;
@@ -38,7 +38,19 @@ record GroupParts(
   GroupParts of(Member member) {
     Loop own = Objects.requireNonNullElse(member.loop(), loop);
     return new GroupParts(
-        rulebook, placement, settings, clockMs, robotClock, own, signer, random, spool, clusterCache, compiler, stopsMs, listener);
+        rulebook,
+        placement,
+        settings,
+        clockMs,
+        robotClock,
+        own,
+        signer,
+        random,
+        spool,
+        clusterCache,
+        compiler,
+        stopsMs,
+        listener);
   }
 
   Mission mission() {

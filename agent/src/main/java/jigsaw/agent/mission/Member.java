@@ -1,9 +1,9 @@
 package jigsaw.agent.mission;
 
-import jigsaw.host.Loop;
-import org.jspecify.annotations.Nullable;
 import jigsaw.host.Dialer;
+import jigsaw.host.Loop;
 import jigsaw.wire.keys.SigningKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One agent of a group: its index in the roster, its key and its radio.

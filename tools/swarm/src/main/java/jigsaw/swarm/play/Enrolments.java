@@ -1,17 +1,17 @@
 package jigsaw.swarm.play;
 
-import java.util.concurrent.ConcurrentHashMap;
-import jigsaw.summary.AgentMonitor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.HomeFinder;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.net.link.TlsDialer;
+import jigsaw.summary.AgentMonitor;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.SigningKey;
 

@@ -1,9 +1,9 @@
 package jigsaw.swarm.play;
 
-import jigsaw.core.rule.Urgency;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import jigsaw.core.rule.Urgency;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.host.Loop;

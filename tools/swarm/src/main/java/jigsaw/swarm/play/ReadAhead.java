@@ -1,10 +1,10 @@
 package jigsaw.swarm.play;
 
-import jigsaw.core.rule.Urgency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import jigsaw.core.rule.Urgency;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceSource;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +28,14 @@ final class ReadAhead implements Lines {
   private int position;
   private boolean ended;
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only the pace depends on it.
   ReadAhead(TraceSource trace, Foresight foresight) {
     // It is seconds ahead, so on a busy machine the agents go first.
-    Thread.ofPlatform().name("trace").priority(Thread.MIN_PRIORITY).daemon().start(() -> fill(trace, foresight));
+    Thread.ofPlatform()
+        .name("trace")
+        .priority(Thread.MIN_PRIORITY)
+        .daemon()
+        .start(() -> fill(trace, foresight));
   }
 
   @Override

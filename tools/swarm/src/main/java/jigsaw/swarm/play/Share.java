@@ -102,11 +102,20 @@ final class Share {
             links.add(link);
             LazyFeed feed = new LazyFeed(ticking, tally.lateness);
             feeds.add(feed);
-            members.add(new Member(enrolments.indexAtHome(agent), enrolments.keyOf(agent), feed.watching(dialer), feed));
+            members.add(
+                new Member(
+                    enrolments.indexAtHome(agent),
+                    enrolments.keyOf(agent),
+                    feed.watching(dialer),
+                    feed));
           }
           AgentGroup.Setup setup =
               new AgentGroup.Setup(
-                  region.rulebook(), region.placement(), SETTINGS, ticking::clockMs, mission.endsMs());
+                  region.rulebook(),
+                  region.placement(),
+                  SETTINGS,
+                  ticking::clockMs,
+                  mission.endsMs());
           AgentGroup group =
               new AgentGroup(
                   host,

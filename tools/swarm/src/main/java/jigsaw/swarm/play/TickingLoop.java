@@ -1,10 +1,10 @@
 package jigsaw.swarm.play;
 
-import org.agrona.collections.Long2ObjectHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import jigsaw.host.Loop;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package jigsaw.swarm.play;
 
-import jigsaw.core.rule.Urgency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import jigsaw.agent.Agent;
 import jigsaw.core.log.Event;
+import jigsaw.core.rule.Urgency;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.swarm.proxy.Conditions;
 import jigsaw.swarm.proxy.ProxyLink;

@@ -19,18 +19,18 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import jigsaw.wire.Placement;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceSource;
 import jigsaw.host.Dialer;
-import jigsaw.host.sim.SimHost;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
 import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
 import jigsaw.summary.AgentMonitor;
 import jigsaw.swarm.generate.Scenario;
 import jigsaw.swarm.generate.fleet.Preset;
+import jigsaw.wire.Placement;
 import jigsaw.wire.agent.ToAgent;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;
@@ -127,7 +127,8 @@ class LazyFeedTest {
               host,
               rewinding,
               "spool",
-              new AgentGroup.Setup(rulebook, placement(), AgentSettings.DEFAULT, rewinding::clockMs),
+              new AgentGroup.Setup(
+                  rulebook, placement(), AgentSettings.DEFAULT, rewinding::clockMs),
               List.of(member),
               trouble -> sent.add(trouble.message()));
       feed.feed(group.agents().getFirst(), group::accepting);

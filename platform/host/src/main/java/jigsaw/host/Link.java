@@ -1,5 +1,7 @@
 package jigsaw.host;
 
+import java.util.Arrays;
+
 /**
  * A TLS connection between an agent and a node. Frames arrive whole and in order until it closes,
  * but it may fall silent without closing. Use it only on the loop that it was opened for.
@@ -7,7 +9,7 @@ package jigsaw.host;
 public interface Link {
   int MAX_FRAME_BYTES = 256 << 10;
 
-  /** Never blocks. Frames sent in one task leave together. */
+  /** Never blocks. Frames sent one after another in one task leave together. */
   void send(byte[] frame);
 
   /** Bytes sent that the socket has not yet taken. */
@@ -31,6 +33,14 @@ public interface Link {
     default void onReached() {}
 
     void onFrame(byte[] frame);
+
+    /**
+     * Takes a frame whose bytes are overwritten once the call has returned. A handler that keeps
+     * few of its frames overrides this, and so spares each an array.
+     */
+    default void onFrame(byte[] bytes, int offset, int length) {
+      onFrame(Arrays.copyOfRange(bytes, offset, offset + length));
+    }
 
     /** The link broke, the other end closed it, or it could not be opened. */
     void onClose();

@@ -1,7 +1,5 @@
 package jigsaw.net;
 
-import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -9,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.bouncycastle.asn1.x509.GeneralName;
 
 /**
@@ -25,10 +24,10 @@ public final class PlacementStamp {
     return new GeneralName(GeneralName.uniformResourceIdentifier, PREFIX + placementVersion);
   }
 
-  public static long ofPeer(Channel channel) {
+  public static long ofPeer(SSLSession session) {
     try {
       Certificate[] chain =
-          channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates();
+          session.getPeerCertificates();
       Collection<List<?>> names = ((X509Certificate) chain[0]).getSubjectAlternativeNames();
       for (List<?> name : Objects.requireNonNullElse(names, List.<List<?>>of())) {
         if (name.get(1) instanceof String text && text.startsWith(PREFIX)) {

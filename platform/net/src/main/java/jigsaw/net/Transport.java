@@ -53,7 +53,7 @@ public final class Transport {
   /** Whether the kernel waits to send lost data again. Only epoll can rule that out. */
   public static boolean mayBeBackingOff(Channel socket) {
     return !(socket instanceof EpollSocketChannel known)
-        || !known.isActive()
+        || !known.isOpen()
         || known.tcpInfo().retransmits() > 0;
   }
 

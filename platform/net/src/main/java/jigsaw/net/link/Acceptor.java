@@ -8,7 +8,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -140,7 +139,6 @@ final class Acceptor {
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, BACKLOG)
         .childOption(ChannelOption.TCP_NODELAY, true)
-        .childOption(ChannelOption.RECVBUF_ALLOCATOR, Connection.readBuffers(maxFrameBytes))
         .childHandler(
             new ChannelInitializer<>() {
               @Override
@@ -176,17 +174,7 @@ final class Acceptor {
               TimeUnit.SECONDS.toMicros(DEADLINE_S),
               () -> connection.refuse("it did not say who it is within " + DEADLINE_S + " s"));
       count(1);
-      SslHandler handshake = Tls.newHandler(tls.get(), connection.channel());
-      connection.channel().pipeline().addLast(handshake, connection);
-      handshake
-          .handshakeFuture()
-          .addListener(
-              outcome -> {
-                if (outcome.isSuccess()) {
-                  connection.append(greeting.encode());
-                  connection.flush();
-                }
-              });
+      connection.start(tls.get(), () -> connection.send(greeting.encode()));
     }
 
     @Override

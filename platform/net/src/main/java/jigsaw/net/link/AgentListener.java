@@ -54,7 +54,7 @@ public final class AgentListener {
   private static Link counted(Connection connection) {
     Runnable close = () -> connection.loop().execute(connection::breakOff);
     ResourceGuard.ofProcess().add(close);
-    connection.channel().closeFuture().addListener(_ -> ResourceGuard.ofProcess().remove(close));
+    connection.afterClose(() -> ResourceGuard.ofProcess().remove(close));
     return connection;
   }
 }

@@ -1,6 +1,5 @@
 package jigsaw.net.link;
 
-import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -19,11 +18,7 @@ final class BadInputLog {
 
   private BadInputLog() {}
 
-  static void log(String what, Throwable failure) {
-    Throwable cause =
-        failure instanceof DecoderException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
+  static void log(String what, Throwable cause) {
     log(
         what,
         cause instanceof NotSslRecordException

@@ -1,73 +1,95 @@
 package jigsaw.net.link;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
-import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.host.Link;
 import jigsaw.net.NettyLoop;
 import org.jspecify.annotations.Nullable;
 
-/** Frames over one TLS socket, used on one loop at a time. */
-final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements Link {
+/**
+ * Frames over one TLS socket, used on one loop at a time. What arrives takes three steps, all in
+ * the loop's {@link LinkBuffers}: the {@link Pipe} reads it, the {@link TlsSession} decrypts it,
+ * and {@link Framing} finds the frames. What is sent takes them in reverse.
+ */
+final class Connection implements Link, Pipe.Reader, Framing.Sink {
   /** Senders watch {@link #queuedBytes}. One that lets it grow this far loses the connection. */
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
   private final Channel channel;
+  private final Pipe pipe;
   private final Framing framing = new Framing();
-  private final Runnable flushTask = this::flush;
+  private @Nullable TlsSession tls;
   private volatile NettyLoop loop;
   private Handler handler;
+  private Runnable afterClose = () -> {};
   private int maxFrameBytes = Greeting.MAX_FIRST_FRAME_BYTES;
   private byte[] binding = {};
-  private @Nullable ByteBuf unflushed;
   private @Nullable List<byte[]> readWhileMoving;
-
-  /** Only its loop writes it. */
-  private volatile long queuedBytes;
-
-  private boolean polled;
-
-  /** Whether it is on its way between its loop's two sets of sockets, and cannot write. */
-  private boolean switching;
-
   private boolean closed;
 
   Connection(Channel channel, NettyLoop loop, Handler handler) {
     this.channel = channel;
     this.loop = loop;
     this.handler = handler;
+    this.pipe = Pipe.of(channel, loop, this);
   }
 
-  /**
-   * The buffers for reading frames of up to that size. Netty's own shrink to 64 bytes between small
-   * frames, and then take several calls to read a larger one.
-   */
-  static RecvByteBufAllocator readBuffers(int maxFrameBytes) {
-    int least = Math.clamp(maxFrameBytes / 256, 1 << 10, 32 << 10);
-    return new AdaptiveRecvByteBufAllocator(least, 2 * least, 64 << 10);
+  /** Begins TLS on a channel that is connected. Frames may be sent from {@code onHandshake} on. */
+  void start(SslContext context, Runnable onHandshake) {
+    if (closed) {
+      return;
+    }
+    TlsSession session =
+        new TlsSession(
+            context.newEngine(channel.alloc()),
+            pipe,
+            onHandshake,
+            failure -> loop.execute(() -> onEnd(failure)));
+    tls = session;
+    pipe.open(
+        () -> {
+          try {
+            if (!closed) {
+              session.begin(LinkBuffers.of(loop));
+            }
+          } catch (SSLException e) {
+            onEnd(e);
+          }
+        });
   }
 
+  /** It is only for the socket's addresses and options. */
   Channel channel() {
     return channel;
+  }
+
+  /** What the handshake has established. */
+  SSLSession tlsDetails() {
+    return Objects.requireNonNull(tls).details();
   }
 
   NettyLoop loop() {
     return loop;
   }
 
-  boolean isOpen() {
+  @Override
+  public boolean isOpen() {
     return !closed;
+  }
+
+  @Override
+  public int maxFrameBytes() {
+    return maxFrameBytes;
   }
 
   /** Ends the opening exchange, during which only a small frame is taken. */
@@ -78,6 +100,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
 
   void handOver(Handler newHandler) {
     handler = newHandler;
+  }
+
+  /** Runs the action when the connection closes, whichever end closes it. */
+  void afterClose(Runnable action) {
+    afterClose = action;
   }
 
   /**
@@ -95,90 +122,57 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
           readWhileMoving = null;
           if (!closed) {
             takeHandler(arrive);
-            frames.forEach(this::deliverFrame);
+            frames.forEach(frame -> take(frame, 0, frame.length, false));
           }
         };
-    channel
-        .deregister()
-        .addListener(
-            _ -> {
-              loop = target;
-              target.events().register(channel).addListener(_ -> target.run(resume));
-            });
+    // The read that is under way must first be finished, in this loop's buffers.
+    loop.execute(
+        () -> {
+          if (!closed) {
+            flush();
+            pipe.moveTo(target, () -> loop = target, resume);
+          }
+        });
   }
 
   @Override
   public void setPolled(boolean on) {
-    polled = on;
-    EventLoop wanted = polled ? loop.polledEvents() : loop.events();
-    if (closed || switching || channel.eventLoop().equals(wanted)) {
-      return;
-    }
-    switching = true;
-    channel
-        .deregister()
-        .addListener(_ -> wanted.register(channel).addListener(_ -> loop.run(this::endSwitch)));
-  }
-
-  private void endSwitch() {
-    switching = false;
-    // Also what the socket had not taken before.
-    channel.flush();
-    flush();
-    if (closed) {
-      ChannelFuture _ = channel.close();
-    }
-    setPolled(polled);
+    pipe.setPolled(on);
   }
 
   @Override
   public void send(byte[] frame) {
+    append(frame);
+    LinkBuffers.of(loop).flushLater();
+  }
+
+  /** Adds a frame that leaves by the next {@link #flush}. */
+  void append(byte[] frame) {
     if (closed) {
       return;
     }
-    if (unflushed == null) {
-      loop.execute(flushTask);
+    LinkBuffers buffers = LinkBuffers.of(loop);
+    TlsSession session = Objects.requireNonNull(tls);
+    buffers.claim(session);
+    session.makeRoom(Framing.MAX_HEADER_BYTES, buffers);
+    Framing.writeHeader(frame.length, buffers.plainOut);
+    session.write(frame, buffers);
+    if (pipe.queuedBytes() > MAX_QUEUED_BYTES) {
+      loop.execute(() -> refuse("it has stopped reading"));
     }
-    append(frame);
-  }
-
-  /** Adds a frame that leaves at the next {@link #flush}. */
-  void append(byte[] frame) {
-    if (unflushed == null) {
-      unflushed = channel.alloc().directBuffer(Framing.MAX_HEADER_BYTES + frame.length);
-    }
-    int before = unflushed.readableBytes();
-    Framing.write(frame, unflushed);
-    countQueued(unflushed.readableBytes() - before);
   }
 
   void flush() {
-    ByteBuf bytes = unflushed;
-    if (bytes == null || switching) {
-      return;
+    LinkBuffers buffers = LinkBuffers.of(loop);
+    if (tls != null && buffers.isClaimedBy(tls)) {
+      buffers.flush();
     }
-    unflushed = null;
-    int count = bytes.readableBytes();
-    ChannelFuture written = channel.writeAndFlush(bytes);
-    if (written.isDone()) {
-      countQueued(-count);
-    } else {
-      written.addListener(_ -> countQueued(-count));
-    }
-    if (queuedBytes > MAX_QUEUED_BYTES) {
-      refuse("it has stopped reading");
-    }
-  }
-
-  @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
-  private void countQueued(long bytes) {
-    queuedBytes += bytes;
   }
 
   /** Any thread may call this. */
   @Override
   public long queuedBytes() {
-    return queuedBytes;
+    return pipe.queuedBytes();
   }
 
   @Override
@@ -188,13 +182,24 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
 
   @Override
   public void close() {
-    if (!closed) {
+    if (isOnOwnLoop(this::close) && !closed) {
       closed = true;
-      if (!switching) {
-        flush();
-        ChannelFuture _ = channel.close();
+      if (tls != null) {
+        tls.close(LinkBuffers.of(loop));
       }
+      pipe.close();
+      afterClose.run();
     }
+  }
+
+  /** A task that was meant for the connection's loop may find that it has moved, and follows it. */
+  private boolean isOnOwnLoop(Runnable task) {
+    NettyLoop own = loop;
+    if (own.events().inEventLoop()) {
+      return true;
+    }
+    own.execute(task);
+    return false;
   }
 
   /** Closes the connection, logs why, and tells the handler. */
@@ -207,50 +212,66 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
 
   /** Closes the connection and tells the handler. */
   void breakOff() {
-    if (!closed) {
+    if (isOnOwnLoop(this::breakOff) && !closed) {
       close();
       loop.run(handler::onClose);
     }
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+  public ByteBuffer beginRead() {
+    LinkBuffers buffers = LinkBuffers.of(loop);
+    buffers.setReading(true);
+    Objects.requireNonNull(tls).restorePartial(buffers.encryptedIn.clear());
+    return buffers.encryptedIn;
+  }
+
+  @Override
+  public void endRead() {
+    LinkBuffers buffers = LinkBuffers.of(loop);
+    TlsSession session = Objects.requireNonNull(tls);
+    buffers.encryptedIn.flip();
     try {
-      byte[] frame;
-      while (!closed && (frame = framing.read(in, maxFrameBytes)) != null) {
-        if (readWhileMoving == null) {
-          deliverFrame(frame);
-        } else {
-          readWhileMoving.add(frame);
-        }
+      int count = 0;
+      while (!closed && (count = session.decrypt(buffers)) >= 0) {
+        framing.read(buffers.frames, count, this);
+      }
+      if (count == TlsSession.ENDED) {
+        breakOff();
+      } else if (!closed) {
+        session.keepPartial(buffers.encryptedIn);
       }
     } catch (MalformedException e) {
       refuse(String.valueOf(e.getMessage()));
+    } catch (SSLException | RuntimeException | Error e) {
+      onEnd(e);
+    } finally {
+      buffers.setReading(false);
     }
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    breakOff();
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+  public void onEnd(@Nullable Throwable cause) {
     if (cause instanceof Error) {
       loop.fail(cause);
     }
     // A reset is an ordinary end; TLS that fails is worth a line.
     boolean reset = cause instanceof IOException && !(cause instanceof SSLException);
-    if (!closed && !reset) {
+    if (cause != null && !closed && !reset) {
       BadInputLog.log(closingMessage(), cause);
     }
     breakOff();
   }
 
-  private void deliverFrame(byte[] frame) {
+  @Override
+  public void take(byte[] bytes, int offset, int length, boolean shared) {
     try {
-      if (!closed) {
-        handler.onFrame(frame);
+      if (readWhileMoving != null) {
+        readWhileMoving.add(Arrays.copyOfRange(bytes, offset, offset + length));
+      } else if (shared && !closed) {
+        handler.onFrame(bytes, offset, length);
+      } else if (!closed) {
+        handler.onFrame(bytes);
       }
     } catch (RuntimeException | Error e) {
       onHandlerFailure(e);

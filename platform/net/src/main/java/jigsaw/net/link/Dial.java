@@ -38,8 +38,8 @@ final class Dial implements Link.Handler {
       return new Callee(name, Long.MAX_VALUE, false);
     }
 
-    boolean answersOn(Channel channel) {
-      return Tls.isNode(channel, name) || PlacementStamp.ofPeer(channel) > orNewerThanPlacement;
+    boolean answersOn(Connection connection) {
+      return Tls.isNode(connection, name) || PlacementStamp.ofPeer(connection.tlsDetails()) > orNewerThanPlacement;
     }
   }
 
@@ -116,7 +116,7 @@ final class Dial implements Link.Handler {
                   channel.writeAndFlush(Unpooled.wrappedBuffer(SquadRelay.opening(callee.name)));
             }
             // Only now, so that redialling a dead node costs no TLS engine.
-            channel.pipeline().addLast(attempt).addFirst(Tls.newHandler(terms.tls.get(), channel));
+            attempt.start(terms.tls.get(), () -> {});
             if (!abandoned) {
               loop.run(handler::onReached);
             }
@@ -129,7 +129,7 @@ final class Dial implements Link.Handler {
   @Override
   public void onFrame(byte[] frame) {
     Connection greeted = Objects.requireNonNull(connection);
-    if (!callee.answersOn(greeted.channel())) {
+    if (!callee.answersOn(greeted)) {
       throw new MalformedException("it is another node than " + callee.name);
     }
     greeted.establish(Greeting.decode(frame), terms.maxFrameBytes);

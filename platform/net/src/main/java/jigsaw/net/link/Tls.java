@@ -1,13 +1,11 @@
 package jigsaw.net.link;
 
-import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
@@ -41,23 +39,10 @@ final class Tls {
     return build(client(node.trust()).keyManager(node.key(), node.certificate()));
   }
 
-  static SslHandler newHandler(SslContext context, Channel channel) {
-    SslHandler handler = context.newHandler(channel.alloc());
-    // One deadline covers the handshake and the first frame together.
-    handler.setHandshakeTimeoutMillis(0);
-    return handler;
-  }
-
   /** Whether the other end has proved that it is the named node. */
-  static boolean isNode(Channel channel, String name) {
+  static boolean isNode(Connection connection, String name) {
     try {
-      SslHandler handler = channel.pipeline().get(SslHandler.class);
-      return handler
-          .engine()
-          .getSession()
-          .getPeerPrincipal()
-          .getName()
-          .equals("CN=" + Placement.Node.certifiedAs(name));
+      return connection.tlsDetails().getPeerPrincipal().getName().equals("CN=" + Placement.Node.certifiedAs(name));
     } catch (SSLPeerUnverifiedException e) {
       return false;
     }
@@ -75,6 +60,8 @@ final class Tls {
       return builder
           .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
           .protocols("TLSv1.3")
+          // A handshake runs whole on the loop that reads it.
+          .option(OpenSslContextOption.USE_TASKS, false)
           // The store never leaves memory, and PKCS12 would spend 20,000 rounds on hiding the key.
           .keyStoreType("JKS")
           // The default group adds 2 KB to each handshake, which a jammed radio repeats often.

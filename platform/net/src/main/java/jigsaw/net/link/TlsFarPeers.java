@@ -77,7 +77,7 @@ final class TlsFarPeers implements FarPeers {
   /** Any node with a certificate of the cluster may call. Receivers know which are revoked. */
   void admit(Connection connection, long arrival, PeerHello hello) {
     String name = hello.farName();
-    if (!Tls.isNode(connection.channel(), name)) {
+    if (!Tls.isNode(connection, name)) {
       throw new MalformedException("it has no right to speak as " + name);
     }
     PeerInbox inbox = inboxes.computeIfAbsent(name, this::newInbox);

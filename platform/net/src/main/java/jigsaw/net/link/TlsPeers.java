@@ -259,7 +259,7 @@ public final class TlsPeers implements Peers {
   /** One certificate must not get a second index, least of all a revoked one. */
   private boolean isNewcomer(Connection connection, String name) {
     String certified = Placement.Node.certifiedAs(name);
-    return Tls.isNode(connection.channel(), name)
+    return Tls.isNode(connection, name)
         && mayBeNewcomer.test(certified)
         && peers.stream()
             .noneMatch(peer -> Placement.Node.certifiedAs(peer.name()).equals(certified));
@@ -272,7 +272,7 @@ public final class TlsPeers implements Peers {
       return;
     }
     Peer peer = callerOf(connection, hello);
-    if (hello.node() == self || !Tls.isNode(connection.channel(), peer.name())) {
+    if (hello.node() == self || !Tls.isNode(connection, peer.name())) {
       throw new MalformedException("it has no right to speak as " + peer.name());
     }
     if (peer.inbox.isShut()) {

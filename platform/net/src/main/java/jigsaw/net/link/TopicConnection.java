@@ -21,7 +21,6 @@ final class TopicConnection implements Link.Handler {
   /** What a queued message costs beyond its own bytes. */
   static final long OVERHEAD_BYTES = 48;
 
-  private static final int FLUSH_BYTES = 256 << 10;
   private static final int REDIAL_PAUSE_MICROS = 20_000;
 
   // A lost peer is noticed by its pulse. This ends a connection that fails on its own.
@@ -112,14 +111,8 @@ final class TopicConnection implements Link.Handler {
       }
       return;
     }
-    int unflushedBytes = 0;
     for (byte[] message = take(); message != null; message = take()) {
       open.append(message);
-      unflushedBytes += message.length;
-      if (unflushedBytes >= FLUSH_BYTES) {
-        open.flush();
-        unflushedBytes = 0;
-      }
     }
     open.flush();
   }

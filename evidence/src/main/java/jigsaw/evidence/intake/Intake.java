@@ -1,5 +1,6 @@
 package jigsaw.evidence.intake;
 
+import java.util.Arrays;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,15 +118,19 @@ final class Intake {
     this.acknowledgements = acknowledgements;
   }
 
-  /** Takes a frame of events or markers for which the session had credit. */
-  void take(Session session, byte[] frame) {
-    if (lane == Lane.LIVE && waiting.isEmpty() && hasRoom(FromAgent.isUrgent(frame))) {
-      start(session, frame);
+  /**
+   * Takes a frame of events or markers for which the session had credit. The bytes are the link's,
+   * so a frame that must wait is copied.
+   */
+  void take(Session session, byte[] bytes, int offset, int length) {
+    if (lane == Lane.LIVE && waiting.isEmpty() && hasRoom(FromAgent.isUrgent(bytes[offset]))) {
+      start(session, bytes, offset, length);
     } else if (waiting.bytes() >= WAITING_BYTES) {
       session.refuse(ToAgent.Refused.Cause.BUSY, "this node is overloaded");
     } else {
       // An agent's frame of the recent past may begin up to a window before it.
       long recentMs = stripe.rulebook().recentMs() + stripe.mission().windowMs();
+      byte[] frame = Arrays.copyOfRange(bytes, offset, offset + length);
       waiting.add(session, frame, stripe.loop().wallMs() - recentMs);
       queueStep();
     }
@@ -161,20 +166,20 @@ final class Intake {
   private int startAll(Session session, List<byte[]> frames) {
     int events = 0;
     for (byte[] frame : frames) {
-      events += start(session, frame);
+      events += start(session, frame, 0, frame.length);
     }
     return events;
   }
 
   /** Returns how many entries the frame had. */
-  private int start(Session session, byte[] frame) {
+  private int start(Session session, byte[] bytes, int offset, int length) {
     if (!isServed(session)) {
       return 0;
     }
     try {
-      return (frame[0] & ~3) == FromAgent.EVENTS
-          ? takeEvents(session, frame)
-          : takeMarkers(session, frame);
+      return (bytes[offset] & ~3) == FromAgent.EVENTS
+          ? takeEvents(session, bytes, offset, length)
+          : takeMarkers(session, Arrays.copyOfRange(bytes, offset, offset + length));
     } catch (MalformedException e) {
       noteProblem(
           session, AgentProblem.Cause.MALFORMED, "it sent an unreadable frame: " + e.getMessage());
@@ -190,9 +195,9 @@ final class Intake {
     return session.isOpen();
   }
 
-  private int takeEvents(Session session, byte[] frame) {
+  private int takeEvents(Session session, byte[] bytes, int offset, int length) {
     long wallMs = stripe.loop().wallMs();
-    reader.open(frame, 1, frame.length - 1).next();
+    reader.open(bytes, offset + 1, length - 1).next();
     long firstMs = reader.timeMs();
     long firstFuture = 0;
     long aheadMs = 0;
@@ -202,14 +207,16 @@ final class Intake {
         aheadMs = reader.timeMs() - wallMs;
       }
     } while (reader.next());
-    if (reader.position() < frame.length) {
-      throw new MalformedException(frame.length - reader.position() + " bytes follow its events");
+    int end = offset + length;
+    if (reader.position() < end) {
+      throw new MalformedException(end - reader.position() + " bytes follow its events");
     }
-    EncodedBatch batch = view.wrap(session.agent.index, false, frame, 1, frame.length - 1);
-    if (waitsToCompare(session, frame, LogKind.EVENTS, batch.first(), batch.last())) {
+    EncodedBatch batch = view.wrap(session.agent.index, false, bytes, offset + 1, length - 1);
+    if (!isReadyToCompare(session, LogKind.EVENTS, batch.first(), batch.last())) {
+      startOnceFetched(session, Arrays.copyOfRange(bytes, offset, end));
       return 0;
     }
-    boolean urgent = FromAgent.isUrgent(frame);
+    boolean urgent = FromAgent.isUrgent(bytes[offset]);
     Stamp.READ.events(stripe.mission(), batch.agent(), batch.first(), batch.last(), urgent);
     if (!admits(session, batch, reader.timeMs() - firstMs, urgent)) {
       return batch.count();
@@ -229,27 +236,26 @@ final class Intake {
         submit(session, batch.slice(batch.first(), firstFuture - 1), urgent);
       }
     }
-    endFrame(session, frame.length, urgent);
+    endFrame(session, length, urgent);
     return batch.count();
   }
 
-  /** A frame that repeats old evidence begins again once that has been fetched. */
-  private boolean waitsToCompare(
-      Session session, byte[] frame, LogKind log, long first, long last) {
+  /** If not, the old evidence that these numbers repeat is being fetched. */
+  private boolean isReadyToCompare(Session session, LogKind log, long first, long last) {
     logs.old.begin();
-    if (logs.isReadyToCompare(session.agent.index, log, first, last)) {
-      return false;
-    }
+    return logs.isReadyToCompare(session.agent.index, log, first, last);
+  }
+
+  private void startOnceFetched(Session session, byte[] frame) {
     uncheckedBytes += frame.length;
     logs.old.resume(
         FromAgent.isUrgent(frame) ? Scheduler.Queue.LIVE : priority.queue,
         () -> {
           uncheckedBytes -= frame.length;
-          int entries = start(session, frame);
+          int entries = start(session, frame, 0, frame.length);
           queueStep();
           return entries;
         });
-    return true;
   }
 
   /** Counts the batch, or refuses the link if the agent is past one of its bounds. */
@@ -289,7 +295,8 @@ final class Intake {
     }
     LongSummaryStatistics windows =
         sent.markers().stream().mapToLong(Marker::window).summaryStatistics();
-    if (waitsToCompare(session, frame, LogKind.MARKERS, windows.getMin(), windows.getMax())) {
+    if (!isReadyToCompare(session, LogKind.MARKERS, windows.getMin(), windows.getMax())) {
+      startOnceFetched(session, frame);
       return 0;
     }
     Mission mission = stripe.mission();

@@ -1,5 +1,6 @@
 package jigsaw.evidence.intake;
 
+import java.util.Arrays;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -307,19 +308,19 @@ public final class Sessions {
     }
   }
 
-  private void receive(Session session, byte[] frame) {
+  private void receive(Session session, byte[] bytes, int offset, int length) {
     session.heard();
-    stripe.count(Counters.Name.BYTES_FROM_AGENTS, frame.length);
-    int tag = frame.length == 0 ? 0 : frame[0];
+    stripe.count(Counters.Name.BYTES_FROM_AGENTS, length);
+    int tag = length == 0 ? 0 : bytes[offset];
     Lane lane = (tag & 1) == 0 ? Lane.LIVE : Lane.REPLAY;
     if (!FromAgent.needsCredit(tag)) {
-      answer(session, frame);
-    } else if (!session.spend(lane, tag, frame.length)) {
-      breach(session, "a frame of " + frame.length + " bytes goes beyond its credit");
+      answer(session, Arrays.copyOfRange(bytes, offset, offset + length));
+    } else if (!session.spend(lane, tag, length)) {
+      breach(session, "a frame of " + length + " bytes goes beyond its credit");
     } else if (logs.isFull()) {
       session.refuse(Refused.Cause.BUSY, "this node's disk is full");
     } else {
-      (lane == Lane.LIVE ? live : replay).take(session, frame);
+      (lane == Lane.LIVE ? live : replay).take(session, bytes, offset, length);
     }
   }
 
@@ -448,10 +449,15 @@ public final class Sessions {
 
     @Override
     public void onFrame(byte[] frame) {
+      onFrame(frame, 0, frame.length);
+    }
+
+    @Override
+    public void onFrame(byte[] bytes, int offset, int length) {
       if (session == null) {
         refuse(Refused.Cause.PROTOCOL, "a frame came before the welcome");
       } else if (session.isOpen()) {
-        receive(session, frame);
+        receive(session, bytes, offset, length);
       }
     }
 

@@ -47,7 +47,7 @@ public final class Signatures {
 
   /** Whether a link that was opened with this key may stay open. */
   boolean opensLinks(int agent, String key) {
-    return linkKeys(agent, stripe.loop().wallMs()).contains(key);
+    return ring.get().opensLinks(stripe.mission(), agent, key, stripe.loop().wallMs());
   }
 
   /** Answers with the key that signed it, if one of the agent's did. */

@@ -22,7 +22,7 @@ public final class NettyLoop implements Loop {
   private static final ThreadLocal<NettyLoop> CURRENT = new ThreadLocal<>();
 
   /** About a tenth of a millisecond's work. */
-  private static final int SOCKETS_PER_POLL = 8;
+  private static final int SOCKETS_PER_POLL = 16;
 
   private final String name;
   private final SingleThreadEventLoop events;

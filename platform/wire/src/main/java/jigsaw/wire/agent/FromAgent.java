@@ -70,7 +70,12 @@ public sealed interface FromAgent {
 
   /** Whether the frame holds urgent events or markers, without reading them. */
   static boolean isUrgent(byte[] frame) {
-    return frame.length > 0 && ((frame[0] & ~1) == EVENTS + 2 || frame[0] == URGENT_MARKERS);
+    return frame.length > 0 && isUrgent(frame[0]);
+  }
+
+  /** The same, from the frame's tag. */
+  static boolean isUrgent(int tag) {
+    return (tag & ~1) == EVENTS + 2 || tag == URGENT_MARKERS;
   }
 
   /** The time of the frame's first event, without reading the rest; 0 if it has no such event. */

@@ -58,6 +58,13 @@ public record KeyRing(Map<Integer, List<KeyRing.Key>> changed) {
         .toList();
   }
 
+  /** Whether the key is among those. A node asks this of each link every few seconds. */
+  public boolean opensLinks(Mission mission, int agent, String key, long nowMs) {
+    return changed.containsKey(agent)
+        ? forLinks(mission, agent, nowMs).contains(key)
+        : mission.agents().get(agent).key().equals(key);
+  }
+
   /** Whether a key that has not been revoked has signed it, so that it is good for later times. */
   public boolean signedByUnrevoked(
       Mission mission, Marker marker, Function<String, Optional<VerifyingKey>> decode) {

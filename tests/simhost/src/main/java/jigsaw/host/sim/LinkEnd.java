@@ -1,5 +1,6 @@
 package jigsaw.host.sim;
 
+import java.util.Arrays;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -68,8 +69,16 @@ final class LinkEnd implements Link {
   }
 
   void hear(Handler handler) {
-    onFrame = handler::onFrame;
+    onFrame = frame -> lend(frame, handler);
     onClose = handler::onClose;
+  }
+
+  /** As a real link does, it overwrites the bytes afterwards, which shows a handler that keeps them. */
+  private static void lend(byte[] frame, Handler handler) {
+    byte[] lent = new byte[frame.length + 2];
+    System.arraycopy(frame, 0, lent, 1, frame.length);
+    handler.onFrame(lent, 1, frame.length);
+    Arrays.fill(lent, (byte) -1);
   }
 
   void acceptWith(SimHost.Acceptor acceptor) {

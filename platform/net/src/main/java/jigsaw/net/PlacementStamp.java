@@ -26,8 +26,7 @@ public final class PlacementStamp {
 
   public static long ofPeer(SSLSession session) {
     try {
-      Certificate[] chain =
-          session.getPeerCertificates();
+      Certificate[] chain = session.getPeerCertificates();
       Collection<List<?>> names = ((X509Certificate) chain[0]).getSubjectAlternativeNames();
       for (List<?> name : Objects.requireNonNullElse(names, List.<List<?>>of())) {
         if (name.get(1) instanceof String text && text.startsWith(PREFIX)) {

@@ -39,7 +39,8 @@ final class Dial implements Link.Handler {
     }
 
     boolean answersOn(Connection connection) {
-      return Tls.isNode(connection, name) || PlacementStamp.ofPeer(connection.tlsDetails()) > orNewerThanPlacement;
+      return Tls.isNode(connection, name)
+          || PlacementStamp.ofPeer(connection.tlsDetails()) > orNewerThanPlacement;
     }
   }
 

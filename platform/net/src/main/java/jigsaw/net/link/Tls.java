@@ -42,7 +42,11 @@ final class Tls {
   /** Whether the other end has proved that it is the named node. */
   static boolean isNode(Connection connection, String name) {
     try {
-      return connection.tlsDetails().getPeerPrincipal().getName().equals("CN=" + Placement.Node.certifiedAs(name));
+      return connection
+          .tlsDetails()
+          .getPeerPrincipal()
+          .getName()
+          .equals("CN=" + Placement.Node.certifiedAs(name));
     } catch (SSLPeerUnverifiedException e) {
       return false;
     }

@@ -68,7 +68,9 @@ final class TlsSession {
     encrypted.get(partial, 0, partialLength);
   }
 
-  /** Decrypts the next record into {@link LinkBuffers#frames}, and returns how many bytes it had. */
+  /**
+   * Decrypts the next record into {@link LinkBuffers#frames}, and returns how many bytes it had.
+   */
   int decrypt(LinkBuffers buffers) throws SSLException {
     // Netty's engine reports the end of a handshake only in the call after its last record.
     if (!buffers.encryptedIn.hasRemaining() && onHandshake == null) {
@@ -114,6 +116,10 @@ final class TlsSession {
           break;
         }
         status = result.getHandshakeStatus();
+        if (status == HandshakeStatus.NOT_HANDSHAKING) {
+          // If that was an alert, Netty's engine throws its cause only in the next call.
+          wrap(ByteBuffer.allocate(0), buffers);
+        }
       }
       advanced = true;
     }

@@ -1,7 +1,7 @@
 package jigsaw.host.sim;
 
-import java.util.Arrays;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import jigsaw.core.bytes.MalformedException;
@@ -73,7 +73,9 @@ final class LinkEnd implements Link {
     onClose = handler::onClose;
   }
 
-  /** As a real link does, it overwrites the bytes afterwards, which shows a handler that keeps them. */
+  /**
+   * As a real link does, it overwrites the bytes afterwards, which shows a handler that keeps them.
+   */
   private static void lend(byte[] frame, Handler handler) {
     byte[] lent = new byte[frame.length + 2];
     System.arraycopy(frame, 0, lent, 1, frame.length);

@@ -3,8 +3,10 @@ package jigsaw.shard;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import jigsaw.api.feed.FeedBlock;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.consensus.StateMachine;
@@ -20,6 +22,7 @@ import jigsaw.host.Peers;
 import jigsaw.host.WallClock;
 import jigsaw.schema.border.BorderLetter;
 import jigsaw.schema.border.ForwardedLetter;
+import jigsaw.schema.shard.StoredDecision;
 import jigsaw.shard.answer.Fencing;
 import jigsaw.shard.commit.ArchiveReader;
 import jigsaw.shard.commit.ConfigProposer;
@@ -35,12 +38,15 @@ import jigsaw.shard.query.FeedRouter;
 import jigsaw.shard.query.QueryServer;
 import jigsaw.shard.region.BorderMail;
 import jigsaw.shard.region.BorderRouter;
+import jigsaw.shard.state.Decision;
 import jigsaw.shard.state.HandoverData;
 import jigsaw.shard.state.ProgressTokens;
 import jigsaw.shard.state.Protos;
 import jigsaw.shard.state.ShardConfig;
+import jigsaw.shard.state.ShardHead;
 import jigsaw.shard.state.ShardState;
 import jigsaw.shard.state.Source;
+import jigsaw.shard.state.StateLoop;
 import jigsaw.wire.GroupSettings;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.FromShard;
@@ -49,7 +55,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's member of one shard: the Raft state machine, and the parts around it. */
+/**
+ * This node's member of one shard: the Raft state machine, and the parts around it.
+ *
+ * <p>A committed entry takes these steps:
+ *
+ * <ol>
+ *   <li>On the Raft loop, the {@link ShardHead} notes it and the feed's readers get its records.
+ *   <li>On the {@link StateLoop}, the {@link ShardState} writes the ledger and decides it again.
+ * </ol>
+ *
+ * An entry that is not a batch, such as a change of the mission, takes them the other way round.
+ */
 public final class ShardMember implements StateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMember.class);
   private static final long BEAT_MICROS = 500_000;
@@ -66,7 +83,12 @@ public final class ShardMember implements StateMachine {
   private final Loop worker;
   private final Stripes stripes;
   private final Ledger ledger;
+  private final ShardHead head;
+  private final StateLoop stateLoop;
+
+  /** Only {@link #stateLoop} may touch it, but for its methods that say otherwise. */
   private final ShardState state;
+
   private final LedgerRepair repair;
   private final ArchiveReader archive;
   private final DiskDelay writeDelay;
@@ -106,16 +128,17 @@ public final class ShardMember implements StateMachine {
     writeDelay = new DiskDelay(group.loop()::monotonicNanos);
     ledger = new Ledger(host.disk(Ledger.folderOf(shard)), writeDelay::write);
     state = new ShardState(shard, origin, known, ledger);
-    lost = new LostPositions(peers, shard, group.loop(), ledger, start);
-    progressTokens = new ProgressTokens(peers, shard, group.loop(), state, start);
+    head = new ShardHead(state.head());
+    stateLoop = new StateLoop(group.loop(), host.newWorker("state-" + shard), state);
+    lost = new LostPositions(peers, shard, group.loop(), head.tail(), start);
+    progressTokens = new ProgressTokens(peers, shard, group.loop(), head, start);
     newRuns = new NewRuns(peers.self(), start, group.loop(), this::onRoleChange);
-    Loop archiveWorker = host.newWorker("archive-" + shard);
-    proposer = new Proposer(shard, group, state, peers, archiveWorker);
+    proposer = new Proposer(shard, group, head, stateLoop, peers, this::onDraftChange);
     configProposer =
         new ConfigProposer(
             group,
             proposer,
-            state,
+            head,
             known,
             start,
             lost,
@@ -132,15 +155,20 @@ public final class ShardMember implements StateMachine {
     repair =
         new LedgerRepair(
             ledger, peers, shard, worker, holders, () -> placement.get().nodes().size());
-    archive = new ArchiveReader(ledger, repair, archiveWorker);
+    archive =
+        new ArchiveReader(
+            ledger, () -> stateLoop.execute(repair::scrub), host.newWorker("archive-" + shard));
     clock = host.clock();
-    windowStart = new WindowStart(group, proposer, state);
+    windowStart = new WindowStart(group, proposer, head);
     queries =
         new QueryServer(
             shard,
             peers,
             group,
             host.newBackgroundWorker("pages-" + shard),
+            head,
+            stateLoop,
+            stateLoop.slices(),
             state,
             repair,
             this::fence,
@@ -210,7 +238,7 @@ public final class ShardMember implements StateMachine {
   /** See {@link LedgerRepair#readThrough}. Any thread may call this. */
   public CompletableFuture<Boolean> readLedgerThrough() {
     CompletableFuture<Boolean> wasWhole = new CompletableFuture<>();
-    group.loop().execute(() -> repair.readThrough(wasWhole::complete));
+    group.loop().execute(() -> stateLoop.execute(() -> repair.readThrough(wasWhole::complete)));
     return wasWhole;
   }
 
@@ -231,8 +259,8 @@ public final class ShardMember implements StateMachine {
 
   private @Nullable Fencing fence(long revision, long fromMs) {
     Fencing answer = state.answerTo(revision, fromMs);
-    if (answer == null && revision == state.config().revision()) {
-      configProposer.fence(revision, fromMs);
+    if (answer == null && revision == state.revision()) {
+      group.loop().execute(() -> configProposer.fence(revision, fromMs));
     }
     return answer;
   }
@@ -250,10 +278,7 @@ public final class ShardMember implements StateMachine {
                 proposer.propose(
                     handed,
                     committed ->
-                        taken.complete(
-                            committed
-                                && state.config().rules().mission().changeNumber()
-                                    == handed.changeNumber()));
+                        taken.complete(committed && head.changeNumber() == handed.changeNumber()));
               }
             });
     return taken;
@@ -263,7 +288,7 @@ public final class ShardMember implements StateMachine {
   public CompletableFuture<OptionalLong> positionAt(long revision) {
     return CompletableFuture.supplyAsync(
         () ->
-            state.revision() == revision ? OptionalLong.of(ledger.records()) : OptionalLong.empty(),
+            head.revision() == revision ? OptionalLong.of(head.tail().end()) : OptionalLong.empty(),
         group.loop());
   }
 
@@ -276,8 +301,48 @@ public final class ShardMember implements StateMachine {
 
   @Override
   public void apply(long index, byte[] entry) {
-    state.apply(entry, queries::onApplied);
-    queries.onEntry();
+    throw new UnsupportedOperationException("some entries of a shard need its other thread");
+  }
+
+  @Override
+  public void apply(long index, byte[] entry, Runnable applied) {
+    StoredDecision stored = head.hasDecisions() ? Decision.parse(entry) : null;
+    if (stored != null && stored.hasBatch()) {
+      if (head.follow(stored)) {
+        queries.onEntry();
+        stateLoop.append(entry);
+      }
+      applied.run();
+      yieldIfDiskIsSlow();
+    } else {
+      stateLoop.execute(() -> applyToStateFirst(entry, applied));
+    }
+  }
+
+  private void applyToStateFirst(byte[] entry, Runnable applied) {
+    List<FeedBlock> gained = state.apply(entry);
+    ShardHead.Copy next = state.head();
+    group
+        .loop()
+        .execute(
+            () -> {
+              head.follow(next, gained);
+              queries.onEntry();
+              applied.run();
+            });
+  }
+
+  @Override
+  public long backlogBytes() {
+    return stateLoop.backlogBytes();
+  }
+
+  @Override
+  public long takeWorkNanos() {
+    return stateLoop.takeWorkNanos();
+  }
+
+  private void yieldIfDiskIsSlow() {
     if (leadership != null && writeDelay.shouldHandOver(group.loop().monotonicNanos())) {
       RareBranch.LEADER_YIELDS_TO_SLOW_LEDGER.reached();
       LOG.warn("the disk is slow to write the ledger; offering the lead to another member");
@@ -285,46 +350,58 @@ public final class ShardMember implements StateMachine {
     }
   }
 
+  /** Before the first entry the state's loop has no task, so the Raft loop may read the state. */
   @Override
   public Image snapshot() {
-    DeferredWriter out = state.snapshot();
-    return new Image() {
-      @Override
-      public boolean advance() {
-        return out.advance();
-      }
-
-      @Override
-      public byte[] toBytes() {
-        return out.toBytes();
-      }
-    };
+    return state.snapshot()::toBytes;
   }
 
   @Override
-  public void sync(Runnable synced) {
-    worker.execute(
+  public void snapshotSoon(Consumer<Image> taken) {
+    stateLoop.execute(
         () -> {
-          ledger.sync();
-          synced.run();
+          DeferredWriter out = state.snapshot();
+          stateLoop
+              .slices()
+              .repeat(
+                  () -> {
+                    boolean more = out.advance();
+                    if (!more) {
+                      taken.accept(out::toBytes);
+                    }
+                    return more;
+                  });
         });
   }
 
   @Override
+  public void sync(Runnable synced) {
+    stateLoop.execute(
+        () ->
+            worker.execute(
+                () -> {
+                  ledger.sync();
+                  synced.run();
+                }));
+  }
+
+  @Override
   public void restore(byte[] snapshot, Runnable complete) {
-    endLeadership();
     proposer.dropDraft();
-    state.restore(snapshot);
-    repair.complete(() -> group.loop().execute(complete));
+    stateLoop.execute(
+        () -> {
+          state.restore(snapshot);
+          ShardHead.Copy restored = state.head();
+          group.loop().execute(() -> head.restore(restored));
+          repair.complete(() -> group.loop().execute(complete));
+        });
   }
 
   @Override
   public void onRoleChange() {
-    if (!group.leading()) {
-      proposer.dropDraft();
-    }
+    proposer.followRole();
     boolean leading =
-        group.leading() && !closed && configProposer.isUpToDate() && newRuns.mayGoOn();
+        proposer.hasDraft() && !closed && configProposer.isUpToDate() && newRuns.mayGoOn();
     if (!leading && !closed) {
       configProposer.advance();
     }
@@ -332,20 +409,28 @@ public final class ShardMember implements StateMachine {
     if (leadership != null && (!leading || leadership.term() != term)) {
       endLeadership();
     }
-    if (leading && leadership == null && newRuns.mayBegin(state.revision())) {
+    if (leading && leadership == null && newRuns.mayBegin(head.revision())) {
       FromShard.Leader self = new FromShard.Leader(shard, term, stripes.peers().self());
       leadership =
           new Leadership(
               self,
               group,
               proposer,
-              state,
               clock,
               stripes,
               archive,
               mail,
               this::endLeadership,
               this::onReportsLost);
+    }
+  }
+
+  private void onDraftChange() {
+    endLeadership();
+    if (proposer.hasDraft()) {
+      onRoleChange();
+    } else {
+      group.loop().execute(this::onRoleChange);
     }
   }
 
@@ -430,7 +515,9 @@ public final class ShardMember implements StateMachine {
     progressTokens.beat();
     lost.tell(placement.get().shardMembers().get(shard));
     configProposer.advance();
-    proposer.askForCheckpointIfAdopting();
+    if (state.isAdopting()) {
+      proposer.askForCheckpoint();
+    }
     windowStart.prepare(BEAT_MICROS / 1000);
     onRoleChange();
     if (group.leading() && newRuns.isUnfitToLead()) {
@@ -442,7 +529,7 @@ public final class ShardMember implements StateMachine {
       sync(() -> {});
     }
     if (++beats % BEATS_PER_SCRUB == 0 && group.serving()) {
-      repair.scrubSlowly();
+      stateLoop.execute(repair::scrubSlowly);
     }
     group.loop().schedule(BEAT_MICROS, this::beat);
   }

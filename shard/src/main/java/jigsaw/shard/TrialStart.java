@@ -32,7 +32,7 @@ public final class TrialStart implements StateMachine {
 
   @Override
   public void apply(long index, byte[] entry) {
-    steps.add(state -> state.apply(entry, () -> {}));
+    steps.add(state -> state.apply(entry));
   }
 
   @Override

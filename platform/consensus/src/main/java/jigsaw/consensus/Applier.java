@@ -43,7 +43,14 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   private static final long MIN_NANOS_BETWEEN_CAPTURES = 200_000_000;
   private static final long NANOS_PER_CAPTURED_BYTE = 200;
 
+  /** A member whose machine has more than this to work off would be slow to begin leading. */
+  private static final long MOST_BACKLOG_OF_A_CANDIDATE = 256 << 10;
+
+  private static final long NO_INDEX = 0;
+
   private record Proposal(long index, byte[] data) {}
+
+  private record Proposer(long index, Consumer<Boolean> told) {}
 
   /** The state after the first so many entries since the capture that is in use. */
   private record Capture(Chunks state, int entries, long bytes, long nanos) {}
@@ -83,6 +90,11 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   /** The replay at the start is not timed, or a capture would delay the first leader. */
   private final long replayedThroughIndex;
 
+  /** The entry that the machine has been given and has yet to finish. */
+  private long applyingIndex = NO_INDEX;
+
+  private final ArrayDeque<Proposer> proposers = new ArrayDeque<>();
+  private boolean delivering;
   private long waitingBytes;
   private boolean sliceScheduled;
   private TargetMembers goal = TargetMembers.NONE;
@@ -108,7 +120,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     this.parts = parts;
     this.tasks = tasks;
     this.onInstall = onInstall;
-    captures = new SnapshotTaker(parts.loop(), parts.slices(), parts.worker());
+    captures = new SnapshotTaker(parts.loop(), parts.worker());
     captured = Chunks.of(machine.snapshot().toBytes());
   }
 
@@ -136,12 +148,27 @@ final class Applier implements io.microraft.statemachine.StateMachine {
 
   /** Whether the machine has all that is known to be committed. */
   boolean caughtUp() {
-    return ready() && waiting.isEmpty();
+    return ready() && waiting.isEmpty() && machine.backlogBytes() <= MOST_BACKLOG_OF_A_CANDIDATE;
   }
 
   /** How far the machine has come, of the entries through that index. */
   long appliedOf(long committedIndex) {
+    if (applyingIndex != NO_INDEX) {
+      return applyingIndex - 1;
+    }
     return waiting.isEmpty() ? committedIndex : waiting.getFirst().index - 1;
+  }
+
+  /** Gives true once the machine has that committed entry, or false if this member stops first. */
+  void whenApplied(long index, Consumer<Boolean> told) {
+    proposers.add(new Proposer(index, told));
+    tellProposers();
+  }
+
+  private void tellProposers() {
+    while (!proposers.isEmpty() && proposers.getFirst().index <= appliedOf(Long.MAX_VALUE)) {
+      proposers.remove().told.accept(true);
+    }
   }
 
   TargetMembers goal() {
@@ -155,7 +182,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   }
 
   long waitingBytes() {
-    return waitingBytes;
+    return waitingBytes + machine.backlogBytes();
   }
 
   long bytesSinceSnapshot() {
@@ -173,11 +200,17 @@ final class Applier implements io.microraft.statemachine.StateMachine {
       long restore = restoresBegun;
       machine.restore(restoring, () -> tasks.execute(() -> complete(restore)));
     }
-    if (!ready() || waiting.isEmpty() || (sliceScheduled && !all)) {
-      return;
+    if (ready() && !waiting.isEmpty() && (all || !sliceScheduled)) {
+      delivering = true;
+      applySlice(all);
+      delivering = false;
     }
+    tellProposers();
+  }
+
+  private void applySlice(boolean all) {
     long startNanos = parts.loop().monotonicNanos();
-    for (int applied = 1; !waiting.isEmpty(); applied++) {
+    for (int applied = 1; !waiting.isEmpty() && applyingIndex == NO_INDEX; applied++) {
       applyNext();
       boolean spent =
           applied >= SLICE_ENTRIES || parts.loop().monotonicNanos() - startNanos > SLICE_NANOS;
@@ -211,7 +244,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     if (!due || !ready() || captures.isBusy() || unused != null) {
       return;
     }
-    captures.take(machine.snapshot(), state -> unused = new Capture(state, entries, bytes, nanos));
+    captures.take(machine, state -> unused = new Capture(state, entries, bytes, nanos));
   }
 
   /** The last index in the capture that snapshots do not hold yet, or 0. */
@@ -239,6 +272,8 @@ final class Applier implements io.microraft.statemachine.StateMachine {
 
   void stop() {
     captures.abandon();
+    proposers.forEach(proposer -> parts.loop().execute(() -> proposer.told.accept(false)));
+    proposers.clear();
   }
 
   /** A snapshot taken during a restore adds nothing to the ledger. */
@@ -338,9 +373,19 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     appliedSinceCapture.add(next);
     bytesSinceCapture += next.data.length;
     long startNanos = parts.loop().monotonicNanos();
-    machine.apply(next.index, next.data);
+    applyingIndex = next.index;
+    machine.apply(next.index, next.data, this::onApplied);
+    long nanos = parts.loop().monotonicNanos() - startNanos + machine.takeWorkNanos();
     if (next.index > replayedThroughIndex) {
-      nanosSinceCapture += parts.loop().monotonicNanos() - startNanos;
+      nanosSinceCapture += nanos;
+    }
+  }
+
+  private void onApplied() {
+    applyingIndex = NO_INDEX;
+    if (!delivering) {
+      // The entries that have waited are delivered after each of Raft's tasks.
+      tasks.execute(() -> {});
     }
   }
 

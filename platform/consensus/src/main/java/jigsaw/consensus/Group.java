@@ -99,8 +99,9 @@ public interface Group {
   void start(StateMachine machine);
 
   /**
-   * Appends an entry, on the leader only. It waits for no earlier one to commit. One of more than
-   * {@link #MAX_ENTRY_BYTES} goes through the log in pieces, and is applied whole or not at all.
+   * Appends an entry, on the leader only. It waits for no earlier one to commit, and those that one
+   * task proposes share a message and a sync. One of more than {@link #MAX_ENTRY_BYTES} goes
+   * through the log in pieces, and is applied whole or not at all.
    *
    * @param committed gets true after the entry is applied here. False means that this member does
    *     not lead, has too much pending, or lost the lead: the entry may still commit, or never

@@ -10,6 +10,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import jigsaw.consensus.log.Channel;
 import jigsaw.consensus.log.Entries;
 import jigsaw.host.Loop;
@@ -36,11 +37,16 @@ final class Pipeline {
   private final RaftState state;
   private final Loop loop;
   private final long beatNanos;
+  private final BooleanSupplier moreToCome;
   private final Map<RaftEndpoint, Sent> sent = new HashMap<>();
   private int term;
   private long nextRequest = FIRST_REQUEST;
 
-  Pipeline(RaftState state, Loop loop, int heartbeatMs) {
+  /**
+   * {@code moreToCome} says that another append follows at once, and will carry this one's entries.
+   */
+  Pipeline(RaftState state, Loop loop, int heartbeatMs, BooleanSupplier moreToCome) {
+    this.moreToCome = moreToCome;
     this.state = state;
     this.loop = loop;
     beatNanos = heartbeatMs * 1_000_000L;
@@ -77,6 +83,9 @@ final class Pipeline {
       return copy(request, 0, entries, number == 0 ? nextRequest++ : number);
     }
     follower.resetRequestBackoff();
+    if (moreToCome.getAsBoolean()) {
+      return null;
+    }
     Sent before = sent.computeIfAbsent(target, _ -> new Sent());
     List<LogEntry> all = window(request);
     int skipped = Math.clamp(before.lastIndex - request.getPreviousLogIndex(), 0, all.size());

@@ -96,6 +96,10 @@ final class RaftMember {
   private long appliedIndex;
   private int proposals;
   private long proposedBytes;
+
+  /** The proposals that MicroRaft has yet to append, or is appending. */
+  private int unappended;
+
   private boolean changing;
   private long beats;
   private long ledgerSyncedIndex;
@@ -137,7 +141,7 @@ final class RaftMember {
   }
 
   void start() {
-    transport.connect(node, syncs);
+    transport.connect(node, syncs, this::awaitsMoreProposals);
     parts.keepAlive.start(
         busy -> parts.loop.execute(() -> onAlive(new Endpoint(busy))),
         parts.store::isRewriting,
@@ -191,8 +195,18 @@ final class RaftMember {
           proposedBytes -= bytes;
           committed.accept(outcome);
         };
+    unappended++;
     whenDone(
-        node.replicate(operation), tasks, index -> finish.accept(true), () -> finish.accept(false));
+        node.replicate(operation),
+        tasks,
+        index -> applier.whenApplied(index, finish),
+        () -> finish.accept(false));
+    tasks.execute(() -> unappended--);
+  }
+
+  /** Entries that are proposed together wait for the last, to share its message and its sync. */
+  private boolean awaitsMoreProposals() {
+    return unappended > 1;
   }
 
   void read(Consumer<Boolean> current) {
@@ -413,7 +427,9 @@ final class RaftMember {
     if (node.state().logReplicationQuorumSize() != node.state().leaderElectionQuorumSize()) {
       throw new IllegalStateException("group " + node.getGroupId() + " would commit with half");
     }
-    syncs.syncIfLeading();
+    if (unappended == 0) {
+      syncs.syncIfLeading();
+    }
     long changeIndex = node.state().effectiveGroupMembers().getLogIndex();
     parts.store.noteCommitted(
         changeIndex <= node.state().commitIndex() ? changeIndex : 0, applier.goal());

@@ -16,6 +16,7 @@ import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import jigsaw.consensus.log.Channel;
 import jigsaw.consensus.log.Endpoint;
 import jigsaw.consensus.log.Entries;
@@ -51,10 +52,10 @@ final class RaftTransport implements Transport {
     campaignedNanos = parts.loop().monotonicNanos();
   }
 
-  void connect(RaftNodeImpl started, LogSyncs itsSyncs) {
+  void connect(RaftNodeImpl started, LogSyncs itsSyncs, BooleanSupplier moreToCome) {
     node = started;
     syncs = itsSyncs;
-    pipeline = new Pipeline(started.state(), parts.loop(), heartbeatMs);
+    pipeline = new Pipeline(started.state(), parts.loop(), heartbeatMs, moreToCome);
     channel.on(Channel.Kind.RAFT, this::receive);
     tasks.atElectionTimeout(this::askForVotesAgain);
   }

@@ -3,54 +3,43 @@ package jigsaw.consensus;
 import java.util.function.Consumer;
 import jigsaw.consensus.log.Chunks;
 import jigsaw.host.Loop;
-import jigsaw.host.Slices;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Takes the state machine's images, in slices between which the loop commits and applies, so that
- * no commit waits for a whole one.
- */
+/** Takes the state machine's images and encodes them on a worker, so that no commit waits. */
 final class SnapshotTaker {
   private final Loop loop;
-  private final Slices slices;
   private final Loop worker;
-  private StateMachine.@Nullable Image underWay;
+  private long latest;
+  private boolean busy;
 
-  SnapshotTaker(Loop loop, Slices slices, Loop worker) {
-    this.slices = slices;
+  SnapshotTaker(Loop loop, Loop worker) {
     this.loop = loop;
     this.worker = worker;
   }
 
   boolean isBusy() {
-    return underWay != null;
+    return busy;
   }
 
   /** {@code taken} runs on the loop, unless this is abandoned first. */
-  void take(StateMachine.Image image, Consumer<Chunks> taken) {
-    underWay = image;
-    slices.repeat(() -> image.equals(underWay) && advance(image, taken));
+  void take(StateMachine machine, Consumer<Chunks> taken) {
+    long number = ++latest;
+    busy = true;
+    machine.snapshotSoon(image -> worker.execute(() -> encode(number, image, taken)));
   }
 
   void abandon() {
-    underWay = null;
+    latest++;
+    busy = false;
   }
 
-  private boolean advance(StateMachine.Image image, Consumer<Chunks> taken) {
-    if (image.advance()) {
-      return true;
-    }
-    worker.execute(
+  private void encode(long number, StateMachine.Image image, Consumer<Chunks> taken) {
+    Chunks state = Chunks.of(image.toBytes());
+    loop.execute(
         () -> {
-          Chunks state = Chunks.of(image.toBytes());
-          loop.execute(
-              () -> {
-                if (image.equals(underWay)) {
-                  underWay = null;
-                  taken.accept(state);
-                }
-              });
+          if (number == latest) {
+            busy = false;
+            taken.accept(state);
+          }
         });
-    return false;
   }
 }

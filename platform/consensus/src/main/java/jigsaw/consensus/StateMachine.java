@@ -1,5 +1,7 @@
 package jigsaw.consensus;
 
+import java.util.function.Consumer;
+
 /**
  * The deterministic state that a {@link Group} replicates. All calls come on the group's loop.
  *
@@ -11,19 +13,48 @@ public interface StateMachine {
   /** Applies a committed entry. Indexes rise, with gaps. */
   void apply(long index, byte[] entry);
 
+  /**
+   * The same for a machine that may need another thread for an entry. It gets no further entry, and
+   * neither readers nor the proposer are told of this one, until {@code applied} has run.
+   *
+   * @param applied run it on the group's loop, now or later
+   */
+  default void apply(long index, byte[] entry, Runnable applied) {
+    apply(index, entry);
+    applied.run();
+  }
+
+  /**
+   * The bytes of the applied entries on which another thread of the machine has work left. A member
+   * that is far behind in this way stands for no election, and in the end takes no more entries.
+   */
+  default long backlogBytes() {
+    return 0;
+  }
+
+  /** The time that such a thread has spent on entries since the last call. */
+  default long takeWorkNanos() {
+    return 0;
+  }
+
   /** A state as it was at one moment, whatever has been applied since. */
   interface Image {
-    /** Encodes a little more, on the loop, and says whether any is left. */
-    default boolean advance() {
-      return false;
-    }
-
-    /** Encodes what is left. If nothing is, any thread may call this. */
+    /** Any thread may call this. */
     byte[] toBytes();
   }
 
   /** The whole state in memory. Commits wait meanwhile, so leave long work to the image. */
   Image snapshot();
+
+  /**
+   * The same for a machine that takes its images on another thread. Its {@link #snapshot} is then
+   * called only before the first entry.
+   *
+   * @param taken gets the state as of this call, later and on any thread
+   */
+  default void snapshotSoon(Consumer<Image> taken) {
+    taken.accept(snapshot());
+  }
 
   /**
    * Makes the ledger durable through all that has been applied.

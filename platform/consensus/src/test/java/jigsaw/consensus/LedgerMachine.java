@@ -1,6 +1,7 @@
 package jigsaw.consensus;
 
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.RecordFrames;
@@ -67,18 +68,22 @@ public final class LedgerMachine implements StateMachine {
   @Override
   public Image snapshot() {
     ByteWriter state = new ByteWriter().int32(count).raw(new byte[cluster.snapshotPaddingBytes]);
-    stepsLeft = cluster.stepsPerImage;
-    return new Image() {
-      @Override
-      public boolean advance() {
-        return --stepsLeft > 0;
-      }
+    return state::toBytes;
+  }
 
-      @Override
-      public byte[] toBytes() {
-        return state.toBytes();
-      }
-    };
+  @Override
+  public void snapshotSoon(Consumer<Image> taken) {
+    Image image = snapshot();
+    stepsLeft = cluster.stepsPerImage;
+    group
+        .slices()
+        .repeat(
+            () -> {
+              if (--stepsLeft <= 0) {
+                taken.accept(image);
+              }
+              return stepsLeft > 0;
+            });
   }
 
   @Override

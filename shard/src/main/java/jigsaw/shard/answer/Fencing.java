@@ -33,7 +33,10 @@ public sealed interface Fencing {
 
   /** A member's side of it, on the shard's loop. */
   interface Keeper {
-    /** The answer by the committed state, or null while there is none; a leader then proposes. */
+    /**
+     * The answer by the committed state, or null while there is none; a leader then proposes. It is
+     * asked on the state's loop.
+     */
     @Nullable Fencing fence(long revision, long fromMs);
   }
 }

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.decide.facts.PendingRequest;
-import jigsaw.shard.state.ShardState;
 
 /**
  * The responses for zones that a few more large emissions would break. Their squads are asked about
@@ -24,11 +23,11 @@ final class AnticipatedProofs {
 
   private record Lookback(int rule, int place, long toMs) {}
 
-  private final ShardState state;
+  private final LeaderState state;
   private final Map<Lookback, PendingRequest> asked = new HashMap<>();
   private long lookedMs;
 
-  AnticipatedProofs(ShardState state) {
+  AnticipatedProofs(LeaderState state) {
     this.state = state;
   }
 

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import jigsaw.core.probe.RareBranch;
@@ -14,7 +15,6 @@ import jigsaw.decide.archive.ArchiveRead;
 import jigsaw.host.Loop;
 import jigsaw.shard.ledger.DamagedLedgerException;
 import jigsaw.shard.ledger.Ledger;
-import jigsaw.shard.state.ShardState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +33,9 @@ final class ArchiveReads {
   private static final int READ_AT_ONCE = 16;
   private static final long RETRY_MICROS = 300_000;
 
-  private final ShardState state;
+  private final LeaderState state;
   private final Loop loop;
+  private final Executor onceStored;
   private final ArchiveReader reader;
   private final Runnable handOver;
   private final Runnable onParts;
@@ -44,7 +45,13 @@ final class ArchiveReads {
   private boolean reading;
 
   ArchiveReads(
-      ShardState state, Loop loop, ArchiveReader reader, Runnable onParts, Runnable handOver) {
+      LeaderState state,
+      Loop loop,
+      Executor onceStored,
+      ArchiveReader reader,
+      Runnable onParts,
+      Runnable handOver) {
+    this.onceStored = onceStored;
     this.handOver = handOver;
     this.state = state;
     this.loop = loop;
@@ -59,15 +66,15 @@ final class ArchiveReads {
       LOG.warn("the disk is slow to read the archive; offering the lead to another member");
       handOver.run();
     }
-    if (reading || queuedBytes > MOST_QUEUED_BYTES || !state.isDeciderAtHand()) {
+    if (reading || queuedBytes > MOST_QUEUED_BYTES) {
       return;
     }
-    if (!state.decider().hasArchiveReads()) {
+    if (!state.latestDecider().hasArchiveReads()) {
       underWay.clear();
       reader.delay().forget();
       return;
     }
-    List<ArchiveRead> open = state.decider().archiveReads().limit(MOST_UNDER_WAY).toList();
+    List<ArchiveRead> open = state.latestDecider().archiveReads().limit(MOST_UNDER_WAY).toList();
     underWay.retainAll(open.stream().map(ArchiveRead::id).collect(Collectors.toSet()));
     List<ArchiveRead> fresh =
         open.stream()
@@ -76,8 +83,12 @@ final class ArchiveReads {
             .toList();
     if (!fresh.isEmpty()) {
       reading = true;
-      List<Supplier<List<ArchiveRead.Part>>> tasks = fresh.stream().map(this::taskFor).toList();
-      reader.worker().execute(() -> read(fresh, tasks));
+      onceStored.execute(
+          () -> {
+            List<Supplier<List<ArchiveRead.Part>>> tasks =
+                fresh.stream().map(this::taskFor).toList();
+            reader.worker().execute(() -> read(fresh, tasks));
+          });
     }
   }
 
@@ -114,7 +125,7 @@ final class ArchiveReads {
       LOG.warn("{}; repairing it from the other members", e.getMessage());
       loop.execute(
           () -> {
-            reader.repair().scrub();
+            reader.scrub().run();
             loop.schedule(RETRY_MICROS, () -> reading = false);
           });
     }

@@ -5,17 +5,18 @@ import java.util.function.Supplier;
 import jigsaw.consensus.Group;
 import jigsaw.control.Start;
 import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.spec.Mission;
 import jigsaw.shard.state.ConfigEntry;
 import jigsaw.shard.state.ProgressTokens;
 import jigsaw.shard.state.ShardConfig;
-import jigsaw.shard.state.ShardState;
+import jigsaw.shard.state.ShardHead;
 import jigsaw.wire.Cursor;
 
 /** Proposes a shard's {@link ConfigEntry}s, one at a time, while this member leads. */
 public final class ConfigProposer {
   private final Group group;
   private final Proposer proposer;
-  private final ShardState state;
+  private final ShardHead state;
   private final Supplier<ShardConfig> known;
   private final Start start;
   private final LostPositions lost;
@@ -28,7 +29,7 @@ public final class ConfigProposer {
   public ConfigProposer(
       Group group,
       Proposer proposer,
-      ShardState state,
+      ShardHead state,
       Supplier<ShardConfig> known,
       Start start,
       LostPositions lost,
@@ -51,7 +52,7 @@ public final class ConfigProposer {
    * orders, and would give out the feed's positions a second time.
    */
   public boolean isUpToDate() {
-    state.catchUpWithFormer();
+
     return state.revision() >= start.confirmedRevision()
         && !state.config().halted()
         && !(known.get().halted() && known.get().revision() > state.revision())
@@ -73,7 +74,7 @@ public final class ConfigProposer {
   /** As when the backup is from before the finalizing. */
   private boolean hasUnnotedLoss() {
     return state.doubtFromMs() < Math.min(state.timeMs(), group.loop().wallMs())
-        && !state.knowsOfLossFrom(state.doubtFromMs())
+        && !state.lostTimes().intersects(state.doubtFromMs(), Mission.NO_END)
         && FormatChange.LOST_HISTORY.isInUse();
   }
 
@@ -82,7 +83,7 @@ public final class ConfigProposer {
     if (!mayPropose()) {
       return;
     }
-    state.catchUpWithFormer();
+
     ShardConfig latest = known.get();
     ShardConfig held = state.config();
     if (mustRenumber()) {
@@ -113,7 +114,7 @@ public final class ConfigProposer {
   }
 
   private boolean mayPropose() {
-    return !proposing && group.leading();
+    return !proposing && proposer.hasDraft();
   }
 
   private void propose(ConfigEntry configEntry) {

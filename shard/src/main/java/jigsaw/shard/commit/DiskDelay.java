@@ -17,7 +17,7 @@ public final class DiskDelay {
   private final AtomicLong delayNanos = new AtomicLong();
   private volatile long readingSinceNanos = NOT_READING;
   private long offeredNanos;
-  private long pauseNanos;
+  private volatile long pauseNanos;
 
   public DiskDelay(LongSupplier nanos) {
     this.nanos = nanos;
@@ -35,7 +35,10 @@ public final class DiskDelay {
     }
   }
 
-  /** Does one write, on the loop. Only slow ones in a row add up, and one alone is a hiccup. */
+  /**
+   * Does one write, on the ledger's loop. Only slow ones in a row add up, and one alone is a
+   * hiccup.
+   */
   public void write(Runnable write) {
     long startNanos = nanos.getAsLong();
     write.run();

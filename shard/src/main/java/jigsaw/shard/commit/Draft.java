@@ -14,13 +14,12 @@ import jigsaw.shard.state.Entry;
 import jigsaw.shard.state.Pace;
 import jigsaw.shard.state.ShardDecider;
 import jigsaw.shard.state.ShardInput;
-import jigsaw.shard.state.ShardState;
 import jigsaw.shard.state.StateCopy;
 
 /**
  * A leader's copy of the shard, which decides each input before it is proposed. So input and
- * records are committed together, in one round. Nothing is read from it, and it is thrown away when
- * one of its decisions fails to commit.
+ * records are committed together, in one round. No verdict is read from it, and it is thrown away
+ * when one of its decisions fails to commit.
  */
 final class Draft {
   private final long number;
@@ -40,14 +39,19 @@ final class Draft {
   private EncodedRecords expected = EncodedRecords.of(List.of());
 
   /** No other draft of the shard may have that number. */
-  Draft(long number, ShardState state, StateCopy stateCopy, LongSupplier nanos) {
+  Draft(long number, StateCopy stateCopy, Pace pace, LongSupplier nanos) {
     this.number = number;
     this.nanos = nanos;
-    pace = state.pace();
-    ledger = state.ledger().draft();
+    this.pace = pace;
+    ledger = stateCopy.ledger();
     decider = stateCopy.lent();
     decider.archiveTo(this::archive);
-    latest = state.latest();
+    latest = stateCopy.head().latest();
+  }
+
+  /** The shard after the latest decision, which may not be committed yet. */
+  ShardDecider shard() {
+    return decider;
   }
 
   Decision decide(ShardInput input) {
@@ -87,7 +91,7 @@ final class Draft {
    * Catches up with the last decision. Call it once that is committed, or the next will have to.
    */
   void place() {
-    unplaced.forEach(records -> ledger.append(records, decider.timeMs(), () -> {}));
+    unplaced.forEach(records -> ledger.append(records, decider.timeMs()));
     unplaced.clear();
     ledger.flush();
   }

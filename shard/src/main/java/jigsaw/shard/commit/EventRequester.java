@@ -14,7 +14,6 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.stamp.Stamp;
 import jigsaw.decide.facts.PendingRequest;
 import jigsaw.host.Loop;
-import jigsaw.shard.state.ShardState;
 import jigsaw.wire.report.FromShard;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +57,7 @@ final class EventRequester {
   }
 
   private final int shard;
-  private final ShardState state;
+  private final LeaderState state;
   private final Stripes stripes;
   private final Loop loop;
   private final Consumer<EventRequest> askGuests;
@@ -71,7 +70,7 @@ final class EventRequester {
   final ResponseQueue routine = new ResponseQueue();
 
   EventRequester(
-      int shard, ShardState state, Stripes stripes, Loop loop, Consumer<EventRequest> askGuests) {
+      int shard, LeaderState state, Stripes stripes, Loop loop, Consumer<EventRequest> askGuests) {
     this.askGuests = askGuests;
     this.shard = shard;
     this.state = state;

@@ -7,14 +7,13 @@ import jigsaw.core.report.Doubt;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.shard.state.ShardState;
 import jigsaw.wire.report.ToShard;
 
 /**
  * Reads what squads send, and refuses what does not fit the mission. Once committed, such input
  * would stop every member, again at each restart.
  */
-record InputReader(ShardState state) {
+record InputReader(LeaderState state) {
   private Rulebook rules() {
     return state.config().rules();
   }

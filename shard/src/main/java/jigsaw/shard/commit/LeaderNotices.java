@@ -7,7 +7,6 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.shard.region.Crossing;
-import jigsaw.shard.state.ShardState;
 import jigsaw.shard.state.Source;
 import jigsaw.wire.Placement;
 import jigsaw.wire.Timings;
@@ -28,7 +27,7 @@ final class LeaderNotices {
 
   private final FromShard.Leader leader;
 
-  private final ShardState state;
+  private final LeaderState state;
   private final Stripes stripes;
   private final Lookahead lookahead;
 
@@ -49,7 +48,7 @@ final class LeaderNotices {
 
   LeaderNotices(
       FromShard.Leader leader,
-      ShardState state,
+      LeaderState state,
       Stripes stripes,
       Lookahead lookahead,
       long nowNanos) {

@@ -19,7 +19,6 @@ import jigsaw.shard.query.ShardProgress;
 import jigsaw.shard.region.BorderMail;
 import jigsaw.shard.region.Crossing;
 import jigsaw.shard.state.Entry;
-import jigsaw.shard.state.ShardState;
 import jigsaw.shard.state.Source;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.FromShard;
@@ -51,7 +50,7 @@ public final class Leadership {
   private final Group group;
   private final Proposer proposer;
   private final Loop loop;
-  private final ShardState state;
+  private final LeaderState state;
   private final WallClock clock;
   private final InputReader input;
   private final ReportSequencer intake;
@@ -94,7 +93,6 @@ public final class Leadership {
       FromShard.Leader self,
       Group group,
       Proposer proposer,
-      ShardState state,
       WallClock clock,
       Stripes stripes,
       ArchiveReader archive,
@@ -105,7 +103,7 @@ public final class Leadership {
     this.group = group;
     this.proposer = proposer;
     this.loop = group.loop();
-    this.state = state;
+    this.state = proposer.leaderState();
     this.clock = clock;
     this.onFailure = onFailure;
     this.stripes = stripes;
@@ -115,11 +113,21 @@ public final class Leadership {
     this.lookahead = new Lookahead(state);
     this.routine = new RoutineQueue(state);
     this.eventRequester = new EventRequester(shard, state, stripes, loop, this::askGuests);
-    this.archiveReads = new ArchiveReads(state, loop, archive, this::considerSoon, group::handOver);
+    this.archiveReads =
+        new ArchiveReads(
+            state, loop, proposer::onceStored, archive, this::considerSoon, group::handOver);
     this.intake = new ReportSequencer(self.shard(), input, state, stripes, this::enqueue);
     this.notices = new LeaderNotices(self, state, stripes, lookahead, loop.monotonicNanos());
     LedShard led =
-        new LedShard(shard, state, loop, archive, this::enqueue, eventRequester, notices);
+        new LedShard(
+            shard,
+            state,
+            loop,
+            proposer::onceStored,
+            archive,
+            this::enqueue,
+            eventRequester,
+            notices);
     long tenure =
         new SplittableRandom(stripes.peers().incarnation() ^ loop.monotonicNanos() ^ (term << 44))
                 .nextLong()
@@ -130,7 +138,7 @@ public final class Leadership {
                 new Crossing.Tenure(
                     shard, tenure, () -> loop.monotonicNanos() / 1_000_000, this::timeMs),
                 led,
-                mail);
+                mail.sentBy(proposer::onceCommitted));
     proposedNanos = loop.monotonicNanos() - ShardProgress.BEAT_MS * 1_000_000;
     loop.execute(this::wake);
   }
@@ -220,11 +228,8 @@ public final class Leadership {
 
   private void enqueue(ReportSequencer.Waiting arrived) {
     Report report = arrived.report().report();
-    // Only what is committed can make a fact redundant.
-    Report news =
-        state.isDeciderAtHand()
-            ? state.decider().view().withoutKnown(report)
-            : state.latestDecider().view().ownPart(report);
+
+    Report news = state.latestDecider().view().withoutKnown(report);
     routine.add(arrived.with(news), timeMs());
     lookahead.add(news);
     Mission mission = state.config().rules().mission();

@@ -1,5 +1,6 @@
 package jigsaw.shard.commit;
 
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -14,7 +15,6 @@ import jigsaw.decide.region.state.Import;
 import jigsaw.host.Loop;
 import jigsaw.shard.ledger.DamagedLedgerException;
 import jigsaw.shard.region.Crossing;
-import jigsaw.shard.state.ShardState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,8 +22,9 @@ import org.slf4j.LoggerFactory;
 /** A shard as its leader's {@link Crossing} sees it. */
 record LedShard(
     int shard,
-    ShardState state,
+    LeaderState state,
     Loop loop,
+    Executor onceStored,
     ArchiveReader archive,
     Consumer<Import> imports,
     EventRequester eventRequester,
@@ -49,8 +50,8 @@ record LedShard(
   }
 
   @Override
-  public @Nullable Decider committed() {
-    return state.isDeciderAtHand() ? state.decider() : null;
+  public Decider committed() {
+    return state.latestDecider();
   }
 
   @Override
@@ -81,7 +82,7 @@ record LedShard(
   @Override
   public void read(
       Function<LongFunction<byte[]>, ExportItems> task, Consumer<@Nullable ExportItems> then) {
-    archive.worker().execute(() -> readOnWorker(task, then));
+    onceStored.execute(() -> archive.worker().execute(() -> readOnWorker(task, then)));
   }
 
   private void readOnWorker(
@@ -92,7 +93,7 @@ record LedShard(
     } catch (DamagedLedgerException e) {
       RareBranch.LEADER_FINDS_LEDGER_DAMAGED.reached();
       LOG.warn("{}; repairing it from the other members", e.getMessage());
-      loop.execute(archive.repair()::scrub);
+      loop.execute(archive.scrub());
       loop.execute(() -> loop.schedule(RETRY_MICROS, () -> then.accept(null)));
     }
   }

@@ -18,7 +18,6 @@ import jigsaw.core.rule.PlaceState;
 import jigsaw.decide.settle.Forecast;
 import jigsaw.decide.urgency.Hints;
 import jigsaw.shard.state.Entry;
-import jigsaw.shard.state.ShardState;
 
 /**
  * Weighs facts as they reach the leader, before they are committed. They are durable at their squad
@@ -46,14 +45,14 @@ final class Lookahead {
     }
   }
 
-  private final ShardState state;
+  private final LeaderState state;
   private final List<Pending[]> byRule = new ArrayList<>();
   private final List<Pending> unweighed = new ArrayList<>();
   private final List<Fact> urgentFacts = new ArrayList<>();
   private final List<Breach> urgentBreaches = new ArrayList<>();
   private boolean overflowed;
 
-  Lookahead(ShardState state) {
+  Lookahead(LeaderState state) {
     this.state = state;
   }
 

@@ -6,7 +6,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
-import jigsaw.shard.ledger.Ledger;
+import jigsaw.shard.ledger.FeedTail;
 import jigsaw.wire.Cursor;
 
 /**
@@ -25,7 +25,7 @@ public final class LostPositions {
 
   private final Peers peers;
   private final String topic;
-  private final Ledger ledger;
+  private final FeedTail feed;
   private final Loop loop;
   private final boolean emptied;
   private final long startedNanos;
@@ -35,13 +35,13 @@ public final class LostPositions {
   private long presumedInTerm = -1;
   private volatile boolean skipped;
 
-  public LostPositions(Peers peers, int shard, Loop loop, Ledger ledger, Start start) {
+  public LostPositions(Peers peers, int shard, Loop loop, FeedTail feed, Start start) {
     boolean fromBackup = start.isFromBackup();
     emptied = start.wasEmptied();
     this.loop = loop;
     startedNanos = loop.monotonicNanos();
     this.peers = peers;
-    this.ledger = ledger;
+    this.feed = feed;
     topic = "lost-positions-" + shard;
     end = fromBackup ? loop.wallMs() * Cursor.POSITIONS_PER_MS : 0;
     skipped = !fromBackup;
@@ -70,7 +70,7 @@ public final class LostPositions {
 
   /** For a leader. If it was emptied and no member had records to give it, all were emptied. */
   void presumeIfAllWereEmptied(long term) {
-    if (emptied && ledger.records() == 0) {
+    if (emptied && feed.end() == 0) {
       presume(term);
     }
   }
@@ -89,7 +89,7 @@ public final class LostPositions {
       // A take-over relies on positions that are not ahead of the time, unless a clock was wrong.
       long byTime = loop.wallMs() * Cursor.POSITIONS_PER_MS;
       endAfterAbsence =
-          ledger.records() < byTime ? byTime : ledger.records() + awayMs * Cursor.POSITIONS_PER_MS;
+          feed.end() < byTime ? byTime : feed.end() + awayMs * Cursor.POSITIONS_PER_MS;
     }
   }
 
@@ -99,12 +99,12 @@ public final class LostPositions {
   }
 
   boolean lieAhead() {
-    return ledger.records() < end;
+    return feed.end() < end;
   }
 
   /** Whether a shard at that time has yet to skip for its absence. Another leader may have. */
   boolean followAbsence(long decidedMs) {
-    return decidedMs == absentSinceMs && ledger.records() < endAfterAbsence;
+    return decidedMs == absentSinceMs && feed.end() < endAfterAbsence;
   }
 
   /** Whether the feed had skipped them at the last {@link #tell}. Any thread may ask. */

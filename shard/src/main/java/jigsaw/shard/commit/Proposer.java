@@ -1,17 +1,22 @@
 package jigsaw.shard.commit;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.log.Leader;
-import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.schema.shard.CheckpointWanted;
 import jigsaw.shard.state.Decision;
+import jigsaw.shard.state.Pace;
 import jigsaw.shard.state.Protos;
-import jigsaw.shard.state.ShardDecider;
+import jigsaw.shard.state.ShardHead;
 import jigsaw.shard.state.ShardInput;
-import jigsaw.shard.state.ShardState;
 import jigsaw.shard.state.StateCopy;
+import jigsaw.shard.state.StateLoop;
 import org.jspecify.annotations.Nullable;
 
 /** The one way into a shard's log: it has a {@link Draft} decide each input, and proposes both. */
@@ -21,22 +26,42 @@ public final class Proposer {
    */
   private static final long CHECKPOINT_NANOS = 30_000_000_000L;
 
+  /** Beyond this, a member's own state is too far behind for more routine work. */
+  private static final long MOST_BACKLOG_BYTES = 4 << 20;
+
+  /** A decision that has yet to commit, and what waits for that. */
+  private record Uncommitted(
+      Decision.Id id, byte[] entry, Consumer<Boolean> committed, List<Runnable> then) {}
+
   private final Group group;
-  private final ShardState state;
+  private final ShardHead head;
+  private final StateLoop stateLoop;
   private final Peers peers;
-  private final Loop worker;
   private final String topic;
+  private final Runnable onDraftChange;
+  private final Pace pace = new Pace();
+  private final Deque<Uncommitted> uncommitted = new ArrayDeque<>();
+  private final List<Uncommitted> unsent = new ArrayList<>();
   private @Nullable Draft draft;
+  private boolean borrowing;
   private long draftTerm;
   private int drafts;
   private long checkpointSerial;
   private long nextAskNanos;
 
-  public Proposer(int shard, Group group, ShardState state, Peers peers, Loop worker) {
-    this.worker = worker;
+  /** {@code onDraftChange} runs when {@link #hasDraft} has changed. */
+  public Proposer(
+      int shard,
+      Group group,
+      ShardHead head,
+      StateLoop stateLoop,
+      Peers peers,
+      Runnable onDraftChange) {
     this.group = group;
-    this.state = state;
+    this.head = head;
+    this.stateLoop = stateLoop;
     this.peers = peers;
+    this.onDraftChange = onDraftChange;
     topic = "checkpoint/" + shard;
     nextAskNanos = group.loop().monotonicNanos();
     peers.listen(
@@ -45,84 +70,153 @@ public final class Proposer {
         (_, _, message) -> give(Protos.parse(CheckpointWanted.parser(), message)));
   }
 
-  /**
-   * {@code committed} gets true once the decision is applied here. After false it may still be, or
-   * never.
-   */
-  public void propose(ShardInput input, Consumer<Boolean> committed) {
-    if (!group.leading()) {
-      group.loop().execute(() -> committed.accept(false));
-      return;
+  /** Has a draft while this member leads, and none otherwise. A new one takes a moment. */
+  public void followRole() {
+    long term = group.status().term();
+    if (!group.leading() || draftTerm != term) {
+      dropDraft();
     }
-    Draft author = openDraft();
-    Decision decision = author.decide(input);
-    Decision.Id id = decision.id();
-    group.propose(
-        decision.toBytes(),
-        appended -> {
-          boolean applied =
-              appended
-                  && state.latest().draft() == id.draft()
-                  && state.latest().serial() >= id.serial();
-          if (!applied && author.equals(draft)) {
-            dropDraft();
-          }
-          committed.accept(applied);
-          // Not sooner: at a window's start this takes longer than the commit, which needs the
-          // loop.
-          group.loop().schedule(1, author::place);
-        });
+    if (group.leading() && draft == null && !borrowing) {
+      borrowing = true;
+      stateLoop.lendDecider(group.slices(), lent -> openDraft(term, lent));
+    }
   }
 
-  /** The present draft, if this member leads and has proposed something. */
+  private void openDraft(long term, StateCopy lent) {
+    borrowing = false;
+    if (head.isBehindFormer() && head.latest().equals(lent.head().latest())) {
+      head.follow(lent.head(), List.of());
+    }
+    // A proposal of an earlier draft may have committed meanwhile.
+    if (group.leading()
+        && group.status().term() == term
+        && head.latest().equals(lent.head().latest())) {
+      draftTerm = term;
+      draft = new Draft(term << 32 | ++drafts, lent, pace, group.loop()::monotonicNanos);
+    }
+    onDraftChange.run();
+  }
+
+  /** Whether this member leads, and can decide. */
+  public boolean hasDraft() {
+    return draft != null && group.leading();
+  }
+
+  /** The present draft, if there is one. */
   @Nullable Draft draft() {
     return draft;
   }
 
-  public void dropDraft() {
-    draft = null;
+  /** For a {@link Leadership}, which must end when this draft does. */
+  LeaderState leaderState() {
+    return new LeaderState(Objects.requireNonNull(draft), head, pace);
   }
 
-  /** Call it now and then. */
-  public void askForCheckpointIfAdopting() {
+  public void dropDraft() {
+    if (draft != null) {
+      draft = null;
+      uncommitted.clear();
+      unsent.forEach(decision -> group.loop().execute(() -> decision.committed.accept(false)));
+      unsent.clear();
+      onDraftChange.run();
+    }
+  }
+
+  /**
+   * Decides the input and proposes it, after all that is {@linkplain #hold held}. {@code committed}
+   * gets true once the decision is committed. After false it may still be, or never.
+   */
+  public void propose(ShardInput input, Consumer<Boolean> committed) {
+    hold(input, committed);
+    send();
+  }
+
+  /**
+   * Decides the input now, and leaves proposing it to {@link #send}. Routine work can so be decided
+   * in steps that are too short to delay a Violation, and still cost one message and one sync.
+   *
+   * @return whether it has given a record that somebody waits for
+   */
+  boolean hold(ShardInput input, Consumer<Boolean> committed) {
+    if (draft == null || !group.leading()) {
+      group.loop().execute(() -> committed.accept(false));
+      return false;
+    }
+    Decision decision = draft.decide(input);
+    Uncommitted next =
+        new Uncommitted(decision.id(), decision.toBytes(), committed, new ArrayList<>(0));
+    uncommitted.add(next);
+    unsent.add(next);
+    return decision.showsBreach();
+  }
+
+  void send() {
+    Draft author = draft;
+    if (author != null) {
+      unsent.forEach(
+          next -> group.propose(next.entry, appended -> onOutcome(author, next, appended)));
+      unsent.clear();
+    }
+  }
+
+  private void onOutcome(Draft author, Uncommitted decision, boolean appended) {
+    boolean applied =
+        appended
+            && head.latest().draft() == decision.id.draft()
+            && head.latest().serial() >= decision.id.serial();
+    if (author.equals(draft) && applied) {
+      uncommitted.remove(decision);
+      decision.then.forEach(Runnable::run);
+    } else if (author.equals(draft)) {
+      dropDraft();
+    }
+    decision.committed.accept(applied);
+    if (author.equals(draft) && uncommitted.isEmpty()) {
+      // Not sooner: at a window's start this takes longer than the commit, which needs the loop.
+      group.loop().schedule(1, author::place);
+    }
+  }
+
+  /**
+   * Runs the task once all that the draft has decided so far is committed, and never if that fails.
+   * So what was read from the draft may leave this member.
+   */
+  void onceCommitted(Runnable task) {
+    if (!uncommitted.isEmpty()) {
+      uncommitted.getLast().then.add(task);
+    } else if (draft != null) {
+      task.run();
+    }
+  }
+
+  /** The same on the state's loop, where the ledger then has the draft's pages and records. */
+  void onceStored(Runnable task) {
+    onceCommitted(() -> stateLoop.execute(task));
+  }
+
+  /** Whether routine work should wait until this member's own state has caught up. */
+  boolean isStateBehind() {
+    return stateLoop.backlogBytes() > MOST_BACKLOG_BYTES;
+  }
+
+  /** Call it now and then, while this member adopts records. */
+  public void askForCheckpoint() {
     long nowNanos = group.loop().monotonicNanos();
     int leader = group.leader();
-    if (state.isAdopting() && nowNanos - nextAskNanos >= 0 && leader != Leader.NONE) {
+    if (nowNanos - nextAskNanos >= 0 && leader != Leader.NONE) {
       nextAskNanos = nowNanos + CHECKPOINT_NANOS;
       peers.send(
           leader,
           topic,
-          CheckpointWanted.newBuilder().setSerial(state.latest().serial()).build().toByteArray());
+          CheckpointWanted.newBuilder().setSerial(head.latest().serial()).build().toByteArray());
     }
   }
 
   /** A member that has yet to reach the last checkpoint needs no other. */
   private void give(CheckpointWanted wanted) {
-    if (group.leading() && wanted.getSerial() >= checkpointSerial) {
-      checkpointSerial = state.latest().serial() + 1;
-      propose(openDraft().checkpoint(), _ -> {});
+    if (draft != null && wanted.getSerial() >= checkpointSerial) {
+      checkpointSerial = head.latest().serial() + 1;
+      propose(draft.checkpoint(), _ -> {});
     }
-  }
-
-  private Draft openDraft() {
-    long term = group.status().term();
-    // A leader finds its event requests and archive reads in its committed state, which must be
-    // deciding.
-    if (draft == null || draftTerm != term || state.isAdopting()) {
-      draftTerm = term;
-      StateCopy stateCopy = state.lendDecider();
-      draft = new Draft(term << 32 | ++drafts, state, stateCopy, group.loop()::monotonicNanos);
-      group.slices().repeat(() -> stateCopy.advance() || copyOnWorker(stateCopy));
-    }
-    return draft;
-  }
-
-  private boolean copyOnWorker(StateCopy stateCopy) {
-    worker.execute(
-        () -> {
-          ShardDecider copy = stateCopy.copy();
-          group.loop().execute(() -> state.repay(stateCopy, copy));
-        });
-    return false;
   }
 }

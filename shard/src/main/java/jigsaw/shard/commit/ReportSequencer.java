@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import jigsaw.core.report.Report;
 import jigsaw.core.stamp.Stamp;
 import jigsaw.shard.state.Entry;
-import jigsaw.shard.state.ShardState;
 import jigsaw.shard.state.Source;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.StreamPosition;
@@ -51,13 +50,13 @@ final class ReportSequencer {
 
   private final int shard;
   private final InputReader input;
-  private final ShardState state;
+  private final LeaderState state;
   private final Stripes stripes;
   private final Consumer<Waiting> inOrder;
   private final Map<Source, Lane> lanes = new TreeMap<>();
 
   ReportSequencer(
-      int shard, InputReader input, ShardState state, Stripes stripes, Consumer<Waiting> inOrder) {
+      int shard, InputReader input, LeaderState state, Stripes stripes, Consumer<Waiting> inOrder) {
     this.shard = shard;
     this.input = input;
     this.state = state;

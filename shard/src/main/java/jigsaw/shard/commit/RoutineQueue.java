@@ -12,7 +12,6 @@ import jigsaw.decide.TaskScope;
 import jigsaw.decide.archive.ArchiveRead;
 import jigsaw.decide.region.state.Import;
 import jigsaw.shard.state.Entry;
-import jigsaw.shard.state.ShardState;
 
 /** The reports and tasks that no Violation waits for: when a leader proposes them, and how many. */
 final class RoutineQueue {
@@ -74,7 +73,7 @@ final class RoutineQueue {
     }
   }
 
-  private final ShardState state;
+  private final LeaderState state;
   private final Deque<ReportSequencer.Waiting> reports = new ArrayDeque<>();
   private final Deque<Import> imports = new ArrayDeque<>();
   private int inFlight;
@@ -88,7 +87,7 @@ final class RoutineQueue {
   /** The {@code Pace.announcingNanos} at which that allowance is used up. */
   private long allowanceEndNanos;
 
-  RoutineQueue(ShardState state) {
+  RoutineQueue(LeaderState state) {
     this.state = state;
   }
 

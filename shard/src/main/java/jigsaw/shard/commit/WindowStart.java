@@ -2,7 +2,7 @@ package jigsaw.shard.commit;
 
 import jigsaw.consensus.Group;
 import jigsaw.core.spec.Mission;
-import jigsaw.shard.state.ShardState;
+import jigsaw.shard.state.ShardHead;
 
 /**
  * Gets a member ready to show the Violations that carry on into the next window. They name
@@ -17,10 +17,10 @@ public final class WindowStart {
 
   private final Group group;
   private final Proposer proposer;
-  private final ShardState state;
+  private final ShardHead state;
   private boolean findingBlockers;
 
-  public WindowStart(Group group, Proposer proposer, ShardState state) {
+  public WindowStart(Group group, Proposer proposer, ShardHead state) {
     this.group = group;
     this.proposer = proposer;
     this.state = state;
@@ -42,9 +42,7 @@ public final class WindowStart {
 
   private boolean findBlockers() {
     Draft draft = proposer.draft();
-    findingBlockers =
-        (draft != null && draft.prepare(PLACES_PER_STEP))
-            || state.latestDecider().prepare(PLACES_PER_STEP);
+    findingBlockers = draft != null && draft.prepare(PLACES_PER_STEP);
     return findingBlockers;
   }
 

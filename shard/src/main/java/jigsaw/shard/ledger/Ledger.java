@@ -23,8 +23,8 @@ import jigsaw.host.Disk;
  * bytes depend only on the records appended, so every member has the same file and a replay after a
  * restart rewrites it unchanged.
  *
- * <p>Call it on the shard's loop. A read that needs the disk is returned as a task for a worker; it
- * sees the ledger as it was at the call, and may throw {@link DamagedLedgerException}.
+ * <p>Call it on the loop of the shard's state. A read that needs the disk is returned as a task for
+ * a worker; it sees the ledger as it was at the call, and may throw {@link DamagedLedgerException}.
  */
 public final class Ledger implements Archive {
 
@@ -34,20 +34,18 @@ public final class Ledger implements Archive {
   private static final int USUAL_ARCHIVED_BYTES = 1024;
 
   private static final int BUNDLE_BLOCKS = 32;
-  private static final int PAGE_BYTES = 512 << 10;
-  private static final int PAGE_RECORDS = 8192;
-  private static final int RECENT_BYTES = 4 << 20;
-  private static final int RECENT_BLOCKS = 1024;
+  static final int PAGE_BYTES = 512 << 10;
+  static final int PAGE_RECORDS = 8192;
 
   private final LedgerFile file;
   private final Executor timer;
   private final PositionIndex positions = new PositionIndex();
   private final NavigableMap<Long, PlaceHistory> histories = new TreeMap<>();
-  private final NavigableMap<Long, FeedBlock> recent = new TreeMap<>();
+
   private final List<LedgerBlock> unwritten = new ArrayList<>();
 
   private HistoryReader reader;
-  private long recentBytes;
+
   private Extent extent = Extent.EMPTY;
   private long records;
   private FeedBundle.Base base = FeedBundle.Base.NONE;
@@ -97,18 +95,17 @@ public final class Ledger implements Archive {
 
   /** Writes without a sync: the Raft log has the records until the next snapshot. */
   public void append(List<Verdict> decided, long decidedMs) {
-    append(EncodedRecords.of(decided), decidedMs, () -> {});
+    append(EncodedRecords.of(decided), decidedMs);
     flush();
   }
 
-  /** Runs {@code show} as soon as {@link #recentFrom} has the records. Call {@link #flush} soon. */
-  public void append(EncodedRecords packed, long decidedMs, Runnable show) {
+  /** Returns the feed's new blocks. Call {@link #flush} soon. */
+  public List<FeedBlock> append(EncodedRecords packed, long decidedMs) {
     long start = records;
     List<FeedBlock> blocks = packed.numbered(start, decidedMs);
-    blocks.forEach(this::publish);
-    show.run();
 
     List<Verdict> decided = packed.records();
+    records += decided.size();
     for (int i = 0; i < blocks.size(); i += BUNDLE_BLOCKS) {
       List<FeedBlock> some = blocks.subList(i, Math.min(blocks.size(), i + BUNDLE_BLOCKS));
       long first = some.getFirst().firstPosition();
@@ -135,6 +132,7 @@ public final class Ledger implements Archive {
         }
       }
     }
+    return blocks;
   }
 
   /** Writes all that has been appended, without a sync. */
@@ -145,18 +143,15 @@ public final class Ledger implements Archive {
     }
   }
 
-  /** Goes on from this position, if it is later. */
-  public void skipTo(long position, long decidedMs) {
-    if (position > records) {
-      FeedBlock skip = FeedBlock.skip(records, position, decidedMs);
-      publish(skip);
-      store(skip.firstPosition(), skip.payload());
+  /** Goes on from this position, if it is later. Returns the feed's new blocks. */
+  public List<FeedBlock> skipTo(long position, long decidedMs) {
+    if (position <= records) {
+      return List.of();
     }
-  }
-
-  private void publish(FeedBlock block) {
-    records = block.endPosition();
-    keepRecent(block);
+    FeedBlock skip = FeedBlock.skip(records, position, decidedMs);
+    records = position;
+    store(skip.firstPosition(), skip.payload());
+    return List.of(skip);
   }
 
   private void store(long firstPosition, byte[] payload) {
@@ -177,25 +172,6 @@ public final class Ledger implements Archive {
     byte[] payload = file.require(address, USUAL_ARCHIVED_BYTES).getFirst().payload();
     new ByteReader(payload).version(ARCHIVED, "a page of a shard's archive");
     return Arrays.copyOfRange(payload, 1, payload.length);
-  }
-
-  /**
-   * A page of the feed from the block that holds the position, or nothing if it is not in memory.
-   */
-  public List<FeedBlock> recentFrom(long position) {
-    Long first = recent.floorKey(position);
-    List<FeedBlock> page = new ArrayList<>();
-    if (first != null && position < records) {
-      long bytes = 0;
-      for (FeedBlock block : recent.tailMap(first, true).values()) {
-        page.add(block);
-        bytes += block.payload().length;
-        if (bytes >= PAGE_BYTES || block.endPosition() - position >= PAGE_RECORDS) {
-          break;
-        }
-      }
-    }
-    return page;
   }
 
   /** Reads a page of the feed from the block that holds the position, which must exist. */
@@ -300,8 +276,6 @@ public final class Ledger implements Archive {
     for (int left = in.count(); left > 0; left--) {
       histories.put(in.signed(), PlaceHistory.read(in));
     }
-    recent.clear();
-    recentBytes = 0;
   }
 
   /**
@@ -327,14 +301,6 @@ public final class Ledger implements Archive {
   private void extend(LedgerBlock block) {
     unwritten.add(block);
     extent = extent.plus(block);
-  }
-
-  private void keepRecent(FeedBlock block) {
-    while (recentBytes > RECENT_BYTES || recent.size() >= RECENT_BLOCKS) {
-      recentBytes -= recent.pollFirstEntry().getValue().payload().length;
-    }
-    recent.put(block.firstPosition(), block);
-    recentBytes += block.payload().length;
   }
 
   private static long key(int rule, int place) {

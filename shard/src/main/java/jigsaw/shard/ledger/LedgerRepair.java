@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Checks a ledger's file, and fetches from the other members whatever is missing or damaged. It
- * also answers their requests, even while this member does not serve. Call it on the shard's loop;
+ * also answers their requests, even while this member does not serve. Call it on the ledger's loop;
  * the work is done on the worker, a slice at a time.
  */
 public final class LedgerRepair {

@@ -7,12 +7,13 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import jigsaw.api.feed.FeedBlock;
 import jigsaw.consensus.Group;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.Loop;
-import jigsaw.shard.state.ShardView;
+import jigsaw.shard.state.CommittedFeed;
 
 /**
  * A member's side of the feed. It sends a subscriber the records after its position, and then each
@@ -28,7 +29,7 @@ final class FeedPublisher {
   }
 
   private final Loop loop;
-  private final ShardView state;
+  private final CommittedFeed state;
   private final Freshness freshness;
   private final ShardProgress progress;
   private final BooleanSupplier diskIsSlow;
@@ -38,7 +39,7 @@ final class FeedPublisher {
 
   FeedPublisher(
       Group group,
-      ShardView state,
+      CommittedFeed state,
       ShardProgress progress,
       BooleanSupplier diskIsSlow,
       BiConsumer<QueryServer.Call, Consumer<ByteWriter>> answer) {
@@ -50,7 +51,7 @@ final class FeedPublisher {
     this.answer = answer;
   }
 
-  /** Returns false if the records are no longer in memory, and must be {@link #read}. */
+  /** Returns false if the records are no longer in memory, and must be read from the ledger. */
   boolean subscribe(QueryServer.Call call, long position) {
     subscribers.remove(call);
     if (subscribers.size() >= MAX_SUBSCRIBERS) {
@@ -60,28 +61,33 @@ final class FeedPublisher {
     Subscriber subscriber = new Subscriber();
     subscriber.position = position;
     subscriber.renewedNanos = loop.monotonicNanos();
-    if (position < state.ledger().records()) {
+    if (position < state.tail().end()) {
       if (!send(call, subscriber)) {
         return false;
       }
-    } else if (freshness.isFresh() && progress.isMoving() && position == state.ledger().records()) {
+    } else if (freshness.isFresh() && progress.isMoving() && position == state.tail().end()) {
       // "Nothing new" from a member that is cut off, stalled or behind the reader would mislead.
-      answer.accept(call, page(List::of));
+      answer.accept(call, replies().apply(List::of));
     }
-    if (subscriber.position >= state.ledger().records() && subscribers.size() < MAX_SUBSCRIBERS) {
+    if (subscriber.position >= state.tail().end() && subscribers.size() < MAX_SUBSCRIBERS) {
       subscribers.put(call, subscriber);
     }
     return true;
   }
 
-  /** Reads a page from the disk as it is written out, so give it to a worker. */
-  Consumer<ByteWriter> read(long position) {
-    return page(state.ledger().feedFrom(position));
+  /** The reply for a page that the ledger gives. Any thread may use it. */
+  Function<Supplier<List<FeedBlock>>, Consumer<ByteWriter>> replies() {
+    int changeNumber = state.changeNumber();
+    long records = state.tail().end();
+    boolean slow = diskIsSlow.getAsBoolean();
+    return blocks ->
+        out ->
+            new FeedLane.Reply(changeNumber, loop.wallMs(), slow, records, blocks.get()).write(out);
   }
 
   /** Sends what is new. A subscriber that needs more than a page asks for the rest. */
   void publish() {
-    long records = state.ledger().records();
+    long records = state.tail().end();
     if (records != publishedRecords) {
       publishedRecords = records;
       Iterator<Map.Entry<QueryServer.Call, Subscriber>> each = subscribers.entrySet().iterator();
@@ -103,20 +109,12 @@ final class FeedPublisher {
   }
 
   private boolean send(QueryServer.Call call, Subscriber subscriber) {
-    List<FeedBlock> blocks = state.ledger().recentFrom(subscriber.position);
+    List<FeedBlock> blocks = state.tail().from(subscriber.position);
     if (blocks.isEmpty()) {
       return false;
     }
     subscriber.position = blocks.getLast().endPosition();
-    answer.accept(call, page(() -> blocks));
+    answer.accept(call, replies().apply(() -> blocks));
     return true;
-  }
-
-  private Consumer<ByteWriter> page(Supplier<List<FeedBlock>> blocks) {
-    int changeNumber = state.selector().mission().changeNumber();
-    long records = state.ledger().records();
-    boolean slow = diskIsSlow.getAsBoolean();
-    return out ->
-        new FeedLane.Reply(changeNumber, loop.wallMs(), slow, records, blocks.get()).write(out);
   }
 }

@@ -2,6 +2,7 @@ package jigsaw.shard.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -13,20 +14,23 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.decide.Decider;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.host.Slices;
 import jigsaw.shard.answer.Fencing;
 import jigsaw.shard.answer.MatchedRules;
 import jigsaw.shard.answer.ShardQuery;
 import jigsaw.shard.answer.Situation;
 import jigsaw.shard.ledger.DamagedLedgerException;
 import jigsaw.shard.ledger.LedgerRepair;
+import jigsaw.shard.state.CommittedFeed;
 import jigsaw.shard.state.ShardView;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers questions about one shard, on the shard's loop. Any serving member answers; one that
- * cannot refuses, and the asker tries another. So do all members of a shard that has stopped
- * deciding, since its state says nothing of the present.
+ * Answers questions about one shard. The Raft loop takes the calls and serves the feed's newest
+ * records; all else is read on the state's loop, and encoded on a worker. Any serving member
+ * answers; one that cannot refuses, and the asker tries another. So do all members of a shard that
+ * has stopped deciding, since its state says nothing of the present.
  */
 public final class QueryServer {
   private static final Logger LOG = LoggerFactory.getLogger(QueryServer.class);
@@ -39,6 +43,9 @@ public final class QueryServer {
   private final Group group;
   private final Loop loop;
   private final Loop worker;
+  private final CommittedFeed committed;
+  private final Executor stateLoop;
+  private final Slices slices;
   private final ShardView state;
   private final LedgerRepair repair;
   private final CallsInHand inHand;
@@ -46,11 +53,17 @@ public final class QueryServer {
   private final FeedPublisher feed;
   private final FeedRouter ownReaders;
 
+  /**
+   * {@code stateLoop} and its {@code slices} own the state and the repair. See {@code StateLoop}.
+   */
   public QueryServer(
       int shard,
       Peers peers,
       Group group,
       Loop worker,
+      CommittedFeed committed,
+      Executor stateLoop,
+      Slices slices,
       ShardView state,
       LedgerRepair repair,
       Fencing.Keeper fences,
@@ -63,24 +76,23 @@ public final class QueryServer {
     this.group = group;
     this.loop = group.loop();
     this.worker = worker;
+    this.committed = committed;
+    this.stateLoop = stateLoop;
+    this.slices = slices;
     this.state = state;
     this.repair = repair;
     inHand = new CallsInHand(loop, this::askToWait);
-    progress = new ShardProgress(loop, state);
-    feed = new FeedPublisher(group, state, progress, diskIsSlow, this::answer);
+    progress = new ShardProgress(loop, committed);
+    feed = new FeedPublisher(group, committed, progress, diskIsSlow, this::answer);
     peers.listen(
         ShardQuery.topic(shard),
         loop,
         (node, incarnation, message) -> receive(node, new ByteReader(message)));
   }
 
-  /** Pushes new records to the readers that wait for them. */
-  public void onApplied() {
-    feed.publish();
-  }
-
-  /** Call it after each entry of the log. */
+  /** Pushes new records to the readers that wait for them. Call it after each entry of the log. */
   public void onEntry() {
+    feed.publish();
     progress.onEntry();
   }
 
@@ -98,54 +110,59 @@ public final class QueryServer {
     if (inHand.has(call)) {
       return;
     }
-    if (!group.serving() || state.isBehindFormer()) {
+    if (!group.serving() || committed.isBehindFormer()) {
       refuse(call);
       return;
     }
     switch (question) {
       case ShardQuery.Follow follow -> follow(call, follow.position());
-      case ShardQuery.Head _ ->
-          whenDeciding(
-              call,
-              false,
-              () -> {
-                inHand.end(call);
-                answer(
-                    call,
-                    out ->
-                        out.signed(group.leader())
-                            .varint(state.timeMs())
-                            .varint(state.ledger().records()));
-              });
+      case ShardQuery.Head _ -> whenDeciding(call, false, () -> tellHead(call));
       case ShardQuery.Loads _ ->
-          whenDeciding(
-              call,
-              false,
-              () -> {
-                inHand.end(call);
-                answer(call, state.loads()::write);
-              });
+          whenDeciding(call, false, reading(() -> finish(call, state.loads()::write)));
       case ShardQuery.Needed _ ->
-          whenCurrent(call, true, () -> answerOnWorker(call, ShardNeeds.of(state)::write));
-      case ShardQuery.Unsealed unsealed -> whenCurrent(call, false, () -> tell(call, unsealed));
-      case ShardQuery.Look look -> whenDeciding(call, true, () -> look(call, look));
-      case ShardQuery.Matched asked -> whenDeciding(call, true, () -> findMatched(call, asked));
-      case ShardQuery.LookAt one -> whenDeciding(call, false, () -> lookAt(call, one));
-      case ShardQuery.Scan scan -> whenDeciding(call, true, () -> scan(call, scan));
-      case ShardQuery.Fence(long revision, long fromMs) -> {
-        Fencing outcome = fences.fence(revision, fromMs);
-        if (outcome == null) {
-          refuse(call);
-        } else {
-          answer(call, outcome::write);
+          whenCurrent(call, true, reading(() -> answerOnWorker(call, ShardNeeds.of(state)::write)));
+      case ShardQuery.Unsealed unsealed ->
+          whenCurrent(call, false, reading(() -> tell(call, unsealed)));
+      case ShardQuery.Look look -> whenDeciding(call, true, reading(() -> look(call, look)));
+      case ShardQuery.Matched asked ->
+          whenDeciding(call, true, reading(() -> findMatched(call, asked)));
+      case ShardQuery.LookAt one -> whenDeciding(call, false, reading(() -> lookAt(call, one)));
+      case ShardQuery.Scan scan -> whenDeciding(call, true, reading(() -> scan(call, scan)));
+      case ShardQuery.Fence fence -> {
+        if (takeInHand(call, false)) {
+          stateLoop.execute(() -> fence(call, fence));
         }
       }
     }
   }
 
+  private void tellHead(Call call) {
+    inHand.end(call);
+    answer(
+        call,
+        out ->
+            out.signed(group.leader()).varint(committed.timeMs()).varint(committed.tail().end()));
+  }
+
+  private void fence(Call call, ShardQuery.Fence asked) {
+    Fencing outcome = fences.fence(asked.revision(), asked.fromMs());
+    if (outcome == null) {
+      refuseSoon(call);
+    } else {
+      finish(call, outcome::write);
+    }
+  }
+
+  /** A task for the Raft loop, which has the state's loop answer after all commits so far. */
+  private Runnable reading(Runnable answer) {
+    return () -> stateLoop.execute(answer);
+  }
+
   private void follow(Call call, long position) {
     if (!feed.subscribe(call, position) && takeInHand(call, true)) {
-      answerOnWorker(call, feed.read(position));
+      var replies = feed.replies();
+      stateLoop.execute(
+          () -> answerOnWorker(call, replies.apply(state.ledger().feedFrom(position))));
     }
   }
 
@@ -187,7 +204,7 @@ public final class QueryServer {
 
   private Consumer<Boolean> orRefuse(Call call, Runnable then) {
     return able -> {
-      if (able && state.isDeciderAtHand() && !state.isBehindFormer()) {
+      if (able && !committed.isBehindFormer()) {
         then.run();
       } else {
         refuse(call);
@@ -197,12 +214,11 @@ public final class QueryServer {
 
   private void tell(Call call, ShardQuery.Unsealed asked) {
     if (asked.agent() >= state.selector().mission().agents().size()) {
-      refuse(call);
+      refuseSoon(call);
       return;
     }
     long fromMs = state.decider().view().unsealedFromMsAt(asked.agent(), asked.timeMs());
-    inHand.end(call);
-    answer(call, out -> out.signed(fromMs));
+    finish(call, out -> out.signed(fromMs));
   }
 
   private void look(Call call, ShardQuery.Look look) {
@@ -251,31 +267,29 @@ public final class QueryServer {
   private void build(
       Call call, int changeNumber, BooleanSupplier copyNext, Consumer<ByteWriter> body) {
     Decider begunOn = state.decider();
-    group
-        .slices()
-        .repeat(
-            () -> {
-              if (!group.serving()
-                  || changeNumber != changeNumber()
-                  || !state.isDeciderAtHand()
-                  || !begunOn.equals(state.decider())) {
-                refuse(call);
-                return false;
-              }
-              boolean more;
-              try {
-                more = copyNext.getAsBoolean();
-              } catch (RuntimeException e) {
-                LOG.error("shard {}: a query has failed", shard, e);
-                refuse(call);
-                return false;
-              }
-              inHand.noteProgress();
-              if (!more) {
-                answerOnWorker(call, body);
-              }
-              return more;
-            });
+    slices.repeat(
+        () -> {
+          if (!group.serving()
+              || changeNumber != changeNumber()
+              || !state.isDeciderAtHand()
+              || !begunOn.equals(state.decider())) {
+            refuseSoon(call);
+            return false;
+          }
+          boolean more;
+          try {
+            more = copyNext.getAsBoolean();
+          } catch (RuntimeException e) {
+            LOG.error("shard {}: a query has failed", shard, e);
+            refuseSoon(call);
+            return false;
+          }
+          inHand.noteProgress();
+          if (!more) {
+            answerOnWorker(call, body);
+          }
+          return more;
+        });
   }
 
   private void answerOnWorker(Call call, Consumer<ByteWriter> body) {
@@ -293,13 +307,24 @@ public final class QueryServer {
             loop.execute(
                 () -> {
                   refuse(call);
-                  repair.scrub();
+                  stateLoop.execute(repair::scrub);
                 });
           } catch (RuntimeException e) {
             LOG.error("shard {}: a query has failed", shard, e);
-            loop.execute(() -> refuse(call));
+            refuseSoon(call);
           }
         });
+  }
+
+  /** Gives a short answer from the state's loop. */
+  private void finish(Call call, Consumer<ByteWriter> body) {
+    // First, because the answer may bring the same call's next question.
+    loop.execute(() -> inHand.end(call));
+    answer(call, body);
+  }
+
+  private void refuseSoon(Call call) {
+    loop.execute(() -> refuse(call));
   }
 
   private void answer(Call call, Consumer<ByteWriter> body) {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import jigsaw.host.Loop;
-import jigsaw.shard.state.ShardView;
+import jigsaw.shard.state.CommittedFeed;
 
 /**
  * Whether the shard still decides, as one member sees it. A shard can have a leader and answer
@@ -21,12 +21,12 @@ public final class ShardProgress {
   private static final long PROOF_PATIENCE_MICROS = 2 * BEAT_MS * 1000;
 
   private final Loop loop;
-  private final ShardView state;
+  private final CommittedFeed state;
   private final Set<Consumer<Boolean>> waiting = new LinkedHashSet<>();
   private long timeMs;
   private long movedNanos;
 
-  ShardProgress(Loop loop, ShardView state) {
+  ShardProgress(Loop loop, CommittedFeed state) {
     this.loop = loop;
     this.state = state;
     timeMs = state.timeMs();

@@ -1,6 +1,7 @@
 package jigsaw.shard.region;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import jigsaw.core.change.MissionItem;
 import jigsaw.schema.border.BorderLetter;
 
@@ -24,4 +25,30 @@ public interface BorderMail {
    * @param fromMs for a place, from when it must be folded
    */
   void want(String region, MissionItem name, long fromMs);
+
+  /** The same, but each message leaves only when the executor runs it. */
+  default BorderMail sentBy(Executor sender) {
+    BorderMail direct = this;
+    return new BorderMail() {
+      @Override
+      public List<String> otherRegions() {
+        return direct.otherRegions();
+      }
+
+      @Override
+      public List<Integer> nodesOf(String region) {
+        return direct.nodesOf(region);
+      }
+
+      @Override
+      public void send(String region, int node, BorderLetter message, boolean backlog) {
+        sender.execute(() -> direct.send(region, node, message, backlog));
+      }
+
+      @Override
+      public void want(String region, MissionItem name, long fromMs) {
+        sender.execute(() -> direct.want(region, name, fromMs));
+      }
+    };
+  }
 }

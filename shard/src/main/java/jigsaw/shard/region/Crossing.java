@@ -43,7 +43,10 @@ public final class Crossing {
     /** The committed version of the mission. */
     Rulebook rules();
 
-    /** The decider with all commits and nothing more, or null while that is not at hand. */
+    /**
+     * The decider, or null while it is not at hand. It may be ahead of the commits only if the mail
+     * holds each letter back until all that was decided before it is committed.
+     */
     @Nullable Decider committed();
 
     /** The committed {@link jigsaw.decide.coverage.LostHistory#ownTimes}. */

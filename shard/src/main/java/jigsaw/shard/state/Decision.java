@@ -7,6 +7,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.schema.shard.StoredAdvance;
 import jigsaw.schema.shard.StoredDecision;
@@ -73,6 +74,18 @@ public record Decision(
     return records;
   }
 
+  /** Whether a record says that a rule is broken, or takes a Clear back. */
+  public boolean showsBreach() {
+    for (Output output : outputs) {
+      if (output instanceof Records(EncodedRecords packed)
+          && packed.records().stream()
+              .anyMatch(one -> one.answer() == Answer.VIOLATION || one.contradicted())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public byte[] toBytes() {
     StoredDecision.Builder stored =
         StoredDecision.newBuilder()
@@ -117,7 +130,7 @@ public record Decision(
   public static StoredDecision parse(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     in.version(FORMAT, "an entry of a shard's log");
-    return Protos.parse(StoredDecision.parser(), in.raw(in.remaining()));
+    return Protos.parse(StoredDecision.parser(), bytes, in.position());
   }
 
   /** {@code rules} are those that the shard had before it. */
@@ -154,8 +167,11 @@ public record Decision(
   private static Output outputOf(StoredOutput stored) {
     return stored.hasPage()
         ? new Page(stored.getPage().toByteArray())
-        : new Records(
-            EncodedRecords.ofBlocks(
-                stored.getRecordsList().stream().map(ByteString::toByteArray).toList()));
+        : new Records(recordsOf(stored));
+  }
+
+  static EncodedRecords recordsOf(StoredOutput stored) {
+    return EncodedRecords.ofBlocks(
+        stored.getRecordsList().stream().map(ByteString::toByteArray).toList());
   }
 }

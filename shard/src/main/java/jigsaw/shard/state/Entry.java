@@ -94,6 +94,11 @@ public record Entry(
     }
 
     private static StreamReport of(StoredReport stored, Rulebook rules) {
+      return headOf(stored).with(Report.read(rules, Protos.reader(stored.getReport())));
+    }
+
+    /** Its place in its stream, with an empty report. */
+    static StreamReport headOf(StoredReport stored) {
       return new StreamReport(
           new Source(stored.getNode(), stored.getStripe()),
           stored.getStream(),
@@ -102,7 +107,7 @@ public record Entry(
               ? StreamPosition.NONE
               : new StreamPosition(stored.getBaseStream(), stored.getBaseThrough()),
           stored.getNumber(),
-          Report.read(rules, Protos.reader(stored.getReport())));
+          NOTHING_URGENT);
     }
   }
 

@@ -15,7 +15,7 @@ import jigsaw.wire.HistoryStamp;
  * it has gone back. The shard's loop owns it.
  */
 public final class ProgressTokens {
-  private final ShardState state;
+  private final ShardHead state;
   private final Start start;
 
   /** The latest that was shown and lies ahead of this member, which may only be behind. */
@@ -23,7 +23,7 @@ public final class ProgressTokens {
 
   private volatile long latestMs;
 
-  public ProgressTokens(Peers peers, int shard, Loop loop, ShardState state, Start start) {
+  public ProgressTokens(Peers peers, int shard, Loop loop, ShardHead state, Start start) {
     this.state = state;
     this.start = start;
     peers.listen(
@@ -47,7 +47,7 @@ public final class ProgressTokens {
     long timeMs = progressToken.givenMs();
     if (timeMs > state.timeMs()) {
       ahead = timeMs > ahead.givenMs() ? progressToken : ahead;
-    } else if (state.absences().hold(timeMs) && !state.knowsAsLost(timeMs)) {
+    } else if (state.absences().hold(timeMs) && !state.lostTimes().contains(timeMs)) {
       // Its windows may have been decided meanwhile, and must be marked.
       start.hasGoneBack(progressToken);
     }

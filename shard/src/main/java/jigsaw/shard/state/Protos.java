@@ -1,6 +1,7 @@
 package jigsaw.shard.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -26,6 +27,20 @@ public final class Protos {
   public static <T> T parse(Parser<T> parser, byte[] bytes) {
     try {
       return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Reads the array from that offset on. The message shares the array, which must not change. */
+  static <T> T parse(Parser<T> parser, byte[] bytes, int offset) {
+    CodedInputStream in =
+        UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset).newCodedInput();
+    in.enableAliasing(true);
+    try {
+      T message = parser.parseFrom(in);
+      in.checkLastTagWas(0);
+      return message;
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedException(String.valueOf(e.getMessage()));
     }

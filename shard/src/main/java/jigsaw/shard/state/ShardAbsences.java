@@ -41,6 +41,12 @@ public final class ShardAbsences {
     return absences.stream().anyMatch(one -> one.getFromMs() < timeMs && timeMs < endMs(one));
   }
 
+  ShardAbsences copy() {
+    ShardAbsences copy = new ShardAbsences();
+    copy.absences.addAll(absences);
+    return copy;
+  }
+
   private static long endMs(StoredShardAbsence absence) {
     return absence.getEndPosition() / Cursor.POSITIONS_PER_MS;
   }

@@ -90,7 +90,7 @@ public final class ShardDecider {
     known = like.known;
     archive = like.archive;
     config = like.config;
-    streams.restore(Protos.reader(Protos.bytes(like.streams::write)));
+
     timeMs = like.timeMs;
     fenceMs = like.fenceMs;
     questioned = like.questioned;
@@ -102,17 +102,9 @@ public final class ShardDecider {
     decider = like.decider;
   }
 
-  /** A quick copy that shares this one's {@link Decider}. It must only {@link #skim}. */
+  /** A quick copy that shares this one's {@link Decider}. It must decide nothing. */
   ShardDecider standIn() {
     return new ShardDecider(this);
-  }
-
-  /** Follows the time and the streams, and leaves the decider alone. */
-  void skim(Entry entry) {
-    timeMs = Math.max(timeMs, entry.timeMs());
-    entry.reports().stream()
-        .filter(this::isNext)
-        .forEach(next -> streams.advance(next.source(), next.base(), next.position()));
   }
 
   public void archiveTo(Archive other) {
@@ -178,7 +170,7 @@ public final class ShardDecider {
     return questioned;
   }
 
-  RangeSet lostTimes() {
+  public RangeSet lostTimes() {
     return lostTimes;
   }
 
@@ -348,21 +340,15 @@ public final class ShardDecider {
     return handed.marks(decider.view());
   }
 
-  /** The leader sends reports in order, but across leaders the log can repeat or skip one. */
-  private boolean isNext(Entry.StreamReport next) {
-    return next.follows(streams.positionOf(next.source()))
-        && streams.includes(next.source(), next.base());
-  }
-
   private void accept(Entry.StreamReport next) {
-    if (!isNext(next)) {
+    StreamPosition held = streams.positionOf(next.source());
+    if (!streams.take(next)) {
       return;
     }
-    StreamPosition held = streams.positionOf(next.source());
     if (held.stream() != next.stream() && !held.equals(StreamPosition.NONE)) {
       decider.closeStream(held.stream());
     }
-    streams.advance(next.source(), next.base(), next.position());
+
     decider.accept(next.stream(), next.report());
   }
 

@@ -3,13 +3,13 @@ package jigsaw.shard.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import jigsaw.api.feed.FeedBlock;
 import jigsaw.api.feed.Selector;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.stamp.Stamp;
 import jigsaw.decide.Decider;
 import jigsaw.migration.FormerShard;
 import jigsaw.schema.shard.StoredDecision;
@@ -18,14 +18,13 @@ import jigsaw.shard.answer.Fencing;
 import jigsaw.shard.ledger.EncodedRecords;
 import jigsaw.shard.ledger.Ledger;
 import jigsaw.wire.Placement;
-import jigsaw.wire.report.StreamPosition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * What a shard's log has decided. The ledger holds the leaders' outputs, so it is the same on every
- * member, whatever its release.
+ * member, whatever its release. Its {@link StateLoop} owns it.
  *
  * <p>A member also runs its own decider, to answer queries and to be ready to lead. While that
  * gives the committed outputs, nothing more is needed. Once it does not, the member goes back to
@@ -36,18 +35,16 @@ public final class ShardState implements ShardView {
   private static final Logger LOG = LoggerFactory.getLogger(ShardState.class);
   private static final int FORMAT = 3;
 
-  private record Applied(Decision decision, byte[] entry, List<OwnOutputs.Committed> pages) {}
-
   private final int shard;
   private final ShardConfig origin;
   private final Ledger ledger;
-  private final Pace pace = new Pace();
+
   private final PlaceLoads loads = new PlaceLoads();
   private final ShardAbsences absences = new ShardAbsences();
   private final OwnOutputs outputs = new OwnOutputs();
   private ShardDecider own;
   private Decision.Id latest = Decision.Id.NONE;
-  private boolean adopting;
+  private volatile boolean adopting;
   private volatile long fencedRevision;
   private volatile long lostThroughMs;
 
@@ -56,10 +53,8 @@ public final class ShardState implements ShardView {
 
   private final List<byte[]> sinceSaved = new ArrayList<>();
 
-  /** Set while {@link #own} is only a stand-in. */
-  private @Nullable StateCopy stateCopy;
-
-  private final List<Applied> duringStateCopy = new ArrayList<>();
+  /** Whether {@link #own} is only a stand-in. */
+  private boolean lent;
 
   /** Set while the log is that of a release up to 0.5.0, which holds no records. */
   private @Nullable FormerShard former;
@@ -75,35 +70,33 @@ public final class ShardState implements ShardView {
     saved = () -> new ByteReader(new ShardDecider(shard, origin, known, outputs).toBytes());
   }
 
-  /** Runs {@code show} whenever the ledger has grown by records. */
-  public void apply(byte[] entry, Runnable show) {
+  /** Returns the blocks that it has added to the feed. */
+  public List<FeedBlock> apply(byte[] entry) {
+    requireDecider();
     if (latest.equals(Decision.Id.NONE) && FormerShard.isEntry(entry)) {
       former().apply(entry);
-      return;
+      return List.of();
     }
     catchUpWithFormer();
     former = null;
     StoredDecision stored = Decision.parse(entry);
     if (!Decision.Id.of(stored.getFollows()).equals(latest)) {
-      return;
+      return List.of();
     }
     Decision decision = Decision.of(stored, config().rules());
     latest = decision.id();
-    Stamp.COMMITTED.decision(latest.draft(), latest.serial());
-    // Records may name what a change adds, so their readers must first be told its version.
-    boolean advances = decision.input() instanceof ConfigEntry.Advance;
-    follow(decision, entry, record(decision, advances ? () -> {} : show));
+    List<FeedBlock> gained = new ArrayList<>(0);
+    outputs.expect(record(decision, gained));
+    follow(decision, entry);
     publish();
     if (decision.input() instanceof Entry batch) {
       batch.reports().forEach(next -> loads.count(next.report().facts(), decision.timeMs()));
     }
-    if (advances) {
-      show.run();
-    }
+    return gained;
   }
 
   /** Returns the pages, with their addresses. */
-  private List<OwnOutputs.Committed> record(Decision decision, Runnable show) {
+  private List<OwnOutputs.Committed> record(Decision decision, List<FeedBlock> gained) {
     if (ledger.sizeBytes() != decision.ledgerBytes()) {
       throw new IllegalStateException(
           "the ledger has "
@@ -117,29 +110,21 @@ public final class ShardState implements ShardView {
       if (afterAbsence || lostUntilMs > 0) {
         absences.add(decision.timeMs(), ledger.records(), position);
       }
-      ledger.skipTo(position, decision.timeMs());
-      show.run();
+      gained.addAll(ledger.skipTo(position, decision.timeMs()));
     }
     for (Decision.Output output : decision.outputs()) {
       switch (output) {
         case Decision.Page(byte[] content) ->
             pages.add(new OwnOutputs.Committed(content, ledger.append(content)));
         case Decision.Records(EncodedRecords packed) ->
-            ledger.append(packed, decision.timeMs(), show);
+            gained.addAll(ledger.append(packed, decision.timeMs()));
       }
     }
     ledger.flush();
     return pages;
   }
 
-  private void follow(Decision decision, byte[] entry, List<OwnOutputs.Committed> pages) {
-    if (stateCopy != null && decision.input() instanceof Entry batch) {
-      own.skim(batch);
-      duringStateCopy.add(new Applied(decision, entry, pages));
-      return;
-    }
-    endStateCopy();
-    outputs.expect(pages);
+  private void follow(Decision decision, byte[] entry) {
     if (decision.input() instanceof ShardInput.Checkpoint(byte[] state)) {
       if (adopting) {
         own = own.restored(new ByteReader(state), outputs);
@@ -179,57 +164,55 @@ public final class ShardState implements ShardView {
     sinceSaved.clear();
   }
 
-  /**
-   * For a leader, which decides ahead of the commits. Give this member a copy by {@link #repay}.
-   */
+  /** For a leader, which decides ahead of the commits. The state rests until {@link #repay}. */
   public StateCopy lendDecider() {
+    requireDecider();
     catchUpWithFormer();
-    endStateCopy();
-    StateCopy made = new StateCopy(own, outputs);
-    stateCopy = made;
+    StateCopy made = new StateCopy(own, outputs, ledger.draft(), head());
+    lent = true;
     own = made.standIn();
     adopting = false;
     noteSaved(made::saved);
     return made;
   }
 
-  /** The copy then keeps step with the log. It does nothing if that state copy is over. */
-  public void repay(StateCopy repaid, ShardDecider copy) {
-    if (repaid.equals(stateCopy)) {
-      stateCopy = null;
-      own = copy;
-      duringStateCopy.forEach(applied -> follow(applied.decision, applied.entry, applied.pages));
-      duringStateCopy.clear();
-    }
+  /** Goes on with a copy of the decider as it was lent. */
+  public void repay(StateCopy repaid) {
+    own = repaid.copy();
+    lent = false;
   }
 
-  private void endStateCopy() {
-    if (stateCopy != null) {
-      repay(stateCopy, stateCopy.copy());
+  private void requireDecider() {
+    if (lent) {
+      throw new IllegalStateException("the decider of shard " + shard + " is lent out");
     }
   }
 
   @Override
   public boolean isDeciderAtHand() {
-    return stateCopy == null;
+    return !lent;
   }
 
-  /** For the leader's hints and requests. Just after an election it is ahead of the commits. */
-  public Decider latestDecider() {
-    return own.decider();
-  }
-
-  /** Whether it takes the leader's records without deciding. */
+  /** Whether it takes the leader's records without deciding. Any thread may call this. */
   public boolean isAdopting() {
     return adopting;
   }
 
-  public Decision.Id latest() {
-    return latest;
+  public ShardHead.Copy head() {
+    return new ShardHead.Copy(
+        latest,
+        config(),
+        own.timeMs(),
+        own.fenceMs(),
+        own.lostTimes(),
+        absences.copy(),
+        own.streams().copy(),
+        ledger.records(),
+        behindFormer);
   }
 
   public DeferredWriter snapshot() {
-    endStateCopy();
+    requireDecider();
     DeferredWriter out = new DeferredWriter();
     if (former != null) {
       out.now().raw(former.snapshot());
@@ -249,8 +232,7 @@ public final class ShardState implements ShardView {
   }
 
   public void restore(byte[] snapshot) {
-    stateCopy = null;
-    duringStateCopy.clear();
+    requireDecider();
     former = null;
     behindFormer = false;
     if (FormerShard.isSnapshot(snapshot)) {
@@ -329,35 +311,14 @@ public final class ShardState implements ShardView {
     return own.answerTo(revision, fromMs);
   }
 
-  /** This member's own measure, which decides nothing. */
-  public Pace pace() {
-    return pace;
-  }
-
   @Override
   public PlaceLoads loads() {
     return loads;
   }
 
-  boolean knowsAsLost(long timeMs) {
-    return own.lostTimes().contains(timeMs);
-  }
-
-  public boolean knowsOfLossFrom(long timeMs) {
-    return own.lostTimes().intersects(timeMs, Mission.NO_END);
-  }
-
-  /** The last of the {@link #lostTimes}, or 0. Any thread may call this. */
+  /** The last time of which history is lost, or 0. Any thread may call this. */
   public long lostThroughMs() {
     return lostThroughMs;
-  }
-
-  public RangeSet lostTimes() {
-    return own.lostTimes();
-  }
-
-  public ShardAbsences absences() {
-    return absences;
   }
 
   @Override
@@ -369,14 +330,6 @@ public final class ShardState implements ShardView {
     return own.config();
   }
 
-  public StreamPosition positionOf(Source source) {
-    return own.streams().positionOf(source);
-  }
-
-  public boolean includes(Source source, StreamPosition position) {
-    return own.streams().includes(source, position);
-  }
-
   @Override
   public Selector selector() {
     return new Selector(config().rules().mission(), config().placement());
@@ -384,7 +337,7 @@ public final class ShardState implements ShardView {
 
   @Override
   public Decider decider() {
-    endStateCopy();
+    requireDecider();
     return own.decider();
   }
 

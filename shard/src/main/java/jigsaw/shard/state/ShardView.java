@@ -6,14 +6,14 @@ import jigsaw.core.spec.Mission;
 import jigsaw.decide.Decider;
 import jigsaw.shard.ledger.Ledger;
 
-/** A member's committed state, to be read on the shard's loop and never changed. */
+/** A member's committed state, to be read on its {@link StateLoop} and never changed. */
 public interface ShardView {
   /** For the mission version that the shard has reached. */
   Selector selector();
 
   Decider decider();
 
-  /** If not, {@link #decider} holds up the loop. That is so for a moment after an election. */
+  /** If not, {@link #decider} must not be called. That is so for a moment after an election. */
   default boolean isDeciderAtHand() {
     return true;
   }

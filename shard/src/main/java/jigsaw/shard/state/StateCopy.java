@@ -3,6 +3,7 @@ package jigsaw.shard.state;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.decide.archive.Archive;
+import jigsaw.shard.ledger.Ledger;
 
 /**
  * A member's decider, handed to its {@code Draft}, and the way to a copy in its place. Copying
@@ -12,9 +13,13 @@ public final class StateCopy {
   private final ShardDecider lent;
   private final ShardDecider standIn;
   private final Archive ownArchive;
+  private final Ledger ledger;
+  private final ShardHead.Copy head;
   private final DeferredWriter state = new DeferredWriter();
 
-  StateCopy(ShardDecider lent, Archive ownArchive) {
+  StateCopy(ShardDecider lent, Archive ownArchive, Ledger ledger, ShardHead.Copy head) {
+    this.ledger = ledger;
+    this.head = head;
     this.lent = lent;
     this.ownArchive = ownArchive;
     lent.write(state);
@@ -23,6 +28,16 @@ public final class StateCopy {
 
   public ShardDecider lent() {
     return lent;
+  }
+
+  /** A {@link Ledger#draft} that goes with the decider. */
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  /** The rest of the state at the time. */
+  public ShardHead.Copy head() {
+    return head;
   }
 
   ShardDecider standIn() {

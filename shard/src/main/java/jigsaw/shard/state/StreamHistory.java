@@ -10,7 +10,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.wire.report.StreamPosition;
 
 /** How far the shard has taken each source's present stream, and the last few before it. */
-final class StreamHistory {
+public final class StreamHistory {
   /** A stripe whose checkpoint has gone unused for more streams than this folds anew. */
   private static final int REMEMBERED = 32;
 
@@ -25,6 +25,26 @@ final class StreamHistory {
   boolean includes(Source source, StreamPosition position) {
     return oldestFirst.getOrDefault(source, List.of(StreamPosition.NONE)).stream()
         .anyMatch(held -> held.includes(position));
+  }
+
+  /**
+   * Goes on to that report, if it is its stream's next. The leader sends reports in order, but
+   * across leaders the log can repeat or skip one.
+   */
+  boolean take(Entry.StreamReport next) {
+    boolean isNext =
+        next.follows(positionOf(next.source())) && includes(next.source(), next.base());
+    if (isNext) {
+      advance(next.source(), next.base(), next.position());
+    }
+    return isNext;
+  }
+
+  StreamHistory copy() {
+    StreamHistory copy = new StreamHistory();
+    oldestFirst.forEach(
+        (source, streams) -> copy.oldestFirst.put(source, new ArrayList<>(streams)));
+    return copy;
   }
 
   /** {@code base} is what a new stream goes on from. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import jigsaw.api.feed.FeedBlock;
 import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.core.change.KeyTheft;
 import jigsaw.core.log.DigestChain;
@@ -33,7 +34,9 @@ import jigsaw.shard.ledger.Ledger;
 import jigsaw.shard.state.ConfigEntry;
 import jigsaw.shard.state.Decision;
 import jigsaw.shard.state.Entry;
+import jigsaw.shard.state.Pace;
 import jigsaw.shard.state.ShardConfig;
+import jigsaw.shard.state.ShardHead;
 import jigsaw.shard.state.ShardState;
 import jigsaw.shard.state.Source;
 import jigsaw.shard.state.StateCopy;
@@ -60,7 +63,7 @@ class MixedReleasesTest {
   private long drafts;
   private long reports;
   private Member leader = older;
-  private Draft draft = new Draft(++drafts, older.state, older.state.lendDecider(), () -> 0);
+  private Draft draft = draftOf(older);
 
   @Test
   void aFollowerShowsWhatTheLeaderDecided() {
@@ -160,17 +163,19 @@ class MixedReleasesTest {
   void aLeaderShowsNothingThatOnlyItsDraftHasDecided() {
     commit(draft.decide(entryAt(1)));
     StateCopy stateCopy = older.state.lendDecider();
-    draft = new Draft(++drafts, older.state, stateCopy, () -> 0);
-    commit(
+    draft = new Draft(++drafts, stateCopy, new Pace(), () -> 0);
+    Decision first =
         draft.decide(
             new Entry(
-                at(5), Entry.NOTHING_URGENT, List.of(), List.of(), List.of(), 0, TaskScope.ALL)));
+                at(5), Entry.NOTHING_URGENT, List.of(), List.of(), List.of(), 0, TaskScope.ALL));
     Decision _ =
         draft.decide(
             new Entry(
                 at(25), Entry.NOTHING_URGENT, List.of(), List.of(), List.of(), 0, TaskScope.ALL));
 
     assertThat(older.state.isDeciderAtHand()).isFalse();
+    older.state.repay(stateCopy);
+    commit(first);
     assertThat(older.state.timeMs()).isEqualTo(at(5));
     assertThat(older.state.decider().view().open(ZONES, 0).getLast().toMs()).isEqualTo(at(10));
   }
@@ -183,12 +188,15 @@ class MixedReleasesTest {
     ShardConfig next = new ShardConfig(2, new Rulebook(revoked), held.placement());
     Decision change =
         draft.decide(new ConfigEntry.Advance(1, next.storedAfter(held), Mission.NO_END));
-    List<Long> revisionsShown = new ArrayList<>();
+    ShardHead head = new ShardHead(older.state.head());
+    long before = older.state.ledger().records();
 
-    older.state.apply(change.toBytes(), () -> revisionsShown.add(older.state.revision()));
+    List<FeedBlock> gained = older.state.apply(change.toBytes());
+    head.follow(older.state.head(), gained);
 
     assertThat(change.records()).isNotEmpty();
-    assertThat(revisionsShown).containsOnly(2L);
+    assertThat(head.tail().from(before)).flatMap(FeedBlock::records).isEqualTo(change.records());
+    assertThat(head.changeNumber()).isEqualTo(revoked.changeNumber());
   }
 
   @Test
@@ -204,7 +212,13 @@ class MixedReleasesTest {
 
   private void lead(Member member) {
     leader = member;
-    draft = new Draft(++drafts, member.state, member.state.lendDecider(), () -> 0);
+    draft = draftOf(member);
+  }
+
+  private Draft draftOf(Member member) {
+    StateCopy lent = member.state.lendDecider();
+    member.state.repay(lent);
+    return new Draft(++drafts, lent, new Pace(), () -> 0);
   }
 
   private void emit(long second, long amount) {
@@ -278,6 +292,7 @@ class MixedReleasesTest {
   private static final class Member {
     final Disk disk = new World(1).addMachine().host().disk("shard");
     final List<byte[]> applied = new ArrayList<>();
+    final List<FeedBlock> feed = new ArrayList<>();
     final ShardConfig config;
     final ShardState state;
 
@@ -301,7 +316,7 @@ class MixedReleasesTest {
 
     void apply(byte[] entry) {
       applied.add(entry);
-      state.apply(entry, () -> {});
+      feed.addAll(state.apply(entry));
     }
 
     byte @Nullable [] ledgerFile() {
@@ -317,7 +332,7 @@ class MixedReleasesTest {
     }
 
     private List<Verdict> records(long seconds) {
-      return state.ledger().recentFrom(0).stream()
+      return feed.stream()
           .flatMap(block -> block.records().stream())
           .filter(one -> one.rule() == ZONES && one.place() == 0)
           .filter(one -> one.fromMs() <= at(seconds) && at(seconds) < one.toMs())

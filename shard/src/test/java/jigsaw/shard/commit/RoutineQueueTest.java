@@ -21,9 +21,12 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.World;
 import jigsaw.shard.ledger.Ledger;
 import jigsaw.shard.state.Entry;
+import jigsaw.shard.state.Pace;
 import jigsaw.shard.state.ShardConfig;
+import jigsaw.shard.state.ShardHead;
 import jigsaw.shard.state.ShardState;
 import jigsaw.shard.state.Source;
+import jigsaw.shard.state.StateCopy;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.StreamPosition;
 import org.junit.jupiter.api.Test;
@@ -119,7 +122,8 @@ class RoutineQueueTest {
   }
 
   private static final class Leader {
-    final ShardState state;
+    final LeaderState state;
+    final List<Verdict> decided = new ArrayList<>();
     final RoutineQueue queue;
     final Draft draft;
     long sliceNanos;
@@ -146,9 +150,11 @@ class RoutineQueueTest {
                   .toList());
       ShardConfig config = new ShardConfig(1, new Rulebook(mission), placement);
       Ledger ledger = new Ledger(new World(1).addMachine().host().disk("shard"));
-      state = new ShardState(0, config, () -> config, ledger);
+      StateCopy lent = new ShardState(0, config, () -> config, ledger).lendDecider();
+      Pace pace = new Pace();
+      draft = new Draft(1, lent, pace, () -> nanos += sliceNanos);
+      state = new LeaderState(draft, new ShardHead(lent.head()), pace);
       queue = new RoutineQueue(state);
-      draft = new Draft(1, state, state.lendDecider(), () -> nanos += sliceNanos);
     }
 
     void seal(long atMs, long throughMs) {
@@ -181,16 +187,14 @@ class RoutineQueueTest {
       queue.dueBy(0);
       while (nowMs >= queue.dueMs(nowMs)) {
         RoutineQueue.Slice slice = queue.take(nowMs, 0);
-        state.apply(draft.decide(slice.toEntry(nowMs, List.of(), List.of())).toBytes(), () -> {});
+        decided.addAll(draft.decide(slice.toEntry(nowMs, List.of(), List.of())).records());
         queue.applied(slice);
       }
     }
 
     /** Of the near places, which the agents block. */
     List<Verdict> records() {
-      List<Verdict> records = new ArrayList<>();
-      state.ledger().recentFrom(0).forEach(block -> records.addAll(block.records()));
-      return records.stream().filter(record -> record.place() == 0).toList();
+      return decided.stream().filter(record -> record.place() == 0).toList();
     }
   }
 }

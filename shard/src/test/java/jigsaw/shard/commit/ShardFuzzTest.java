@@ -1,5 +1,6 @@
 package jigsaw.shard.commit;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -20,9 +21,11 @@ import jigsaw.shard.PostedFleet;
 import jigsaw.shard.ledger.Ledger;
 import jigsaw.shard.state.Decision;
 import jigsaw.shard.state.Entry;
+import jigsaw.shard.state.Pace;
 import jigsaw.shard.state.ShardConfig;
 import jigsaw.shard.state.ShardState;
 import jigsaw.shard.state.Source;
+import jigsaw.shard.state.StateCopy;
 import jigsaw.summary.SquadFold;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.StreamPosition;
@@ -44,8 +47,14 @@ class ShardFuzzTest {
               Collections.nCopies(3, new Placement.Node("n", "site", "host", 1, 2, 3)),
               1));
   private final ShardState state = new ShardState(0, first, () -> first, ledger);
-  private final Draft draft = new Draft(1, state, state.lendDecider(), () -> 0);
+  private final Draft draft = draft();
   private final Entry entry = entry();
+
+  private Draft draft() {
+    StateCopy lent = state.lendDecider();
+    state.repay(lent);
+    return new Draft(1, lent, new Pace(), () -> 0);
+  }
 
   private Entry entry() {
     ReportOutbox outbox = new ReportOutbox();
@@ -84,17 +93,17 @@ class ShardFuzzTest {
 
   @Test
   void snapshots() {
-    state.apply(draft.decide(entry).toBytes(), () -> {});
-    state.apply(draft.decide(entry).toBytes(), () -> {});
+    state.apply(draft.decide(entry).toBytes());
+    state.apply(draft.decide(entry).toBytes());
     ParserFuzzer.fuzz(List.of(state.snapshot().toBytes()), state::restore);
   }
 
   @Test
   void ledgerBlocks() {
-    state.apply(draft.decide(entry).toBytes(), () -> {});
-    state.apply(draft.decide(entry).toBytes(), () -> {});
+    List<FeedBlock> blocks = new ArrayList<>(state.apply(draft.decide(entry).toBytes()));
+    blocks.addAll(state.apply(draft.decide(entry).toBytes()));
     ParserFuzzer.fuzz(
-        ledger.recentFrom(0).stream().map(FeedBlock::payload).toList(),
+        blocks.stream().map(FeedBlock::payload).toList(),
         payload -> FeedBlock.parse(payload).records());
   }
 }

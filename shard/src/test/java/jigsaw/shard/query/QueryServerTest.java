@@ -19,13 +19,16 @@ import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.decide.Decider;
 import jigsaw.host.Loop;
+import jigsaw.host.Slices;
 import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
 import jigsaw.shard.PostedFleet;
 import jigsaw.shard.answer.ShardQuery;
 import jigsaw.shard.answer.VerdictScan;
+import jigsaw.shard.ledger.FeedTail;
 import jigsaw.shard.ledger.Ledger;
 import jigsaw.shard.ledger.LedgerRepair;
+import jigsaw.shard.state.CommittedFeed;
 import jigsaw.shard.state.ShardView;
 import jigsaw.wire.GroupSettings;
 import jigsaw.wire.Placement;
@@ -34,6 +37,9 @@ import org.junit.jupiter.api.Test;
 class QueryServerTest {
   private record View(Selector selector, Decider decider, Ledger ledger, long timeMs, long revision)
       implements ShardView {}
+
+  private record Feed(FeedTail tail, long timeMs, int changeNumber, boolean isBehindFormer)
+      implements CommittedFeed {}
 
   private static final class Stateless implements StateMachine {
     @Override
@@ -124,12 +130,16 @@ class QueryServerTest {
     Decider decider = new Decider(new Rulebook(mission), (_, _) -> true);
     decider.decide(mission.endsMs());
     Group group = Group.open(host, host.peers(), "shard", List.of(0), new GroupSettings(50, 20));
+    Loop stateLoop = host.newWorker("state");
     QueryServer server =
         new QueryServer(
             0,
             host.peers(),
             group,
             worker,
+            new Feed(new FeedTail(), Mission.NO_END / 2, 0, false),
+            stateLoop,
+            new Slices(stateLoop),
             new View(selector, decider, ledger, Mission.NO_END / 2, 1),
             new LedgerRepair(ledger, host.peers(), 0, worker, List::of, () -> 1),
             (_, _) -> null,

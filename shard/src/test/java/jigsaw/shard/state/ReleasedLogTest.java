@@ -40,7 +40,7 @@ class ReleasedLogTest {
     Disk disk = new World(1).addMachine().host().disk("shard");
     ShardState state = new ShardState(shard, origin, () -> origin, new Ledger(disk));
 
-    in.list(ByteReader::blob).forEach(entry -> state.apply(entry, () -> {}));
+    in.list(ByteReader::blob).forEach(state::apply);
 
     state.catchUpWithFormer();
     byte[] released = in.blob();

@@ -365,30 +365,12 @@ public final class Decider {
    */
   public List<Verdict> begin(long nowMs) {
     long begun = WindowProgress.at(mission, Math.max(nowMs, now.nowMs())).begun();
-    List<Verdict> records = begun > shownTo ? foreseen() : new ArrayList<>();
+    List<Verdict> records = new ArrayList<>();
     if (begun > shownTo && now.foreseen() > shownTo) {
-      runner.begun();
+      runner.begin(shownTo, records);
     }
     shownTo = begun;
     return shown(records);
-  }
-
-  /** What {@link #begin} would give if the next window began now. It changes no record. */
-  public List<Verdict> foreseen() {
-    List<Verdict> records = new ArrayList<>();
-    if (now.foreseen() > shownTo) {
-      runner.begin(shownTo, records);
-    }
-    return records;
-  }
-
-  /**
-   * Does some of the work for the next {@link #begin} early. Like a query, it changes no record.
-   *
-   * @return whether it stopped at {@code maxPlaces} and should be called again
-   */
-  public boolean prepare(int maxPlaces) {
-    return now.foreseen() > shownTo && runner.prepare(shownTo, maxPlaces);
   }
 
   /** The feed's next records, in order. A time earlier than one given before counts as that one. */

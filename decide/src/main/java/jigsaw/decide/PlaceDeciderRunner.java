@@ -149,23 +149,9 @@ final class PlaceDeciderRunner {
     readingBack.remove(i);
   }
 
-  /**
-   * Adds the Violations that were proved ahead of a window that begins. It changes no later record.
-   */
+  /** Adds the Violations that were proved ahead of a window that begins. */
   void begin(long window, List<Verdict> records) {
     foreseen.stream().forEach(i -> placeDeciders.get(i).begin(window, records));
-  }
-
-  void begun() {
     foreseen.clear();
-  }
-
-  /** Finds their blockers, and returns whether it stopped at {@code maxPlaces}. */
-  boolean prepare(long window, int maxPlaces) {
-    int left = maxPlaces;
-    for (int i = foreseen.nextSetBit(0); i >= 0 && left > 0; i = foreseen.nextSetBit(i + 1)) {
-      left -= placeDeciders.get(i).prepare(window) ? 1 : 0;
-    }
-    return left == 0;
   }
 }

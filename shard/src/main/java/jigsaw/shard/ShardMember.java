@@ -31,7 +31,6 @@ import jigsaw.shard.commit.Leadership;
 import jigsaw.shard.commit.LostPositions;
 import jigsaw.shard.commit.Proposer;
 import jigsaw.shard.commit.Stripes;
-import jigsaw.shard.commit.WindowStart;
 import jigsaw.shard.ledger.Ledger;
 import jigsaw.shard.ledger.LedgerRepair;
 import jigsaw.shard.query.FeedRouter;
@@ -93,7 +92,7 @@ public final class ShardMember implements StateMachine {
   private final ArchiveReader archive;
   private final DiskDelay writeDelay;
   private final WallClock clock;
-  private final WindowStart windowStart;
+
   private final QueryServer queries;
   private final BorderMail mail;
   private @Nullable Leadership leadership;
@@ -159,7 +158,7 @@ public final class ShardMember implements StateMachine {
         new ArchiveReader(
             ledger, () -> stateLoop.execute(repair::scrub), host.newWorker("archive-" + shard));
     clock = host.clock();
-    windowStart = new WindowStart(group, proposer, head);
+
     queries =
         new QueryServer(
             shard,
@@ -518,7 +517,7 @@ public final class ShardMember implements StateMachine {
     if (state.isAdopting()) {
       proposer.askForCheckpoint();
     }
-    windowStart.prepare(BEAT_MICROS / 1000);
+
     onRoleChange();
     if (group.leading() && newRuns.isUnfitToLead()) {
       group.handOver();

@@ -1,5 +1,6 @@
 package jigsaw.decide.coverage;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -279,10 +280,19 @@ public final class FleetCoverage {
     return folded.awaitedOutOfBoundsPieces(outOfBoundsPiece -> outOfBoundsPiece.place() == key);
   }
 
-  List<Coverage> blockers(int squad, Rule rule, int place, long window) {
-    return squads[squad].countsAt(rule, place)
-        ? squads[squad].blockers(rule, place, window, horizonMs)
-        : List.of();
+  /** What the place lacks for the window from the agents that block it, as a new list. */
+  public List<Missing> blockers(Rule rule, int place, long window) {
+    List<Missing> missing = new ArrayList<>();
+    Box target = targetOf(rule, place);
+    long endMs = mission.endOf(window);
+    for (int squad = 0; squad < squads.length; squad++) {
+      if (isNear(squad, target) && squads[squad].countsAt(rule, place)) {
+        for (Coverage agent : squads[squad].blockers(rule, place, window, horizonMs)) {
+          missing.addAll(agent.missingThrough(endMs));
+        }
+      }
+    }
+    return missing;
   }
 
   /**

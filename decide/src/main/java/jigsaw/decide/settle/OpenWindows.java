@@ -22,7 +22,6 @@ import jigsaw.core.verdict.Awaited;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.decide.coverage.Blockers;
 import jigsaw.decide.coverage.FleetCoverage;
 import jigsaw.decide.coverage.WindowProgress;
 import jigsaw.decide.facts.BreachFinder;
@@ -48,7 +47,7 @@ final class OpenWindows {
   private Roster roster;
   private Mission mission;
   private final UnknownRepeats announcements = new UnknownRepeats();
-  private @Nullable Blockers prepared;
+
   private long announcedTo;
 
   OpenWindows(
@@ -102,27 +101,32 @@ final class OpenWindows {
     roster = next.roster();
     mission = next.mission();
     rule = next.rules().get(rule.index());
-    dropPrepared();
   }
 
   /** Adds the Violation of a window that has just begun, if it was proved beforehand. */
   void begin(long window, List<Verdict> out) {
-    if (violations.at(window) != null) {
-      describe(window, window + 1, true, out::add);
-    }
-  }
-
-  /** Finds a window's blockers ahead of time, and says whether that took any work. */
-  boolean prepare(long window) {
-    if (prepared == null || prepared.window() != window) {
-      prepared = new Blockers(rule, place, window, coverage);
-    }
-    return prepared.update();
+    out.addAll(openViolations(window, window + 1));
   }
 
   /**
-   * Adds an Unknown for each overdue window that has had no record yet. A place that has no more
-   * windows repeats its last record when the blockers change.
+   * Adds the Violations of the windows {@code [from, to)}, which have just been proved. Until a
+   * window has ended, every agent in reach blocks it. That list would say nothing, and the
+   * Violation would have to wait for it, so it is left to {@link #announce}.
+   */
+  void showProved(long from, long to, long endedTo, List<Verdict> out) {
+    if (to > endedTo) {
+      long bareFrom = Math.max(from, Math.min(endedTo, announcedTo));
+      describe(from, bareFrom, true, out::add);
+      out.addAll(openViolations(bareFrom, to));
+    } else {
+      describe(from, to, true, out::add);
+    }
+  }
+
+  /**
+   * Adds a record with its blockers for each window that has become overdue: an Unknown, or its
+   * Violation again. A place that has no more windows repeats its last record when the blockers
+   * change.
    */
   void announce(WindowProgress now, long settledTo, List<Verdict> out) {
     endRemoved(out);
@@ -134,7 +138,7 @@ final class OpenWindows {
       describe(
           Math.max(announcedTo, settledTo),
           Math.min(now.overdue(), findings.endWindow()),
-          false,
+          !mission.isForeign(rule.index(), place),
           out::add);
       announcedTo = Math.min(now.overdue(), findings.endWindow());
       if (out.size() > before) {
@@ -322,11 +326,7 @@ final class OpenWindows {
   }
 
   private List<Missing> blockersAt(long window) {
-    Blockers blockers =
-        prepared != null && prepared.window() == window
-            ? prepared
-            : new Blockers(rule, place, window, coverage);
-    List<Missing> missing = blockers.missing();
+    List<Missing> missing = coverage.blockers(rule, place, window);
     missing.addAll(coverage.folding(rule, place, window));
     missing.addAll(coverage.shares().missing(rule, place, window));
     return missing;
@@ -365,10 +365,6 @@ final class OpenWindows {
 
   Verdict.Subject subject(long from, long to) {
     return new Verdict.Subject(rule.index(), place, mission.startOf(from), mission.startOf(to));
-  }
-
-  void dropPrepared() {
-    prepared = null;
   }
 
   void write(ByteWriter out) {

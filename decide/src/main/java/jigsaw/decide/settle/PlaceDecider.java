@@ -374,11 +374,11 @@ public final class PlaceDecider {
       settlement.settle(now, out);
     }
     for (ProvedRun proof : proofs) {
-      open.describe(
+      open.showProved(
           Math.max(proof.from(), settlement.settledTo()),
           Math.min(proof.to(), now.begun()),
-          true,
-          out::add);
+          now.ended(),
+          out);
     }
     int reviewedFrom = out.size();
     settlement.concludeReviewed(out);
@@ -476,10 +476,6 @@ public final class PlaceDecider {
     }
   }
 
-  public boolean prepare(long window) {
-    return open.prepare(window);
-  }
-
   public void announce(WindowProgress now, List<Verdict> out) {
     open.announce(now, settlement.settledTo(), out);
   }
@@ -512,7 +508,7 @@ public final class PlaceDecider {
 
   /** Every marker that is awaited has passed the window. */
   public void passed(long window) {
-    open.dropPrepared();
+
     open.reviewRisks(settlement.settledTo());
     // Facts keep coming for a place that has ended.
     boolean ended = settlement.settledTo() >= findings.endWindow();

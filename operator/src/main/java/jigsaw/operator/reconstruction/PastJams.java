@@ -12,6 +12,7 @@ import jigsaw.api.feed.Feed;
 import jigsaw.client.ClusterClient;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
@@ -174,6 +175,10 @@ final class PastJams {
   }
 
   private void accept(Verdict record, long decidedMs) {
+    if (!record.settled() && record.answer() == Answer.VIOLATION && record.missing().isEmpty()) {
+      // A Violation does not say whom it awaits until its window has ended.
+      return;
+    }
     List<Jam> open = openAtPlace.get(placeOf(record));
     if (open != null) {
       for (Jam jam : open) {

@@ -43,6 +43,7 @@ final class ArchiveReads {
   private final Deque<ArchiveRead.Part> parts = new ArrayDeque<>();
   private long queuedBytes;
   private boolean reading;
+  private volatile boolean ended;
 
   ArchiveReads(
       LeaderState state,
@@ -92,6 +93,11 @@ final class ArchiveReads {
     }
   }
 
+  /** The leadership is over. Its reads must not keep a slow disk from those of the next one. */
+  void end() {
+    ended = true;
+  }
+
   boolean hasParts() {
     return !parts.isEmpty();
   }
@@ -119,7 +125,8 @@ final class ArchiveReads {
 
   private void read(List<ArchiveRead> archiveReads, List<Supplier<List<ArchiveRead.Part>>> tasks) {
     try {
-      List<ArchiveRead.Part> read = tasks.stream().flatMap(task -> task.get().stream()).toList();
+      List<ArchiveRead.Part> read =
+          tasks.stream().takeWhile(_ -> !ended).flatMap(task -> task.get().stream()).toList();
       loop.execute(() -> onRead(archiveReads, read));
     } catch (DamagedLedgerException e) {
       LOG.warn("{}; repairing it from the other members", e.getMessage());
@@ -132,6 +139,9 @@ final class ArchiveReads {
   }
 
   private void onRead(List<ArchiveRead> archiveReads, List<ArchiveRead.Part> read) {
+    if (ended) {
+      return;
+    }
     reading = false;
     archiveReads.forEach(archiveRead -> underWay.add(archiveRead.id()));
     parts.addAll(read);

@@ -36,7 +36,6 @@ final class Draft {
   private final List<EncodedRecords> unplaced = new ArrayList<>();
 
   private Decision.Id latest;
-  private EncodedRecords expected = EncodedRecords.of(List.of());
 
   /** No other draft of the shard may have that number. */
   Draft(long number, StateCopy stateCopy, Pace pace, LongSupplier nanos) {
@@ -100,16 +99,6 @@ final class Draft {
     return new ShardInput.Checkpoint(decider.toBytes());
   }
 
-  /** See {@code Decider.prepare}. */
-  boolean prepare(int maxPlaces) {
-    return decider.decider().prepare(maxPlaces);
-  }
-
-  /** Packs the next window's first records. The work is used if they are still the same by then. */
-  void packForeseen() {
-    expected = EncodedRecords.of(decider.decider().foreseen());
-  }
-
   private static int doubtsIn(ShardInput input) {
     int doubts = 0;
     if (input instanceof Entry entry) {
@@ -141,8 +130,7 @@ final class Draft {
     }
     if (!records.isEmpty()) {
       Stamp.DECIDED.violations(decider.config().rules().mission(), records);
-      EncodedRecords packed =
-          records.equals(expected.records()) ? expected : EncodedRecords.of(records);
+      EncodedRecords packed = EncodedRecords.of(records);
       outputs.add(new Decision.Records(packed));
       unplaced.add(packed);
     }

@@ -149,6 +149,7 @@ public final class Leadership {
 
   public void end() {
     ended = true;
+    archiveReads.end();
   }
 
   public void receive(int from, ToShard message) {

@@ -102,11 +102,6 @@ public final class Proposer {
     return draft != null && group.leading();
   }
 
-  /** The present draft, if there is one. */
-  @Nullable Draft draft() {
-    return draft;
-  }
-
   /** For a {@link Leadership}, which must end when this draft does. */
   LeaderState leaderState() {
     return new LeaderState(Objects.requireNonNull(draft), head, pace);

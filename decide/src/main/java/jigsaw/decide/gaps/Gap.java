@@ -125,10 +125,18 @@ public record Gap(
   }
 
   /**
-   * Whether the log holds its pieces, so that they can be weighed against the room that is left.
+   * Whether only the place of its pieces is unknown, so that they can be weighed against the room
+   * that is left. For a rule that takes only presence, that is true of a blind too. Without a
+   * tolerance nothing is weighed.
    */
-  public boolean isWeighed() {
-    return terms instanceof DoubtTerms.Unplaced;
+  public boolean isWeighed(Rule rule) {
+    return terms instanceof DoubtTerms.Unplaced
+        || (isBlind() && rule.filter().reads().position() && !rule.mission().tolerance().isNone());
+  }
+
+  /** What the pieces of a gap that {@linkplain #isWeighed is weighed} would add to the place. */
+  public DoubtTerms.Unplaced weight() {
+    return terms instanceof DoubtTerms.Unplaced weight ? weight : DoubtTerms.Unplaced.PLAIN;
   }
 
   public boolean isBlind() {
@@ -222,7 +230,7 @@ public record Gap(
       return rule.mission().windowOf(pieceMs);
     }
     return rule.mission()
-        .windowOf(isWeighed() ? rule.lastCloseMs(pieceMs) : rule.lastDoubtedMs(pieceMs));
+        .windowOf(isWeighed(rule) ? rule.lastCloseMs(pieceMs) : rule.lastDoubtedMs(pieceMs));
   }
 
   private static RangeSet union(RangeSet one, RangeSet other) {

@@ -304,7 +304,7 @@ final class DoubtedWindows {
     RangeSet all = new RangeSet();
     RangeSet left = new RangeSet();
     for (Gap gap : atHand.gaps().stream().flatMap(List::stream).toList()) {
-      if (gap.isWeighed()) {
+      if (gap.isWeighed(rule)) {
         continue;
       }
       if (gap.agent() == doubt.agent()

@@ -122,7 +122,7 @@ final class Doubts {
     long to = gap.windowsOf(times, rule).max() + 1;
     pager.noteInputAt(word.fromMs());
     doubted.add(gap, stillOpen(word, from, to));
-    if (word.late() && gap.isWeighed()) {
+    if (word.late() && gap.isWeighed(rule)) {
       closeCalls.watch(closed(from, to));
     } else if (word.late()) {
       questions.raise(closed(from, to), List.of(missing(word, word.seq())));
@@ -176,7 +176,7 @@ final class Doubts {
     if (whole == null) {
       return;
     }
-    boolean weighed = whole.isWeighed();
+    boolean weighed = whole.isWeighed(rule);
     long from = whole.firstWindow();
     long to = whole.end(rule);
     RangeSet open = stillOpen(doubt, from, to);

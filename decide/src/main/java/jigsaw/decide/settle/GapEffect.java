@@ -108,7 +108,8 @@ record GapEffect(
     if (!windows.intersects(from, to - 1)) {
       return;
     }
-    if (gap.terms() instanceof DoubtTerms.Unplaced weight) {
+    if (gap.isWeighed(rule)) {
+      DoubtTerms.Unplaced weight = gap.weight();
       weighed.add(gap);
       // An amount counts once, however many stretches it may lie in.
       RangeSet spans = weight.amount() > 0 ? RangeSet.of(times.first(0), times.max()) : times;

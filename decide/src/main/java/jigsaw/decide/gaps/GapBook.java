@@ -207,7 +207,9 @@ public final class GapBook {
         own.set(i, after);
         RangeSet windows = before.windowsOf(before.remaining().minus(after.remaining()), rule);
         changed.addAll(
-            after.isWeighed(rule) ? windows : windows.minus(after.windowsOf(after.remaining(), rule)));
+            after.isWeighed(rule)
+                ? windows
+                : windows.minus(after.windowsOf(after.remaining(), rule)));
       }
     }
     return changed;

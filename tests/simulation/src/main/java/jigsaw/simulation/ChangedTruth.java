@@ -23,6 +23,7 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.SettingValue;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -61,13 +62,23 @@ final class ChangedTruth {
   }
 
   /** Whether it is one of the pieces that only together could break the rule. */
-  boolean isWeighed(Missing gap) {
+  boolean isWeighed(Missing gap, int rule) {
+    boolean lacksOnlyAPlace =
+        gap.cause() == Missing.Cause.NO_FIX
+            || (gap.cause() == Missing.Cause.BLIND && isOfPresence(rule));
     return gap.cause() == Missing.Cause.TOO_CLOSE
-        || (gap.cause() == Missing.Cause.NO_FIX && !mission.tolerance().isNone());
+        || (lacksOnlyAPlace && !mission.tolerance().isNone());
+  }
+
+  boolean isOfPresence(int index) {
+    RuleSpec rule = mission.rules().get(index);
+    return rule.type().matches("occupancy|separation")
+        || new SettingValue.Word("seconds").equals(rule.settings().values().get("sum"));
   }
 
   boolean isCloseBy(Verdict verdict, IntPredicate agents) {
-    return verdict.missing().stream().anyMatch(gap -> isWeighed(gap) && agents.test(gap.agent()));
+    return verdict.missing().stream()
+        .anyMatch(gap -> isWeighed(gap, verdict.rule()) && agents.test(gap.agent()));
   }
 
   boolean wasProvable(Cell cell) {

@@ -10,7 +10,6 @@ import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
-import jigsaw.core.spec.SettingValue;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
@@ -49,7 +48,7 @@ final class DoubtReasons {
             : Stream.empty();
     // An order's time is the cluster's, so no clock error keeps an agent present after it. Its
     // actions and earlier stays still count for their lookback.
-    boolean presence = isOfPresence(cell);
+    boolean presence = truth.isOfPresence(cell.rule());
     return closeness.surely(
             there.place(),
             cell.window(),
@@ -87,7 +86,7 @@ final class DoubtReasons {
     RuleSpec rule = mission.rules().get(cell.rule());
     // An action with no fix is weighed against others, whose stamps may be off the other way.
     long slackMs =
-        truth.isWeighed(gap) && !isOfPresence(cell)
+        truth.isWeighed(gap, cell.rule()) && !truth.isOfPresence(cell.rule())
             ? 2000 * mission.tolerance().clockSeconds()
             : mission.tolerance().clockMs();
     long lookbackMs = rule.withinMs() + slackMs;
@@ -118,7 +117,7 @@ final class DoubtReasons {
     return other.missing().stream()
         .allMatch(
             gap ->
-                (truth.isWeighed(gap) && mayDiffer)
+                (truth.isWeighed(gap, cell.rule()) && mayDiffer)
                     || (other.answer() == Answer.CLEAR && isLateAndRecovered(gap))
                     || (gap.cause() != Missing.Cause.TOO_CLOSE
                         && (offends.test(gap.agent()) || outlivesService(gap, cell))));
@@ -152,11 +151,5 @@ final class DoubtReasons {
   private boolean outlivesService(Missing gap, Cell cell) {
     return mission.service(gap.agent()).isOverBy(mission.startOf(cell.window()))
         && !isSpent(gap, cell);
-  }
-
-  private boolean isOfPresence(Cell cell) {
-    RuleSpec rule = mission.rules().get(cell.rule());
-    return rule.type().equals("occupancy")
-        || new SettingValue.Word("seconds").equals(rule.settings().values().get("sum"));
   }
 }

@@ -45,7 +45,7 @@ final class MarkReasons {
                       truth.referenceAt(cell.window()).oracle().wasExcusedBy(gap.agent(), endMs);
                   case TOO_CLOSE -> mayBeClose(cell, clear);
                   default ->
-                      (truth.isWeighed(gap) && mayBeClose(cell, clear))
+                      (truth.isWeighed(gap, cell.rule()) && mayBeClose(cell, clear))
                           || mayComeLate(
                               new EventRange(gap.agent(), gap.first(), gap.last()), endMs);
                 });

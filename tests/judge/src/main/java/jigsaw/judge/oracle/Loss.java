@@ -142,7 +142,8 @@ public record Loss(
             fixedMs >= OracleServingPeriod.endOf(trace.mission(), agent, held.timeMs());
         Loss late = ofLate(agent, held, carriedSince ? null : anchor, fixedMs, startsMs);
         losses.addAll(
-            held.type() == EventType.BLIND && rule.type() != OracleRule.Type.OCCUPANCY ? late.byConcern(held, rule, spec)
+            held.type() == EventType.BLIND && rule.type() != OracleRule.Type.OCCUPANCY
+                ? late.byConcern(held, rule, spec)
                 : List.of(late.unplaced(held, trace.mission())));
       }
       Lookalike lookalike = Lookalike.of(event);
@@ -176,11 +177,13 @@ public record Loss(
           long endMs = Math.max(t, event.value());
           losses.add(
               new Loss(
-                  agent,
-                  seq,
-                  t,
-                  Math.max(endMs, event.hasFix() ? t : t + 1),
-                  Math.max(endMs, t + 1), anchor).unplaced(event, trace.mission()));
+                      agent,
+                      seq,
+                      t,
+                      Math.max(endMs, event.hasFix() ? t : t + 1),
+                      Math.max(endMs, t + 1),
+                      anchor)
+                  .unplaced(event, trace.mission()));
           if (endMs < nextFixMs) {
             losses.add(
                 new Loss(agent, seq, endMs, nextFixMs, nextFixMs, anchor)

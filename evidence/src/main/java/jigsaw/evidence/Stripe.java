@@ -64,6 +64,7 @@ import org.slf4j.LoggerFactory;
 final class Stripe implements PeerChannels.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Stripe.class);
   private static final long TICK_MICROS = Timings.STRIPE_TICK_MS * 1000;
+  private static final long TICKS_PER_ROUND = Timings.STRIPE_ROUND_MS / Timings.STRIPE_TICK_MS;
   private static final long TICKS_PER_SUMMARY = Timings.PEER_HEARTBEAT_MS / Timings.STRIPE_TICK_MS;
   private static final long TICKS_PER_REPORT = Timings.REPORT_BATCH_MS / Timings.STRIPE_TICK_MS;
   private static final int TICKS_PER_SWEEP = 160;
@@ -120,7 +121,7 @@ final class Stripe implements PeerChannels.Listener {
     roles = new Roles(context, logs, replicas, folds, reports, channels);
     shipping = new SnapshotShipping(context, replicas, channels, roles::onSnapshot);
     replication = new Replication(context, logs, replicas, folds, channels);
-    reconfirmer = new Reconfirmer(context, logs, replicas, replication.replay);
+    reconfirmer = new Reconfirmer(context, logs, replicas, replication);
     repair = new Repair(context, logs, replicas, replication.copy, channels);
     repairServer = new RepairServer(context, logs, replicas, channels);
     summaries = new Summaries(context, replicas, channels, repair);
@@ -309,6 +310,10 @@ final class Stripe implements PeerChannels.Listener {
   /** All that the polled links have brought shares one sync, and one message to each peer. */
   private void afterPolling() {
     replication.tick();
+    if (ticks % TICKS_PER_ROUND == 0) {
+      replication.endRound();
+      eraser.tick();
+    }
     channels.tick();
     roles.tick(ticks % TICKS_PER_SUMMARY == 0, sessions.lagMs());
     if (ticks % TICKS_PER_SUMMARY == 0) {
@@ -322,7 +327,6 @@ final class Stripe implements PeerChannels.Listener {
     folds.tick();
     checkpointer.tick();
     shipping.tick();
-    eraser.tick();
     reports.tick();
     context.scheduler().tick();
     if (reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {

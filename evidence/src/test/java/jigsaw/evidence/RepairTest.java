@@ -189,7 +189,8 @@ class RepairTest {
   @Test
   void aRestartedPeerAnswersNoRollCallBeforeItHasConfirmedItsDisk() {
     world.network().dropIf((from, to, topic, message) -> to == 2);
-    EventBatch batch = cluster.emission(0, 1, 1);
+    // Only its newest events can be confirmed without the replay stream.
+    EventBatch batch = TestCluster.positions(0, 1, 100);
     cluster.store(0, batch);
     cluster.node(0).restart();
     cluster.node(1).restart();

@@ -8,8 +8,11 @@ import java.util.stream.IntStream;
 import jigsaw.core.log.EventBatch;
 import jigsaw.evidence.context.Counters;
 import jigsaw.host.sim.World;
+import jigsaw.wire.Timings;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the streams between replicas cost, and how they get over losses. Node 0 is the primary. */
 class ReplicationTest {
@@ -46,6 +49,41 @@ class ReplicationTest {
     world.runFor(100);
     assertThat(cluster.counter(1, Counters.Name.EVENTS_DURABLE)).isEqualTo(101);
     assertThat(cluster.counter(1, Counters.Name.EVENTS_REPAIRED)).isZero();
+  }
+
+  @Test
+  void aRoundOfRoutineEventsTakesOneSyncOnEachReplicaAndNoProbe() {
+    TestLink link = cluster.connect(0, 0);
+    world.runFor(100);
+    List<Long> before = syncs();
+    int rounds = 10;
+
+    for (long seq = 1; seq <= rounds * Timings.STRIPE_ROUND_MS; seq++) {
+      link.send(positions(0, seq, seq));
+      world.runFor(1);
+    }
+
+    // A few more make the journal and the checkpoint.
+    for (int node = 0; node < 3; node++) {
+      assertThat(syncs().get(node) - before.get(node)).isBetween(rounds - 2L, rounds + 6L);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 5", "1, 30", "2, 30"})
+  void aRoutineEventIsDurableSoonAfterItsRoundThoughEitherPartnerHangs(int paused, long mostMs) {
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).disk().syncTime(300, 301));
+    TestLink link = cluster.connect(0, 0);
+    for (long seq = 1; seq <= 8; seq++) {
+      world.runFor(200 + 7 * seq);
+      long synced = syncs().getFirst();
+      cluster.node(paused).pause();
+      link.send(positions(0, seq, seq));
+      cluster.await(() -> syncs().getFirst() > synced, Timings.STRIPE_ROUND_MS + 5);
+      world.runFor(mostMs);
+      assertThat(cluster.counter(0, Counters.Name.EVENTS_DURABLE)).isEqualTo(seq);
+      cluster.node(paused).resume();
+    }
   }
 
   private List<Long> syncs() {

@@ -110,7 +110,7 @@ class SquadFuzzTest {
     RangeSet some = RangeSet.of(3, 900);
     EntryRanges held = new EntryRanges(some, some);
     ByteWriter out = new ByteWriter();
-    new PeerMessage.Append(1, 0, 2, 3, 4, 3, true, false, new byte[9], 9).write(out);
+    new PeerMessage.Append(1, 0, 2, 3, 4, 3, true, false, new byte[9], 0, 9).write(out);
     new PeerMessage.Ack(1, 4, true, some, Map.of(3L, some)).write(out);
     new PeerMessage.Rewind(1, 0, 2).write(out);
     new PeerMessage.Fetch(1, List.of(new PeerMessage.Want(0, held)), 4096).write(out);

@@ -147,9 +147,13 @@ public final class StoredLogs {
       }
       return;
     }
+    // An honest agent repeats the same bytes, so only another account is ever decoded.
+    if (stored.hasSameBytesAs(other)) {
+      return;
+    }
     List<Event> own = stored.events().events();
     List<Event> others = other.events().events();
-    for (int i = own.equals(others) ? own.size() : 0; i < own.size(); i++) {
+    for (int i = 0; i < own.size(); i++) {
       if (!own.get(i).equals(others.get(i))) {
         differing.add(stored.first() + i, stored.first() + i);
       }

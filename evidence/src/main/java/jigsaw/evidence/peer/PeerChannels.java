@@ -66,7 +66,6 @@ public final class PeerChannels {
   private final StripeContext stripe;
   private final List<String> topics = new ArrayList<>();
   private final Map<Integer, Channel> channels = new TreeMap<>();
-  private final ByteWriter encoded = new ByteWriter();
   private final Coalesced flush;
   private long placementVersion;
   private long interruptedMs = Long.MIN_VALUE / 2;
@@ -132,19 +131,19 @@ public final class PeerChannels {
   }
 
   public void send(Peer peer, Priority priority, PeerMessage message) {
-    send(List.of(peer), priority, message);
+    Channel channel = channels.get(peer.node);
+    if (channel != null) {
+      ByteWriter out = channel.open(priority);
+      message.write(out);
+      if (out.size() >= DATAGRAM_BYTES) {
+        channel.flush(priority.ordinal());
+      }
+    }
   }
 
   public void send(List<Peer> peers, Priority priority, PeerMessage message) {
-    encoded.clear();
-    message.write(encoded);
     for (Peer peer : peers) {
-      Channel channel = channels.get(peer.node);
-      if (channel != null
-          && channel.open(priority).raw(encoded.array(), 0, encoded.size()).size()
-              >= DATAGRAM_BYTES) {
-        channel.flush(priority.ordinal());
-      }
+      send(peer, priority, message);
     }
   }
 

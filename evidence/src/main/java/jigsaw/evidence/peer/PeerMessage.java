@@ -72,7 +72,8 @@ public sealed interface PeerMessage {
    * @param answered the sender wants no answer for earlier entries
    * @param synced the sender has synced all earlier entries
    * @param prompt sync at once
-   * @param probe answer at once
+   * @param probe answer at once, and sync whatever waits
+   * @param records shared with the datagram that it came in
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Append(
@@ -85,17 +86,20 @@ public sealed interface PeerMessage {
       boolean prompt,
       boolean probe,
       byte[] records,
+      int offset,
       int length)
       implements PeerMessage {
     @Override
     public void write(ByteWriter out) {
-      out.u8(0).int64(streamId).varint(length).raw(records, 0, length).varint(attempt);
+      out.u8(0).int64(streamId).varint(length).raw(records, offset, length).varint(attempt);
       out.varint(answered).varint(from).varint(through).varint(synced).bool(prompt).bool(probe);
     }
 
     private static Append read(ByteReader in) {
       long streamId = in.int64();
-      byte[] records = in.blob();
+      int length = in.count();
+      int offset = in.position();
+      in.skip(length);
       return new Append(
           streamId,
           in.varint(),
@@ -105,8 +109,9 @@ public sealed interface PeerMessage {
           in.varint(),
           in.bool(),
           in.bool(),
-          records,
-          records.length);
+          in.array(),
+          offset,
+          length);
     }
   }
 

@@ -300,7 +300,9 @@ public final class Reconciler {
   }
 
   public void tick() {
-    new LinkedHashMap<>(barriers).forEach(this::check);
+    if (!barriers.isEmpty()) {
+      new LinkedHashMap<>(barriers).forEach(this::check);
+    }
   }
 
   private void check(long id, Barrier barrier) {

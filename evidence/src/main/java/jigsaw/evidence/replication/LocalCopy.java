@@ -178,7 +178,7 @@ public final class LocalCopy {
       return false;
     }
     stripe.count(Counters.Name.EVENTS_DURABLE, block.log() == LogKind.EVENTS ? block.count() : 0);
-    agent.durable().of(block.log()).add(block.first(), block.last());
+    addDurable(agent, block.log(), block.first(), block.last());
     folds.onDurableWithNoFold();
     agent.noteGrowth(sender);
     return true;
@@ -192,9 +192,19 @@ public final class LocalCopy {
     long known = durable.intersects(first, last) ? durable.within(first, last).size() : 0;
     if (known < batch.count()) {
       stripe.count(Counters.Name.EVENTS_DURABLE, batch.isMarker() ? 0 : batch.count() - known);
-      durable.add(first, last);
+      addDurable(agent, batch.log(), first, last);
       folds.onDurable(agent.squad, batch, urgent);
       agent.noteGrowth(sender);
+    }
+  }
+
+  private void addDurable(AgentReplica agent, LogKind log, long first, long last) {
+    RangeSet durable = agent.durable().of(log);
+    durable.add(first, last);
+    // With two accounts, a damaged journal could put the note beside the wrong one.
+    if (!agent.isContested()) {
+      // Noting the whole range makes up for the notes in journals that are gone.
+      logs.store().noteDurable(agent.index, log, durable.startOfRangeWith(first), last);
     }
   }
 

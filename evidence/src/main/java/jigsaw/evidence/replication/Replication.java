@@ -78,17 +78,26 @@ public final class Replication {
     close(new Source(peer, Priority.REPLAY));
   }
 
-  /** All the streams share one sync, and one message to each peer. */
+  /** Looks for partners and senders that are late. It syncs and sends nothing while none is. */
   public void tick() {
     live.tick();
     replay.tick();
     receivers.values().forEach(StreamReceiver::tick);
   }
 
+  /** All that has gathered, in any stream, shares one sync and one message to each peer. */
+  public void endRound() {
+    live.endRound();
+    replay.endRound();
+    receivers.values().forEach(StreamReceiver::syncAndAcknowledge);
+  }
+
   public boolean isBusyWithReplay() {
-    return replay.unfinishedBytes() > 0
-        || receivers.entrySet().stream()
-            .anyMatch(e -> e.getKey().priority == Priority.REPLAY && e.getValue().isBusy());
+    boolean busy = replay.unfinishedBytes() > 0;
+    for (Map.Entry<Source, StreamReceiver> from : receivers.entrySet()) {
+      busy |= from.getKey().priority == Priority.REPLAY && from.getValue().isBusy();
+    }
+    return busy;
   }
 
   private void close(Source source) {

@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * durable. Nothing waits for the second partner.
  *
  * <p>An urgent batch goes to one partner while it is synced here, so the two syncs overlap. The
- * others are synced with the next tick and then sent together, which takes fewer messages.
+ * others are synced at the end of the round and then sent as one block, which takes fewer messages.
+ * Either way one partner syncs at once. The other does so with its own round, unless the first is
+ * late.
  */
 public final class ReplicationStream {
   /**
@@ -58,7 +60,11 @@ public final class ReplicationStream {
   private final Coalesced syncAndSend;
   private final Scheduler.Job settleStep = this::settleStep;
   private long synced;
-  private long endAtLastTick;
+  private long endOfLastRound;
+
+  /** The end of the latest round that has been sent, until a tick has seen it answered. */
+  private long watchedUntil;
+
   private long unfinishedBytes;
   private int unfinishedUrgent;
 
@@ -69,7 +75,7 @@ public final class ReplicationStream {
   private Loop.@Nullable Timer hedge;
   private long hedgeMs;
 
-  /** The peer that last made an urgent batch durable, and so is likely the quickest. */
+  /** The peer that last made a batch durable, and so is likely the quickest. */
   private @Nullable Peer quickest;
 
   ReplicationStream(
@@ -122,6 +128,8 @@ public final class ReplicationStream {
       awaitedUntil = agent.squad.isActive() ? buffer.end() : awaitedUntil;
       senderTo(promptPartner(agent.squad)).hurry(buffer.end());
       syncAndSend.request();
+    } else {
+      senderTo(promptPartner(agent.squad)).hurryWithTheRound();
     }
     return entry;
   }
@@ -131,12 +139,18 @@ public final class ReplicationStream {
    */
   private Peer promptPartner(SquadReplica squad) {
     Peer primary = squad.primary();
-    if (primary != null && squad.partners().contains(primary)) {
+    List<Peer> partners = squad.partners();
+    if (primary != null && isHeardAmong(primary, partners)) {
       return primary;
     }
-    return quickest != null && squad.partners().contains(quickest)
-        ? quickest
-        : squad.partners().getFirst();
+    if (quickest != null && isHeardAmong(quickest, partners)) {
+      return quickest;
+    }
+    return partners.getFirst().isSilent() ? partners.getLast() : partners.getFirst();
+  }
+
+  private static boolean isHeardAmong(Peer peer, List<Peer> partners) {
+    return !peer.isSilent() && partners.contains(peer);
   }
 
   private void hurryAll() {
@@ -175,13 +189,19 @@ public final class ReplicationStream {
     send();
   }
 
-  private void syncThenSend() {
+  /** Syncs what has gathered, and then sends it. */
+  void endRound() {
     long end = buffer.end();
-    endAtLastTick = end;
+    if (end == endOfLastRound) {
+      return;
+    }
+    endOfLastRound = end;
+    senders.forEach(sender -> sender.endRound(end));
     logs.store()
         .sync(
             () -> {
-              senders.forEach(sender -> sender.release(end));
+              senders.forEach(sender -> sender.releaseRound(end));
+              watchedUntil = end;
               onSynced(end);
             });
   }
@@ -191,7 +211,7 @@ public final class ReplicationStream {
     for (long position = Math.max(synced, buffer.start()); position < end; position++) {
       buffer.at(position).syncedMs = nowMs;
     }
-    synced = end;
+    synced = Math.max(synced, end);
     send();
   }
 
@@ -270,7 +290,7 @@ public final class ReplicationStream {
     if (squad.partners().contains(peer) && !ack.declined().contains(position)) {
       RangeSet refused = ack.refusedAt(position);
       if (refused == null && entry.contradicted == null) {
-        quickest = entry.urgent ? peer : quickest;
+        quickest = peer;
         finish(entry, confirm(entry, batch));
         return batch.count();
       }
@@ -381,10 +401,15 @@ public final class ReplicationStream {
     }
   }
 
-  /** Sends what has gathered, probes partners that owe an answer, and leaves behind the slowest. */
+  /** Turns to the other partners if one is late, probes them, and leaves behind the slowest. */
   void tick() {
-    if (endAtLastTick < buffer.end()) {
-      syncThenSend();
+    if (buffer.start() == buffer.end() && senders.stream().noneMatch(StreamSender::isPaused)) {
+      return;
+    }
+    long roundEnd = watchedUntil;
+    watchedUntil = 0;
+    if (senders.stream().anyMatch(sender -> sender.owesPromptAnswerBefore(roundEnd))) {
+      senders.forEach(sender -> sender.hurry(roundEnd));
     }
     long nowMs = stripe.nowMs();
     for (StreamSender sender : senders) {

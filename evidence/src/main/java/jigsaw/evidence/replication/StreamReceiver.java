@@ -33,7 +33,7 @@ final class StreamReceiver {
     final PeerMessage.Append append;
 
     /** By record, its agent once it is stored, or null if it was declined. */
-    final List<@Nullable AgentReplica> agents = new ArrayList<>();
+    final List<@Nullable AgentReplica> agents;
 
     boolean hurried;
     boolean synced;
@@ -41,11 +41,12 @@ final class StreamReceiver {
 
     PendingBlock(PeerMessage.Append append) {
       this.append = append;
+      agents = new ArrayList<>(Math.clamp(append.through() - append.from(), 0, append.length()));
       hurried = append.prompt();
     }
 
     ByteReader records() {
-      return new ByteReader(append.records(), 0, append.length());
+      return new ByteReader(append.records(), append.offset(), append.length());
     }
   }
 
@@ -58,7 +59,7 @@ final class StreamReceiver {
   private final PeerChannels channels;
   private final Peer peer;
   private final EncodedBatch view = new EncodedBatch();
-  private final int[] agents = new int[256];
+  private final int[] agents = new int[1024];
 
   /** The blocks that wait for a sync, here or at the sender. The sender's window bounds them. */
   private final Deque<PendingBlock> unsynced = new ArrayDeque<>();
@@ -115,7 +116,8 @@ final class StreamReceiver {
       stripe.scheduler().run(priority, () -> store(block));
     }
     PendingBlock latest = unsynced.peekLast();
-    if (append.prompt() && latest != null && !latest.hurried) {
+    // A sender of 0.7.0 asks no partner to sync a routine block at once, but soon probes.
+    if ((append.prompt() || append.probe()) && latest != null && !latest.hurried) {
       latest.hurried = true;
       if (!latest.synced) {
         logs.sync(priority, () -> {});
@@ -229,11 +231,8 @@ final class StreamReceiver {
         new PeerMessage.Ack(streamId, answered, !isBusy(), declined, conflicts));
   }
 
-  /**
-   * Syncs and acknowledges the blocks that nobody waits for. If the sender has fallen silent, this
-   * replica must find its own second copy for those that are left.
-   */
-  void tick() {
+  /** Syncs and acknowledges the blocks that nobody waits for. */
+  void syncAndAcknowledge() {
     if (acknowledged < answered || (!unsynced.isEmpty() && !unsynced.getLast().synced)) {
       logs.store()
           .sync(
@@ -243,6 +242,10 @@ final class StreamReceiver {
                 }
               });
     }
+  }
+
+  /** If the sender has fallen silent, this replica must find its own second copy for its blocks. */
+  void tick() {
     if (!unsynced.isEmpty()
         && stripe.nowMs() - heardMs
             > (priority == Priority.LIVE ? Timings.STREAM_SILENCE_MS : REPLAY_SILENCE_MS)) {

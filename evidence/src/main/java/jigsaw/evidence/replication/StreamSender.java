@@ -49,6 +49,18 @@ final class StreamSender {
   /** The peer is to sync at once until it has answered up to here. */
   private long promptUntil;
 
+  /** How far the peer has been told so. */
+  private long toldPrompt;
+
+  /** Whether it is the partner that syncs at once for some routine entry of the open round. */
+  private boolean promptInRound;
+
+  /** The end of the latest round of which that was true. */
+  private long promptRoundEnd;
+
+  /** Since when it has owed an answer without a break. */
+  private long owingSinceMs;
+
   /** How far the peer has been told that this node has synced. */
   private long toldSynced;
 
@@ -75,15 +87,38 @@ final class StreamSender {
     due = buffer.end();
   }
 
-  /** Lets the entries before the position go with the next {@link #send}. */
-  void release(long position) {
+  /** Lets the entries before the position go with the next {@link #send}, to be synced at once. */
+  void hurry(long position) {
     due = Math.max(due, position);
+    promptUntil = Math.max(promptUntil, position);
   }
 
-  /** As {@link #release}, and has the peer sync them at once. */
-  void hurry(long position) {
-    release(position);
-    promptUntil = position;
+  /** Has the peer sync the open round at once, when that is sent. */
+  void hurryWithTheRound() {
+    promptInRound = true;
+  }
+
+  void endRound(long end) {
+    promptRoundEnd = promptInRound ? end : promptRoundEnd;
+    promptInRound = false;
+  }
+
+  /** Lets a round that is synced here go with the next {@link #send}. */
+  void releaseRound(long end) {
+    due = Math.max(due, end);
+    hurry(Math.min(end, promptRoundEnd));
+  }
+
+  boolean owesPromptAnswerBefore(long position) {
+    return acknowledged() < Math.min(position, promptUntil);
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  private long acknowledged() {
+    return ack == null ? answered : Math.max(answered, ack.through());
   }
 
   /** Sends what is due, and tells the peer if what it has been sent is now synced here. */
@@ -91,6 +126,7 @@ final class StreamSender {
     sent = Math.max(sent, answered);
     while (!paused && sent < due && buffer.bytesBetween(answered, sent) < WINDOW_BYTES) {
       long from = sent;
+      owingSinceMs = acknowledged() < from ? owingSinceMs : stripe.nowMs();
       fillBlock();
       if (block.size() == 0 && from == answered) {
         answered = sent;
@@ -98,7 +134,8 @@ final class StreamSender {
         append(from, synced, false);
       }
     }
-    if (Math.max(toldSynced, answered) < Math.min(synced, sent)) {
+    if (Math.max(toldSynced, answered) < Math.min(synced, sent)
+        || Math.max(toldPrompt, acknowledged()) < Math.min(promptUntil, sent)) {
       block.clear();
       append(sent, synced, false);
     }
@@ -109,7 +146,13 @@ final class StreamSender {
    */
   void probe(long synced, long nowMs) {
     sent = Math.max(sent, answered);
+    boolean mayAwaitItsRound =
+        !paused
+            && acknowledged() >= promptUntil
+            && nowMs - Math.max(progressMs, owingSinceMs)
+                < Timings.STRIPE_ROUND_MS + Timings.STREAM_PROBE_MS;
     if ((paused || answered < sent)
+        && !mayAwaitItsRound
         && nowMs - Math.max(progressMs, probedMs) >= Timings.STREAM_PROBE_MS) {
       probedMs = nowMs;
       block.clear();
@@ -124,7 +167,7 @@ final class StreamSender {
   void onAck(PeerMessage.Ack next) {
     repliedMs = stripe.nowMs();
     paused &= !next.idle();
-    if (next.through() > (ack == null ? answered : Math.max(answered, ack.through()))) {
+    if (next.through() > acknowledged()) {
       ack = next;
       progressMs = stripe.nowMs();
     }
@@ -161,6 +204,7 @@ final class StreamSender {
 
   private void append(long from, long synced, boolean probe) {
     toldSynced = synced;
+    toldPrompt = promptUntil;
     channels.send(
         peer,
         priority,
@@ -171,9 +215,10 @@ final class StreamSender {
             from,
             sent,
             synced,
-            answered < promptUntil,
+            acknowledged() < promptUntil,
             probe,
             block.array(),
+            0,
             block.size()));
   }
 }

@@ -59,11 +59,15 @@ public final class AgentReplica {
   public final ClockOffset clockOffset = new ClockOffset();
   final Map<AgentProblem.Cause, AgentProblem> problems = new TreeMap<>();
 
-  /** Takes what a checkpoint says was durable. All else that the store holds is unconfirmed. */
+  /**
+   * Takes what a checkpoint or the journal says was durable. All else that the store holds is
+   * unconfirmed.
+   */
   AgentReplica(int index, SquadReplica squad, EntryRanges durable, StoredLogs logs) {
     this.index = index;
     this.squad = squad;
-    this.durable = durable;
+    this.durable = logs.store().takeNotedAsDurable(index);
+    this.durable.addAll(durable);
     followStore(logs);
     unconfirmed = logs.held(index).minus(this.durable);
   }

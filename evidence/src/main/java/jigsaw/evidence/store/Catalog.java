@@ -5,26 +5,24 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogKind;
 import jigsaw.evidence.store.format.Block;
 import jigsaw.evidence.store.format.ByAgent;
 import jigsaw.evidence.store.format.HeldRanges;
 import jigsaw.evidence.store.format.IndexFile;
 import jigsaw.evidence.store.format.IndexRanges;
-import jigsaw.evidence.store.format.OpenBlock;
 import jigsaw.evidence.store.format.StoredBlock;
 import jigsaw.host.Disk;
 import org.jspecify.annotations.Nullable;
 
 /** Finds an agent's blocks, in memory and on disk. It belongs to the loop. */
 final class Catalog {
-  private static final int FEW_BLOCKS = 64;
-
   private final Conflicts conflicts;
   private List<IndexFile> indexes;
   private Generation active;
   private @Nullable Generation compacting;
-  private @Nullable Generation spent;
+  private ByAgent<EntryRanges> latelyWritten = new ByAgent<>(EntryRanges::none);
 
   Catalog(List<IndexFile> indexes, Generation active, Conflicts conflicts) {
     this.indexes = indexes;
@@ -43,19 +41,17 @@ final class Catalog {
   /** Starts the next generation. The last one stays readable until {@link #compacted}. */
   void rotate(long nowMs) {
     compacting = active;
-    long next = active.number() + 1;
-    active = spent == null ? new Generation(next, nowMs) : spent.reuseFor(next, nowMs);
-    spent = null;
+    active = active.next(nowMs);
   }
 
   void readFrom(List<IndexFile> newIndexes) {
     indexes = newIndexes;
   }
 
-  void compacted(List<IndexFile> newIndexes) {
-    spent = compacting;
+  void compacted(Compactor.Result stored) {
     compacting = null;
-    indexes = newIndexes;
+    indexes = stored.indexes();
+    latelyWritten = stored.latelyWritten();
   }
 
   /** Whether there is any block of the agent, even an unreadable one. It reads no file. */
@@ -69,14 +65,11 @@ final class Catalog {
     return indexes;
   }
 
-  /**
-   * Whether the entry is in memory, or in the segment that was written last. A log with many holes
-   * there would look through them all for each read, so it counts as old.
-   */
+  /** Whether the entry is in memory, or was written so lately that the system has it cached. */
   boolean isRecent(int agent, LogKind log, long number) {
-    Predicate<Block> lacks = block -> !block.overlaps(log, number, number);
-    List<OpenBlock> last = spent == null ? List.of() : spent.blocksOf(agent);
-    return !visitOpen(agent, lacks) || (last.size() <= FEW_BLOCKS && !visitAll(last, lacks));
+    EntryRanges written = latelyWritten.find(agent);
+    return (written != null && written.of(log).contains(number))
+        || !visitOpen(agent, block -> !block.overlaps(log, number, number));
   }
 
   /** Whether any block of the agent may supersede an older one. */

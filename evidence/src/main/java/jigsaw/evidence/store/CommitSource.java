@@ -1,6 +1,7 @@
 package jigsaw.evidence.store;
 
 import java.util.function.Consumer;
+import jigsaw.core.log.LogKind;
 import jigsaw.evidence.store.format.EncodedBatch;
 import jigsaw.evidence.store.format.JournalFrame;
 import jigsaw.evidence.store.format.JournalWriter;
@@ -38,6 +39,10 @@ final class CommitSource implements GroupCommit.Source {
   void add(EncodedBatch batch, boolean supersedes, boolean continues) {
     filling.add(batch, supersedes);
     catalog.active().add(batch, supersedes, continues);
+  }
+
+  void noteDurable(int agent, LogKind log, long first, long last) {
+    filling.noteDurable(agent, log, first, last);
   }
 
   /** The next commit ends the present generation. Returns false if that holds nothing. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.RangeSet;
 import jigsaw.evidence.store.format.ByAgent;
 import jigsaw.evidence.store.format.FileName;
@@ -22,6 +23,16 @@ final class Compactor {
 
   /** Some hours at the standard load. Wider indexes would make one merge long. */
   private static final int MAX_INDEX_GENERATIONS = 512;
+
+  /** A log with more blocks in a segment has many holes, and each read looks through them all. */
+  private static final int FEW_BLOCKS = 64;
+
+  /**
+   * What the loop reads from after a compaction.
+   *
+   * @param latelyWritten the entries of the latest segment that are quick to read
+   */
+  record Result(List<IndexFile> indexes, ByAgent<EntryRanges> latelyWritten) {}
 
   private final Disk disk;
   private final List<IndexFile> indexes = new ArrayList<>();
@@ -62,8 +73,12 @@ final class Compactor {
     return indexes.isEmpty() ? 0 : indexes.getLast().lastGeneration();
   }
 
-  /** The generation is durable without its journal on return. */
-  void compact(Generation generation, long endedMs) {
+  /**
+   * The generation is durable without its journal on return.
+   *
+   * @return its entries that are quick to read
+   */
+  ByAgent<EntryRanges> compact(Generation generation, long endedMs) {
     long number = generation.number();
     int[] agents =
         IntStream.concat(
@@ -73,13 +88,18 @@ final class Compactor {
             .distinct()
             .toArray();
     ByAgent<List<StoredBlock>> stored = new ByAgent<>(ArrayList::new);
+    ByAgent<EntryRanges> latelyWritten = new ByAgent<>(EntryRanges::none);
     try (DiskFile file = disk.open(FileName.segment(number).toString())) {
       SegmentWriter segment = new SegmentWriter(file, number, generation.startedMs(), endedMs);
       // They come first, so that they replace no account that was appended after they were taken.
       generation.shipped().forEach(block -> stored.get(block.agent()).add(segment.add(block)));
       for (int agent : generation.agents()) {
-        for (OpenBlock block : generation.buildBlocksOf(agent)) {
+        List<OpenBlock> blocks = generation.buildBlocksOf(agent);
+        for (OpenBlock block : blocks) {
           stored.get(agent).add(segment.add(agent, block));
+          if (blocks.size() <= FEW_BLOCKS) {
+            latelyWritten.get(agent).of(block.log()).add(block.first(), block.last());
+          }
         }
       }
       segment.finish();
@@ -88,6 +108,7 @@ final class Compactor {
     disk.syncFolder();
     segments.add(number, number);
     indexes.add(IndexFile.write(disk, number, number, agents, stored::get));
+    return latelyWritten;
   }
 
   /** Merges while the newest indexes are alike in width, and returns those that are replaced. */

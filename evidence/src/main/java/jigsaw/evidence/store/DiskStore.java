@@ -1,9 +1,11 @@
 package jigsaw.evidence.store;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.LogBase;
@@ -43,6 +45,8 @@ public final class DiskStore implements EvidenceStore {
   private final Loop loop;
   private final Loop journalWorker;
   private final ByAgent<HeldRanges> entryRanges = new ByAgent<>(HeldRanges::new);
+  private final ByAgent<EntryRanges> journaledAsDurable;
+  private final int generationBytes;
   private final Conflicts conflicts;
   private final Catalog catalog;
   private final JournalWriter journal;
@@ -70,7 +74,10 @@ public final class DiskStore implements EvidenceStore {
 
   private DiskStore(Host host, Loop loop, String folder, StoreSettings settings) {
     Disk disk = host.disk(folder);
-    Compactor compactor = Recovery.recover(disk, SegmentAges.stamp(host.clock()));
+    Recovery recovery = new Recovery(disk, SegmentAges.stamp(host.clock()));
+    Compactor compactor = recovery.compactor;
+    journaledAsDurable = recovery.durable;
+    generationBytes = settings.generationBytes();
     long nextGeneration = compactor.lastGeneration() + 1;
     RandomGenerator random = host.newRandom();
     Scrubber scrubber = new Scrubber(disk, random.nextLong(nextGeneration));
@@ -146,6 +153,16 @@ public final class DiskStore implements EvidenceStore {
     if (!heldWindows(marker.agent()).contains(marker.window())) {
       put(marker, false);
     }
+  }
+
+  @Override
+  public void noteDurable(int agent, LogKind log, long first, long last) {
+    source.noteDurable(agent, log, first, last);
+  }
+
+  @Override
+  public EntryRanges takeNotedAsDurable(int agent) {
+    return Objects.requireNonNullElseGet(journaledAsDurable.remove(agent), EntryRanges::none);
   }
 
   @Override
@@ -425,12 +442,12 @@ public final class DiskStore implements EvidenceStore {
     catalog.rotate(loop.wallMs());
     maintenance.compact(
         full,
-        indexes -> {
-          catalog.compacted(indexes);
+        result -> {
+          catalog.compacted(result);
+          full.release(generationBytes);
           excerpts.forget();
           journal.release(full.number());
           commits.resume();
-          full.shipped().clear();
           shipping.compacted(full.number());
         });
   }

@@ -2,8 +2,10 @@ package jigsaw.evidence.store;
 
 import java.util.List;
 import java.util.function.Consumer;
+import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.log.LogKind;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.evidence.store.format.EncodedBatch;
@@ -24,6 +26,15 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
 
   /** Stores the marker, unless one is held for its window. */
   void append(Marker marker);
+
+  /**
+   * Notes that these held entries are synced here and on another machine, so that a restart need
+   * not confirm them again. The note goes with the next commit and starts none. It may be lost.
+   */
+  void noteDurable(int agent, LogKind log, long first, long last);
+
+  /** What recovery has found noted as durable for the agent. Only the first call gets it. */
+  EntryRanges takeNotedAsDurable(int agent);
 
   /** Stores the events in place of any held under their numbers. What differed is kept as proof. */
   void supersede(EventBatch durable);

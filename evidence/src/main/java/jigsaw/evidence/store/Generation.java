@@ -1,41 +1,28 @@
 package jigsaw.evidence.store;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
-import java.util.stream.IntStream;
-import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.evidence.store.format.AgentBlocks;
+import jigsaw.evidence.store.format.BatchPages;
 import jigsaw.evidence.store.format.ByAgent;
 import jigsaw.evidence.store.format.EncodedBatch;
-import jigsaw.evidence.store.format.JournalFrame;
 import jigsaw.evidence.store.format.OpenBlock;
 
-/**
- * All that went into one journal file, in its order of arrival. Each batch points back to its
- * agent's previous one, so adding is a copy, and an agent's blocks are built only for a read or for
- * the segment. Once handed to compaction it never changes.
- */
-final class Generation implements JournalFrame.Records {
+/** All that went into one journal file. Once handed to compaction it never changes. */
+final class Generation {
   /** What a block costs beyond its entries, so that scattered input stays bounded. */
   private static final int BLOCK_OVERHEAD_BYTES = 128;
 
   private final long number;
   private final long startedMs;
 
-  /** For each batch, whether it supersedes, and its record. */
-  private final ByteWriter batches;
+  /** Shared by all the generations of a store, so that memory is not given up and taken again. */
+  private final Deque<ByteWriter> freePages;
 
-  // Batches are numbered from 1. Their links lie apart from their bytes, so that following them
-  // does not wait for one cache miss after another.
-  private int[] offsets;
-  private int[] previousOfAgent;
-  private int count;
-
-  /** By agent, the number of its latest batch, or 0. */
-  private int[] latest = {};
-
+  private final BatchPages batches;
   private final ByAgent<AgentBlocks> read = new ByAgent<>(AgentBlocks::new);
 
   /** Blocks from peers, which are in no journal. They count only once the segment has them. */
@@ -44,45 +31,31 @@ final class Generation implements JournalFrame.Records {
   private long overheadBytes;
 
   Generation(long number, long startedMs) {
-    this(number, startedMs, new ByteWriter(), new int[16], new int[16]);
+    this(number, startedMs, new ArrayDeque<>());
   }
 
-  private Generation(long number, long startedMs, ByteWriter bytes, int[] offsets, int[] links) {
+  private Generation(long number, long startedMs, Deque<ByteWriter> freePages) {
     this.number = number;
     this.startedMs = startedMs;
-    this.batches = bytes;
-    this.offsets = offsets;
-    this.previousOfAgent = links;
+    this.freePages = freePages;
+    batches = new BatchPages(freePages);
   }
 
-  /** A new generation in the memory of this one, which nobody may read any more. */
-  Generation reuseFor(long nextNumber, long nowMs) {
-    batches.clear();
-    return new Generation(nextNumber, nowMs, batches, offsets, previousOfAgent);
+  Generation next(long nowMs) {
+    return new Generation(number + 1, nowMs, freePages);
   }
 
-  @Override
-  public void add(EncodedBatch batch, boolean supersedes) {
-    add(batch, supersedes, false);
+  /** Leaves up to that much of its memory to later generations. Nobody may read it any more. */
+  void release(long mostBytes) {
+    batches.release(mostBytes);
   }
 
   /** Adds a batch, which {@code continues} its log if the entry before it is held. */
   void add(EncodedBatch batch, boolean supersedes, boolean continues) {
-    int agent = batch.agent();
-    if (supersedes || !continues || !has(agent)) {
+    if (supersedes || !continues || !has(batch.agent())) {
       overheadBytes += BLOCK_OVERHEAD_BYTES;
     }
-    if (agent >= latest.length) {
-      latest = Arrays.copyOf(latest, 2 * agent + 1);
-    }
-    if (++count == offsets.length) {
-      offsets = Arrays.copyOf(offsets, 2 * count);
-      previousOfAgent = Arrays.copyOf(previousOfAgent, 2 * count);
-    }
-    offsets[count] = batches.size();
-    previousOfAgent[count] = latest[agent];
-    latest[agent] = count;
-    batch.writeRecord(batches.bool(supersedes));
+    batches.add(batch, supersedes);
   }
 
   void addShipped(List<ShippedBlock> blocks) {
@@ -96,7 +69,7 @@ final class Generation implements JournalFrame.Records {
 
   /** Bounds both its journal's size and its memory. */
   long weightBytes() {
-    return batches.size() + overheadBytes;
+    return batches.bytes() + overheadBytes;
   }
 
   long number() {
@@ -108,41 +81,20 @@ final class Generation implements JournalFrame.Records {
   }
 
   int[] agents() {
-    return IntStream.range(0, latest.length).filter(this::has).toArray();
+    return batches.agents();
   }
 
   /** The agent's blocks, oldest first, kept for the next read. Only for the loop. */
   List<OpenBlock> blocksOf(int agent) {
-    return has(agent) ? complete(read.get(agent), agent) : List.of();
+    return has(agent) ? batches.complete(read.get(agent), agent) : List.of();
   }
 
   /** The same blocks built afresh, which another thread may do during compaction. */
   List<OpenBlock> buildBlocksOf(int agent) {
-    return complete(new AgentBlocks(), agent);
+    return batches.complete(new AgentBlocks(), agent);
   }
 
   boolean has(int agent) {
-    return agent < latest.length && latest[agent] > 0;
-  }
-
-  private List<OpenBlock> complete(AgentBlocks known, int agent) {
-    int missing = 0;
-    for (int at = latest[agent]; at > known.latestBatch; at = previousOfAgent[at]) {
-      missing++;
-    }
-    byte[] bytes = batches.array();
-    int[] starts = new int[missing];
-    boolean[] supersedes = new boolean[missing];
-    for (int i = missing - 1, at = latest[agent]; i >= 0; i--, at = previousOfAgent[at]) {
-      starts[i] = offsets[at] + 1;
-      // Reading all the flags first fetches the batches into the cache side by side.
-      supersedes[i] = bytes[offsets[at]] != 0;
-    }
-    for (int i = 0; i < missing; i++) {
-      ByteReader in = new ByteReader(bytes, starts[i], batches.size() - starts[i]);
-      known.add(new EncodedBatch().readRecord(bytes, in), supersedes[i]);
-    }
-    known.latestBatch = latest[agent];
-    return known.blocks;
+    return batches.has(agent);
   }
 }

@@ -3,6 +3,8 @@ package jigsaw.evidence.store;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import jigsaw.core.log.EntryRanges;
+import jigsaw.evidence.store.format.ByAgent;
 import jigsaw.evidence.store.format.IndexFile;
 import jigsaw.evidence.store.format.IndexRanges;
 import jigsaw.host.Disk;
@@ -41,21 +43,21 @@ final class Maintenance {
   }
 
   /** Once the generation is in a segment, gives the loop the indexes to read from then on. */
-  void compact(Generation generation, Consumer<List<IndexFile>> done) {
+  void compact(Generation generation, Consumer<Compactor.Result> done) {
     long endedMs = SegmentAges.stamp(clock);
     worker.execute(
         unlessClosed(
             () -> {
-              compactor.compact(generation, endedMs);
+              ByAgent<EntryRanges> written = compactor.compact(generation, endedMs);
               List<IndexFile> replaced = compactor.merge();
-              List<IndexFile> indexes = compactor.indexes();
+              Compactor.Result result = new Compactor.Result(compactor.indexes(), written);
               loop.execute(
                   unlessClosed(
                       () -> {
-                        done.accept(indexes);
+                        done.accept(result);
                         afterReads(() -> worker.execute(() -> compactor.discard(replaced)));
                       }));
-              ranges.follow(indexes);
+              ranges.follow(result.indexes());
             }));
   }
 

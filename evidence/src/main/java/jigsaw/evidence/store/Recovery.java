@@ -1,8 +1,12 @@
 package jigsaw.evidence.store;
 
 import java.nio.ByteBuffer;
+import jigsaw.core.log.EntryRanges;
+import jigsaw.core.log.LogKind;
 import jigsaw.core.probe.RareBranch;
+import jigsaw.evidence.store.format.ByAgent;
 import jigsaw.evidence.store.format.DiskReads;
+import jigsaw.evidence.store.format.EncodedBatch;
 import jigsaw.evidence.store.format.FileName;
 import jigsaw.evidence.store.format.IndexFile;
 import jigsaw.evidence.store.format.JournalFrame;
@@ -16,21 +20,27 @@ final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final int READ_BYTES = 256 << 10;
 
-  private Recovery() {}
+  final Compactor compactor;
+
+  /** What the journals say was synced on two machines. */
+  ByAgent<EntryRanges> durable = new ByAgent<>(EntryRanges::none);
 
   /**
    * Turns every journal into a segment. A journal that reads back may lie only in the page cache,
    * even after a sync if an earlier one failed, so its content is written anew before it counts.
    */
-  static Compactor recover(Disk disk, long nowMs) {
-    Compactor compactor = new Compactor(disk);
+  Recovery(Disk disk, long nowMs) {
+    compactor = new Compactor(disk);
     for (FileName journal : FileName.list(disk, FileName.JOURNAL)) {
       if (journal.generation() > compactor.lastGeneration()) {
         Generation generation = new Generation(journal.generation(), nowMs);
-        long skippedBytes = JournalFrame.replay(read(disk, journal), journal.detail(), generation);
+        long skippedBytes =
+            JournalFrame.replay(read(disk, journal), journal.detail(), into(generation));
         if (skippedBytes > 0) {
           RareBranch.JOURNAL_IS_DAMAGED.reached();
           LOG.warn("{} has {} damaged bytes; what follows them is kept", journal, skippedBytes);
+          // A note may speak of an account that was in the damaged part.
+          durable = new ByAgent<>(EntryRanges::none);
         }
         compactor.compact(generation, nowMs);
         compactor.discard(compactor.merge());
@@ -44,7 +54,22 @@ final class Recovery {
         LOG.warn("{} is damaged; its evidence must come from other replicas", index.name());
       }
     }
-    return compactor;
+  }
+
+  private JournalFrame.Records into(Generation generation) {
+    return new JournalFrame.Records() {
+      @Override
+      public void add(EncodedBatch batch, boolean supersedes) {
+        generation.add(batch, supersedes, false);
+        // An earlier note was of an earlier account, which has been lost or replaced.
+        durable.get(batch.agent()).of(batch.log()).remove(batch.first(), batch.last());
+      }
+
+      @Override
+      public void durable(int agent, LogKind log, long first, long last) {
+        durable.get(agent).of(log).add(first, last);
+      }
+    };
   }
 
   private static byte[] read(Disk disk, FileName journal) {

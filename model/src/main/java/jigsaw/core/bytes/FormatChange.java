@@ -86,6 +86,10 @@ public enum FormatChange {
   REPORTED_ACTIONS(4),
   /** A record can name the cause `parked`. Until then such a window is too close to call. */
   PARKED_CAUSE(4),
+  /** A mirror's changes are compressed with zstd, and not deflated. */
+  ZSTD_MIRRORS(4),
+  /** A journal of evidence notes what has become durable. */
+  JOURNALED_DURABILITY(4),
   /** An index of evidence says how far back each block's late records reach. */
   INDEXED_LATE_RECORDS(4),
   /** After a take-over, a Violation says that it is unknown whether its evidence is complete. */

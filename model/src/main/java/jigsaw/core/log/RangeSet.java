@@ -122,6 +122,11 @@ public final class RangeSet {
     return range < count && first(range) <= from ? last(range) + 1 : from;
   }
 
+  /** The first number of the range that has this member. */
+  public long startOfRangeWith(long member) {
+    return first(rangeReaching(member));
+  }
+
   /** The first member from {@code from} on, or {@link Long#MAX_VALUE}. */
   public long nextPresent(long from) {
     int range = rangeReaching(from);

@@ -66,11 +66,14 @@ public final class Timings {
   /** An agent that no replica answers asks another node every one to two times this. */
   public static final long SEARCH_PAUSE_MS = 2000;
 
-  /** A stripe's tick. A routine batch waits for one at its receiver, and one at each partner. */
+  /** A stripe's tick, by which it notices what is late. */
   public static final long STRIPE_TICK_MS = 25;
 
+  /** A stripe syncs and replicates routine batches together, once in each round. */
+  public static final long STRIPE_ROUND_MS = 2 * STRIPE_TICK_MS;
+
   /** A routine frame is durable within this, unless the nodes are far apart or behind. */
-  public static final long ROUTINE_DURABLE_MS = 3 * STRIPE_TICK_MS;
+  public static final long ROUTINE_DURABLE_MS = STRIPE_ROUND_MS + STRIPE_TICK_MS;
 
   /** An urgent batch that is not durable by then goes to the second partner too. */
   public static final long HEDGE_MS = 3;
@@ -119,13 +122,13 @@ public final class Timings {
 
   static {
     require(2 * PEER_HEARTBEAT_MS < SILENT_MS, "one lost heartbeat is no takeover");
-    require(2 * STRIPE_TICK_MS + REPORT_BATCH_MS < TIER_BOUND_MS, "a routine fact leaves in time");
+    require(STRIPE_ROUND_MS + REPORT_BATCH_MS < TIER_BOUND_MS, "a routine fact leaves in time");
     require(2 * HOT_REFRESH_MS < HOT_LIFE_MS, "one word of what is hot may be lost");
     require(HOT_LIFE_MS + STRIPE_TICK_MS < TIER_BOUND_MS, "a fact held back leaves in time");
     require(
         2 * PRIMARY_HEDGE_MS < URGENT_ACK_MS,
         "a node tries both partners before its agent gives up");
-    require(2 * STRIPE_TICK_MS + STREAM_PROBE_MS < ROUTINE_ACK_MS, "a lost block is no failure");
+    require(ROUTINE_DURABLE_MS + STREAM_PROBE_MS < ROUTINE_ACK_MS, "a lost block is no failure");
     require(2 * STREAM_PROBE_MS + STRIPE_TICK_MS < STREAM_SILENCE_MS, "one probe may be lost");
     require(PARTNER_PATIENCE_MS < STALL_MS, "a node refuses a link before its agent sees a stall");
     require(ACK_HOLD_MS + ROUTINE_ACK_MS + MOST_LAG_MS < STALL_MS, "late comes before stalled");

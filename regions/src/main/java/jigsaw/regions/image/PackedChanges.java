@@ -1,6 +1,9 @@
 package jigsaw.regions.image;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -8,14 +11,26 @@ import java.io.UncheckedIOException;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.schema.image.ImageChanges;
 
-/** Deflates changes. Logs grow by zeros, and those then cost the link nothing. */
+/** Compresses changes. Logs grow by zeros, and those then cost the link nothing. */
 final class PackedChanges {
+  /** It packs a journal as tightly as Deflate's quickest level, in a quarter of the time. */
+  private static final int ZSTD_LEVEL = 1;
+
+  /** How every zstd frame begins, and no deflated stream can. */
+  private static final ByteString ZSTD_MAGIC = ByteString.fromHex("28b52ffd");
+
+  private static final int MOST_BYTES = 2 * OwedBytes.PART_BYTES;
+
   private PackedChanges() {}
 
   static ByteString pack(ImageChanges changes) {
+    if (FormatChange.ZSTD_MIRRORS.isInUse()) {
+      return UnsafeByteOperations.unsafeWrap(Zstd.compress(changes.toByteArray(), ZSTD_LEVEL));
+    }
     ByteString.Output packed = ByteString.newOutput();
     try (Deflater quick = new Deflater(Deflater.BEST_SPEED);
         OutputStream out = new DeflaterOutputStream(packed, quick, 16 << 10)) {
@@ -27,10 +42,25 @@ final class PackedChanges {
   }
 
   static ImageChanges unpack(ByteString packed) {
-    try (InputStream in = new InflaterInputStream(packed.newInput())) {
-      return ImageChanges.parseFrom(in.readNBytes(2 * OwedBytes.PART_BYTES));
-    } catch (IOException e) {
+    try {
+      return ImageChanges.parseFrom(
+          packed.startsWith(ZSTD_MAGIC) ? fromZstd(packed.toByteArray()) : inflate(packed));
+    } catch (IOException | ZstdException e) {
       throw new MalformedException("an image's changes: " + e.getMessage());
+    }
+  }
+
+  private static byte[] fromZstd(byte[] frame) throws IOException {
+    long size = Zstd.getFrameContentSize(frame);
+    if (size < 0 || size > MOST_BYTES) {
+      throw new IOException("they claim a length of " + size + " bytes");
+    }
+    return Zstd.decompress(frame, (int) size);
+  }
+
+  private static byte[] inflate(ByteString packed) throws IOException {
+    try (InputStream in = new InflaterInputStream(packed.newInput())) {
+      return in.readNBytes(MOST_BYTES);
     }
   }
 }

@@ -32,6 +32,11 @@ public final class ByAgent<T> {
     return value;
   }
 
+  /** Takes the agent's value away, if it has one. */
+  public @Nullable T remove(int agent) {
+    return agent < values.size() ? values.set(agent, null) : null;
+  }
+
   /** The agents that have a value, in ascending order. */
   public int[] agents() {
     return IntStream.range(0, values.size()).filter(agent -> values.get(agent) != null).toArray();

@@ -88,6 +88,11 @@ public final class EncodedBatch {
         .toList();
   }
 
+  public boolean hasSameBytesAs(EncodedBatch other) {
+    return Arrays.equals(
+        bytes, offset, offset + length, other.bytes, other.offset, other.offset + other.length);
+  }
+
   public RangeSet numbers() {
     return RangeSet.of(first, last());
   }

@@ -4,7 +4,9 @@ import java.nio.ByteBuffer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Checksums;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.LogKind;
 import jigsaw.core.log.Marker;
 
 /**
@@ -17,6 +19,13 @@ public final class JournalFrame {
   /** Version 1 has no lengths in its records, and its flags beside the agent. */
   private static final int FORMAT = 2;
 
+  /** The same, with notes of what is durable among the records. */
+  private static final int WITH_NOTES = 3;
+
+  /** A record begins with 0, or with 1 if it supersedes. A note begins with this plus its log. */
+  private static final int NOTE = 2;
+
+  private static final LogKind[] LOGS = LogKind.values();
   private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
   private static final int V1_MARKER = 1;
   private static final int V1_SUPERSEDES = 2;
@@ -27,6 +36,9 @@ public final class JournalFrame {
   /** Takes a journal's records. One that supersedes replaces what is held under its numbers. */
   public interface Records {
     void add(EncodedBatch batch, boolean supersedes);
+
+    /** What was held under these numbers at this point was synced on two machines. */
+    default void durable(int agent, LogKind log, long first, long last) {}
   }
 
   public JournalFrame() {
@@ -40,6 +52,13 @@ public final class JournalFrame {
 
   public void add(EncodedBatch batch, boolean supersedes) {
     batch.writeRecord(out.bool(supersedes));
+  }
+
+  public void noteDurable(int agent, LogKind log, long first, long last) {
+    if (FormatChange.JOURNALED_DURABILITY.isInUse()) {
+      out.u8(NOTE + log.ordinal()).varint(agent).varint(first).varint(last - first);
+      out.array()[HEAD_BYTES] = WITH_NOTES;
+    }
   }
 
   public int recordBytes() {
@@ -76,13 +95,12 @@ public final class JournalFrame {
         continue;
       }
       in.raw(HEAD_BYTES);
-      int version = in.versionUpTo(FORMAT, "the journal");
+      int version = in.versionUpTo(WITH_NOTES, "the journal");
       while (in.remaining() > 0) {
         if (version == 1) {
           replayVersionOne(in, into);
         } else {
-          boolean supersedes = in.bool();
-          into.add(batch.readRecord(journal, in), supersedes);
+          replayRecord(in, batch, into);
         }
       }
       skippedBytes += at - soundEnd;
@@ -90,6 +108,17 @@ public final class JournalFrame {
       soundEnd = at;
     }
     return skippedBytes;
+  }
+
+  private static void replayRecord(ByteReader in, EncodedBatch view, Records into) {
+    int kind = in.index(NOTE + LOGS.length);
+    if (kind < NOTE) {
+      into.add(view.readRecord(in.array(), in), kind == 1);
+    } else {
+      int agent = in.index();
+      long first = in.varint();
+      into.durable(agent, LOGS[kind - NOTE], first, first + in.varint());
+    }
   }
 
   private static void replayVersionOne(ByteReader in, Records into) {

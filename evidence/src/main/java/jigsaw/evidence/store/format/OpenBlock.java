@@ -1,7 +1,6 @@
 package jigsaw.evidence.store.format;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.EventBatch;
@@ -16,11 +15,16 @@ public final class OpenBlock implements Block {
   private static final int FULL_EVENTS = 512;
   private static final int FULL_BYTES = 8 << 10;
 
-  private final List<EncodedBatch> batches = new ArrayList<>();
+  private final BatchPages pages;
   private final LogKind log;
   private final long first;
   private long last;
   private int bytes;
+
+  /** Where its batches lie on the pages. */
+  private int[] addresses = new int[2];
+
+  private int batches;
 
   /** How many batches the times cover. */
   private int timed;
@@ -31,11 +35,11 @@ public final class OpenBlock implements Block {
   /** How many batches are known to have no late record. */
   private int timely;
 
-  /** It keeps the view, as {@link #add} does. */
-  OpenBlock(EncodedBatch batch) {
+  OpenBlock(BatchPages pages, int address, EncodedBatch batch) {
+    this.pages = pages;
     log = batch.log();
     first = batch.first();
-    add(batch);
+    add(address, batch);
   }
 
   boolean takes(EncodedBatch batch) {
@@ -45,8 +49,11 @@ public final class OpenBlock implements Block {
         && bytes + batch.length() <= FULL_BYTES;
   }
 
-  void add(EncodedBatch batch) {
-    batches.add(batch);
+  void add(int address, EncodedBatch batch) {
+    if (batches == addresses.length) {
+      addresses = Arrays.copyOf(addresses, 4 * batches);
+    }
+    addresses[batches++] = address;
     last = batch.last();
     bytes += batch.length();
   }
@@ -62,12 +69,16 @@ public final class OpenBlock implements Block {
       return join(first, last).rows();
     }
     ByteWriter markers = new ByteWriter(bytes);
-    batches.forEach(marker -> markers.raw(marker.bytes(), marker.offset(), marker.length()));
+    EncodedBatch marker = new EncodedBatch();
+    for (int i = 0; i < batches; i++) {
+      pages.view(addresses[i], marker);
+      markers.raw(marker.bytes(), marker.offset(), marker.length());
+    }
     return markers;
   }
 
   public EventBatch events(long fromSeq, long throughSeq) {
-    EncodedBatch head = batches.getFirst();
+    EncodedBatch head = pages.view(addresses[0], new EncodedBatch());
     if (fromSeq == first && throughSeq == head.last()) {
       ByteReader rows = head.rows();
       return EventBatch.ofEncoded(head.agent(), first, head.count(), rows.raw(rows.remaining()));
@@ -77,7 +88,9 @@ public final class OpenBlock implements Block {
 
   private EventRun join(long fromSeq, long throughSeq) {
     EventRun run = new EventRun();
-    for (EncodedBatch batch : batches) {
+    EncodedBatch batch = new EncodedBatch();
+    for (int i = 0; i < batches; i++) {
+      pages.view(addresses[i], batch);
       long from = Math.max(fromSeq, batch.first());
       long through = Math.min(throughSeq, batch.last());
       if (from <= through) {
@@ -90,14 +103,16 @@ public final class OpenBlock implements Block {
   /** Packs its events, in the one pass that also finds their times. */
   public void pack(EventColumns columns, ByteWriter out) {
     columns.clear();
-    for (EncodedBatch batch : batches) {
+    EncodedBatch batch = new EncodedBatch();
+    for (int i = 0; i < batches; i++) {
+      pages.view(addresses[i], batch);
       columns.add(batch.rows(), batch.count());
     }
     columns.pack(out);
     minTimeMs = columns.minTimeMs();
     maxTimeMs = columns.maxTimeMs();
-    timed = batches.size();
-    timely = columns.mayHaveLateRecords() ? 0 : batches.size();
+    timed = batches;
+    timely = columns.mayHaveLateRecords() ? 0 : batches;
   }
 
   @Override
@@ -129,7 +144,7 @@ public final class OpenBlock implements Block {
 
   @Override
   public long earliestMs() {
-    if (log != LogKind.EVENTS || timely == batches.size()) {
+    if (log != LogKind.EVENTS || timely == batches) {
       return minTimeMs();
     }
     return events(first, last).events().stream()
@@ -138,11 +153,11 @@ public final class OpenBlock implements Block {
   }
 
   private void findTimes() {
-    if (log == LogKind.EVENTS && timed < batches.size()) {
-      EventRun added = join(batches.get(timed).first(), last);
+    if (log == LogKind.EVENTS && timed < batches) {
+      EventRun added = join(pages.view(addresses[timed], new EncodedBatch()).first(), last);
       minTimeMs = Math.min(minTimeMs, added.minTimeMs());
       maxTimeMs = Math.max(maxTimeMs, added.maxTimeMs());
-      timed = batches.size();
+      timed = batches;
     }
   }
 }

@@ -1,10 +1,12 @@
 package jigsaw.evidence.store.format;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Checksums;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventCodec;
@@ -23,6 +25,9 @@ class StoreFuzzTest {
     JournalFrame sound = new JournalFrame();
     sound.add(EncodedBatch.of(Logs.batch(0, 1, 40)), false);
     sound.add(EncodedBatch.of(Logs.marker(0, 9, 40)), true);
+    Release newest = new Release("newest", Release.current().newestFormat());
+    newest.use(newest.newestFormat());
+    newest.run(() -> sound.noteDurable(0, LogKind.EVENTS, 1, 40));
     ByteBuffer frame = sound.seal(SALT);
     frame.position(Long.BYTES + Integer.BYTES);
     byte[] records = new byte[frame.remaining() - Checksums.BYTES];
@@ -33,7 +38,18 @@ class StoreFuzzTest {
           int length = Long.BYTES + Integer.BYTES + content.length + Checksums.BYTES;
           byte[] journal =
               Checksums.seal(new ByteWriter().int64(SALT).int32(length).raw(content), 0).toBytes();
-          JournalFrame.replay(journal, SALT, new AgentBlocks()::add);
+          BatchPages pages = new BatchPages(new ArrayDeque<>());
+          JournalFrame.replay(
+              journal,
+              SALT,
+              // Only agents of the roster are ever journaled, and the pages have a table of them.
+              (batch, supersedes) ->
+                  pages.add(
+                      batch.wrap(0, batch.isMarker(), journal, batch.offset(), batch.length()),
+                      supersedes));
+          if (pages.has(0)) {
+            pages.complete(new AgentBlocks(), 0);
+          }
         });
   }
 
@@ -69,8 +85,8 @@ class StoreFuzzTest {
   }
 
   private static OpenBlock blockOf(EventBatch batch) {
-    AgentBlocks built = new AgentBlocks();
-    built.add(EncodedBatch.of(batch), false);
-    return built.blocks.getFirst();
+    BatchPages pages = new BatchPages(new ArrayDeque<>());
+    pages.add(EncodedBatch.of(batch), false);
+    return pages.complete(new AgentBlocks(), batch.agent()).getFirst();
   }
 }

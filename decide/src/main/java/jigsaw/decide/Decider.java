@@ -390,6 +390,11 @@ public final class Decider {
     return workQueue.hasMoreThan(workUnits / WorkCost.FOR_A_PLACE, heldFrom(scope));
   }
 
+  /** Whether the next routine work may show a Violation, and not only Clears and Unknowns. */
+  public boolean hasPlacesToJudge() {
+    return workQueue.hasUnjudged();
+  }
+
   /** Does that much routine work. A place with nothing to say takes four units. */
   public List<Verdict> doTasks(long workUnits, TaskScope scope) {
     boolean announces = scope.announces() || now.overdue() > mission.lastWindow();
@@ -420,7 +425,8 @@ public final class Decider {
     }
     placeDeciders.clearTouched();
     for (long left = workUnits; left > 0; ) {
-      int i = workQueue.next(heldFrom(scope));
+      // The last eighth goes in turn, so that nothing starves if judging never ends.
+      int i = workQueue.next(heldFrom(scope), left > workUnits / 8);
       if (i < 0) {
         break;
       }

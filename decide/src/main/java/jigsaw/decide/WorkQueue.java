@@ -8,6 +8,7 @@ import jigsaw.decide.settle.PlaceDeciders;
 /**
  * The tasks that time and coverage bring for a shard's place deciders. They come by the thousand,
  * so they are taken in turn, a few at a time, and a new Violation never waits for all of them.
+ * Judging can show a Violation, so it goes before Clears and Unknowns.
  */
 final class WorkQueue {
   /** Judge the windows that have come into view. */
@@ -25,7 +26,10 @@ final class WorkQueue {
   /** Those with a Violation that has not settled. Its breach may carry on into the next window. */
   private final BitSet broken = new BitSet();
 
-  /** Those of them that have yet to {@link #JUDGE}. */
+  /** Those that have yet to {@link #JUDGE}. */
+  private final BitSet unjudged = new BitSet();
+
+  /** Those that are both broken and unjudged. */
   private final BitSet pressing = new BitSet();
 
   private final int[] blockingSquads;
@@ -62,7 +66,9 @@ final class WorkQueue {
   void add(int placeDecider, int more) {
     tasks[placeDecider] |= (byte) more;
     pending.set(placeDecider, tasks[placeDecider] != 0);
-    pressing.set(placeDecider, (tasks[placeDecider] & JUDGE) != 0 && broken.get(placeDecider));
+    boolean judges = (tasks[placeDecider] & JUDGE) != 0;
+    unjudged.set(placeDecider, judges);
+    pressing.set(placeDecider, judges && broken.get(placeDecider));
   }
 
   void setBroken(int placeDecider, boolean isBroken) {
@@ -107,16 +113,25 @@ final class WorkQueue {
 
   /**
    * The place decider whose turn it is, or -1. One that has only to settle windows from {@code
-   * heldFrom} on is passed over. One that is pressing goes out of turn.
+   * heldFrom} on is passed over. One that is pressing goes out of turn, and with {@code
+   * judgingFirst} so do all that have yet to judge.
    */
-  int next(long heldFrom) {
+  int next(long heldFrom, boolean judgingFirst) {
     if (!pressing.isEmpty()) {
       return pressing.nextSetBit(0);
+    }
+    if (judgingFirst && hasUnjudged()) {
+      int later = unjudged.nextSetBit(turn);
+      return later >= 0 ? later : unjudged.nextSetBit(0);
     }
     int placeDecider = firstDue(turn, heldFrom);
     placeDecider = placeDecider >= 0 ? placeDecider : firstDue(0, heldFrom);
     turn = placeDecider >= 0 ? placeDecider : turn;
     return placeDecider;
+  }
+
+  boolean hasUnjudged() {
+    return !unjudged.isEmpty();
   }
 
   /** Whether more than so many would have their turn. */
@@ -139,11 +154,11 @@ final class WorkQueue {
   }
 
   /**
-   * Removes and returns a place decider's tasks. One that is pressing only judges, so that its
-   * Unknowns cannot keep the others from their turns.
+   * Removes and returns a place decider's tasks. One that has yet to judge only does that, so that
+   * its Unknowns cannot keep the others from judging.
    */
   int take(int placeDecider) {
-    if (pressing.get(placeDecider)) {
+    if (unjudged.get(placeDecider)) {
       tasks[placeDecider] &= (byte) ~JUDGE;
       add(placeDecider, 0);
       return JUDGE;

@@ -19,6 +19,7 @@ import jigsaw.evidence.store.format.EncodedBatch;
 import jigsaw.host.sim.World;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
+import jigsaw.wire.report.FromShard;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -211,21 +212,12 @@ class ReportingTest {
 
   @Test
   void anOutboxThatOverflowsIsDroppedAndFoldedAgainWhenTheShardIsBack() {
-    int seconds = Reports.MAX_WAITING_ITEMS + 1000;
+    int seconds = Reports.MAX_WAITING_ITEMS + FromShard.Ack.FIXED_CREDIT + 1000;
     world.runFor(1000);
     for (int node = 0; node <= TestCluster.SPARE + 3; node++) {
       cluster.node(node).stepClock(seconds * 1000L);
     }
     world.network().isolate(4);
-    // Each node reports at once what its two peers receive.
-    List<TestLink> windowFillers =
-        List.of(cluster.connect(1, 0), cluster.connect(1, 1), cluster.connect(1, 2));
-    for (int seq = 1; seq <= 195; seq++) {
-      Event emit = Event.emit(0, TestCluster.LAT_E7, TestCluster.LON_E7, 1);
-      long timeMs = World.START_MS + seq * 10_000L;
-      windowFillers.get(seq % 3).sendUrgent(new EventBatch(1, List.of(emit.stamped(seq, timeMs))));
-      world.runFor(20);
-    }
     List<Event> events = new ArrayList<>();
     for (int seq = 1; seq <= seconds; seq++) {
       events.add(

@@ -64,10 +64,9 @@ final class StandInShard {
     for (Machine member : members) {
       Peers peers = member.host().peers();
       Loop loop = member.host().newLoop("shard");
-      peers.listen(
-          ToShard.topic(0),
-          loop,
-          (node, incarnation, bytes) -> receive(peers, node, ToShard.read(bytes)));
+      for (String topic : List.of(ToShard.topic(0), ToShard.urgentTopic(0))) {
+        peers.listen(topic, loop, (node, _, bytes) -> receive(peers, node, ToShard.read(bytes)));
+      }
       repeatHints(peers, loop);
     }
   }
@@ -150,6 +149,12 @@ final class StandInShard {
           peers.send(node, replyTopic, apply(node, report).toBytes());
         }
       }
+      case ToShard.Urgent urgent -> {
+        if (urgent.prerequisites().stream().allMatch(needed -> includes(needed.position()))) {
+          nodesThatSentFacts.add(node);
+          decider.acceptUrgent(Report.read(rulebook, new ByteReader(urgent.report())));
+        }
+      }
       case ToShard.Relayed _, ToShard.Returned _, ToShard.Echo _ -> {}
       case ToShard.Claim claim -> {
         StreamPosition claimed = claim.committed().position();
@@ -161,7 +166,7 @@ final class StandInShard {
           decider.accept(EventResponse.read(new ByteReader(answer.eventResponse())));
     }
     feed.addAll(decider.decide(world.wallMs() + aheadMs));
-    if (message instanceof ToShard.Numbered) {
+    if (message instanceof ToShard.Numbered || message instanceof ToShard.Urgent) {
       for (EventRequest eventRequest : decider.eventRequests()) {
         broadcast(peers, new FromShard.Ask(0, mission().version(), encode(eventRequest::write)));
       }

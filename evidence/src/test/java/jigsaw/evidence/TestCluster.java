@@ -16,6 +16,7 @@ import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
@@ -78,6 +79,13 @@ final class TestCluster {
   /** With any kinds, the zone is also a site at which they must not all be collected. */
   TestCluster(long seed, List<String> kinds) {
     world = new World(seed);
+    // Tests see the path that users get, unless they run under a release of their own.
+    Release finalized = new Release(Release.NAME, Release.current().newestFormat());
+    finalized.use(finalized.newestFormat());
+    world.runProgramsBy(
+        (_, code) ->
+            (Release.current().name().equals(Release.NAME) ? finalized : Release.current())
+                .run(code));
     rulebook = new Rulebook(mission(kinds));
     placement = placement.withPlaces(Collections.nCopies(rulebook.rules().size(), List.of(0)));
     known = rulebook;

@@ -173,10 +173,9 @@ public final class ShardMember implements StateMachine {
             this::fence,
             writeDelay::isSlow,
             ownReaders);
-    peers.listen(
-        ToShard.topic(shard),
-        group.loop(),
-        (node, incarnation, message) -> receive(node, ToShard.read(message)));
+    for (String topic : List.of(ToShard.urgentTopic(shard), ToShard.topic(shard))) {
+      peers.listen(topic, group.loop(), (node, _, message) -> receive(node, ToShard.read(message)));
+    }
     peers.listen(
         BorderRouter.topic(shard),
         group.loop(),

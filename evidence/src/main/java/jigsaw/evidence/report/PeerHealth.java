@@ -19,6 +19,8 @@ final class PeerHealth {
   /** On top of twice this stripe's own longest wait. No lag adds to it. */
   private static final long SLOW_COMMIT_MS = 1500;
 
+  private static final long PROBE_EVERY_MS = 250;
+
   /** On top of twice the quickest peer's round trip. */
   private static final long SLOW_ROUND_TRIP_MS = 1000;
 
@@ -59,6 +61,7 @@ final class PeerHealth {
   private final Peer peer;
   private final Map<Integer, Stall> stalls = new TreeMap<>();
   private PeerMessage.@Nullable Status status;
+  private long statusMs;
   private long roundTripMs = UNKNOWN_MS;
   private long seenHeardMs;
   private long silentTicks = Peer.SILENT_TICKS - INTRODUCTION_TICKS;
@@ -71,11 +74,16 @@ final class PeerHealth {
 
   void onStatus(PeerMessage.Status next, long nowMs, List<ReportStream> streams) {
     status = next;
+    statusMs = nowMs;
     roundTripMs =
         next.hearsYou() && next.echoedMs() != UNKNOWN_MS ? nowMs - next.echoedMs() : UNKNOWN_MS;
     RangeSet stalled = next.stalledShards();
     stalls.keySet().removeIf(shard -> !stalled.contains(shard));
     for (int shard = 0; shard < streams.size(); shard++) {
+      if (next.commitWaitMs() > SLOW_COMMIT_MS / 2) {
+        // A standby may have no reports of its own by which to tell how slow the shard is.
+        streams.get(shard).probe(nowMs - PROBE_EVERY_MS);
+      }
       if (stalled.contains(shard)) {
         streams.get(shard).probe(stalls.computeIfAbsent(shard, _ -> new Stall(nowMs)).heardMs);
       }
@@ -109,7 +117,7 @@ final class PeerHealth {
       trouble = "it is out of touch";
     } else if (status != null && status.syncWaitMs() > SLOW_SYNC_MS + allowanceMs) {
       trouble = "its disk is slow or full";
-    } else if (status != null && status.commitWaitMs() > SLOW_COMMIT_MS + 2 * ownCommitWaitMs) {
+    } else if (isOvertaken(ownCommitWaitMs, streams)) {
       trouble = "its reports take far longer than this node's";
     } else if (roundTripMs != UNKNOWN_MS
         && roundTripMs > SLOW_ROUND_TRIP_MS + 2 * quickestRoundTripMs + allowanceMs + cappedMs) {
@@ -135,6 +143,18 @@ final class PeerHealth {
     healthy = trouble == null;
     unhealthyMs = healthy ? unhealthyMs : nowMs;
     return wasHealthy ? trouble : null;
+  }
+
+  /**
+   * Whether the shards commit this stripe's reports, and not the peer's earlier ones. A shard takes
+   * them in order of arrival, so one that is only slow never does.
+   */
+  private boolean isOvertaken(long ownCommitWaitMs, List<ReportStream> streams) {
+    if (status == null || status.commitWaitMs() <= SLOW_COMMIT_MS + 2 * ownCommitWaitMs) {
+      return false;
+    }
+    long peerSentMs = statusMs - status.commitWaitMs();
+    return streams.stream().allMatch(stream -> stream.hasCommittedSentFrom(peerSentMs));
   }
 
   /** What this stripe's next status echoes. */

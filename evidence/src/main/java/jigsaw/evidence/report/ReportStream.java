@@ -4,10 +4,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Breach;
+import jigsaw.core.report.Fact;
 import jigsaw.core.report.Report;
-import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.stamp.Stamp;
 import jigsaw.evidence.context.Counters;
 import jigsaw.evidence.context.StripeContext;
@@ -19,15 +22,25 @@ import jigsaw.wire.report.ToShard;
 import jigsaw.wire.report.ToShard.Prerequisite;
 
 /**
- * This stripe's ordered stream of reports to one shard. A report is kept until the shard has
- * committed it. While the window is full, state waits and coalesces in the outboxes.
+ * This stripe's ordered stream of reports to one shard.
+ *
+ * <ol>
+ *   <li>All that the folds give waits in {@link Batches}, where it merges.
+ *   <li>What may prove a Violation also leaves at once, by the {@link UrgentChannel}.
+ *   <li>A batch leaves as numbered reports, as far as the shard's credit allows.
+ *   <li>A report is kept, and resent, until the shard has committed it.
+ * </ol>
  */
 public final class ReportStream {
-  private static final int REPORT_ITEMS = 2048;
+  /** A shard takes a report in one step, which an urgent fact may have to wait for. */
+  private static final int MOST_REPORT_ITEMS = 512;
 
-  /** A shard takes a report in one step, and one doubt may cost it milliseconds. */
-  private static final int REPORT_DOUBTS = 32;
+  private static final int LEAST_REPORT_ITEMS = 32;
 
+  /** Until the shard's first acknowledgement. It is small, as a whole region may begin at once. */
+  private static final int FIRST_CREDIT = 1024;
+
+  // These bound the memory, whatever the credit.
   private static final int WINDOW_REPORTS = 128;
   private static final long WINDOW_BYTES = 2 << 20;
 
@@ -43,25 +56,12 @@ public final class ReportStream {
   /** Reports that wait for longer than this with no acknowledgement at all are worth a probe. */
   private static final long LATE_MS = 75;
 
-  private static final long TERM_MEMORY_MS = 3000;
-
   private static final long CLAIM_EVERY_MS = 1000;
 
-  /** Reports that make no progress for this long try another way to the leader. */
-  private static final long DETOUR_AFTER_MS = 500;
-
-  /** Reports that wait this long for a slow leader, whichever way they take, draw a complaint. */
-  private static final long COMPLAIN_AFTER_MS = 1000;
-
-  /** Then the direct way gets another chance. */
-  private static final long RELAY_FOR_MS = 30_000;
-
-  /** A shard is behind while a report has waited this long for its commit. */
+  /** A shard is behind while something has waited this long for credit, or for its commit. */
   private static final long BEHIND_MS = 1000;
 
   private static final long BEHIND_BATCH_MS = 500;
-
-  private static final int DIRECT = -1;
 
   /** Outboxes over their bound are given up once the shard has acknowledged nothing for so long. */
   private static final long STALLED_MS = 5000;
@@ -69,38 +69,22 @@ public final class ReportStream {
   private record Sent(
       long number, long sentMs, Report report, List<Prerequisite> prerequisites, byte[] message) {}
 
-  /** What leaves at the end of the present task. It never holds coverage. */
-  final ReportOutbox urgent = new ReportOutbox();
-
-  /** What leaves with the next batch, and only once {@link #urgent} is empty. */
-  final ReportOutbox lazy = new ReportOutbox();
+  final Batches batches;
+  final LeaderRoute route;
 
   private final StripeContext stripe;
-  private final String topic;
-  private final String complaintTopic;
+  private final UrgentChannel urgent;
   private final Deque<Sent> unacknowledged = new ArrayDeque<>();
+
+  /** The report that was last encoded. */
   private final ByteWriter body = new ByteWriter(256);
 
   /** What the shard must have committed before it takes the next report. */
   private final List<Prerequisite> prerequisites = new ArrayList<>();
 
   private long unacknowledgedBytes;
-  private List<Integer> members;
-  private int leader;
-  private long term;
-  private long termHeardMs;
-
-  /** The member through which it reaches the leader, and when it last chose its way. */
-  private int relay = DIRECT;
-
-  private final MemberLinks links = new MemberLinks();
-
-  /** Whether it keeps to a relay until the leader's own link is prompt again. */
-  private boolean leaderIsSlow;
-
-  private long leaderSlowMs = Long.MIN_VALUE / 2;
-
-  private long routedMs = Long.MIN_VALUE / 2;
+  private long unacknowledgedWeight;
+  private int credit = FIRST_CREDIT;
   private long hotDueMs = Long.MAX_VALUE;
   private long heardMs = Long.MIN_VALUE / 2;
   private long stream;
@@ -117,7 +101,6 @@ public final class ReportStream {
 
   private long resentThrough;
   private long resendBytes = FIRST_RESEND_BYTES;
-  private boolean batchDue;
   private boolean hurried;
   private long lastBatchNumber;
   private long lastBatchMs = Long.MIN_VALUE / 2;
@@ -132,28 +115,37 @@ public final class ReportStream {
   /** When the latest committed report was first sent. */
   private long committedSentMs = Long.MIN_VALUE;
 
-  ReportStream(StripeContext stripe, int shard, List<Integer> members, int maxWaitingItems) {
+  ReportStream(
+      StripeContext stripe,
+      WindowRanks windows,
+      int shard,
+      List<Integer> members,
+      int maxWaitingItems) {
     this.stripe = stripe;
     this.maxWaitingItems = maxWaitingItems;
-    this.topic = ToShard.topic(shard);
-    this.complaintTopic = ToShard.complaintTopic(shard);
-    this.members = members;
-    this.leader = members.getFirst();
-    this.stream = newStream();
+    batches = new Batches(windows);
+    route = new LeaderRoute(stripe, shard, members);
+    urgent = new UrgentChannel(stripe, windows, route);
+    stream = newStream();
   }
 
   private long newStream() {
     return stripe.random().nextLong() | 1;
   }
 
-  void setMembers(List<Integer> newMembers) {
-    members = newMembers;
+  /** Has a fact that is in a batch also leave with the next {@link #send}. */
+  void sendAhead(Fact fact) {
+    urgent.waiting.add(fact);
+  }
+
+  void sendAhead(Breach breach) {
+    urgent.waiting.rest.breach(breach);
   }
 
   /** Goes on from where another stream was. Whatever is given later builds on that. */
   void inherit(OpenReports.OfShard other) {
     other.committed().forEach(needed -> addUnlessImplied(prerequisites, needed));
-    other.uncommitted().forEach(lazy::addAll);
+    other.uncommitted().forEach(batches.open()::addAll);
   }
 
   private static void addUnlessImplied(List<Prerequisite> all, Prerequisite added) {
@@ -198,13 +190,19 @@ public final class ReportStream {
     hurried = true;
   }
 
+  /** Whether commits are so late that the shard's hints are out of date. */
   boolean isShardBehind() {
     return commitWaitMs() > BEHIND_MS;
   }
 
+  /** How long the oldest of what is due has waited, for credit or for its commit. */
+  long behindMs() {
+    return Math.max(commitWaitMs(), batches.overdueMs(stripe.nowMs()));
+  }
+
   /** A shard that is behind gets fewer, so that more facts have merged before it must take them. */
   void sendRoutineBatch() {
-    if (!isShardBehind() || stripe.nowMs() - lastBatchMs >= BEHIND_BATCH_MS) {
+    if (behindMs() <= BEHIND_MS || stripe.nowMs() - lastBatchMs >= BEHIND_BATCH_MS) {
       sendBatch();
     }
   }
@@ -212,44 +210,71 @@ public final class ReportStream {
   void sendBatch() {
     lastBatchMs = stripe.nowMs();
     hurried = false;
-    batchDue = true;
+    batches.release(lastBatchMs);
     send();
   }
 
-  /** Sends what is due, as far as the window allows. */
+  /** Sends what is urgent, and then what is due, as far as the credit allows. */
   void send() {
-    while (!overflowed
-        && unacknowledged.size() < WINDOW_REPORTS
-        && unacknowledgedBytes < WINDOW_BYTES) {
-      if (!urgent.isEmpty() || probeDue) {
-        sendNext(urgent, true);
-      } else if (batchDue && !lazy.isEmpty()) {
-        lastBatchNumber = nextNumber;
-        sendNext(lazy, false);
+    if (overflowed) {
+      return;
+    }
+    sendUrgent();
+    while (batches.hasDue() && unacknowledgedWeight < credit && hasRoom()) {
+      lastBatchNumber = nextNumber;
+      // With two reports in flight, the shard has one at hand while the other is acknowledged.
+      int items = Math.clamp(credit / 2, LEAST_REPORT_ITEMS, MOST_REPORT_ITEMS);
+      Report report = encode(items, batches::take, batches::putBack);
+      stripe.count(Counters.Name.FACTS_REPORTED, report.facts().size());
+      sendNumbered(report);
+    }
+    probeDue |= urgent.isShortOfRoom() && urgent.awaitsReport(nextNumber);
+    if (probeDue && hasRoom()) {
+      sendNumbered(encode(1, _ -> Report.of(List.of()), _ -> {}));
+    }
+  }
+
+  private boolean hasRoom() {
+    return unacknowledged.size() < WINDOW_REPORTS && unacknowledgedBytes < WINDOW_BYTES;
+  }
+
+  /** A cluster that is not finalized yet takes these only as numbered reports. */
+  private void sendUrgent() {
+    boolean unordered = ToShard.hasUrgentTopic();
+    while (urgent.hasDue() && (unordered || hasRoom())) {
+      Report report = encode(UrgentChannel.MESSAGE_ITEMS, urgent::take, urgent.waiting::addAll);
+      stripe.count(Counters.Name.URGENT_BYTES_TO_MISSION_TIER, body.size());
+      if (unordered) {
+        int version = stripe.mission().version();
+        ToShard message = new ToShard.Urgent(stripe.index(), assumed(), version, body.toBytes());
+        urgent.send(message.toBytes(), report.weight(), nextNumber);
       } else {
-        batchDue = false;
-        return;
+        sendNumbered(report);
       }
     }
   }
 
-  private void sendNext(ReportOutbox outbox, boolean isUrgent) {
-    int items = outbox.doubtCount() > REPORT_DOUBTS ? REPORT_DOUBTS : REPORT_ITEMS;
-    Report report = outbox.take(items);
-    body.clear();
-    int coverageBytes = report.write(body);
-    while (body.size() > ToShard.MAX_BODY_BYTES && items > 1) {
-      outbox.addAll(report);
-      items /= 2;
-      report = outbox.take(items);
+  /** Takes a report of up to so many items that fits a message, and leaves it in {@link #body}. */
+  private Report encode(int mostItems, IntFunction<Report> take, Consumer<Report> putBack) {
+    for (int items = mostItems; ; items /= 2) {
+      Report report = take.apply(items);
       body.clear();
-      coverageBytes = report.write(body);
+      int coverageBytes = report.write(body);
+      if (body.size() <= ToShard.MAX_BODY_BYTES || items == 1) {
+        Stamp.REPORTED.facts(stripe.mission(), report.facts());
+        stripe.count(Counters.Name.COVERAGE_BYTES_TO_MISSION_TIER, coverageBytes);
+        return report;
+      }
+      putBack.accept(report);
     }
+  }
+
+  private void sendNumbered(Report encoded) {
     List<Prerequisite> needed = List.copyOf(prerequisites);
     prerequisites.clear();
     probeDue = false;
     lastSentMs = stripe.nowMs();
-    int version = stripe.mission().version();
+    unacknowledgedWeight += encoded.weight();
     byte[] message =
         new ToShard.Numbered(
                 stripe.index(),
@@ -257,43 +282,18 @@ public final class ReportStream {
                 committed.stream() == stream ? ToShard.NO_STREAM : replaces,
                 needed,
                 nextNumber,
-                version,
-                body.toBytes())
+                stripe.mission().version(),
+                body.toBytes(),
+                unacknowledgedWeight >= credit && batches.hasDue())
             .toBytes();
     if (unacknowledged.isEmpty()) {
-      progressMs = stripe.nowMs();
-      resendAtMs = stripe.nowMs() + patienceMs;
+      progressMs = lastSentMs;
+      resendAtMs = lastSentMs + patienceMs;
     }
-
-    unacknowledged.add(new Sent(nextNumber++, stripe.nowMs(), report, needed, message));
+    unacknowledged.add(new Sent(nextNumber++, lastSentMs, encoded, needed, message));
     unacknowledgedBytes += message.length;
-    Stamp.REPORTED.facts(stripe.mission(), report.facts());
     stripe.count(Counters.Name.REPORTS, 1);
-    stripe.count(Counters.Name.FACTS_REPORTED, report.facts().size());
-    stripe.count(Counters.Name.COVERAGE_BYTES_TO_MISSION_TIER, coverageBytes);
-    stripe.count(Counters.Name.URGENT_BYTES_TO_MISSION_TIER, isUrgent ? message.length : 0);
-    transmit(leader, message);
-  }
-
-  /** What is for the leader, or answers it, goes through the relay if there is one. */
-  void transmit(int node, byte[] message) {
-    if (relay != DIRECT && (node == leader || node == relay)) {
-      int self = stripe.peers().self();
-      transmitDirectly(relay, new ToShard.Relayed(stripe.index(), self, message).toBytes());
-    } else {
-      transmitDirectly(node, message);
-    }
-  }
-
-  private void transmitDirectly(int node, byte[] message) {
-    if (stripe.peers().send(node, topic, message)) {
-      stripe.count(Counters.Name.BYTES_TO_MISSION_TIER, message.length);
-    }
-  }
-
-  private byte[] again(Sent sent) {
-    stripe.count(Counters.Name.RESENT_BYTES_TO_MISSION_TIER, sent.message().length);
-    return sent.message();
+    route.send(message);
   }
 
   /** Any message of the shard has come. */
@@ -311,18 +311,19 @@ public final class ReportStream {
   }
 
   void onAck(int from, FromShard.Ack ack) {
-    if (from == leader && !leaderIsSlow) {
-      // The leader answers by the way on which it last heard this stripe.
-      relay = DIRECT;
-    }
+    route.onAck(from);
     if (ack.stream() != stream) {
       return;
     }
+    credit = Math.max(LEAST_REPORT_ITEMS, ack.credit());
+    urgent.onCommitted(ack.through(), credit);
     while (!unacknowledged.isEmpty() && unacknowledged.getFirst().number() <= ack.through()) {
-      committed = new StreamPosition(stream, unacknowledged.getFirst().number());
-      committedSentMs = unacknowledged.getFirst().sentMs();
+      Sent sent = unacknowledged.removeFirst();
+      committed = new StreamPosition(stream, sent.number());
+      committedSentMs = sent.sentMs();
       progressMs = stripe.nowMs();
-      unacknowledgedBytes -= unacknowledged.removeFirst().message().length;
+      unacknowledgedBytes -= sent.message().length;
+      unacknowledgedWeight -= sent.report().weight();
       // While it resends, a shorter patience would end each round to a distant leader too soon.
       patienceMs = ack.through() < missedThrough ? patienceMs : FIRST_PATIENCE_MS;
       resendAtMs = stripe.nowMs() + patienceMs;
@@ -335,50 +336,23 @@ public final class ReportStream {
   }
 
   void onLeader(int from, FromShard.Leader news) {
-    long nowMs = stripe.nowMs();
-    if (news.node() == FromShard.Leader.NOBODY
-        || (news.term() < term && nowMs - termHeardMs < TERM_MEMORY_MS)) {
-      return;
-    }
-    termHeardMs = nowMs;
-    if (news.term() != term || news.node() != leader) {
-      term = news.term();
-      leader = news.node();
-      leaderIsSlow = false;
-      // A shard that has lost its log should hear so before it decides anything.
-      claimAtMs = Long.MIN_VALUE;
-      route(DIRECT);
-    } else if (from != leader
-        && from != relay
-        && hasWaited(DETOUR_AFTER_MS)
-        && nowMs - routedMs > DETOUR_AFTER_MS) {
-      // That member hears both this stripe and the leader.
-      route(from);
-    }
+    follow(route.onLeader(from, news, hasWaited(LeaderRoute.DETOUR_AFTER_MS)));
   }
 
   void onEcho(int from, FromShard.Echo echo) {
-    long nowMs = stripe.nowMs();
-    if (!links.onEcho(from, echo.sentMs(), nowMs)) {
-      return;
-    }
-    if (from == leader) {
-      relay = leaderIsSlow ? DIRECT : relay;
-      leaderIsSlow = false;
-    } else if (links.isSlow(leader, nowMs)) {
-      leaderIsSlow = true;
-      leaderSlowMs = nowMs;
-      if (relay == DIRECT || links.isSlow(relay, nowMs)) {
-        route(from);
-      }
-    }
+    follow(route.onEcho(from, echo));
   }
 
-  private void route(int via) {
-    relay = via;
-    routedMs = stripe.nowMs();
-    patienceMs = FIRST_PATIENCE_MS;
-    resend();
+  private void follow(LeaderRoute.Change change) {
+    if (change == LeaderRoute.Change.LEADER) {
+      // A shard that has lost its log should hear so before it decides anything.
+      claimAtMs = Long.MIN_VALUE;
+    }
+    if (change != LeaderRoute.Change.NONE) {
+      patienceMs = FIRST_PATIENCE_MS;
+      urgent.resend();
+      resend();
+    }
   }
 
   /** Opens a new stream if the shard has refused this one; then all coverage must be sent anew. */
@@ -393,21 +367,28 @@ public final class ReportStream {
 
   /** Goes on with all its state on a new stream, at which the shard forgets its coverage. */
   void renew() {
-    OpenReports.OfShard now = open();
-    boolean incomplete = overflowed;
-    restart();
-    inherit(now);
-    overflowed = incomplete;
+    List<Prerequisite> assumed = assumed();
+    prerequisites.clear();
+    prerequisites.addAll(assumed);
+    unacknowledged.forEach(sent -> batches.open().addAll(sent.report()));
+    batches.dropCoverage();
+    openNewStream();
   }
 
   /** Forgets all that it was given, and opens a new stream. */
   void restart() {
+    dropWaiting();
+    overflowed = false;
+    openNewStream();
+  }
+
+  private void openNewStream() {
     unacknowledged.clear();
     unacknowledgedBytes = 0;
-    dropWaiting();
+    unacknowledgedWeight = 0;
+    urgent.onNewStream();
     committed = StreamPosition.NONE;
     lastSentMs = Long.MIN_VALUE;
-    overflowed = false;
     replaces = nextNumber > 1 ? stream : replaces;
     stream = newStream();
     nextNumber = 1;
@@ -433,7 +414,7 @@ public final class ReportStream {
 
   /** How much waits for a shard that is taking it. What waits for a stalled one is dropped. */
   int waitingCount() {
-    return hasWaited(STALLED_MS) ? 0 : urgent.size() + lazy.size();
+    return hasWaited(STALLED_MS) ? 0 : batches.size();
   }
 
   private boolean hasWaited(long ms) {
@@ -445,15 +426,14 @@ public final class ReportStream {
   }
 
   private void dropWaiting() {
-    urgent.take(urgent.size());
-    lazy.take(lazy.size());
+    urgent.waiting.clear();
+    batches.clear();
     prerequisites.clear();
   }
 
   /** All partial state that is not known to be committed. Coverage is left to the folds. */
   private List<Report> uncommitted() {
-    return Stream.concat(
-            unacknowledged.stream().map(Sent::report), Stream.of(urgent.peek(), lazy.peek()))
+    return Stream.concat(unacknowledged.stream().map(Sent::report), batches.peek().stream())
         .map(report -> new Report(report.facts(), report.doubts(), report.breaches(), List.of()))
         .filter(report -> !report.isEmpty())
         .toList();
@@ -464,20 +444,19 @@ public final class ReportStream {
         && (unacknowledged.isEmpty() || unacknowledged.getFirst().number() > lastBatchNumber)) {
       sendBatch();
     }
-    overflowed |= urgent.size() + lazy.size() > maxWaitingItems && hasWaited(STALLED_MS);
+    overflowed |= batches.size() > maxWaitingItems && hasWaited(STALLED_MS);
     if (overflowed) {
       dropWaiting();
     }
-    if (stripe.nowMs() - routedMs > RELAY_FOR_MS && !leaderIsSlow) {
-      relay = DIRECT;
+    // Urgent facts that have found no room are not worth keeping once their batch has left.
+    if (batches.size() == 0 || urgent.waiting.size() > maxWaitingItems) {
+      urgent.waiting.clear();
     }
-    if ((leaderIsSlow || commitWaitMs() > DETOUR_AFTER_MS) && links.beginRound(stripe.nowMs())) {
-      byte[] echo = new ToShard.Echo(stripe.index(), stripe.nowMs()).toBytes();
-      members.forEach(member -> transmitDirectly(member, echo));
-      if (commitWaitMs() > COMPLAIN_AFTER_MS && stripe.nowMs() - leaderSlowMs < commitWaitMs()) {
-        stripe.peers().send(leader, complaintTopic, new byte[1]);
-      }
+    if (urgent.awaitsReport(nextNumber)) {
+      // Only a report that stays unacknowledged tells the standbys that urgent facts may be lost.
+      probe(Long.MAX_VALUE);
     }
+    route.tick(commitWaitMs());
     if (stripe.nowMs() > hotDueMs) {
       // With nothing to report it would not notice a cut, and would miss the event requests.
       hotDueMs = Long.MAX_VALUE;
@@ -487,19 +466,17 @@ public final class ReportStream {
     }
     if (stripe.nowMs() >= claimAtMs) {
       claimAtMs = stripe.nowMs() + CLAIM_EVERY_MS;
-      assumed().forEach(one -> transmit(leader, new ToShard.Claim(stripe.index(), one).toBytes()));
+      // On the urgent topic, so that its connection is ready for the first fact.
+      for (Prerequisite one : assumed()) {
+        route.sendUrgent(route.leader(), new ToShard.Claim(stripe.index(), one).toBytes());
+      }
     }
     if (unacknowledged.isEmpty() || stripe.nowMs() < resendAtMs) {
       return;
     }
     patienceMs = Math.min(2 * patienceMs, LAST_PATIENCE_MS);
     resend();
-    // A member that does not lead answers with the one that does.
-    for (int member : members) {
-      if (member != leader || relay != DIRECT) {
-        transmitDirectly(member, again(unacknowledged.getFirst()));
-      }
-    }
+    route.sendToOthers(unacknowledged.getFirst().message());
   }
 
   private void resend() {
@@ -515,7 +492,8 @@ public final class ReportStream {
       if (sent.number() > missedThrough || bytes >= resendBytes) {
         return;
       }
-      transmit(leader, again(sent));
+      stripe.count(Counters.Name.RESENT_BYTES_TO_MISSION_TIER, sent.message().length);
+      route.send(sent.message());
       bytes += sent.message().length;
       resentThrough = sent.number();
     }

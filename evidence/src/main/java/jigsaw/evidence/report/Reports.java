@@ -2,7 +2,10 @@ package jigsaw.evidence.report;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
@@ -11,6 +14,7 @@ import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.Near;
 import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.verdict.Verdict;
@@ -19,7 +23,6 @@ import jigsaw.evidence.context.StripeContext;
 import jigsaw.evidence.state.OpenReports;
 import jigsaw.wire.Placement;
 import jigsaw.wire.Timings;
-import org.jspecify.annotations.Nullable;
 
 /** Routes what the folds find to the shards' streams, and decides what may not wait for a batch. */
 public final class Reports implements FoldSink {
@@ -38,6 +41,8 @@ public final class Reports implements FoldSink {
   /** Taking a rule's leeway away costs a frame for each agent, so it does not come back at once. */
   private static final long UNHINTED_FOR_MS = 30_000;
 
+  final WindowRanks windows;
+
   private final StripeContext stripe;
 
   /** Those of the squads that have a fold here. */
@@ -55,8 +60,11 @@ public final class Reports implements FoldSink {
   private HotPlaces hot = HotPlaces.NONE;
   private final HintedPlaces hintedPlaces = new HintedPlaces();
 
-  /** The open reports that were last taken on. The squads of one takeover share them. */
-  private @Nullable OpenReports inherited;
+  /**
+   * The open reports that have been taken on, by identity. All snapshots that a peer took together
+   * share one, which holds its whole backlog.
+   */
+  private final Set<OpenReports> inherited = Collections.newSetFromMap(new WeakHashMap<>());
 
   /** The rules that some shard has lately named in {@link #noteUnhinted}, and when last. */
   private long unhintedRules;
@@ -75,6 +83,7 @@ public final class Reports implements FoldSink {
   public Reports(StripeContext stripe, Placement placement) {
     this.stripe = stripe;
     this.placement = placement;
+    this.windows = new WindowRanks(stripe);
     this.sendUrgent =
         new Coalesced(
             stripe.loop(),
@@ -93,6 +102,7 @@ public final class Reports implements FoldSink {
       streams.add(
           new ReportStream(
               stripe,
+              windows,
               shard,
               placement.shardMembers().get(shard),
               MAX_WAITING_ITEMS / placement.shardCount()));
@@ -108,7 +118,7 @@ public final class Reports implements FoldSink {
     placement = next;
     addStreams();
     for (int shard = 0; shard < streams.size(); shard++) {
-      streams.get(shard).setMembers(next.shardMembers().get(shard));
+      streams.get(shard).route.setMembers(next.shardMembers().get(shard));
     }
     return grown;
   }
@@ -117,12 +127,12 @@ public final class Reports implements FoldSink {
   public void restart() {
     sinks.forEach(SquadReports::release);
     streams.forEach(ReportStream::restart);
-    inherited = null;
+    inherited.clear();
   }
 
   /** Takes on what the shards may lack of a snapshot's facts. */
   void inherit(OpenReports open) {
-    if (!open.equals(inherited)) {
+    if (!inherited.contains(open)) {
       List<OpenReports.OfShard> byShard = open.byShard(stripe.rulebook());
       // A shard that has been added since had no place then.
       if (byShard.size() > streams.size()) {
@@ -131,7 +141,7 @@ public final class Reports implements FoldSink {
       for (int shard = 0; shard < byShard.size(); shard++) {
         streams.get(shard).inherit(byShard.get(shard));
       }
-      inherited = open;
+      inherited.add(open);
     }
   }
 
@@ -241,6 +251,7 @@ public final class Reports implements FoldSink {
 
   /** Sends the continuations as soon as some shard's hints are out of date. */
   public void tick() {
+    windows.tick();
     boolean behind = false;
     for (int shard = 0; shard < hinted.length; shard++) {
       boolean wasHinted = hinted[shard];
@@ -323,7 +334,7 @@ public final class Reports implements FoldSink {
     hot = hotByShard.stream().reduce(HotPlaces.NONE, HotPlaces::union);
     hintedPlaces.setHot(hot, stripe.nowMs());
     HotPlaces added = places.minus(before);
-    streams.get(shard).lazy.moveFacts(added, this);
+    streams.get(shard).batches.copyLiveFacts(added, this::sendAhead);
     sinks.forEach(sink -> sink.sendFactsOf(added));
     return added;
   }
@@ -335,7 +346,7 @@ public final class Reports implements FoldSink {
 
   /** Takes a fact that has been held back, and so is in no hurry. */
   void addToBatch(Fact fact) {
-    streamOf(fact).lazy.fact(fact);
+    streamOf(fact).batches.open().add(fact);
   }
 
   private ReportStream streamOf(Fact fact) {
@@ -345,26 +356,33 @@ public final class Reports implements FoldSink {
   @Override
   public void fact(Fact fact) {
     ReportStream stream = streamOf(fact);
+    stream.batches.open().add(fact);
     if (isUrgent(fact)) {
-      stream.urgent.fact(fact);
+      sendAhead(fact);
+    } else if (ageMs > HELD_UP_MS) {
+      stream.hurryBatch();
+    }
+  }
+
+  private void sendAhead(Fact fact) {
+    if (!(fact instanceof Near)) {
+      streamOf(fact).sendAhead(fact);
       standing.noteUrgent(fact);
       sendUrgent.request();
-    } else {
-      stream.lazy.fact(fact);
-      if (ageMs > HELD_UP_MS) {
-        stream.hurryBatch();
-      }
     }
   }
 
   @Override
   public void doubt(Doubt doubt) {
-    streams.forEach(stream -> stream.lazy.doubt(doubt));
+    streams.forEach(stream -> stream.batches.open().rest.doubt(doubt));
   }
 
   @Override
   public void breach(Breach breach) {
-    streams.forEach(stream -> stream.urgent.breach(breach));
+    for (ReportStream stream : streams) {
+      stream.batches.open().rest.breach(breach);
+      stream.sendAhead(breach);
+    }
     sendUrgent.request();
   }
 
@@ -378,7 +396,7 @@ public final class Reports implements FoldSink {
     int squad = stripe.rulebook().roster().squadOf(coverage.agent());
     for (int shard = 0; shard < streams.size(); shard++) {
       if (shard == home || coverage.strayedSeq() > 0 || nearByShard.get(shard).contains(squad)) {
-        streams.get(shard).lazy.coverage(coverage);
+        streams.get(shard).batches.open().rest.coverage(coverage);
         streams.get(shard).hurryBatch();
       }
     }
@@ -386,6 +404,6 @@ public final class Reports implements FoldSink {
 
   @Override
   public void outline(Outline outline) {
-    streams.forEach(stream -> stream.lazy.outline(outline));
+    streams.forEach(stream -> stream.batches.open().rest.outline(outline));
   }
 }

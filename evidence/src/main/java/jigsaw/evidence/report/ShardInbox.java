@@ -1,9 +1,12 @@
 package jigsaw.evidence.report;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -46,6 +49,10 @@ public final class ShardInbox implements Peers.Receiver {
   private final Runnable easeEnded;
   private final IntConsumer shardLostReports;
   private final Set<Question> queued = new HashSet<>();
+
+  /** Those of the queued questions that have not been begun, the newest window first. */
+  private final Queue<Question> deferred =
+      new PriorityQueue<>(Comparator.comparingLong(one -> -one.eventRequest.window()));
 
   /** The questions that came while the squad had no whole fold here. */
   private final Deque<Asked> recent = new ArrayDeque<>();
@@ -161,18 +168,22 @@ public final class ShardInbox implements Peers.Receiver {
   }
 
   /**
-   * A replay raises event requests by the hundred, and their answers may have to be read from disk.
+   * A request of a live window is answered at once, however late it comes. A replay raises older
+   * ones by the hundred, and their answers may have to be read from disk.
    */
   private void answerSoon(Question question) {
-    boolean live = stripe.loop().wallMs() - question.eventRequest.toMs() < Reports.LIVE_AGE_MS;
-    if (live && !queued.contains(question)) {
-      queued.add(question);
+    boolean live = question.eventRequest.window() >= reports.windows.firstLive();
+    if (live && queued.add(question)) {
       advance(question, readingFor(question));
-    } else if (queued.size() < MOST_QUESTIONS && queued.add(question)) {
-      stripe
-          .scheduler()
-          .defer(Scheduler.Queue.ANSWERS, () -> advance(question, readingFor(question)));
+    } else if (!live && queued.size() < MOST_QUESTIONS && queued.add(question)) {
+      deferred.add(question);
+      stripe.scheduler().defer(Scheduler.Queue.ANSWERS, this::beginNewest);
     }
+  }
+
+  private int beginNewest() {
+    Question question = deferred.remove();
+    return advance(question, readingFor(question));
   }
 
   private Reducer.Reading readingFor(Question question) {
@@ -228,7 +239,7 @@ public final class ShardInbox implements Peers.Receiver {
           new ToShard.Answer(stripe.index(), stripe.mission().version(), eventResponse.toBytes());
       byte[] message = answer.toBytes();
       stripe.count(Counters.Name.TESTIMONY_BYTES_TO_MISSION_TIER, message.length);
-      reports.streams().get(question.shard()).transmit(question.node(), message);
+      reports.streams().get(question.shard()).route.sendUrgent(question.node(), message);
     }
   }
 }

@@ -78,6 +78,8 @@ public enum FormatChange {
 
   /** Replicas tell each other when two of them have lost their disks. */
   LOST_REPLICAS(4),
+  /** A shard gives credit for reports, and urgent facts have a topic of their own. */
+  REPORT_CREDIT(4),
   /** A shard can be asked which rules have had a fact. */
   MATCHED_RULES(4),
   /** The news of an incident is numbered by its time, and saved incidents keep those numbers. */

@@ -22,6 +22,9 @@ public record Report(
 
   private static final int NEAR = 32;
 
+  /** A doubt visits every place in its agent's reach. */
+  private static final int DOUBT_WEIGHT = 16;
+
   public Report(
       List<Fact> facts, List<Doubt> doubts, List<Breach> breaches, List<Coverage> coverage) {
     this(facts, doubts, breaches, coverage, List.of());
@@ -29,6 +32,20 @@ public record Report(
 
   public static Report of(List<Fact> facts) {
     return new Report(facts, List.of(), List.of(), List.of());
+  }
+
+  public Report withFacts(List<Fact> others) {
+    return new Report(others, doubts, breaches, coverage, outlines);
+  }
+
+  /** About what it costs a shard, in facts. A shard's credit is given in the same unit. */
+  public int weight() {
+    return 1
+        + facts.size()
+        + DOUBT_WEIGHT * doubts.size()
+        + breaches.size()
+        + coverage.size()
+        + outlines.size();
   }
 
   public boolean isEmpty() {

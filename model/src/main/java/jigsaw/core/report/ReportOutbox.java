@@ -99,18 +99,33 @@ public final class ReportOutbox implements FoldSink {
     return new Report(takenFacts, takenDoubts, takenBreaches, takenCoverage, take(outlines, room));
   }
 
-  /** Removes the facts of these places, and gives them to the sink. */
-  public void moveFacts(HotPlaces places, FoldSink sink) {
-    facts.drain(places, sink::fact);
+  /** Removes the facts of these places. The taker must not add to this outbox. */
+  public void drainFacts(HotPlaces places, Consumer<Fact> taker) {
+    facts.drain(places, taker);
   }
 
-  public int doubtCount() {
-    return doubts.size();
+  /** Removes up to so many facts, the oldest first. */
+  public void drainFacts(int most, Consumer<Fact> taker) {
+    facts.drain(most, taker);
   }
 
   /** Removes all facts. */
   public void drainFacts(Consumer<Fact> taker) {
     facts.drain(facts.size(), taker);
+  }
+
+  /** Removes the facts of these places, and gives them to the sink. */
+  public void moveFacts(HotPlaces places, FoldSink sink) {
+    drainFacts(places, sink::fact);
+  }
+
+  public void dropCoverage() {
+    coverage.clear();
+    outlines.clear();
+  }
+
+  public int doubtCount() {
+    return doubts.size();
   }
 
   /** Everything held, without removing it. */
@@ -126,8 +141,13 @@ public final class ReportOutbox implements FoldSink {
   private List<Fact> takeFacts(int most) {
     List<Fact> taken = new ArrayList<>(Math.min(most, facts.size()));
     facts.drain(most, taken::add);
-    taken.sort(FACT_ORDER);
-    return taken;
+    return sorted(taken);
+  }
+
+  /** Puts the facts in the order that makes a report shortest, and returns the same list. */
+  public static List<Fact> sorted(List<Fact> facts) {
+    facts.sort(FACT_ORDER);
+    return facts;
   }
 
   private static long rank(Fact fact) {

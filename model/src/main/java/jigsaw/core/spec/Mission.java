@@ -276,6 +276,14 @@ public record Mission(
     return Math.floorDiv(timeMs, windowMs);
   }
 
+  /**
+   * The first of the <i>live</i> windows, whose work goes ahead of a backlog's: the present one,
+   * and the one that has just ended.
+   */
+  public long firstLiveWindow(long nowMs) {
+    return windowOf(nowMs) - 1;
+  }
+
   public long startOf(long window) {
     return window * windowMs;
   }

@@ -64,10 +64,11 @@ final class EventRequester {
   private final AnticipatedProofs anticipated;
   private final Map<Key, Open> open = new LinkedHashMap<>();
 
-  /** The responses that prove a window which has begun, or is about to. */
-  final ResponseQueue urgent = new ResponseQueue();
+  /** The responses that prove a live window, or one that is about to begin. */
+  final ResponseQueue urgent = new ResponseQueue(32 << 10);
 
-  final ResponseQueue routine = new ResponseQueue();
+  /** The others go in slices, since a replay brings them by the thousand. */
+  final ResponseQueue routine = new ResponseQueue(2 << 10);
 
   EventRequester(
       int shard, LeaderState state, Stripes stripes, Loop loop, Consumer<EventRequest> askGuests) {
@@ -137,7 +138,9 @@ final class EventRequester {
 
     for (EventResponse eventResponse : one.pending.eventResponses()) {
       if (one.early || state.latestDecider().needs(eventResponse)) {
-        (isLeisurely(eventResponse.window()) ? routine : urgent).add(eventResponse);
+        long window = eventResponse.window();
+        boolean live = window >= firstLiveWindow(state.timeMs()) && !isLeisurely(window);
+        (live ? urgent : routine).add(eventResponse);
         one.uncommitted++;
       }
     }
@@ -170,6 +173,15 @@ final class EventRequester {
           one, isLeisurely(eventRequest.window()) ? LEISURELY_RETRY_NANOS : FIRST_RETRY_NANOS);
     }
     return key;
+  }
+
+  /** Whether a slice would show a Violation of a backlog, and so should not linger. */
+  boolean hasLateProofs(long nowMs) {
+    return routine.hasBefore(firstLiveWindow(nowMs));
+  }
+
+  private long firstLiveWindow(long nowMs) {
+    return state.config().rules().mission().firstLiveWindow(nowMs);
   }
 
   private boolean isLeisurely(long window) {

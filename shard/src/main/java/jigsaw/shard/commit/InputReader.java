@@ -7,6 +7,7 @@ import jigsaw.core.report.Doubt;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.stamp.Stamp;
 import jigsaw.wire.report.ToShard;
 
 /**
@@ -22,7 +23,22 @@ record InputReader(LeaderState state) {
     if (sent.stream() == ToShard.NO_STREAM || sent.number() < 1) {
       throw new MalformedException("a report has no stream or no number");
     }
-    Report report = Report.read(rules(), body(sent.report()));
+    return report(sent.report());
+  }
+
+  Report report(ToShard.Urgent sent) {
+    Report report = report(sent.report());
+    if (!report.doubts().isEmpty()
+        || !report.coverage().isEmpty()
+        || !report.outlines().isEmpty()) {
+      throw new MalformedException("only facts and breaches count ahead of their stream");
+    }
+    return report;
+  }
+
+  private Report report(byte[] bytes) {
+    Report report = Report.read(rules(), body(bytes));
+    Stamp.AT_LEADER.facts(rules().mission(), report.facts());
     for (Doubt doubt : report.doubts()) {
       requireRule(doubt.rule());
       requireAgent(doubt.agent());

@@ -7,9 +7,6 @@ import jigsaw.consensus.Group;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
-import jigsaw.core.report.Near;
-import jigsaw.core.report.Report;
-import jigsaw.core.spec.Mission;
 import jigsaw.decide.TaskScope;
 import jigsaw.decide.region.state.Import;
 import jigsaw.host.Loop;
@@ -53,7 +50,7 @@ public final class Leadership {
   private final LeaderState state;
   private final WallClock clock;
   private final InputReader input;
-  private final ReportSequencer intake;
+  private final Admission admission;
   private final LeaderNotices notices;
   private final EventRequester eventRequester;
   private final Lookahead lookahead;
@@ -110,13 +107,13 @@ public final class Leadership {
     this.shard = self.shard();
     this.term = self.term();
     this.input = new InputReader(state);
-    this.lookahead = new Lookahead(state);
-    this.routine = new RoutineQueue(state);
+    this.admission = new Admission(shard, state, stripes, loop);
+    this.lookahead = admission.lookahead;
+    this.routine = admission.routine;
     this.eventRequester = new EventRequester(shard, state, stripes, loop, this::askGuests);
     this.archiveReads =
         new ArchiveReads(
             state, loop, proposer::onceStored, archive, this::considerSoon, group::handOver);
-    this.intake = new ReportSequencer(self.shard(), input, state, stripes, this::enqueue);
     this.notices = new LeaderNotices(self, state, stripes, lookahead, loop.monotonicNanos());
     LedShard led =
         new LedShard(
@@ -196,7 +193,14 @@ public final class Leadership {
       return;
     }
     switch (message) {
-      case ToShard.Numbered sent -> intake.offer(new Source(node, sent.stripe()), sent);
+      case ToShard.Numbered sent -> {
+        admission.offer(new Source(node, sent.stripe()), sent, timeMs());
+        considerSoon();
+      }
+      case ToShard.Urgent sent -> {
+        admission.offer(sent, timeMs());
+        considerSoon();
+      }
       case ToShard.Claim claim -> check(new Source(node, claim.stripe()), claim.committed());
       case ToShard.Relayed _, ToShard.Returned _, ToShard.Echo _ ->
           throw new MalformedException("such a message cannot be relayed");
@@ -216,10 +220,10 @@ public final class Leadership {
    * comes first, since a deposed leader would lack them merely by being behind.
    */
   private void check(Source source, ToShard.Prerequisite claimed) {
-    if (!intake.has(source.stripe(), claimed)) {
+    if (!admission.has(source.stripe(), claimed)) {
       group.read(
           current -> {
-            if (current && !ended && !intake.has(source.stripe(), claimed)) {
+            if (current && !ended && !admission.has(source.stripe(), claimed)) {
               onReportsLost.run();
               stripes.send(source, new FromShard.Forgotten(shard, claimed.position()));
             }
@@ -227,26 +231,8 @@ public final class Leadership {
     }
   }
 
-  private void enqueue(ReportSequencer.Waiting arrived) {
-    Report report = arrived.report().report();
-
-    Report news = state.latestDecider().view().withoutKnown(report);
-    routine.add(arrived.with(news), timeMs());
-    lookahead.add(news);
-    Mission mission = state.config().rules().mission();
-    // Only a foreign place's owner can tell whether a fact is urgent, and it hears only of commits.
-    if (crossing != null
-        && news.facts().stream()
-            .anyMatch(
-                fact -> !(fact instanceof Near) && mission.isForeign(fact.rule(), fact.place()))) {
-      routine.dueBy(0);
-    }
-    considerSoon();
-  }
-
   private void enqueue(Import part) {
-    routine.add(part, timeMs());
-    lookahead.add(part.report());
+    admission.offer(part, timeMs());
   }
 
   /** Waits only for the messages that have already arrived. */
@@ -284,7 +270,7 @@ public final class Leadership {
     if (crossing != null && clock.isAgreed()) {
       crossing.update();
     }
-    if (lookahead.takeOverflowed() || archiveReads.hasParts()) {
+    if (archiveReads.hasParts() || eventRequester.hasLateProofs(nowMs)) {
       routine.dueBy(0);
     } else if (!eventRequester.routine.isEmpty()) {
       routine.expectInput(nowMs);
@@ -328,7 +314,7 @@ public final class Leadership {
   }
 
   private void proposeSlice(long nowMs) {
-    RoutineQueue.Slice slice = routine.take(nowMs, quickestCommitNanos);
+    RoutineQueue.Slice slice = admission.takeSlice(nowMs, quickestCommitNanos);
     propose(slice.toEntry(nowMs, eventRequester.routine.take(), archiveReads.takeParts()), slice);
   }
 
@@ -356,16 +342,17 @@ public final class Leadership {
     long tookNanos = loop.monotonicNanos() - proposal.atNanos;
     quickestCommitNanos += (tookNanos - quickestCommitNanos) / 64;
     quickestCommitNanos = Math.min(quickestCommitNanos, tookNanos);
-    lookahead.committed(proposal.entry);
+    state.pace().committed(tookNanos);
     if (crossing != null) {
       proposal.entry.imports().forEach(crossing::committed);
     }
     proposal.entry.eventResponses().forEach(eventRequester::committed);
     eventRequester.update(timeMs());
     archiveReads.update();
-    if (proposal.slice != null) {
-      routine.applied(proposal.slice);
-      intake.onCommitted(proposal.slice.reports());
+    if (proposal.slice == null) {
+      lookahead.committed(proposal.entry);
+    } else {
+      admission.committed(proposal.slice);
       notices.update(loop.monotonicNanos(), quickestCommitNanos);
     }
     considerSoon();

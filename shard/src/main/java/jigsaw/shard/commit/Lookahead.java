@@ -15,60 +15,95 @@ import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Near;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.PlaceState;
+import jigsaw.core.spec.Mission;
 import jigsaw.decide.settle.Forecast;
 import jigsaw.decide.urgency.Hints;
 import jigsaw.shard.state.Entry;
 
 /**
- * Weighs facts as they reach the leader, before they are committed. They are durable at their squad
- * already, so a hint or an event request may rest on them, though no verdict may. This is the one
- * place where the mission tier decides what is urgent: most facts are not, and wait for their turn.
+ * Weighs the live windows' facts as they reach the leader, before they are committed. They are
+ * durable at their squad already, so a hint or an event request may rest on them, though no verdict
+ * may. Those that would show a Violation get an entry at once, and the rest wait for their slice.
  */
 final class Lookahead {
-  /** A place with more uncommitted facts is not weighed: each look would go through them all. */
+  /**
+   * A place is weighed by its latest facts, so that no backlog makes a look dearer. The earlier
+   * ones are nearest to their commit, and are judged then.
+   */
   private static final int MOST_WEIGHED = 256;
 
-  /** An urgent entry stays small. The rest comes with its reports. */
+  /** An urgent entry stays small. Another follows it at once with the rest. */
   private static final int MOST_URGENT = 256;
 
-  /** One place's facts that the leader has taken, and whose reports are not yet committed. */
+  /** One place's latest facts. Committed ones are dropped when the place is next looked at. */
   private static final class Pending {
     final long key;
-    final Deque<Fact> facts = new ArrayDeque<>(2);
+    Fact[] facts = new Fact[2];
+    Arrival[] arrivals = new Arrival[2];
+    int size;
     boolean unweighed;
 
-    /** From when its facts are picked for an urgent entry until that is committed. */
+    /** From when it is picked for an urgent entry until that is committed. */
     boolean sentAhead;
 
     Pending(long key) {
       this.key = key;
+    }
+
+    void add(Fact fact, Arrival arrival) {
+      if (size == facts.length) {
+        keepUncommittedFrom(0);
+        if (size > MOST_WEIGHED * 3 / 4) {
+          keepUncommittedFrom(size - MOST_WEIGHED / 2);
+        } else if (size > facts.length / 2 && facts.length < MOST_WEIGHED) {
+          facts = Arrays.copyOf(facts, 2 * facts.length);
+          arrivals = Arrays.copyOf(arrivals, facts.length);
+        }
+      }
+      facts[size] = fact;
+      arrivals[size++] = arrival;
+    }
+
+    List<Fact> uncommitted() {
+      keepUncommittedFrom(0);
+      return Arrays.asList(Arrays.copyOf(facts, size));
+    }
+
+    private void keepUncommittedFrom(int first) {
+      int kept = 0;
+      for (int i = first; i < size; i++) {
+        if (!arrivals[i].committed) {
+          facts[kept] = facts[i];
+          arrivals[kept++] = arrivals[i];
+        }
+      }
+      size = kept;
     }
   }
 
   private final LeaderState state;
   private final List<Pending[]> byRule = new ArrayList<>();
   private final List<Pending> unweighed = new ArrayList<>();
-  private final List<Fact> urgentFacts = new ArrayList<>();
-  private final List<Breach> urgentBreaches = new ArrayList<>();
-  private boolean overflowed;
+  private final Deque<List<Fact>> proving = new ArrayDeque<>();
+  private final Deque<Breach> urgentBreaches = new ArrayDeque<>();
 
   Lookahead(LeaderState state) {
     this.state = state;
   }
 
   /** Takes a report without what committed state has already. */
-  void add(Report news) {
+  void add(Report news, Arrival arrival, long nowMs) {
     if (!news.breaches().isEmpty()) {
-      List<Breach> urgent =
-          news.breaches().stream().filter(state.latestDecider().view()::isUrgent).toList();
-      if (hasRoomFor(urgent.size())) {
-        urgentBreaches.addAll(urgent);
-      }
+      news.breaches().stream()
+          .filter(state.latestDecider().view()::isUrgent)
+          .forEach(urgentBreaches::add);
     }
+    Mission mission = state.config().rules().mission();
+    long liveFromMs = mission.startOf(mission.firstLiveWindow(nowMs));
     for (Fact fact : news.facts()) {
-      if (!(fact instanceof Near)) {
+      if (!(fact instanceof Near) && fact.throughMs() >= liveFromMs) {
         Pending place = pendingAt(fact.rule(), fact.place());
-        place.facts.add(fact);
+        place.add(fact, arrival);
         if (!place.unweighed) {
           place.unweighed = true;
           unweighed.add(place);
@@ -82,17 +117,17 @@ final class Lookahead {
     Hints hints = state.latestDecider().hints();
     for (Pending place : unweighed) {
       place.unweighed = false;
-      overflowed |= place.facts.size() > MOST_WEIGHED;
-      if (place.facts.isEmpty() || place.facts.size() > MOST_WEIGHED) {
+      List<Fact> facts = place.uncommitted();
+      if (facts.isEmpty()) {
         continue;
       }
-      Forecast forecast = hints.forecast(List.copyOf(place.facts), nowMs);
+      Forecast forecast = hints.forecast(facts, nowMs);
       if (forecast.hot()) {
         hot.accept(place.key);
       }
       for (PlaceState.Finding finding : forecast.findings()) {
         switch (finding) {
-          case PlaceState.Proved _ -> sendAhead(place);
+          case PlaceState.Proved _ -> sendAhead(place, proving::add);
           case PlaceState.Counted(EventRequest eventRequest) -> requestEvents.accept(eventRequest);
         }
       }
@@ -101,56 +136,37 @@ final class Lookahead {
   }
 
   boolean hasUrgent() {
-    return !urgentFacts.isEmpty() || !urgentBreaches.isEmpty();
+    return !proving.isEmpty() || !urgentBreaches.isEmpty();
   }
 
   /** What would show a Violation now, with the totals that these responses prove. */
   Report takeUrgent(List<EventResponse> proofs) {
-    proofs.forEach(proof -> sendAhead(pendingAt(proof.rule(), proof.place())));
-    Report urgent =
-        new Report(List.copyOf(urgentFacts), List.of(), List.copyOf(urgentBreaches), List.of());
-    urgentFacts.clear();
-    urgentBreaches.clear();
-    return urgent;
-  }
-
-  /** Whether, since the last call, something that may be urgent has been left to its report. */
-  boolean takeOverflowed() {
-    boolean taken = overflowed;
-    overflowed = false;
-    return taken;
+    List<Fact> facts = new ArrayList<>();
+    proofs.forEach(proof -> sendAhead(pendingAt(proof.rule(), proof.place()), facts::addAll));
+    while (!proving.isEmpty() && facts.size() < MOST_URGENT) {
+      facts.addAll(proving.remove());
+    }
+    List<Breach> breaches = new ArrayList<>();
+    while (!urgentBreaches.isEmpty() && breaches.size() < MOST_URGENT) {
+      breaches.add(urgentBreaches.remove());
+    }
+    return new Report(facts, List.of(), breaches, List.of());
   }
 
   boolean hasUncommitted(long place) {
-    return !pendingAt(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)).facts.isEmpty();
+    return !pendingAt(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)).uncommitted().isEmpty();
   }
 
-  /** Takes the entries in their order. */
-  void committed(Entry entry) {
-    entry.urgent().facts().forEach(fact -> pendingAt(fact.rule(), fact.place()).sentAhead = false);
-    entry.reports().forEach(news -> drop(news.report()));
-    entry.imports().forEach(part -> drop(part.report()));
+  void committed(Entry urgent) {
+    urgent.urgent().facts().forEach(fact -> pendingAt(fact.rule(), fact.place()).sentAhead = false);
   }
 
-  private void drop(Report committed) {
-    for (Fact fact : committed.facts()) {
-      if (!(fact instanceof Near)) {
-        pendingAt(fact.rule(), fact.place()).facts.remove(fact);
-      }
-    }
-  }
-
-  private void sendAhead(Pending place) {
-    if (!place.sentAhead && !place.facts.isEmpty() && hasRoomFor(place.facts.size())) {
+  private static void sendAhead(Pending place, Consumer<List<Fact>> entry) {
+    List<Fact> facts = place.sentAhead ? List.of() : place.uncommitted();
+    if (!facts.isEmpty()) {
       place.sentAhead = true;
-      urgentFacts.addAll(place.facts);
+      entry.accept(facts);
     }
-  }
-
-  private boolean hasRoomFor(int items) {
-    boolean room = urgentFacts.size() + urgentBreaches.size() + items <= MOST_URGENT;
-    overflowed |= !room;
-    return room;
   }
 
   private Pending pendingAt(int rule, int place) {

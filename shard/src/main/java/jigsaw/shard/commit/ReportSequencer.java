@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import jigsaw.core.report.Report;
-import jigsaw.core.stamp.Stamp;
 import jigsaw.shard.state.Entry;
 import jigsaw.shard.state.Source;
 import jigsaw.wire.report.FromShard;
@@ -25,10 +24,14 @@ final class ReportSequencer {
 
   private static final int OVERHEAD_BYTES = 64;
 
-  /** A report that waits for an entry. */
-  record Waiting(Entry.StreamReport report, int bytes) {
+  /** A report that waits for an entry, with the bytes and the weight that it was sent with. */
+  record Waiting(Entry.StreamReport report, int bytes, int weight) {
+    Waiting(Entry.StreamReport report, int bytes) {
+      this(report, bytes, report.report().weight());
+    }
+
     Waiting with(Report other) {
-      return new Waiting(report.with(other), bytes);
+      return new Waiting(report.with(other), bytes, weight);
     }
   }
 
@@ -52,11 +55,18 @@ final class ReportSequencer {
   private final InputReader input;
   private final LeaderState state;
   private final Stripes stripes;
+  private final ReportCredit credit;
   private final Consumer<Waiting> inOrder;
   private final Map<Source, Lane> lanes = new TreeMap<>();
 
   ReportSequencer(
-      int shard, InputReader input, LeaderState state, Stripes stripes, Consumer<Waiting> inOrder) {
+      int shard,
+      InputReader input,
+      LeaderState state,
+      Stripes stripes,
+      ReportCredit credit,
+      Consumer<Waiting> inOrder) {
+    this.credit = credit;
     this.shard = shard;
     this.input = input;
     this.state = state;
@@ -81,7 +91,6 @@ final class ReportSequencer {
       return;
     }
     Report report = input.report(sent);
-    Stamp.AT_LEADER.facts(state.config().rules().mission(), report.facts());
     Waiting arrived =
         new Waiting(
             new Entry.StreamReport(
@@ -145,7 +154,9 @@ final class ReportSequencer {
   private void acknowledge(Source source) {
     StreamPosition committed = state.positionOf(source);
     if (!committed.equals(StreamPosition.NONE)) {
-      stripes.send(source, new FromShard.Ack(shard, committed.stream(), committed.through()));
+      stripes.send(
+          source,
+          new FromShard.Ack(shard, committed.stream(), committed.through(), credit.of(source)));
     }
   }
 

@@ -4,16 +4,25 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import jigsaw.core.report.EventResponse;
 
-/** Event responses that wait for an entry. */
+/** Event responses that wait for an entry, the newest window first. */
 final class ResponseQueue {
-  private static final int ENTRY_RANGES = 32 << 10;
+  private final int entryRanges;
+  private final NavigableMap<Long, Deque<EventResponse>> waiting = new TreeMap<>();
 
-  private final Deque<EventResponse> waiting = new ArrayDeque<>();
+  ResponseQueue(int entryRanges) {
+    this.entryRanges = entryRanges;
+  }
 
   void add(EventResponse response) {
-    waiting.add(response);
+    waiting.computeIfAbsent(response.window(), _ -> new ArrayDeque<>()).add(response);
+  }
+
+  boolean hasBefore(long window) {
+    return waiting.lowerKey(window) != null;
   }
 
   boolean isEmpty() {
@@ -23,8 +32,12 @@ final class ResponseQueue {
   /** As many as one entry may hold. */
   List<EventResponse> take() {
     List<EventResponse> taken = new ArrayList<>();
-    for (int ranges = 0; !waiting.isEmpty() && ranges < ENTRY_RANGES; ) {
-      taken.add(waiting.remove());
+    for (int ranges = 0; !waiting.isEmpty() && ranges < entryRanges; ) {
+      Deque<EventResponse> newest = waiting.lastEntry().getValue();
+      taken.add(newest.remove());
+      if (newest.isEmpty()) {
+        waiting.pollLastEntry();
+      }
       ranges += 4 + taken.getLast().events().size();
     }
     return taken;

@@ -1,10 +1,10 @@
 package jigsaw.shard.commit;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import jigsaw.core.report.Breach;
 import jigsaw.core.report.EventResponse;
+import jigsaw.core.report.Fact;
 import jigsaw.core.report.Report;
 import jigsaw.core.spec.Mission;
 import jigsaw.decide.Decider;
@@ -13,7 +13,16 @@ import jigsaw.decide.archive.ArchiveRead;
 import jigsaw.decide.region.state.Import;
 import jigsaw.shard.state.Entry;
 
-/** The reports and tasks that no Violation waits for: when a leader proposes them, and how many. */
+/**
+ * What waits for a slice: when a leader proposes one, and what it takes. A slice's size never
+ * depends on how much waits. It is filled in this order:
+ *
+ * <ol>
+ *   <li>facts that have come ahead of their turn, from a stripe or from another region;
+ *   <li>reports, and other regions' exports, of which it always takes one each;
+ *   <li>tasks. Judging has a slice's whole work besides. Clears and Unknowns take what is left.
+ * </ol>
+ */
 final class RoutineQueue {
   static final long NEVER = Long.MAX_VALUE;
 
@@ -24,10 +33,9 @@ final class RoutineQueue {
   private static final int MOST_IN_FLIGHT = 2;
 
   private static final int ENTRY_BYTES = 512 << 10;
-  private static final int MOST_IMPORTED_ITEMS = 8192;
 
-  /** An entry takes at least this share of the waiting reports, so that a backlog drains. */
-  private static final int BACKLOG_DIVISOR = 4;
+  /** Clears and Unknowns have at least one part in so many of a slice, so that they never stop. */
+  private static final int LEAST_TASKS_DIVISOR = 4;
 
   /** The start of a window is left to the Violations that carry on into it. */
   private static final long QUIET_MS = 100;
@@ -53,35 +61,34 @@ final class RoutineQueue {
 
   /** What one entry takes. */
   record Slice(
+      Report ahead,
       List<ReportSequencer.Waiting> reports,
       List<Import> imports,
+      List<Arrival> arrivals,
       long workUnits,
       TaskScope scope) {
+    /** That of its reports. */
+    long weight() {
+      return reports.stream().mapToLong(ReportSequencer.Waiting::weight).sum();
+    }
+
     Entry toEntry(long nowMs, List<EventResponse> responses, List<ArchiveRead.Part> readBack) {
       List<Entry.StreamReport> taken =
           reports.stream().map(ReportSequencer.Waiting::report).toList();
       return new Entry(
-          nowMs,
-          Entry.NOTHING_URGENT,
-          taken,
-          responses,
-          readBack,
-          workUnits,
-          scope,
-          imports,
-          Entry.SAME_HISTORY);
+          nowMs, ahead, taken, responses, readBack, workUnits, scope, imports, Entry.SAME_HISTORY);
     }
   }
 
   private final LeaderState state;
-  private final Deque<ReportSequencer.Waiting> reports = new ArrayDeque<>();
-  private final Deque<Import> imports = new ArrayDeque<>();
+  private final InputQueue<Report> ahead = new InputQueue<>(Report::weight);
+  private final InputQueue<Import> importsAhead = new InputQueue<>(Import::size);
+  private final InputQueue<ReportSequencer.Waiting> reports =
+      new InputQueue<>(RoutineQueue::itemsOf);
+  private final InputQueue<Import> imports = new InputQueue<>(Import::size);
   private int inFlight;
-  private long workUnitsInFlight;
-  private long waitingItems;
   private long inputDueMs = NEVER;
   private long coverageMs;
-  private long tasksSinceMs = NEVER;
   private long callingUntilMs;
 
   /** The {@code Pace.announcingNanos} at which that allowance is used up. */
@@ -91,20 +98,36 @@ final class RoutineQueue {
     this.state = state;
   }
 
-  void add(ReportSequencer.Waiting arrived, long nowMs) {
-    reports.add(arrived);
-    waitingItems += itemsOf(arrived);
+  Arrival add(ReportSequencer.Waiting arrived, long nowMs) {
     if (!arrived.report().report().coverage().isEmpty()) {
       coverageMs = nowMs;
     }
-    dueBy(waitingItems >= 2 * state.pace().leastUnits() ? 0 : nowMs + LINGER_MS);
+    return noted(reports.add(arrived), nowMs);
   }
 
-  void add(Import part, long nowMs) {
-    imports.add(part);
-    waitingItems += part.size();
-    boolean pressing = !part.proofs().isEmpty() || waitingItems >= 2 * state.pace().leastUnits();
-    dueBy(pressing ? 0 : nowMs + LINGER_MS);
+  /** Takes facts and breaches that have come ahead of their reports. */
+  Arrival addAhead(Report urgent, long nowMs) {
+    return noted(ahead.add(urgent), nowMs);
+  }
+
+  Arrival add(Import part, long nowMs) {
+    if (!part.proofs().isEmpty()) {
+      dueBy(0);
+    }
+    return noted((part.step() == null ? importsAhead : imports).add(part), nowMs);
+  }
+
+  private Arrival noted(Arrival arrival, long nowMs) {
+    dueBy(waitingItems() >= 2 * state.pace().leastUnits() ? 0 : nowMs + LINGER_MS);
+    return arrival;
+  }
+
+  long waitingItems() {
+    return ahead.items() + importsAhead.items() + reports.items() + imports.items();
+  }
+
+  boolean hasReports() {
+    return !reports.isEmpty();
   }
 
   /** Asks for an entry that has other routine input. */
@@ -143,54 +166,65 @@ final class RoutineQueue {
 
   /** The work is in the units of {@link Decider#doTasks}; an item of a report counts as one. */
   Slice take(long nowMs, long quickestCommitNanos) {
-    boolean tasksAreDue = nowMs >= tasksDueMs(nowMs);
-    tasksSinceMs = tasksAreDue ? Math.min(tasksSinceMs, nowMs) : NEVER;
-    long units = state.pace().units(quickestCommitNanos, tasksAreDue ? nowMs - tasksSinceMs : 0);
-    long mostItems = Math.max(units, waitingItems / BACKLOG_DIVISOR);
-    List<ReportSequencer.Waiting> taken = new ArrayList<>();
-    long items = 0;
-    long doubtsLeft = state.pace().doubts(quickestCommitNanos);
-    for (int bytes = 0;
-        !reports.isEmpty() && items < mostItems && bytes < ENTRY_BYTES && doubtsLeft > 0; ) {
-      ReportSequencer.Waiting next = reports.remove();
-      taken.add(next);
-      bytes += next.bytes();
-      items += itemsOf(next);
-      doubtsLeft -= next.report().report().doubts().size();
+    long units = state.pace().units(quickestCommitNanos);
+    long waitedItems = waitingItems();
+    List<Arrival> arrivals = new ArrayList<>();
+    Report urgent = joined(ahead.take(units, arrivals));
+    List<Import> imported = importsAhead.take(units, arrivals);
+    // The stripes and other regions each have a share, so that neither's backlog starves the other.
+    long room = Math.max(1, units - (waitedItems - waitingItems()));
+    List<ReportSequencer.Waiting> taken = takeReports(room, quickestCommitNanos, arrivals);
+    imported.addAll(imports.take(room, arrivals));
+    inputDueMs = waitingItems() == 0 ? NEVER : 0;
+    long workUnits = 0;
+    if (nowMs >= tasksDueMs(nowMs)) {
+      long left = units - (waitedItems - waitingItems());
+      boolean judges = state.latestDecider().hasPlacesToJudge();
+      workUnits = judges ? units : Math.max(units / LEAST_TASKS_DIVISOR, left);
     }
-    // Each kind has its own share, so that neither's backlog starves the other.
-    List<Import> imported = new ArrayList<>();
-    for (long most = items + Math.min(mostItems, MOST_IMPORTED_ITEMS);
-        !imports.isEmpty() && items < most; ) {
-      imported.add(imports.remove());
-      items += imported.getLast().size();
-    }
-    waitingItems -= items;
-    inputDueMs = reports.isEmpty() && imports.isEmpty() ? NEVER : 0;
-    long workUnits = tasksAreDue ? Math.max(units / 2, units - items) : 0;
     inFlight++;
-    workUnitsInFlight += workUnits;
     boolean announces =
         nowMs >= callingUntilMs || state.pace().announcingNanos() < allowanceEndNanos;
-    return new Slice(
-        taken, imported, workUnits, new TaskScope(nowMs >= markersEndMs(nowMs), announces));
+    TaskScope scope = new TaskScope(nowMs >= markersEndMs(nowMs), announces);
+    return new Slice(urgent, taken, imported, arrivals, workUnits, scope);
+  }
+
+  private List<ReportSequencer.Waiting> takeReports(
+      long room, long quickestCommitNanos, List<Arrival> arrivals) {
+    List<ReportSequencer.Waiting> taken = new ArrayList<>();
+    long leastItems = reports.items() - room;
+    long doubtsLeft = state.pace().doubts(quickestCommitNanos);
+    int bytes = 0;
+    while (hasReports() && reports.items() > leastItems && bytes < ENTRY_BYTES && doubtsLeft > 0) {
+      taken.add(reports.remove(arrivals));
+      bytes += taken.getLast().bytes();
+      doubtsLeft -= taken.getLast().report().report().doubts().size();
+    }
+    return taken;
+  }
+
+  private static Report joined(List<Report> urgent) {
+    List<Fact> facts = new ArrayList<>();
+    List<Breach> breaches = new ArrayList<>();
+    for (Report one : urgent) {
+      facts.addAll(one.facts());
+      breaches.addAll(one.breaches());
+    }
+    return new Report(facts, List.of(), breaches, List.of());
   }
 
   void applied(Slice slice) {
     inFlight--;
-    workUnitsInFlight -= slice.workUnits;
-    if (!state.latestDecider().hasTasksBeyond(0, slice.scope)) {
-      tasksSinceMs = NEVER;
-    }
+    slice.arrivals.forEach(arrival -> arrival.committed = true);
   }
 
   private long tasksDueMs(long nowMs) {
     Decider decider = state.latestDecider();
-    if (!decider.hasTasksBeyond(workUnitsInFlight, TaskScope.ALL)) {
+    if (!decider.hasTasksBeyond(0, TaskScope.ALL)) {
       return NEVER;
     }
     long markersEndMs = markersEndMs(nowMs);
-    return nowMs < markersEndMs && decider.hasTasksBeyond(workUnitsInFlight, BUT_LATEST)
+    return nowMs < markersEndMs && decider.hasTasksBeyond(0, BUT_LATEST)
         ? windowStartMs(nowMs) + QUIET_MS
         : markersEndMs;
   }

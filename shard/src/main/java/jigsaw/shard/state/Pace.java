@@ -2,13 +2,12 @@ package jigsaw.shard.state;
 
 /**
  * How much routine work the leader puts into an entry. A Violation may have to wait for one such
- * slice, so slices are short. But each costs a commit, so they grow with the distance between the
- * members, and with the time that their work has waited. The amount is written in the entry.
+ * slice, so slices are short. But each costs a commit, so they follow the time that a commit takes,
+ * and never the length of a queue. The amount is written in the entry.
  */
 public final class Pace {
   private static final long LEAST_SLICE_NANOS = 1_000_000;
   private static final long MOST_SLICE_NANOS = 15_000_000;
-  private static final long SLICE_NANOS_PER_MS_WAITED = 10_000;
 
   private static final double COLD_UNIT_NANOS = 10_000;
   private static final double LEAST_UNIT_NANOS = 1000;
@@ -27,6 +26,7 @@ public final class Pace {
   private double doubtNanos = COLD_DOUBT_NANOS;
   private double unitNanos = COLD_UNIT_NANOS;
   private long announcingNanos;
+  private long usualCommitNanos;
 
   /** How long this member has ever spent on routine work that gave Unknowns. */
   public long announcingNanos() {
@@ -38,16 +38,25 @@ public final class Pace {
   }
 
   public long leastUnits() {
-    return units(0, 0);
+    return unitsIn(LEAST_SLICE_NANOS);
   }
 
-  /** In the units of {@code Decider.doTasks}. */
-  public long units(long quickestCommitNanos, long waitedMs) {
-    long sliceNanos =
-        Math.clamp(
-            Math.max(quickestCommitNanos / 4, waitedMs * SLICE_NANOS_PER_MS_WAITED),
-            LEAST_SLICE_NANOS,
-            MOST_SLICE_NANOS);
+  /** Learns from an entry's commit. One that was held up for long counts for little. */
+  public void committed(long nanos) {
+    usualCommitNanos += (Math.min(nanos, 12 * MOST_SLICE_NANOS) - usualCommitNanos) / 16;
+  }
+
+  /**
+   * In the units of {@code Decider.doTasks}. The quickest commit says how far apart the members
+   * are. The usual one also tells of a slow disk or a starved thread. It includes the work of a few
+   * slices, so with a larger share of it slices would make themselves grow.
+   */
+  public long units(long quickestCommitNanos) {
+    long sliceNanos = Math.max(quickestCommitNanos / 4, usualCommitNanos / 6);
+    return unitsIn(Math.clamp(sliceNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS));
+  }
+
+  private long unitsIn(long sliceNanos) {
     return Math.max(LEAST_WORK_UNITS, (long) ((double) sliceNanos / unitNanos));
   }
 

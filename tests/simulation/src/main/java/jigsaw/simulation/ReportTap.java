@@ -40,7 +40,11 @@ final class ReportTap {
           .invariantChecker()
           .broken(Invariant.ACKNOWLEDGED_REPORT_IS_KEPT, "node %d says %s", from, lost);
     }
-    if (topic.startsWith("shard-in/")
+    boolean toShard = topic.startsWith("shard-in");
+    if (toShard && ToShard.read(message) instanceof ToShard.Urgent sent) {
+      checkTotals(from, Report.read(stage.setup().rulebook(), new ByteReader(sent.report())));
+    }
+    if (toShard
         && ToShard.read(message) instanceof ToShard.Relayed relayed
         && relayed.node() == from) {
       see(from, topic, relayed.toShard());
@@ -50,10 +54,14 @@ final class ReportTap {
       report.coverage().forEach(coverage -> check(from, coverage));
       report.outlines().forEach(outline -> check(from, outline));
       order.see(from, Integer.parseInt(topic.substring("shard-in/".length())), sent, report);
-      for (Fact fact : report.facts()) {
-        if (fact instanceof SquadTotal total) {
-          check(from, total);
-        }
+      checkTotals(from, report);
+    }
+  }
+
+  private void checkTotals(int from, Report report) {
+    for (Fact fact : report.facts()) {
+      if (fact instanceof SquadTotal total) {
+        check(from, total);
       }
     }
   }

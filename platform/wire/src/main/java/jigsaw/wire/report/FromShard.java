@@ -2,6 +2,7 @@ package jigsaw.wire.report;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
 
 /** What a shard's member sends to a stripe of a node, on {@link #topic}. */
@@ -14,8 +15,19 @@ public sealed interface FromShard {
 
   int shard();
 
-  /** The stream's reports from 1 through this number are committed. */
-  record Ack(int shard, long stream, long through) implements FromShard {}
+  /**
+   * The stream's reports from 1 through this number are committed.
+   *
+   * @param credit the {@code Report.weight} that the stream may have sent beyond those
+   */
+  record Ack(int shard, long stream, long through, int credit) implements FromShard {
+    /** What a stream may have in flight in a cluster that is too old to give credit. */
+    public static final int FIXED_CREDIT = 4096;
+
+    public Ack(int shard, long stream, long through) {
+      this(shard, stream, through, FIXED_CREDIT);
+    }
+  }
 
   /**
    * The shard does not hold the stream and will not open it. If it is still the stripe's stream,
@@ -74,6 +86,8 @@ public sealed interface FromShard {
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(shard());
     switch (this) {
+      case Ack m when FormatChange.REPORT_CREDIT.isInUse() ->
+          out.u8(7).int64(m.stream).varint(m.through).varint(m.credit);
       case Ack m -> out.u8(0).int64(m.stream).varint(m.through);
       case UnknownStream m -> out.u8(1).int64(m.stream).int64(m.held);
       case Forgotten m -> m.claimed.write(out.u8(5));
@@ -92,8 +106,9 @@ public sealed interface FromShard {
     ByteReader in = new ByteReader(message);
     in.version(FORMAT, "a message from a shard");
     int shard = in.index();
-    return switch (in.index(7)) {
+    return switch (in.index(8)) {
       case 0 -> new Ack(shard, in.int64(), in.varint());
+      case 7 -> new Ack(shard, in.int64(), in.varint(), in.index());
       case 1 -> new UnknownStream(shard, in.int64(), in.int64());
       case 2 -> new Leader(shard, in.varint(), (int) in.signed());
       case 3 -> new Ask(shard, in.index(), in.blob());

@@ -3,6 +3,8 @@ package jigsaw.wire.report;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.bytes.MalformedException;
 
 /**
  * What a stripe of a node sends to a shard's leader, on {@link #topic}. Any member may be tried:
@@ -20,6 +22,16 @@ public sealed interface ToShard {
 
   static String topic(int shard) {
     return "shard-in/" + shard;
+  }
+
+  /** For each {@link Urgent}, {@link Answer} and {@link Claim}, so that none waits for reports. */
+  static String urgentTopic(int shard) {
+    return "shard-in-urgent/" + shard;
+  }
+
+  /** Whether every node listens to {@link #urgentTopic}, and can read an {@link Urgent}. */
+  static boolean hasUrgentTopic() {
+    return FormatChange.REPORT_CREDIT.isInUse();
   }
 
   /** Any message on it says that the sender's reports are held up on their way to the leader. */
@@ -47,6 +59,7 @@ public sealed interface ToShard {
    *     repeat. A shard that lacks any of it ignores the report, and a {@link Claim} finds out why.
    * @param number from 1
    * @param report the bytes of core's Report
+   * @param wantsCredit whether more reports would have followed it at once, given the credit
    */
   record Numbered(
       int stripe,
@@ -55,7 +68,31 @@ public sealed interface ToShard {
       List<Prerequisite> prerequisites,
       long number,
       int missionVersion,
-      byte[] report)
+      byte[] report,
+      boolean wantsCredit)
+      implements ToShard {
+    /** One that has had all the credit it needs. */
+    public Numbered(
+        int stripe,
+        long stream,
+        long replaces,
+        List<Prerequisite> prerequisites,
+        long number,
+        int missionVersion,
+        byte[] report) {
+      this(stripe, stream, replaces, prerequisites, number, missionVersion, report, false);
+    }
+  }
+
+  /**
+   * Facts and breaches that may prove a Violation. They count once and in any order, and the stream
+   * brings them again, so this is neither numbered nor acknowledged.
+   *
+   * @param prerequisites all that the stripe takes the shard to have committed. A shard that lacks
+   *     any of it ignores the message, since it must learn of its loss before it decides anything.
+   * @param report the bytes of core's Report
+   */
+  record Urgent(int stripe, List<Prerequisite> prerequisites, int missionVersion, byte[] report)
       implements ToShard {}
 
   /** A position in a stream of the same stripe, on this node or another. */
@@ -102,12 +139,18 @@ public sealed interface ToShard {
       case Numbered m -> {
         // Most reports are a few dozen bytes, and need neither.
         boolean plain = m.replaces == NO_STREAM && m.prerequisites.isEmpty();
-        out.u8(plain ? 3 : 0).int64(m.stream);
+        boolean wants = m.wantsCredit && FormatChange.REPORT_CREDIT.isInUse();
+        out.u8((plain ? 3 : 0) + (wants ? 8 : 0)).int64(m.stream);
         if (!plain) {
           out.varint(m.replaces).list(m.prerequisites, Prerequisite::write);
         }
         out.varint(m.number).varint(m.missionVersion).blob(m.report);
       }
+      case Urgent m ->
+          out.u8(7)
+              .list(m.prerequisites, Prerequisite::write)
+              .varint(m.missionVersion)
+              .blob(m.report);
       case Relayed m -> out.u8(4).varint(m.node).blob(m.toShard);
       case Returned m -> out.u8(5).varint(m.node).blob(m.fromShard);
       case Echo m -> out.u8(6).int64(m.sentMs);
@@ -121,10 +164,10 @@ public sealed interface ToShard {
     ByteReader in = new ByteReader(message);
     in.version(FORMAT, "a message to a shard");
     int stripe = in.index();
-    int kind = in.index(7);
-    boolean plain = kind == 3;
+    int kind = in.index(12);
+    boolean plain = kind % 8 == 3;
     return switch (kind) {
-      case 0, 3 ->
+      case 0, 3, 8, 11 ->
           new Numbered(
               stripe,
               in.int64(),
@@ -132,12 +175,15 @@ public sealed interface ToShard {
               plain ? List.of() : in.list(Prerequisite::read),
               in.varint(),
               in.index(),
-              in.blob());
+              in.blob(),
+              kind >= 8);
+      case 7 -> new Urgent(stripe, in.list(Prerequisite::read), in.index(), in.blob());
       case 1 -> new Answer(stripe, in.index(), in.blob());
       case 4 -> new Relayed(stripe, in.index(), in.blob());
       case 5 -> new Returned(stripe, in.index(), in.blob());
       case 6 -> new Echo(stripe, in.int64());
-      default -> new Claim(stripe, Prerequisite.read(in));
+      case 2 -> new Claim(stripe, Prerequisite.read(in));
+      default -> throw new MalformedException("a message to a shard is of no known kind");
     };
   }
 }

@@ -1,0 +1,34 @@
+package jigsaw.evidence.report;
+
+import jigsaw.core.report.Fact;
+import jigsaw.evidence.context.StripeContext;
+
+/** Ranks a stripe's work by its window. The newer the window, the sooner the work is done. */
+final class WindowRanks {
+  private final StripeContext stripe;
+  private long present;
+
+  WindowRanks(StripeContext stripe) {
+    this.stripe = stripe;
+    tick();
+  }
+
+  /** The clock is too dear to read for each fact. */
+  void tick() {
+    present = stripe.mission().windowOf(stripe.loop().wallMs());
+  }
+
+  /** See {@link jigsaw.core.spec.Mission#firstLiveWindow}. */
+  long firstLive() {
+    return stripe.mission().firstLiveWindow(stripe.mission().startOf(present));
+  }
+
+  /**
+   * The first window of the group to which the fact belongs. Each live window is a group. Older
+   * groups double in length, so that a backlog of days has only a few dozen.
+   */
+  long groupOf(Fact fact) {
+    long window = Math.min(stripe.mission().windowOf(fact.throughMs()), present + 1);
+    return window & -Long.highestOneBit(Math.max(1, present - window));
+  }
+}

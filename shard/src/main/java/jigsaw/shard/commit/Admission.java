@@ -1,0 +1,118 @@
+package jigsaw.shard.commit;
+
+import java.util.List;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.Near;
+import jigsaw.core.report.Report;
+import jigsaw.core.spec.Mission;
+import jigsaw.decide.region.state.Import;
+import jigsaw.host.Loop;
+import jigsaw.shard.state.Source;
+import jigsaw.wire.report.ToShard;
+
+/**
+ * What enters a shard under one leader, and in what order.
+ *
+ * <ol>
+ *   <li>A stripe sends numbered reports only on {@link ReportCredit}, and {@link ReportSequencer}
+ *       puts them in order. Urgent facts come beside them, with no order.
+ *   <li>{@link Lookahead} weighs each live fact as it arrives. One that would show a Violation gets
+ *       an entry at once.
+ *   <li>All input waits in {@link RoutineQueue} for a slice, which takes urgent facts first.
+ *   <li>Once a slice is committed, its reports are acknowledged, with the stripe's new credit.
+ * </ol>
+ */
+final class Admission {
+  final Lookahead lookahead;
+  final RoutineQueue routine;
+
+  private final LeaderState state;
+  private final Loop loop;
+  private final InputReader input;
+  private final ReportCredit credit;
+  private final ReportSequencer sequencer;
+  private long inFlightWeight;
+
+  /** The shard's time at the latest arrival. */
+  private long nowMs;
+
+  Admission(int shard, LeaderState state, Stripes stripes, Loop loop) {
+    this.state = state;
+    this.loop = loop;
+    input = new InputReader(state);
+    lookahead = new Lookahead(state);
+    routine = new RoutineQueue(state);
+    credit = new ReportCredit(loop.monotonicNanos());
+    sequencer = new ReportSequencer(shard, input, state, stripes, credit, this::takeInOrder);
+  }
+
+  void offer(Source source, ToShard.Numbered sent, long timeMs) {
+    nowMs = timeMs;
+    credit.onReport(source, sent.wantsCredit(), loop.monotonicNanos());
+    sequencer.offer(source, sent);
+  }
+
+  void offer(ToShard.Urgent sent, long timeMs) {
+    nowMs = timeMs;
+    if (!sent.prerequisites().stream().allMatch(needed -> has(sent.stripe(), needed))) {
+      return;
+    }
+    Report news = newsIn(input.report(sent));
+    if (!news.isEmpty()) {
+      lookahead.add(news, routine.addAhead(news, nowMs), nowMs);
+      // The lookahead does not judge earlier windows, so such a fact must not linger.
+      long presentMs = mission().startOf(mission().windowOf(nowMs));
+      if (hasForeign(news.facts())
+          || news.facts().stream().anyMatch(fact -> fact.throughMs() < presentMs)) {
+        routine.dueBy(0);
+      }
+    }
+  }
+
+  void offer(Import part, long timeMs) {
+    lookahead.add(part.report(), routine.add(part, timeMs), timeMs);
+  }
+
+  /** Whether the shard has committed that much of a stream. */
+  boolean has(int stripe, ToShard.Prerequisite needed) {
+    return sequencer.has(stripe, needed);
+  }
+
+  RoutineQueue.Slice takeSlice(long timeMs, long quickestCommitNanos) {
+    RoutineQueue.Slice slice = routine.take(timeMs, quickestCommitNanos);
+    inFlightWeight += slice.weight();
+    credit.onSlice(slice.weight(), inFlightWeight, !routine.hasReports(), loop.monotonicNanos());
+    return slice;
+  }
+
+  void committed(RoutineQueue.Slice slice) {
+    inFlightWeight -= slice.weight();
+    routine.applied(slice);
+    sequencer.onCommitted(slice.reports());
+  }
+
+  private void takeInOrder(ReportSequencer.Waiting arrived) {
+    Report news = newsIn(arrived.report().report());
+    lookahead.add(news, routine.add(arrived.with(news), nowMs), nowMs);
+    if (hasForeign(news.facts())) {
+      routine.dueBy(0);
+    }
+  }
+
+  private Report newsIn(Report report) {
+    return state.latestDecider().view().withoutKnown(report);
+  }
+
+  /** Only a foreign place's owner can tell whether a fact is urgent, and it hears of commits. */
+  private boolean hasForeign(List<Fact> facts) {
+    Mission mission = mission();
+    return mission.homes().isSlice()
+        && facts.stream()
+            .anyMatch(
+                fact -> !(fact instanceof Near) && mission.isForeign(fact.rule(), fact.place()));
+  }
+
+  private Mission mission() {
+    return state.config().rules().mission();
+  }
+}

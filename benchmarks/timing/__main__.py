@@ -58,7 +58,7 @@ def report(
     samples: list[threads.Sample],
 ) -> Iterator[str]:
     from_ms, faults_ms = figures["live_from_ms"], figures["faults_ms"]
-    calm_to_ms = min([from_ms + figures["duration_ms"], *faults_ms])
+    calm_to_ms = min([from_ms + figures["duration_ms"], *(at for at, _ in faults_ms)])
     stamps = Stamps(folder)
     live = waits.read_waits(folder / "waits.csv", stamps)
     calm = [wait for wait in live if waits.is_calm(wait, faults_ms)]

@@ -36,13 +36,14 @@ CAUSES = [
     ("peer messages", r"stripe", r"evidence\.peer\.|TopicConnection"),
     ("agents' sockets", r"stripe", r"recv|send|[Ss]sl|SSL|Tls|net\.link\."),
     ("stripe loop", r"stripe", ""),
-    ("queries", r"shard|decide|member", r"shard\.query\."),
+    ("queries", r"shard|^state", r"shard\.query\."),
     ("leader decides", "", r"commit\.(Draft|WindowStart)\."),
-    ("members decide", r"shard|decide|member", r"ShardDecider\."),
-    ("ledger, decoding", r"shard|decide|member|ledger", r"shard\.(ledger|state)\."),
-    ("triage, hints", r"shard|decide", r"shard\.commit\."),
+    ("members decide", r"shard|^state", r"ShardDecider\."),
+    ("ledger, decoding", r"shard|^state|ledger", r"shard\.(ledger|state)\."),
+    ("triage, hints", r"shard", r"shard\.commit\."),
     ("heartbeats", r"alive|control|pulse|peer-io|^node", ""),
     ("Raft", r"raft|shard", ""),
+    ("ledger, decoding", r"^state", ""),
     ("incidents, feed", r"incidents|feed|alerts|deliveries", ""),
     ("queries", r"ForkJoin|pages|scans|queries|Poller|etty|roll-ups", ""),
     ("handshakes", r"door|handshake", ""),
@@ -59,7 +60,7 @@ STATES = [
     ("computing", ""),
 ]
 STATE_DEPTH = 4
-LOOPS = {"stripes": r"^(jigsaw-)?stripe-\d+$", "shard": r"^(jigsaw-)?raft-shard-\d+$"}
+LOOPS = {"stripes": r"^stripe-\d+$", "shard": r"^raft-shard-\d+$", "state": r"^state-\d+$"}
 
 
 def jvm_option(folder: Path) -> str:

@@ -52,7 +52,7 @@ def group_of(name: str) -> str:
     for group, pattern in GROUPS.items():
         if re.match(pattern, name):
             return group
-    return re.sub(r"[-#]?\d+", "", name.removeprefix("jigsaw-")).strip("- ")
+    return re.sub(r"[-#]?\d+", "", name).strip("- ")
 
 
 def thread_table(samples: list[Sample], from_ms: int, to_ms: int, count: int) -> Iterator[str]:

@@ -54,6 +54,8 @@ def cut(row: dict[str, str], stamps: Stamps) -> Wait:
     violation = shown_record(stamps, place, provable_ms, shown_ms)
     if violation:
         note = follow(stamps, place, violation, provable_ms, ends)
+    if row["jam"] == "true":
+        note += ", jam"
     at_ms, phases = float(provable_ms), {}
     for phase in PHASES:
         phases[phase] = max(0, min(ends.get(phase, 0), shown_ms) - at_ms)
@@ -141,11 +143,11 @@ def last_between(stamps: list[Stamp], from_ms: float, to_ms: float) -> float:
     return max((one.ms for one in stamps if from_ms <= one.ms <= to_ms), default=0)
 
 
-def is_calm(wait: Wait, faults_ms: list[int]) -> bool:
+def is_calm(wait: Wait, faults_ms: list[tuple[int, int]]) -> bool:
     """As in the benchmark's figures: no fault struck during it, or in the 10 s before."""
     return not any(
-        wait.provable_ms + wait.ms >= at and wait.provable_ms < at + AFTER_FAULT_MS
-        for at in faults_ms
+        wait.provable_ms + wait.ms >= at and wait.provable_ms < until + AFTER_FAULT_MS
+        for at, until in faults_ms
     )
 
 

@@ -18,6 +18,7 @@ import jigsaw.swarm.bench.Bench;
 import jigsaw.swarm.bench.BenchOptions;
 import jigsaw.swarm.bench.BenchReport;
 import jigsaw.swarm.bench.BenchResult;
+import jigsaw.swarm.bench.BulkWork;
 import jigsaw.swarm.bench.LoadMachine;
 import jigsaw.swarm.bench.machine.NodeFault;
 import jigsaw.swarm.generate.fleet.Preset;
@@ -82,6 +83,13 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "KIND:NODES@WHEN[+LENGTH], such as kill:n1@60s+10s or cut:n1,n2@5s. NODES may be 'all'. May be repeated. With --cluster, others inflict it at that time.")
   private List<String> faults = new ArrayList<>();
+
+  @Option(
+      names = "--bulk",
+      paramLabel = "WHEN:COMMAND",
+      description =
+          "Run a shell command at that time, with the cluster's folder in $CLUSTER. Waits while it runs are counted with those after a fault. May be repeated.")
+  private List<String> bulkWork = new ArrayList<>();
 
   @Option(
       names = "--node-round-trip",
@@ -283,6 +291,7 @@ public final class BenchCommand implements Callable<Integer> {
           basePort,
           processes,
           faults.stream().map(fault -> NodeFault.parse(fault, nodeCount)).toList(),
+          bulkWork.stream().map(BulkWork::parse).toList(),
           Math.ceilDiv(nodeRoundTripMs, 2),
           quick,
           overload,

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -12,11 +13,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.spec.Mission;
 import jigsaw.local.Layout;
 import jigsaw.swarm.bench.machine.Clock;
+import jigsaw.swarm.bench.machine.FaultEvent;
 import jigsaw.swarm.bench.machine.Folders;
 import jigsaw.swarm.bench.machine.NodeFault;
 import jigsaw.swarm.bench.machine.Processes;
@@ -47,6 +50,8 @@ public final class Bench {
   private final Scenario scenario;
   private final Path acks;
   private final Testbed nodes;
+  private final List<FaultEvent> bulkSpans = new CopyOnWriteArrayList<>();
+  private final List<String> bulkProblems = new CopyOnWriteArrayList<>();
 
   private record Played(PlayReport report, Usage usage, NodeCounters beforeLive) {}
 
@@ -123,6 +128,7 @@ public final class Bench {
         Processes.pin(self, allCpus);
       }
       problems.addAll(nodes.crashed());
+      problems.addAll(bulkProblems);
       Testbed.Faults faults = nodes.faults();
       problems.addAll(faults.problems());
       problems.addAll(played.report.problems());
@@ -140,7 +146,7 @@ public final class Bench {
           workload,
           mission,
           scenario.outages(),
-          faults.moments(),
+          Stream.concat(faults.moments().stream(), bulkSpans.stream()).toList(),
           played.report,
           played.usage,
           nodes.finish(),
@@ -195,6 +201,17 @@ public final class Bench {
                   nodes.undergo(fault, workload.liveFromMs(), operator);
                   return true;
                 }));
+      }
+      for (BulkWork work : options.bulkWork()) {
+        jobs.add(
+            threads.submit(
+                () ->
+                    bulkSpans.add(
+                        work.run(
+                            nodes.folder().path(),
+                            workload.liveFromMs(),
+                            progress,
+                            bulkProblems::add))));
       }
       Played played = new Played(await(report), await(usage), await(beforeLive));
       for (Future<Boolean> job : jobs) {

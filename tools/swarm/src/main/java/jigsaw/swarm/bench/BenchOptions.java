@@ -29,6 +29,7 @@ public record BenchOptions(
     int basePort,
     int processes,
     List<NodeFault> faults,
+    List<BulkWork> bulkWork,
     int peerDelayMs,
     boolean quick,
     boolean overload,

@@ -30,11 +30,14 @@ public final class BenchReport {
           "live_p50_ms",
           "border_p99_ms",
           "cluster_cores",
+          "fault_p99_ms",
           "fault_worst_ms",
           "replay_live_p99_ms",
           "late_violation_ms",
           "replay_late_ms",
           "decided_percent",
+          "taken_percent",
+          "node_memory_mib",
           "duplicate_events",
           "duplicate_batches",
           "handshakes",
@@ -271,7 +274,10 @@ public final class BenchReport {
     json.put("agents", workload.agents()).put("duration_ms", workload.durationMs());
     json.put("live_from_ms", workload.liveFromMs());
     ArrayNode faults = json.putArray("faults_ms");
-    result.moments().forEach(moment -> faults.add(moment.atMs()));
+    result
+        .moments()
+        .forEach(
+            moment -> faults.addArray().add(moment.atMs()).add(moment.atMs() + moment.lastedMs()));
     json.put("events", result.play().events());
     ObjectNode verdicts = json.putObject("verdicts");
     result.judgement().answers().forEach((answer, count) -> verdicts.put(Json.word(answer), count));
@@ -299,7 +305,7 @@ public final class BenchReport {
     PlaceHomes homes =
         result.workload().preset().isRegional() ? new PlaceHomes(result.mission()) : null;
     List<String> rows =
-        new ArrayList<>(List.of("provable_ms,wait_ms,kind,first,rule,place,home,border"));
+        new ArrayList<>(List.of("provable_ms,wait_ms,kind,first,rule,place,home,border,jam"));
     result.judgement().timing().waits().stream()
         .filter(wait -> wait.kind() != Timing.Kind.LATE_CLEAR)
         .sorted(Comparator.comparingLong(Timing.Wait::fromMs))
@@ -308,7 +314,7 @@ public final class BenchReport {
                 rows.add(
                     String.format(
                         Locale.ROOT,
-                        "%d,%.2f,%s,%b,%s,%s,%s,%b",
+                        "%d,%.2f,%s,%b,%s,%s,%s,%b,%b",
                         wait.fromMs(),
                         wait.ms(),
                         Json.word(wait.kind()),
@@ -316,7 +322,8 @@ public final class BenchReport {
                         names.ruleName(wait.rule()),
                         names.placeName(wait.rule(), wait.place()),
                         homes == null ? "" : homes.of(wait.rule(), wait.place()),
-                        homes != null && homes.isAtBorder(wait))));
+                        homes != null && homes.isAtBorder(wait),
+                        wait.certainMs() > wait.fromMs())));
     return rows;
   }
 

@@ -15,6 +15,7 @@ import jigsaw.swarm.bench.machine.Folders;
 import jigsaw.swarm.bench.machine.NodeFault;
 import jigsaw.swarm.bench.machine.Processes;
 import jigsaw.swarm.bench.machine.Usage;
+import jigsaw.wire.Placement;
 
 /** The benchmark's own node processes, on this machine. */
 final class Nodes implements Testbed {
@@ -63,8 +64,11 @@ final class Nodes implements Testbed {
 
   @Override
   public List<String> crashed() {
+    // A node that has been drained is revoked, and then stops as it should.
+    List<Placement.Node> placed = cluster.folder().latestNodes();
     return IntStream.range(0, options.nodes())
         .filter(node -> !destroyed.contains(node) && cluster.pid(node).isEmpty())
+        .filter(node -> !placed.get(node).isRevoked())
         .mapToObj(node -> cluster.folder().node(node).name() + " stopped by itself")
         .toList();
   }

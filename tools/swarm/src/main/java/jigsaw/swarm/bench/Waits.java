@@ -99,7 +99,11 @@ public final class Waits {
       long afterS = (moment.atMs() - liveFromMs) / 1000;
       addByRule(
           afterFaults,
-          "live, 10 s after " + moment.what() + " at " + afterS + " s",
+          (moment.lastedMs() > 0 ? "live, during and after " : "live, 10 s after ")
+              + moment.what()
+              + " at "
+              + afterS
+              + " s",
           wait -> follows(moment, wait));
     }
     for (Outage outage : outages) {
@@ -181,6 +185,6 @@ public final class Waits {
   /** Whether the fault struck during the wait, or in the 10 s before it. */
   private static boolean follows(FaultEvent moment, Wait wait) {
     return (double) wait.fromMs() + wait.ms() >= (double) moment.atMs()
-        && wait.fromMs() < moment.atMs() + AFTER_FAULT_MS;
+        && wait.fromMs() < moment.atMs() + moment.lastedMs() + AFTER_FAULT_MS;
   }
 }

@@ -3,6 +3,8 @@ package jigsaw.swarm.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +33,17 @@ class FiguresTest {
         .isEqualTo(new NodeFault(NodeFault.Kind.OLD, List.of(2, 0), 60_000, 5000));
     assertThatThrownBy(() -> NodeFault.parse("kill:n0@5s", 3))
         .hasMessageContaining("kill:n1@60s+10s");
+  }
+
+  @Test
+  void bulkWorkGetsTheClustersFolderAndItsFailureFailsTheRun() throws Exception {
+    List<String> lines = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    BulkWork.parse("0s:echo at:$CLUSTER; exit 3").run(Path.of("/c"), 0, lines::add, problems::add);
+
+    assertThat(lines).startsWith("bulk work: at:/c");
+    assertThat(problems).singleElement().asString().endsWith("exited 3");
+    assertThatThrownBy(() -> BulkWork.parse("20s")).hasMessageContaining("20s:COMMAND");
   }
 
   @Test

@@ -12,17 +12,19 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from . import profile, threads, waits
+from . import limit, profile, threads, waits
 from .stamps import Stamps
 
 SAMPLE_EVERY_S = 2
 
 # A node's first seconds under load are mostly the compiler's, so its CPU is counted after them.
 WARM_AFTER_MS = 10_000
+RECOVERY_MS = 15_000
 
-SUMMARY = """seed passed live_p99_ms live_p50_ms border_p99_ms cluster_cores fault_worst_ms
-late_violation_ms replay_late_ms clears_half_ms clears_p90_ms clears_last_ms decided_percent
-generator_late_p99_ms spool_sync_p99_ms""".split()  # noqa: SIM905
+SUMMARY = """seed passed live_p99_ms live_p50_ms border_p99_ms cluster_cores fault_p99_ms
+fault_worst_ms late_violation_ms replay_late_ms clears_half_ms clears_p90_ms clears_last_ms
+decided_percent generator_late_p99_ms spool_sync_p99_ms taken_percent
+node_memory_mib""".split()  # noqa: SIM905
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -69,6 +71,9 @@ def report(
         yield "after faults:"
         shaken = [wait for wait in live if not waits.is_calm(wait, faults_ms)]
         yield from waits.slowest_lines(shaken, from_ms, options.slowest)
+        last_ms = max(at for at, _ in faults_ms)
+        yield from threads.timeline(samples, calm_to_ms, last_ms + RECOVERY_MS)
+        yield from threads.thread_table(samples, last_ms, last_ms + RECOVERY_MS, options.threads)
     yield waits.marker_line(stamps, from_ms, calm_to_ms)
     yield from threads.thread_table(samples, from_ms + WARM_AFTER_MS, calm_to_ms, options.threads)
     if options.profile:
@@ -79,6 +84,7 @@ def report(
 
 def main() -> int:
     options = parse_arguments()
+    print(limit.limit_line(), flush=True)
     # Millions of stamps are read and none is dropped, so collecting would only take time.
     gc.disable()
     # On a disk, writing the stamps back would slow the syncs that are being timed.

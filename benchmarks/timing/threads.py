@@ -5,6 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,6 +21,9 @@ class Counts(NamedTuple):
     running_ns: int
     runnable_ns: int
     wakeups: int
+
+
+NO_COUNTS = Counts("", 0, 0, 0)
 
 
 class Sample(NamedTuple):
@@ -63,7 +67,7 @@ def thread_table(samples: list[Sample], from_ms: int, to_ms: int, count: int) ->
     seconds = (last.ms - first.ms) / 1000
     sums: defaultdict[str, list[float]] = defaultdict(lambda: [0, 0, 0, 0])
     for key, end in last.threads.items():
-        start = first.threads.get(key, Counts("", 0, 0, 0))
+        start = first.threads.get(key, NO_COUNTS)
         running = (end.running_ns - start.running_ns) / 1e6 / seconds
         for group in group_of(end.name), "all":
             sums[group][0] += running
@@ -77,3 +81,17 @@ def thread_table(samples: list[Sample], from_ms: int, to_ms: int, count: int) ->
     )
     for group, values in sorted(sums.items(), key=lambda item: -item[1][0])[:count]:
         yield f"  {group:16}" + "".join(f"{value:7.0f}" for value in values)
+
+
+def timeline(samples: list[Sample], from_ms: int, to_ms: int) -> Iterator[str]:
+    """Each process's cores from one sample to the next."""
+    within = [one for one in samples if from_ms <= one.ms <= to_ms]
+    cores: defaultdict[int, list[float]] = defaultdict(lambda: [0] * (len(within) - 1))
+    for step, (before, after) in enumerate(pairwise(within)):
+        for key, end in after.threads.items():
+            start = before.threads.get(key, NO_COUNTS)
+            cores[key[0]][step] += (
+                (end.running_ns - start.running_ns) / 1e6 / (after.ms - before.ms)
+            )
+    for values in cores.values():
+        yield "  a node's cores from then on: " + " ".join(f"{value:.1f}" for value in values)

@@ -1,0 +1,93 @@
+# Where the time goes
+
+`benchmarks/phases` makes these tables, and [the testing page](../docs/internals/testing.md#where-the-time-goes) defines the phases.
+All runs had consoles, and three nodes of four cores on a quiet 32-core AMD EPYC virtual machine. Its host still took cores away at times, and each run says how much.
+[The runs](runs-for-0.8.0.md) lists them all.
+
+## Before the redesign: 0.7.0's path, at `fbeed015`
+
+```sh
+benchmarks/phases ./jigsaw bench --quick --console --node-cpus 0-3/4-7/8-11 --swarm-cpus 12-27 \
+  --duration 150s --fault kill:n1@135s+10s --seed 7201
+```
+
+### A live wait
+
+The standard load, outside the kill. The host took 3.8%, and the p99 was 48 ms where calm days give 17. Times are in ms.
+
+| phase | a new breach (451): median | p90 | p99 | mean in the slowest 1% | one that carries on (1,690): median | p99 | the same at 15,000 agents: median | p99 |
+|---|---|---|---|---|---|---|---|---|
+| played | 0.2 | 0.5 | 1.4 | 0.5 | | | | |
+| spool | 0.9 | 2.9 | 10.3 | 4.4 | | | | |
+| link | 0.3 | 1.2 | 4.3 | 6.9 | | | | |
+| copies | 1.4 | 4.9 | 14.2 | 14.0 | | | | |
+| fold | 0.2 | 0.5 | 2.0 | 0.6 | | | | |
+| report | 0.2 | 1.8 | 9.1 | 8.9 | | | | |
+| ask | 0 | 0 | 1.9 | 0 | | | | |
+| decide | 0.5 | 1.2 | 4.4 | 2.9 | 1.9 | 4.2 | 3.7 | 8.8 |
+| commit | 1.7 | 5.1 | 10.0 | 14.2 | 3.4 | 11.3 | 8.4 | 10.5 |
+| feed | 0.6 | 1.2 | 2.7 | 1.3 | 1.6 | 1.8 | 1.8 | 2.3 |
+| **all** | **7.0** | **18.3** | **44.1** | **53.6** | **6.7** | **16.4** | **12.5** | **18.2** |
+
+**The limit** is three syncs in a row (the agent; two replicas at once; two members at once) and seven hops between processes. The targets put it at 1.5 ms, and 3 at p99. So the median was 4.7 times the limit.
+
+### A window's Clears
+
+| ms after the window's end | half | 90% | the last |
+|---|---|---|---|
+| markers sent | 358 | 557 | |
+| markers durable | 404 | 606 | |
+| Clears at the reader, 6,000 agents | 742 | 791 | 61,094 |
+| 15,000 agents, profiled, with no kill | 916 | 1,012 | 20,525 |
+
+A Clear needs the last marker of all who are in reach. Agents spread their markers on purpose, so the limit for this spread is about 620 ms. The last Clears are the 0.3 to 0.7% that are not in within 2 s.
+Those that take many seconds fit a jam that began between the window's end and the marker's sending, which the ideal monitor does not suffer. They were not traced one by one.
+
+### The nodes
+
+Runs with the profiler and no kill. The host took 16% in the first, so trust its shares more than its sums, and 0.1% in the second.
+
+| % of the time | computing | sending and receiving | on disk | waiting for work |
+|---|---|---|---|---|
+| a stripe, 6,000 agents | 18 | 12 | 5 | 66 |
+| a stripe, 15,000 | 22 | 14 | 15 | 48 |
+| the shard's leader, 6,000 | 28 | 6 | 0.3 | 65 |
+| the shard's leader, 15,000 | 36 | 4 | 0.4 | 60 |
+| a follower, 15,000 | 15 | 1 | 0.1 | 84 |
+
+Locks took at most 0.2%, and the collector's pauses 0.1%. For each second that the threads ran at 15,000 agents, they waited another 0.38 s for a core, though under half of the cores were in use.
+
+| cause | 6,000 agents: thousandths of a core | garbage, MB/s | 15,000 agents | garbage |
+|---|---|---|---|---|
+| agents' sockets and TLS | 494 | 7 | 663 | 23 |
+| intake, acks | 318 | 14 | 415 | 33 |
+| the stripes' loops, waking | 388 | 1 | 255 | 2 |
+| evidence syncs | 332 | 0 | 251 | 0 |
+| replication, peer messages | 362 | 20 | 393 | 45 |
+| fold | 262 | 8 | 424 | 21 |
+| checkpoints, compaction | 158 | 25 | 247 | 70 |
+| reports, triage, hints | 196 | 7 | 270 | 19 |
+| deciding, four times | 192 | 19 | 303 | 44 |
+| Raft, ledger | 401 | 16 | 292 | 36 |
+| signatures, handshakes | 89 | 2 | 191 | 5 |
+| incidents, feed | 135 | 20 | 251 | **122** |
+| queries and consoles | 310 | 30 | 232 | 43 |
+| heartbeats, the rest | 285 | 1 | 191 | 1 |
+| collector | 276 | | 565 | |
+| compiler | 383 | | 385 | |
+| **all** | **4,580** | **169** | **5,327** | **464** |
+
+Without the profiler the standard load took 3.0 cores over 150 s, against a floor of 0.45.
+
+### Why the slowest were slowest
+
+- **They waited behind routine work.** In the slowest tenth of the new breaches, the longest phase was `copies` in 22 of 45, `commit` in 14 and `spool` in 6. Only 8 came in a window's first second, which we had blamed for most of the tail.
+- **A jam caught a batch.** The worst waits were a zone's: 135 ms with seed 8122, on 0.7.0 too, and 244 ms with seed 7201. We traced the first. An agent held 0.9 s of small emissions, as it may while no hint comes, and its link was jammed 5 s before the breach.
+  The ideal monitor has those emissions. The cluster needed 135 ms of other agents' emissions to make them up. No hint can reach that agent, so only holding less shortens such a wait.
+- **A fault.** The worst wait after the kill was 399 ms, of which 242 went on making two copies.
+- **At 15,000 agents the cluster collapsed** some 7 s after the killed node had come back. The judge failed the run, with 81 late Violations of up to 15 s. Their time went in `spool`, `link` and `copies`, and the generator was 436 ms late at p99.
+
+## Why stamps in a mapped file
+
+JFR events would have needed no file format, but a killed node loses its last second of them, and that is the second that a kill's waits need. A stamp in a mapped file costs a clock reading and outlives the process.
+Stamps name agents, numbers and places, and not messages, so the same tool reads the old path and the new.

@@ -687,14 +687,15 @@ public final class Agent {
     }
 
     @Override
-    public void hinted(long hotRules) {
-      if (monitor.setHotRules(hotRules)) {
+    public void hinted(ToAgent.Hint hint) {
+      boolean hotter = monitor.setHotRules(hint.hotRules());
+      if (monitor.setDemands(hint.demands()) || hotter) {
         batcher.flush(true);
-      } else {
+      } else if (hint.isNone()) {
         batcher.onHintWithdrawn();
       }
       boolean wasInCrowd = inCrowd;
-      inCrowd = (hotRules & group.rulebook().presenceRules()) != 0;
+      inCrowd = (hint.rules() & group.rulebook().presenceRules()) != 0;
       uplink.setInCrowd(inCrowd);
       if (inCrowd && !wasInCrowd) {
         markEndedWindows();

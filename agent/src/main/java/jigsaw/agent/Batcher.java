@@ -114,9 +114,14 @@ final class Batcher {
     return nothingGathered() && syncsAwaited == 0;
   }
 
-  /** Pieces stay urgent a little longer, as a place that cools often heats again at once. */
+  /**
+   * A place that cools often heats again at once. Where the new hint would be long on its way, the
+   * pieces stay urgent a little longer, unless that would add to the work of a node that is behind.
+   */
   void onHintWithdrawn() {
-    eagerUntilMs = group.presentMs() + HINT_LINGER_MS;
+    if (uplink.isOnLongLink() && uplink.paceMs() == 0) {
+      eagerUntilMs = group.presentMs() + HINT_LINGER_MS;
+    }
   }
 
   /** The hint that pieces were left to wait for may no longer come. */

@@ -24,8 +24,9 @@ class BatcherTest {
   }
 
   @Test
-  void aHintOutlivesItsWithdrawalByAMoment() {
+  void onALongLinkAHintOutlivesItsWithdrawalByAMoment() {
     Rig rig = new Rig(1);
+    rig.robot.radio().delay(40_000, 0);
     rig.inCell = true;
     rig.work(2000);
     for (long mask : new long[] {1, 0}) {

@@ -2,6 +2,8 @@ package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import jigsaw.core.log.Event;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
@@ -28,7 +30,23 @@ class EaseTest {
   }
 
   @Test
-  void soDoesTheEndOfTheEase() {
+  void aDemandCallsForOneFrameAndNoneFollowItsWithdrawal() {
+    Event stay = easedStay();
+    tell(new ToAgent.Hint(0, Map.of(0, stay.timeMs())));
+    rig.idle(50);
+    Event next = rig.step();
+    tell(ToAgent.Hint.NONE);
+    rig.idle(50);
+    Event later = rig.step();
+    rig.idle(1500);
+
+    assertThat(waitMs(stay)).isLessThan(10);
+    assertThat(List.of(next, later))
+        .noneMatch(event -> rig.squad.arrivalOf(event.seq()).frame().urgent());
+  }
+
+  @Test
+  void theEndOfTheEaseCallsForItToo() {
     Event stay = easedStay();
     tell(new ToAgent.Ease(0));
     rig.idle(1500);

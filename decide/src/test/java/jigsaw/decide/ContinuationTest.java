@@ -14,6 +14,7 @@ import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
@@ -110,6 +111,21 @@ class ContinuationTest implements FoldSink, EventSource {
     decider.accept(1, held.take(Integer.MAX_VALUE));
     assertThat(decider.decide(Field.START_MS + 6000))
         .anyMatch(v -> v.rule() == CELLS && v.answer() == Answer.VIOLATION);
+  }
+
+  @Test
+  void aCellDemandsTheInstantAtWhichItsLastAgentEntered() {
+    long cell = HotPlaces.key(CELLS, 0);
+    move(0, 1000, INSIDE_M);
+    move(1, 2000, INSIDE_M);
+    move(1, 2500, INSIDE_M);
+    assertThat(isHot(CELLS, 2500)).isTrue();
+    assertThat(decider.hints().demands().of(cell)).isEqualTo(Field.START_MS + 2000);
+
+    move(1, 3000, OUTSIDE_M);
+    move(1, 4000, INSIDE_M);
+    assertThat(isHot(CELLS, 4000)).isTrue();
+    assertThat(decider.hints().demands().of(cell)).isEqualTo(Field.START_MS + 4000);
   }
 
   @Test

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.ReportOutbox;
+import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.sample.Field;
@@ -170,6 +173,81 @@ class LeewayTest implements EventSource {
     robot.monitor.setEasedRules(0);
     robot.move(6000, IN_CELL_M);
     assertThat(robot.move(7000, IN_CELL_M)).isEqualTo(Urgency.SOON);
+  }
+
+  @Test
+  void aCellDemandsOneEventAfterEachNewcomerAndOneInEachWindow() {
+    robot.move(0, IN_CELL_M);
+    robot.send();
+    robot.move(900, IN_CELL_M);
+    assertThat(demand(CELLS, Field.START_MS + 1000)).isFalse();
+    assertThat(robot.move(999, IN_CELL_M)).isEqualTo(Urgency.ON_HINT);
+    assertThat(robot.move(1000, IN_CELL_M)).isEqualTo(Urgency.NOW);
+    robot.send();
+    assertThat(robot.move(2050, IN_CELL_M)).isEqualTo(Urgency.ON_HINT);
+
+    assertThat(demand(CELLS, Field.START_MS + 2000)).isTrue();
+    robot.send();
+    assertThat(robot.move(9999, IN_CELL_M)).isEqualTo(Urgency.ON_HINT);
+    assertThat(robot.move(10_020, IN_CELL_M)).isEqualTo(Urgency.NOW);
+    assertThat(robot.move(10_070, IN_CELL_M)).isEqualTo(Urgency.ON_HINT);
+  }
+
+  @Test
+  void aSecondNewcomerDoesNotDelayTheProofOfTheFirst() {
+    robot.move(0, IN_CELL_M);
+    robot.send();
+    demand(CELLS, Field.START_MS + 1000);
+    demand(CELLS, Field.START_MS + 1200);
+    assertThat(robot.move(1100, IN_CELL_M)).isEqualTo(Urgency.NOW);
+    assertThat(robot.move(1300, OUTSIDE_M)).isEqualTo(Urgency.NOW);
+  }
+
+  private boolean demand(int rule, long demand) {
+    return robot.monitor.setDemands(Map.of(rule, demand));
+  }
+
+  /**
+   * Agents send only what is urgent, and at their routine pace. The shard must see the breach in
+   * the step in which it comes about, and most pieces must not have been urgent.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aZoneThatCreepsUpIsSeenBrokenAtOnceWithFewUrgentPieces(long seed) {
+    Random random = new Random(seed);
+    Decider decider = new Decider(rulebook, (_, _) -> true);
+    ReportOutbox outbox = new ReportOutbox();
+    SquadFold fold = new SquadFold(rulebook, 0, this, outbox);
+    List<Robot> robots = IntStream.range(0, AGENTS).mapToObj(Robot::new).toList();
+    long[] dueMs = new long[AGENTS];
+    long total = 0;
+    int whileHot = 0;
+    int urgent = 0;
+    for (long afterMs = 0; total < BUDGET; afterMs += 10) {
+      Robot one = robots.get(random.nextInt(AGENTS));
+      long amount = random.nextLong(1, 101);
+      total += amount;
+      Urgency urgency = one.emit(afterMs, amount);
+      long waitMs = urgency == Urgency.NOW ? 0 : urgency == Urgency.SOON ? 230 : 900;
+      dueMs[one.index] =
+          Math.min(afterMs + waitMs, one.held.size() > 1 ? dueMs[one.index] : Long.MAX_VALUE);
+      decider.accept(1, outbox.take(Integer.MAX_VALUE));
+      decider.decide(Field.START_MS + afterMs);
+      long demand = decider.hints().demands().ofAgents().of(HotPlaces.key(ZONES, 0));
+      whileHot += demand == Outlook.NO_DEMAND ? 0 : 1;
+      urgent += urgency == Urgency.NOW ? 1 : 0;
+      for (Robot each : robots) {
+        boolean all = demand == Outlook.EVERY_PIECE;
+        boolean calledFor = each.monitor.setHotRules(all ? 1 << ZONES : 0);
+        calledFor |= each.monitor.setDemands(all ? Map.of() : Map.of(ZONES, demand));
+        if (!each.held.isEmpty() && (calledFor || dueMs[each.index] <= afterMs)) {
+          fold.fold(each.send());
+        }
+      }
+    }
+
+    assertThat(robots).allMatch(each -> each.held.isEmpty());
+    assertThat(urgent).isLessThan(whileHot * 2 / 3);
   }
 
   @Test

@@ -84,7 +84,7 @@ final class StandInShard {
         new FromShard.Hot(
             0,
             mission().version(),
-            encode(decider.hints().hotPlaces()::write),
+            encode(decider.hints().demands()::write),
             encode(full::write),
             decider.hints().nearSquads(),
             unhintedRules));

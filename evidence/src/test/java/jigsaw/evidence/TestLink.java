@@ -36,6 +36,7 @@ final class TestLink implements Link.Handler {
   int acks;
   int version;
   long hotRules;
+  ToAgent.Hint hint = ToAgent.Hint.NONE;
   long easedRules;
   final List<ToAgent.Sighted> sightings = new ArrayList<>();
   boolean closed;
@@ -121,7 +122,10 @@ final class TestLink implements Link.Handler {
       }
       case ToAgent.Reject reject -> rejects.add(reject);
       case ToAgent.Expired told -> expired.add(told);
-      case ToAgent.Hint hint -> hotRules = hint.hotRules();
+      case ToAgent.Hint told -> {
+        hint = told;
+        hotRules = told.rules();
+      }
       case ToAgent.Ease ease -> easedRules = ease.rules();
       case ToAgent.Sighted seen -> sightings.add(seen);
       case ToAgent.Holdings told -> holdings = told;

@@ -1,11 +1,13 @@
 package jigsaw.summary;
 
+import java.util.Map;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.rule.BatchLeeway;
+import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.rule.Watch;
@@ -24,6 +26,7 @@ public final class AgentMonitor {
   private RosterHistory rosterHistory;
   private long hotRules;
   private long easedRules;
+  private Map<Integer, Long> demands = Map.of();
 
   public AgentMonitor(Rulebook rulebook, int agent) {
     this.agent = agent;
@@ -39,6 +42,7 @@ public final class AgentMonitor {
     agent = indexThere;
     watches = newWatches(rulebook);
     leeways = newLeeways(rulebook);
+    var _ = setDemands(demands);
     if (!rosterHistory.equals(rulebook.mission().rosterHistory(agent))) {
       rosterHistory = rulebook.mission().rosterHistory(agent);
       limits = newLimits(rulebook);
@@ -93,7 +97,7 @@ public final class AgentMonitor {
   }
 
   /**
-   * Takes a hint: bit {@code rule % 64} says that the agent's place is near that rule's limit.
+   * Takes a hint: bit {@code rule % 64} says that every piece for that rule is urgent.
    *
    * @return whether unsent events have just become urgent
    */
@@ -104,7 +108,22 @@ public final class AgentMonitor {
   }
 
   public boolean isHinted() {
-    return hotRules != 0;
+    return hotRules != 0 || !demands.isEmpty();
+  }
+
+  /**
+   * Takes, by rule, what the agent's place {@linkplain Outlook#demand demands} if that is less than
+   * every piece.
+   *
+   * @return whether unsent events have just become urgent
+   */
+  public boolean setDemands(Map<Integer, Long> byRule) {
+    demands = byRule;
+    boolean calledFor = false;
+    for (int rule = 0; rule < leeways.length; rule++) {
+      calledFor |= leeways[rule].meet(byRule.getOrDefault(rule, Outlook.NO_DEMAND));
+    }
+    return calledFor;
   }
 
   /** Takes the rules, as in a hint, for which a hint would reach the agent in time. */

@@ -10,6 +10,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
+import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,10 +116,10 @@ final class FrameRouter {
     alarm.ringBy(prompt.detector.nextChangeMs(nowMs));
   }
 
-  /** Takes the rules that are hot now, and those that were. */
-  void onHint(long hotRules, long hotBefore, long nowMs) {
-    hinted = hotRules != 0;
-    if ((hotRules & ~hotBefore) != 0) {
+  /** Takes the hint that holds now, and the one before it. */
+  void onHint(ToAgent.Hint hint, ToAgent.Hint before, long nowMs) {
+    hinted = !hint.isNone();
+    if (!before.union(hint).equals(before)) {
       hurryLatestRoutine(nowMs);
     }
   }

@@ -59,7 +59,7 @@ final class ReplicaLink implements Link.Handler {
   private boolean polled;
   private long helloMs;
   private long lastRoundTripMs;
-  private long hotRules;
+  private ToAgent.Hint hint = ToAgent.Hint.NONE;
   private long easedRules;
   private long timedUrgentSeq = NO_EVENT;
   private long latestUrgentSeq = NO_EVENT;
@@ -116,8 +116,8 @@ final class ReplicaLink implements Link.Handler {
     return outstanding.events().contains(latestReplaySeq);
   }
 
-  long hotRules() {
-    return hotRules;
+  ToAgent.Hint hint() {
+    return hint;
   }
 
   long easedRules() {
@@ -252,7 +252,7 @@ final class ReplicaLink implements Link.Handler {
           answered(new EntryRanges(expired.events(), expired.windows()), nowMs);
       case ToAgent.Upgrade upgrade -> version = upgrade.version();
       case ToAgent.Pace pace -> detector.onPace(pace);
-      case ToAgent.Hint hint -> hotRules = hint.hotRules();
+      case ToAgent.Hint next -> hint = next;
       case ToAgent.Ease ease -> easedRules = ease.rules();
       case ToAgent.Pong _ -> ponged(nowMs);
       case ToAgent.Moved _,

@@ -39,7 +39,7 @@ public final class Uplink {
 
     void refused(int node, ToAgent.Refused refusal);
 
-    void hinted(long hotRules);
+    void hinted(ToAgent.Hint hint);
 
     /** These are the rules of {@link ToAgent.Ease} now. They have changed, or their node has. */
     void eased(long rules);
@@ -95,7 +95,7 @@ public final class Uplink {
   private EntryRanges outside = EntryRanges.none();
   private final LongSupplier presentMs;
   private final long recentMs;
-  private long hotRules;
+  private ToAgent.Hint hint = ToAgent.Hint.NONE;
   private long easedRules;
   private @Nullable ReplicaLink easedBy;
   private boolean running;
@@ -213,6 +213,10 @@ public final class Uplink {
   public long roundTripMs() {
     ReplicaLink link = router.promptLink();
     return link == null ? 0 : link.detector.roundTripMs();
+  }
+
+  public boolean isOnLongLink() {
+    return router.isOnLongLink();
   }
 
   /** Whether some item has been neither acknowledged nor rejected for good. */
@@ -335,13 +339,13 @@ public final class Uplink {
 
   /** Any replica may hint, so that a hint gets past a lost packet or a node that is failing. */
   private void followHints() {
-    long hinted = 0;
+    ToAgent.Hint hinted = ToAgent.Hint.NONE;
     for (ReplicaLink link : links.open()) {
-      hinted |= link.health() == Health.FAILED ? 0 : link.hotRules();
+      hinted = link.health() == Health.FAILED ? hinted : hinted.union(link.hint());
     }
-    if (hinted != hotRules) {
-      router.onHint(hinted, hotRules, Alarm.nowMs(loop));
-      hotRules = hinted;
+    if (!hinted.equals(hint)) {
+      router.onHint(hinted, hint, Alarm.nowMs(loop));
+      hint = hinted;
       listener.hinted(hinted);
     }
   }

@@ -3,12 +3,15 @@ package jigsaw.decide.urgency;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.core.geo.Box;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
@@ -125,11 +128,18 @@ public final class Hints {
     }
     // A place that these facts break needs no more pieces, unless the next window is near.
     boolean open = findings.isEmpty() || mission.windowOf(nowMs + LEAD_MS) > last;
-    boolean hot = open && !crowded.get(number) && ahead.outlook().nearLimit(nowMs);
-    if (hot && isCrowded(ahead.outlook().activeSquads(nowMs))) {
+    return new Forecast(
+        open ? demandOf(number, ahead.outlook(), nowMs) : Outlook.NO_DEMAND, findings);
+  }
+
+  /** A place with too many agents asks nothing of them. */
+  private long demandOf(int number, Outlook place, long nowMs) {
+    long demand = crowded.get(number) ? Outlook.SQUADS_ONLY : place.demand(nowMs);
+    if (demand > Outlook.SQUADS_ONLY && isCrowded(place.activeSquads(nowMs))) {
       crowded.set(number);
+      return Outlook.SQUADS_ONLY;
     }
-    return new Forecast(hot && !crowded.get(number), findings);
+    return demand;
   }
 
   /** One that proves the same window without the regions of these guest squads, if there is one. */
@@ -150,30 +160,32 @@ public final class Hints {
     return placeDeciders.of(request.rule(), request.place()).findings().delegatesAnswersTo(request);
   }
 
+  /** The places whose agents are hinted. */
   public HotPlaces hotPlaces() {
+    return demands().ofAgents().places();
+  }
+
+  public Demands demands() {
     long nowMs = decidedMs;
     if (nowMs / 1000 != countedInSecond) {
       countedInSecond = nowMs / 1000;
       crowded.clear();
     }
-    Set<Long> hot = new HashSet<>();
+    Map<Long, Long> demands = new HashMap<>();
     maybeHot.and(watched);
     for (int i = maybeHot.nextSetBit(0); i >= 0; i = maybeHot.nextSetBit(i + 1)) {
       PlaceDecider placeDecider = placeDeciders.get(i);
-      Outlook place = outlookOf(placeDecider);
       // A broken place stays near its limit for a whole lookback, and this runs often.
-      if (crowded.get(i) || !canStillBreak(placeDecider, nowMs)) {
-        continue;
-      }
-      if (!place.nearLimit(nowMs)) {
-        maybeHot.clear(i);
-      } else if (isCrowded(place.activeSquads(nowMs))) {
-        crowded.set(i);
-      } else {
-        hot.add(placeDecider.hotKey());
+      if (canStillBreak(placeDecider, nowMs)) {
+        long demand = demandOf(i, outlookOf(placeDecider), nowMs);
+        if (demand == Outlook.NO_DEMAND) {
+          maybeHot.clear(i);
+        } else {
+          demands.put(placeDecider.hotKey(), demand);
+        }
       }
     }
-    return new HotPlaces(hot);
+    return new Demands(demands);
   }
 
   /** A bit for each rule with a place that {@link #hotPlaces} has left out for its many agents. */

@@ -11,6 +11,7 @@ import jigsaw.evidence.context.StripeContext;
 import jigsaw.evidence.replication.StreamEntry;
 import jigsaw.evidence.report.Reports;
 import jigsaw.evidence.state.AgentReplica;
+import jigsaw.evidence.state.HintMap;
 import jigsaw.host.Link;
 import jigsaw.wire.Timings;
 import jigsaw.wire.agent.Credit;
@@ -76,7 +77,7 @@ public final class Session {
   private final long[] releasedBytes = new long[2];
   private final long[] grantedBytes = new long[2];
   private EntryRanges unacknowledged = EntryRanges.none();
-  private long hotRules;
+  private ToAgent.Hint toldHint = ToAgent.Hint.NONE;
   private long easedRules;
   private long sightingsTold;
   private int sightingsLeft = SIGHTINGS_BURST;
@@ -359,11 +360,11 @@ public final class Session {
 
   /** Whether the agent's cell is near its limit, so that its marker may be what proves a crowd. */
   boolean isInCrowd() {
-    return (hotRules & stripe.rulebook().presenceRules()) != 0;
+    return (toldHint.rules() & stripe.rulebook().presenceRules()) != 0;
   }
 
   boolean isHinted() {
-    return hotRules != 0;
+    return !toldHint.isNone();
   }
 
   /** Takes how old an urgent event was on arrival. A wrong clock makes the link seem slow. */
@@ -371,17 +372,17 @@ public final class Session {
     leastDelayMs = Math.min(leastDelayMs, Math.abs(ageMs));
   }
 
-  /**
-   * Tells the agent which rules are near their limit where it is. In a full cell every event then
-   * travels alone, which pays only where a later hint would be long on its way.
-   */
+  /** Tells the agent what its place demands, if that has changed. */
   void hint() {
     if (!agent.squad.isDropped()) {
-      HotPlaces hot = leastDelayMs > SLOW_LINK_MS ? reports.hotOrFullPlaces() : reports.hotPlaces();
-      long rules = agent.squad.positions.hotRules(agent.index, hot);
-      if (rules != hotRules) {
-        hotRules = rules;
-        send(new ToAgent.Hint(rules));
+      HintMap hints = reports.hintedPlaces.forLink(leastDelayMs > SLOW_LINK_MS);
+      ToAgent.Hint hint = agent.squad.positions.hintFor(agent.index, hints);
+      if (version < FromAgent.VERSION && !hint.demands().isEmpty()) {
+        hint = new ToAgent.Hint(hint.rules());
+      }
+      if (!hint.equals(toldHint)) {
+        toldHint = hint;
+        send(hint);
       }
     }
   }

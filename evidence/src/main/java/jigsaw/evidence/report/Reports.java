@@ -10,6 +10,7 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
@@ -49,16 +50,13 @@ public final class Reports implements FoldSink {
   private final List<SquadReports> sinks = new ArrayList<>();
 
   private final List<ReportStream> streams = new ArrayList<>();
-  private final List<HotPlaces> hotByShard = new ArrayList<>();
-  private final List<HotPlaces> fullByShard = new ArrayList<>();
   private final List<RangeSet> nearByShard = new ArrayList<>();
   private long[] hintedMs = {};
   private boolean[] hinted = {};
   private final Coalesced sendUrgent;
   final StandingRequests standing = new StandingRequests();
   private Placement placement;
-  private HotPlaces hot = HotPlaces.NONE;
-  private final HintedPlaces hintedPlaces = new HintedPlaces();
+  public final HintedPlaces hintedPlaces;
 
   /**
    * The open reports that have been taken on, by identity. All snapshots that a peer took together
@@ -84,6 +82,7 @@ public final class Reports implements FoldSink {
     this.stripe = stripe;
     this.placement = placement;
     this.windows = new WindowRanks(stripe);
+    this.hintedPlaces = new HintedPlaces(stripe::rulebook);
     this.sendUrgent =
         new Coalesced(
             stripe.loop(),
@@ -106,8 +105,6 @@ public final class Reports implements FoldSink {
               shard,
               placement.shardMembers().get(shard),
               MAX_WAITING_ITEMS / placement.shardCount()));
-      hotByShard.add(HotPlaces.NONE);
-      fullByShard.add(HotPlaces.NONE);
       nearByShard.add(new RangeSet());
     }
   }
@@ -246,7 +243,7 @@ public final class Reports implements FoldSink {
     return fact.throughMs() <= stripe.mission().endsMs()
         && hinted[placement.shardOf(fact.rule(), fact.place())]
         && ageMs <= LIVE_AGE_MS
-        && !hot.contains(fact.rule(), fact.place());
+        && !hintedPlaces.demandsAny(fact.rule(), fact.place());
   }
 
   /** Sends the continuations as soon as some shard's hints are out of date. */
@@ -302,41 +299,20 @@ public final class Reports implements FoldSink {
   }
 
   private boolean isUrgent(Fact fact) {
-    return urgent || hot.contains(fact.rule(), fact.place());
+    return urgent || hintedPlaces.isHot(fact.rule(), fact.place());
   }
 
-  public HotPlaces hotPlaces() {
-    return hintedPlaces.hot();
-  }
-
-  public HotPlaces hotOrFullPlaces() {
-    return hintedPlaces.hotOrFull();
-  }
-
-  /** Returns the places that have become full. */
-  HotPlaces setFullPlaces(int shard, HotPlaces places) {
-    HotPlaces before = fullByShard.set(shard, places);
-    if (before.equals(places)) {
-      return HotPlaces.NONE;
-    }
-    hintedPlaces.setFull(
-        fullByShard.stream().reduce(HotPlaces.NONE, HotPlaces::union), stripe.nowMs());
-    return places.minus(before);
-  }
-
-  /** Returns the places that have become hot, whose waiting facts now leave at once. */
-  HotPlaces setHotPlaces(int shard, HotPlaces places) {
+  /** Returns the places that demand more than they did, whose waiting facts now leave at once. */
+  HotPlaces setDemands(int shard, Demands demands) {
     hintedMs[shard] = stripe.nowMs();
-    HotPlaces before = hotByShard.set(shard, places);
-    if (before.equals(places)) {
-      return HotPlaces.NONE;
+    HotPlaces raised = hintedPlaces.setDemands(shard, demands, stripe.nowMs());
+    if (!raised.isEmpty()) {
+      streams.get(shard).batches.copyLiveFacts(raised, this::sendAhead);
+      urgent = true;
+      sinks.forEach(sink -> sink.sendFactsOf(raised));
+      urgent = false;
     }
-    hot = hotByShard.stream().reduce(HotPlaces.NONE, HotPlaces::union);
-    hintedPlaces.setHot(hot, stripe.nowMs());
-    HotPlaces added = places.minus(before);
-    streams.get(shard).batches.copyLiveFacts(added, this::sendAhead);
-    sinks.forEach(sink -> sink.sendFactsOf(added));
-    return added;
+    return raised;
   }
 
   /** Returns the squads that the shard did not call near before, and whose entries it may lack. */

@@ -13,6 +13,7 @@ import java.util.function.IntConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.rule.Reducer;
@@ -108,8 +109,11 @@ public final class ShardInbox implements Peers.Receiver {
       case FromShard.Hot hot -> {
         stream.onHot();
         if (hot.missionVersion() <= version) {
-          becameHot.accept(reports.setHotPlaces(hot.shard(), placesIn(hot.places())));
-          becameHot.accept(reports.setFullPlaces(hot.shard(), placesIn(hot.full())));
+          Demands demands = Demands.read(new ByteReader(hot.places()));
+          HotPlaces full = HotPlaces.read(new ByteReader(hot.full()));
+          requireKnown(demands.places().union(full));
+          becameHot.accept(reports.setDemands(hot.shard(), demands));
+          becameHot.accept(reports.hintedPlaces.setFull(hot.shard(), full, stripe.nowMs()));
           if (reports.noteUnhinted(hot.unhintedRules())) {
             easeEnded.run();
           }
@@ -119,12 +123,10 @@ public final class ShardInbox implements Peers.Receiver {
     }
   }
 
-  private HotPlaces placesIn(byte[] bytes) {
-    HotPlaces places = HotPlaces.read(new ByteReader(bytes));
+  private void requireKnown(HotPlaces places) {
     for (long key : places.keys()) {
       stripe.rulebook().requirePlace(HotPlaces.ruleOf(key), HotPlaces.placeOf(key));
     }
-    return places;
   }
 
   private void reportAgentsOf(RangeSet squads) {

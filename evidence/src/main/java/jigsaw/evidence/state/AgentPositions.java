@@ -6,6 +6,7 @@ import java.util.function.IntConsumer;
 import jigsaw.core.geo.Shape;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.evidence.context.StripeContext;
+import jigsaw.wire.agent.ToAgent.Hint;
 
 /**
  * Where a squad's agents were at the end of the frames that they sent to this replica. Hints go by
@@ -19,12 +20,6 @@ public final class AgentPositions {
   private int[] positions = {};
 
   private long[] seqs = {};
-
-  /** The places last asked about, which change far more seldom than frames come. */
-  private HotPlaces resolved = HotPlaces.NONE;
-
-  private Shape[] shapes = {};
-  private long[] ruleBits = {};
 
   /** Takes the squad's live list of agents by slot. */
   AgentPositions(StripeContext stripe, List<AgentReplica> agents) {
@@ -45,18 +40,16 @@ public final class AgentPositions {
     }
   }
 
-  /** The rules that are near their limit where the agent is; none if it has moved to a peer. */
-  public long hotRules(int agent, HotPlaces hot) {
+  /** The hint for where the agent is; none if it has moved to a peer. */
+  public Hint hintFor(int agent, HintMap hints) {
     int slot = slotOf(agent);
-    if (slot >= seqs.length || seqs[slot] < agents.get(slot).durable().events().max()) {
-      return 0;
+    if (slot >= seqs.length) {
+      return Hint.NONE;
     }
-    resolve(hot);
-    long mask = 0;
-    for (int i = 0; i < shapes.length; i++) {
-      mask |= holds(shapes[i], slot) ? ruleBits[i] : 0;
-    }
-    return mask;
+    Hint hint = hints.at(positions[2 * slot], positions[2 * slot + 1]);
+    return hint.isNone() || seqs[slot] < agents.get(slot).durable().events().max()
+        ? Hint.NONE
+        : hint;
   }
 
   /** Names the agents that lie in one of the places, perhaps more than once. */
@@ -67,20 +60,6 @@ public final class AgentPositions {
         if (holds(shape, slot)) {
           agent.accept(agents.get(slot).index);
         }
-      }
-    }
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Comparing the sets would cost what this is to save.
-  private void resolve(HotPlaces hot) {
-    if (hot != resolved) {
-      resolved = hot;
-      shapes = new Shape[hot.keys().size()];
-      ruleBits = new long[shapes.length];
-      int i = 0;
-      for (long key : hot.keys()) {
-        shapes[i] = shapeOf(key);
-        ruleBits[i++] = 1L << HotPlaces.ruleOf(key);
       }
     }
   }

@@ -10,11 +10,22 @@ public interface BatchLeeway {
   BatchLeeway NONE = (_, judged, _) -> judged;
 
   /**
-   * Takes each event with the urgency that the watch gave it, and returns that or a lower one.
+   * Takes each event with the urgency that the watch gave it. It returns that or a lower one,
+   * unless a {@linkplain #meet demand} calls for the event.
    *
-   * @param eased whether the agent would be hinted in time, and is not hinted now
+   * @param eased whether the agent would be hinted in time, and is not asked for every piece now
    */
   Urgency relax(Event event, Urgency judged, boolean eased);
+
+  /**
+   * Takes the {@link Outlook#demand} of the agent's place with each hint. While every piece is
+   * demanded, the watch sees to that, and this may get no demand.
+   *
+   * @return whether it calls for an event that has not been sent
+   */
+  default boolean meet(long demand) {
+    return false;
+  }
 
   /** All events so far are on their way. */
   default void sent() {}

@@ -10,8 +10,26 @@ public interface Outlook {
   /** For a place whose pieces are urgent whenever they matter, so that a hint would add nothing. */
   Outlook NONE = _ -> false;
 
+  /** The {@link #demand} of a place that is far from its limit. */
+  long NO_DEMAND = 0;
+
+  /** The demand that squads hold none of the place's facts back. Agents do not hear of it. */
+  long SQUADS_ONLY = 1;
+
+  /** The demand that agents send each piece at once. */
+  long EVERY_PIECE = Long.MAX_VALUE;
+
   /** Whether the next few pieces could break the rule. */
   boolean nearLimit(long nowMs);
+
+  /**
+   * What must be hurried for a breach to be seen at once. Besides the three constants it may be any
+   * number between them, which only the rule's own {@link BatchLeeway#meet} reads. The greater
+   * number asks for more, and an agent in several places gets the greatest.
+   */
+  default long demand(long nowMs) {
+    return nearLimit(nowMs) ? EVERY_PIECE : NO_DEMAND;
+  }
 
   /**
    * The request that would prove a breach in the second that ends then, if a few more pieces like

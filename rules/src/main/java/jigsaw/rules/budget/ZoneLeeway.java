@@ -7,6 +7,7 @@ import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.BatchLeeway;
+import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Urgency;
 
@@ -14,6 +15,9 @@ import jigsaw.core.rule.Urgency;
  * An agent's share of a zone's room: it may hold back half of what it emitted there in four recent
  * seconds. The shard has those seconds' totals, so it knows the most that all agents can be holding
  * back, and calls the zone hot while there is still that much room. No share has to be handed out.
+ *
+ * <p>A hot zone demands that the shares be halved as often as its room requires. Only an emission
+ * that takes an agent past what is left is urgent, until the room is too small for any share.
  */
 final class ZoneLeeway implements BatchLeeway {
   /** The seconds that count ended at least two seconds ago, so they have reached the shard. */
@@ -25,6 +29,12 @@ final class ZoneLeeway implements BatchLeeway {
   /** With a shorter lookback the shard may have forgotten those seconds. */
   static final long LEAST_LOOKBACK_MS = (OLDEST_SECONDS_AGO + 2) * 1000;
 
+  /** The demand that leaves a share whole. Each greater one halves it once more. */
+  static final long WHOLE_SHARE = Outlook.SQUADS_ONLY + 1;
+
+  /** A smaller share would seldom have room for one emission. */
+  static final int MOST_HALVINGS = 3;
+
   private final Filter filter;
   private final Locator locator;
 
@@ -35,6 +45,7 @@ final class ZoneLeeway implements BatchLeeway {
   private long second;
   private long share;
   private long held;
+  private long demand = Outlook.NO_DEMAND;
 
   ZoneLeeway(Rule rule) {
     filter = rule.filter();
@@ -46,7 +57,7 @@ final class ZoneLeeway implements BatchLeeway {
     if (!eased || (judged != Urgency.SOON && zones.length == 0)) {
       // An agent that can use no share does not pay for keeping one.
       zones = Places.NONE;
-      return judged;
+      return judged == Urgency.SOON && demand != Outlook.NO_DEMAND ? Urgency.NOW : judged;
     }
     int[] holding = locator.holding(event);
     if (!Arrays.equals(holding, zones)) {
@@ -61,7 +72,22 @@ final class ZoneLeeway implements BatchLeeway {
     long amount = filter.amountOf(event);
     emitted[0] = Amounts.plus(emitted[0], amount);
     held = Amounts.plus(held, amount);
+    if (demand != Outlook.NO_DEMAND) {
+      return isOverThreshold() ? Urgency.NOW : judged;
+    }
     return held <= share ? Urgency.ON_HINT : judged;
+  }
+
+  @Override
+  public boolean meet(long newDemand) {
+    boolean raised = newDemand > demand;
+    demand = newDemand;
+    // An agent that keeps no share has not counted what it holds.
+    return raised && (zones.length == 0 || isOverThreshold());
+  }
+
+  private boolean isOverThreshold() {
+    return held > share >> Math.clamp(demand - WHOLE_SHARE, 0, Long.SIZE - 1);
   }
 
   @Override

@@ -342,24 +342,67 @@ final class ZoneState implements PlaceState, Outlook {
     return ahead;
   }
 
-  private boolean nearLimit(long nowMs, long more) {
-    // Allow for those seconds, and for one more emission that is too small to be urgent by itself.
-    long next = nowMs / 1000 + 1;
-    long rate = Math.max(smallIn(next - 2), smallIn(next - 1));
-    long used = Amounts.plus(sum(next - lookbackSeconds, next), more);
-    long room = budget - Math.ceilDiv(budget, TotalSummary.LARGE_SHARE_DIVISOR) - used;
-    return room <= Amounts.times(rate, MARGIN_SECONDS) || mayBeHeldBack(room - rate, next - 1);
+  /** See {@link ZoneLeeway}. */
+  @Override
+  public long demand(long nowMs) {
+    if (!nearLimit(nowMs)) {
+      return NO_DEMAND;
+    }
+    // What agents have sent in routine frames, or will before a new hint comes, is unseen too.
+    long second = nowMs / 1000;
+    long room = roomIn(second, 0) - rateIn(second);
+    long shares = agentsShares(second);
+    for (int halvings = 0; hasLeeway() && halvings <= ZoneLeeway.MOST_HALVINGS; halvings++) {
+      if (shares >> halvings < room) {
+        return ZoneLeeway.WHOLE_SHARE + halvings;
+      }
+    }
+    return EVERY_PIECE;
   }
 
-  /** Whether the agents' shares, for this second or the last, can come to the amount. */
+  private boolean nearLimit(long nowMs, long more) {
+    long second = nowMs / 1000;
+    long rate = rateIn(second);
+    long room = roomIn(second, more);
+    return room <= Amounts.times(rate, MARGIN_SECONDS) || mayBeHeldBack(room - rate, second);
+  }
+
+  /** It allows for one more emission that is too small to be urgent by itself. */
+  private long roomIn(long second, long more) {
+    long used = Amounts.plus(sum(second + 1 - lookbackSeconds, second + 1), more);
+    return Math.max(0, budget - Math.ceilDiv(budget, TotalSummary.LARGE_SHARE_DIVISOR) - used);
+  }
+
+  /** About what small emissions add in a second. */
+  private long rateIn(long second) {
+    return Math.max(smallIn(second - 1), smallIn(second));
+  }
+
+  private boolean hasLeeway() {
+    return rule.withinMs() >= ZoneLeeway.LEAST_LOOKBACK_MS;
+  }
+
+  /** Whether the agents' shares can come to the amount. The first sum is the quicker to make. */
   private boolean mayBeHeldBack(long amount, long second) {
-    long from = second - 1 - ZoneLeeway.OLDEST_SECONDS_AGO;
-    long to = second + 1 - ZoneLeeway.NEWEST_SECONDS_AGO;
-    return rule.withinMs() >= ZoneLeeway.LEAST_LOOKBACK_MS
-        && sum(from, to) / ZoneLeeway.SHARE_DIVISOR >= amount
-        && LongStream.range(from, to).map(this::smallIn).reduce(0, Amounts::plus)
-                / ZoneLeeway.SHARE_DIVISOR
-            >= amount;
+    return hasLeeway()
+        && sum(firstOfShares(second), endOfShares(second)) / ZoneLeeway.SHARE_DIVISOR >= amount
+        && agentsShares(second) >= amount;
+  }
+
+  /** The most that the agents' shares come to, for this second or the last. */
+  private long agentsShares(long second) {
+    return LongStream.range(firstOfShares(second), endOfShares(second))
+            .map(this::smallIn)
+            .reduce(0, Amounts::plus)
+        / ZoneLeeway.SHARE_DIVISOR;
+  }
+
+  private static long firstOfShares(long second) {
+    return second - 1 - ZoneLeeway.OLDEST_SECONDS_AGO;
+  }
+
+  private static long endOfShares(long second) {
+    return second + 1 - ZoneLeeway.NEWEST_SECONDS_AGO;
   }
 
   @Override

@@ -1,10 +1,13 @@
 package jigsaw.shard.commit;
 
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.shard.region.Crossing;
 import jigsaw.shard.state.Source;
@@ -31,14 +34,14 @@ final class LeaderNotices {
   private final Stripes stripes;
   private final Lookahead lookahead;
 
-  /** Places that uncommitted facts have made hot, until committed state can say so. */
-  private final Set<Long> heated = new HashSet<>();
+  /** What uncommitted facts have made places demand, until committed state can say so. */
+  private final Map<Long, Long> heated = new HashMap<>();
 
   private @Nullable Crossing crossing;
   private boolean hasNews;
   private long unhintedRules;
-  private HotPlaces hot = HotPlaces.NONE;
-  private byte[] full = bytesOf(HotPlaces.NONE);
+  private Demands hot = Demands.NONE;
+  private byte[] full = bytesOf(HotPlaces.NONE::write);
   private RangeSet nearSquads = new RangeSet();
   private Set<Source> everyStripe = Set.of();
   private Set<Source> nearStripes = Set.of();
@@ -79,25 +82,27 @@ final class LeaderNotices {
       refreshAtNanos = nowNanos + REFRESH_NANOS;
       stripes.send(everyStripe, leader);
     }
-    heated.removeIf(place -> !lookahead.hasUncommitted(place));
-    hot = state.latestDecider().hints().hotPlaces();
+    heated.keySet().removeIf(place -> !lookahead.hasUncommitted(place));
+    hot = state.latestDecider().hints().demands();
     HotPlaces nowFull = state.latestDecider().hints().fullPlaces();
     if (crossing != null) {
       // A hint takes a round trip to cross a border, so there too a full cell counts as hot.
-      hot = hot.union(crossing.hotPlaces()).union(crossing.sharedAmong(nowFull));
+      HotPlaces shared = crossing.sharedAmong(nowFull.union(hot.ofAgents().places()));
+      hot = hot.union(Demands.everyPieceOf(crossing.hotPlaces().union(shared)));
     }
-    full = bytesOf(nowFull);
+    full = bytesOf(nowFull::write);
     if (quickestCommitNanos > DISTANT_NANOS) {
-      hot = hot.union(nowFull);
+      hot = hot.union(Demands.everyPieceOf(nowFull.union(hot.ofAgents().places())));
     }
     // Another region does not say which of its places are too crowded to hint.
     unhintedRules = crossing != null ? ALL_RULES : state.latestDecider().hints().crowdedRules();
     sendHot(everyStripe);
   }
 
-  /** Takes a {@link HotPlaces#key}. */
-  void heat(long place) {
-    hasNews |= heated.add(place) && !hot.keys().contains(place);
+  /** Takes a {@link HotPlaces#key}, and what that place demands. */
+  void heat(long place, long demand) {
+    heated.merge(place, demand, Math::max);
+    hasNews |= demand > hot.of(place);
   }
 
   void sendNews() {
@@ -108,20 +113,20 @@ final class LeaderNotices {
 
   private void sendHot(Set<Source> to) {
     hasNews = false;
-    hot = hot.union(new HotPlaces(heated));
+    hot = hot.union(new Demands(heated));
     if (crossing != null) {
-      crossing.hint(hot);
+      crossing.hint(hot.ofAgents().places());
     }
     int missionVersion = state.config().rules().mission().version();
     stripes.send(
         to,
         new FromShard.Hot(
-            leader.shard(), missionVersion, bytesOf(hot), full, nearSquads, unhintedRules));
+            leader.shard(), missionVersion, bytesOf(hot::write), full, nearSquads, unhintedRules));
   }
 
-  private static byte[] bytesOf(HotPlaces places) {
+  private static byte[] bytesOf(Consumer<ByteWriter> writer) {
     ByteWriter out = new ByteWriter();
-    places.write(out);
+    writer.accept(out);
     return out.toBytes();
   }
 

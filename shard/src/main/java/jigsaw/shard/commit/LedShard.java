@@ -8,6 +8,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
+import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.decide.Decider;
 import jigsaw.decide.region.ExportItems;
@@ -76,7 +77,7 @@ record LedShard(
 
   @Override
   public void heat(long place) {
-    notices.heat(place);
+    notices.heat(place, Outlook.EVERY_PIECE);
   }
 
   @Override

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
@@ -14,6 +14,7 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Near;
 import jigsaw.core.report.Report;
+import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.spec.Mission;
 import jigsaw.decide.settle.Forecast;
@@ -112,8 +113,8 @@ final class Lookahead {
     }
   }
 
-  /** Gives the places that have become hot, and the totals that need their events named. */
-  void weigh(long nowMs, LongConsumer hot, Consumer<EventRequest> requestEvents) {
+  /** Gives the hot places with their demands, and the totals that need their events named. */
+  void weigh(long nowMs, BiConsumer<Long, Long> hot, Consumer<EventRequest> requestEvents) {
     Hints hints = state.latestDecider().hints();
     for (Pending place : unweighed) {
       place.unweighed = false;
@@ -122,8 +123,8 @@ final class Lookahead {
         continue;
       }
       Forecast forecast = hints.forecast(facts, nowMs);
-      if (forecast.hot()) {
-        hot.accept(place.key);
+      if (forecast.demand() != Outlook.NO_DEMAND) {
+        hot.accept(place.key, forecast.demand());
       }
       for (PlaceState.Finding finding : forecast.findings()) {
         switch (finding) {

@@ -1,7 +1,10 @@
 package jigsaw.wire.agent;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -34,6 +37,7 @@ public sealed interface ToAgent {
   int EASE = 0x30;
   int SIGHTED = 0x31;
   int UPGRADE = 0x32;
+  int DEMANDING_HINT = 0x33;
 
   byte[] encode();
 
@@ -54,6 +58,7 @@ public sealed interface ToAgent {
                   RangeSet.read(in),
                   in.varint());
           case HINT -> new Hint(in.varint());
+          case DEMANDING_HINT -> Hint.readWithDemands(in);
           case EASE -> new Ease(in.varint());
           case SIGHTED -> new Sighted(in.index(), in.index(), in.text(), in.index(), in.varint());
           case PONG -> new Pong(Pong.NO_TIME);
@@ -206,12 +211,59 @@ public sealed interface ToAgent {
   /**
    * Says which rules are near their limit where this agent is. A link starts with none.
    *
-   * @param hotRules a bit for each rule, by its index in the mission
+   * @param hotRules a bit for each rule whose every piece is urgent, by its index in the mission
+   * @param demands by rule, what a place demands that needs less. They go only to an agent whose
+   *     Hello offered version 7
    */
-  record Hint(long hotRules) implements ToAgent {
+  record Hint(long hotRules, Map<Integer, Long> demands) implements ToAgent {
+    public static final Hint NONE = new Hint(0);
+
+    public Hint(long hotRules) {
+      this(hotRules, Map.of());
+    }
+
+    public boolean isNone() {
+      return hotRules == 0 && demands.isEmpty();
+    }
+
+    /** A bit for each rule that it names in either way. */
+    public long rules() {
+      long rules = hotRules;
+      for (int rule : demands.keySet()) {
+        rules |= 1L << rule;
+      }
+      return rules;
+    }
+
+    /** All that either asks for. */
+    public Hint union(Hint other) {
+      if (isNone() || other.isNone()) {
+        return isNone() ? other : this;
+      }
+      Map<Integer, Long> both = new HashMap<>(demands);
+      other.demands.forEach((rule, demand) -> both.merge(rule, demand, Math::max));
+      return new Hint(hotRules | other.hotRules, both);
+    }
+
     @Override
     public byte[] encode() {
-      return new ByteWriter().u8(HINT).varint(hotRules).toBytes();
+      ByteWriter out =
+          new ByteWriter(32).u8(demands.isEmpty() ? HINT : DEMANDING_HINT).varint(hotRules);
+      if (!demands.isEmpty()) {
+        out.list(
+            new TreeMap<>(demands).entrySet(),
+            (demand, to) -> to.varint(demand.getKey()).varint(demand.getValue()));
+      }
+      return out.toBytes();
+    }
+
+    private static Hint readWithDemands(ByteReader in) {
+      long hotRules = in.varint();
+      Map<Integer, Long> demands = new HashMap<>();
+      for (int left = in.count(); left > 0; left--) {
+        demands.put(in.index(), in.varint());
+      }
+      return new Hint(hotRules, demands);
     }
   }
 

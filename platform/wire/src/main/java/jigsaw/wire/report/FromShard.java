@@ -66,8 +66,8 @@ public sealed interface FromShard {
    * This shard's hot places, in place of its earlier ones. Sent to the near squads on each change,
    * and to all ten times a second.
    *
-   * @param places the bytes of core's HotPlaces
-   * @param full the same for places that one more agent would break
+   * @param places the bytes of core's Demands
+   * @param full those of core's HotPlaces, for the places that one more agent would break
    * @param nearSquads those of which it needs each agent's coverage, and not only an outline
    * @param unhintedRules a bit for each rule for which agents cannot count on a prompt hint
    */

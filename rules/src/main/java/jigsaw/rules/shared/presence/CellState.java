@@ -319,6 +319,19 @@ final class CellState implements PlaceState, Outlook {
     return !firstCrowd(atMost, visits).isEmpty();
   }
 
+  /** See {@link StayLeeway}. Where hours or permits count, a crowd can also begin with no event. */
+  @Override
+  public long demand(long nowMs) {
+    if (!nearLimit(nowMs)) {
+      return NO_DEMAND;
+    }
+    long enteredMs = SQUADS_ONLY + 1;
+    for (List<Stay> stays : agents.values()) {
+      enteredMs = Math.max(enteredMs, stays.getLast().fromMs());
+    }
+    return rule.narrowing().narrows(cell) ? EVERY_PIECE : enteredMs;
+  }
+
   @Override
   public int occupantsIfFull() {
     if (agents.size() < atMost) {

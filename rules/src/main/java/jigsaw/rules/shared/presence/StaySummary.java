@@ -100,17 +100,9 @@ public record StaySummary(Rule rule, Reach reach, @Nullable StayMeasure measure)
     };
   }
 
-  /**
-   * The shard takes an agent to be in its cell until it hears otherwise, and hints it as soon as
-   * that could make a crowd. So only entering is news.
-   */
   @Override
   public BatchLeeway newLeeway(int agent) {
-    return (event, judged, eased) -> {
-      boolean stays = judged == Urgency.SOON;
-      boolean leaves = judged == Urgency.NOW && rule.places().holding(event).length == 0;
-      return eased && (stays || leaves) ? Urgency.ON_HINT : judged;
-    };
+    return new StayLeeway(rule);
   }
 
   /** A squad shares no state about cells, so all the work is its agents' tracks'. */

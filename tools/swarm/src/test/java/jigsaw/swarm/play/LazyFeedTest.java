@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -165,7 +166,9 @@ class LazyFeedTest {
         ToAgent word =
             hints.nextInt(3) == 0
                 ? new ToAgent.Ease(hints.nextInt(8))
-                : new ToAgent.Hint(hints.nextInt(4) == 0 ? 7 : 0);
+                : new ToAgent.Hint(
+                    hints.nextInt(4) == 0 ? 7 : 0,
+                    hints.nextInt(3) == 0 ? Map.of(1, 4L, 2, loop.wallMs()) : Map.of());
         handlers.getFirst().onFrame(word.encode());
       }
     }

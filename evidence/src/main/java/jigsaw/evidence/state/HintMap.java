@@ -1,0 +1,66 @@
+package jigsaw.evidence.state;
+
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.geo.Box;
+import jigsaw.core.geo.Shape;
+import jigsaw.core.report.Demands;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.rule.Outlook;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.wire.agent.ToAgent.Hint;
+
+/**
+ * Gives the hint for a position. That is asked for every frame and is nearly always none, so the
+ * places' bounds lie in one array.
+ */
+public final class HintMap {
+  public static final HintMap NONE = new HintMap(List.of());
+
+  private record Place(Shape shape, Hint hint) {}
+
+  private final List<Place> places;
+
+  /** For each place in turn: south, north, west and east. */
+  private final double[] bounds;
+
+  public HintMap(Rulebook rulebook, Demands demands) {
+    this(
+        demands.byPlace().keySet().stream()
+            .map(key -> placeOf(rulebook, key, demands.of(key)))
+            .toList());
+  }
+
+  private HintMap(List<Place> places) {
+    this.places = places;
+    bounds = new double[4 * places.size()];
+    for (int i = 0; i < places.size(); i++) {
+      Box box = places.get(i).shape.box();
+      bounds[4 * i] = box.south();
+      bounds[4 * i + 1] = box.north();
+      bounds[4 * i + 2] = box.west();
+      bounds[4 * i + 3] = box.east();
+    }
+  }
+
+  private static Place placeOf(Rulebook rulebook, long key, long demand) {
+    int rule = HotPlaces.ruleOf(key);
+    return new Place(
+        rulebook.shape(rule, HotPlaces.placeOf(key)),
+        demand == Outlook.EVERY_PIECE ? new Hint(1L << rule) : new Hint(0, Map.of(rule, demand)));
+  }
+
+  Hint at(int latE7, int lonE7) {
+    Hint hint = Hint.NONE;
+    for (int at = 0; at < bounds.length; at += 4) {
+      if (latE7 >= bounds[at]
+          && latE7 <= bounds[at + 1]
+          && lonE7 >= bounds[at + 2]
+          && lonE7 <= bounds[at + 3]
+          && places.get(at / 4).shape.contains(latE7, lonE7)) {
+        hint = hint.union(places.get(at / 4).hint);
+      }
+    }
+    return hint;
+  }
+}

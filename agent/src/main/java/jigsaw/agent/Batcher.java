@@ -137,7 +137,7 @@ final class Batcher {
     firstSeq = event.seq() - count++;
     newestMs = Math.max(newestMs, event.timeMs());
     uplink.flag(event.seq(), judged);
-    if (judged == Urgency.NOW && uplink.paceMs() == 0) {
+    if (judged == Urgency.NOW && uplink.paceMs() == 0 && uplink.isOnLongLink()) {
       // The hint that this event may earn takes a round trip, and the next pieces cannot wait.
       eagerUntilMs = Math.max(eagerUntilMs, event.timeMs() + uplink.roundTripMs() * 3 / 2);
     }

@@ -17,6 +17,7 @@ import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.ReportOutbox;
+import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
@@ -25,8 +26,11 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
+import jigsaw.rules.budget.SquadTotal;
 import jigsaw.summary.SquadFold;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Geometry;
 
 /** What a squad may hold back, and how a shard knows when to ask for it. */
@@ -204,6 +208,53 @@ class ContinuationTest implements FoldSink, EventSource {
       emit(2000 + i, 100);
     }
     assertThat(isHot(ZONES, 2500)).isTrue();
+  }
+
+  /** A steady rate, then three seconds at the most that may be held, then another squad's total. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30_000})
+  void aZoneDemandsItsHeldTotalsWhileTheyCouldBreakIt(long spare) {
+    long total = 0;
+    for (long afterMs = 0; afterMs < 10_000; afterMs += 100) {
+      emit(afterMs, 100);
+      total += 100;
+    }
+    decider.accept(1, held.take(Integer.MAX_VALUE));
+    for (long afterMs = 10_000; afterMs < 13_000; afterMs += 100) {
+      emit(afterMs, 199);
+      total += 199;
+    }
+    assertThat(heldTotals()).hasSize(3);
+    decider.accept(
+        1, Report.of(List.of(new SquadTotal(ZONES, 0, 1, Field.START_MS / 1000, 100_000 - total - spare, 0))));
+
+    decider.decide(Field.START_MS + 12_999);
+    long demand = decider.hints().demands().of(HotPlaces.key(ZONES, 0));
+    assertThat(demand).isEqualTo(spare == 0 ? Outlook.SQUADS_ONLY : Outlook.NO_DEMAND);
+  }
+
+  @Test
+  void aZoneWhoseNextWindowIsSureToBeBrokenAsksNothingOfItsAgents() {
+    emit(1000, 100_000);
+    decider.decide(Field.START_MS + 9500);
+    assertThat(decider.hints().hotPlaces().isEmpty()).isTrue();
+  }
+
+  @Test
+  void aTotalThatPassesItsShareOrHasALargeEmissionIsNotHeld() {
+    for (long afterMs = 0; afterMs < 7000; afterMs += 1000) {
+      emit(afterMs, 50);
+    }
+    held.take(Integer.MAX_VALUE);
+    emit(7000, 100);
+    emit(8000, 200);
+    assertThat(heldTotals()).isEmpty();
+    emit(9000, 99);
+    assertThat(heldTotals()).hasSize(1);
+  }
+
+  private List<Fact> heldTotals() {
+    return held.peek().facts().stream().filter(fact -> fact.rule() == ZONES).toList();
   }
 
   @Override

@@ -38,6 +38,7 @@ final class StandInShard {
   final List<Verdict> feed = new ArrayList<>();
   HotPlaces full = HotPlaces.NONE;
   long unhintedRules;
+  long factsTaken;
   boolean withholdsAcks;
   final Set<Integer> nodesThatSentFacts = new TreeSet<>();
 
@@ -192,6 +193,7 @@ final class StandInShard {
     if (report.number() == held.through + 1) {
       takenOfStream.put(held.stream, ++held.through);
       Report content = Report.read(rulebook, new ByteReader(report.report()));
+      factsTaken += content.facts().size();
       if (!content.facts().isEmpty()) {
         nodesThatSentFacts.add(node);
       }

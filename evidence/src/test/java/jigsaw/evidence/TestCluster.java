@@ -78,6 +78,10 @@ final class TestCluster {
 
   /** With any kinds, the zone is also a site at which they must not all be collected. */
   TestCluster(long seed, List<String> kinds) {
+    this(seed, kinds, 100);
+  }
+
+  TestCluster(long seed, List<String> kinds, long budget) {
     world = new World(seed);
     // Tests see the path that users get, unless they run under a release of their own.
     Release finalized = new Release(Release.NAME, Release.current().newestFormat());
@@ -86,7 +90,7 @@ final class TestCluster {
         (_, code) ->
             (Release.current().name().equals(Release.NAME) ? finalized : Release.current())
                 .run(code));
-    rulebook = new Rulebook(mission(kinds));
+    rulebook = new Rulebook(mission(kinds, budget));
     placement = placement.withPlaces(Collections.nCopies(rulebook.rules().size(), List.of(0)));
     known = rulebook;
     for (int node = 0; node <= SPARE; node++) {
@@ -172,7 +176,7 @@ final class TestCluster {
     return "d-" + agent;
   }
 
-  private static Mission mission(List<String> kinds) {
+  private static Mission mission(List<String> kinds, long under) {
     List<AgentSpec> agents = new ArrayList<>();
     for (int agent = 0; agent < AGENTS; agent++) {
       agents.add(
@@ -190,7 +194,7 @@ final class TestCluster {
     }
     Envelope box = new Envelope(new Coordinate(LON_E7, LAT_E7));
     box.expandBy(100_000);
-    PlaceSpec zone = new PlaceSpec("zone", new GeometryFactory().toGeometry(box), 100);
+    PlaceSpec zone = new PlaceSpec("zone", new GeometryFactory().toGeometry(box), under);
     RuleSpec budget =
         new RuleSpec("budget", "budget", RuleSpec.Scope.REACH, List.of(zone), 60_000, List.of());
     RuleSpec sites =

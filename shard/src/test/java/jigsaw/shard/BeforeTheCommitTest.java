@@ -34,10 +34,12 @@ class BeforeTheCommitTest {
               }
               return topic.startsWith("raft-shard");
             });
-    overspend();
+    cluster.fleet.emit(2, 99, world.wallMs());
+    world.runFor(30);
+    assertThat(cluster.reporters.getFirst().everHot.contains(PostedFleet.ZONES, 1)).isTrue();
+    cluster.fleet.emit(3, 1, world.wallMs());
     world.runFor(30);
     assertThat(heard).contains(FromShard.Ask.class).doesNotContain(FromShard.Ack.class);
-    assertThat(cluster.reporters.getFirst().everHot.contains(PostedFleet.ZONES, 1)).isTrue();
     assertThat(feed).isEmpty();
 
     world.network().dropIf((_, _, _, _) -> false);

@@ -49,10 +49,14 @@ class MissionTierTest {
     ShardCluster cluster = new ShardCluster(1, 2, 60);
     runTo(cluster, 5300);
     List<Feed.Item> feed = cluster.watch(cluster.outsider, cluster.await(cluster.queries().now()));
+    cluster.fleet.emit(2, 98, cluster.world.wallMs());
+    cluster.fleet.emit(3, 1, cluster.world.wallMs());
+    cluster.world.runFor(40);
+    assertThat(cluster.reporters.getFirst().everHot.contains(PostedFleet.ZONES, 1)).isTrue();
     for (int agent : List.of(2, 3)) {
       cluster.fleet.collect(agent, 1, cluster.world.wallMs());
-      cluster.fleet.emit(agent, 50, cluster.world.wallMs());
     }
+    cluster.fleet.emit(3, 1, cluster.world.wallMs());
     // Simulated time: the reporter's 20 ms step and a few hops, but not the leader's linger too.
     cluster.world.runFor(35);
     assertThat(feed)
@@ -61,7 +65,6 @@ class MissionTierTest {
         .containsExactlyInAnyOrder(
             tuple(PostedFleet.SITES, 1, Answer.VIOLATION),
             tuple(PostedFleet.ZONES, 1, Answer.VIOLATION));
-    assertThat(cluster.reporters.getFirst().everHot.contains(PostedFleet.ZONES, 1)).isTrue();
   }
 
   @Test

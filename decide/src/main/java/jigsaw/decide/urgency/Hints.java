@@ -116,6 +116,7 @@ public final class Hints {
       return Forecast.NOTHING;
     }
     List<PlaceState.Finding> findings = new ArrayList<>();
+    RangeSet open = openWindows(placeDecider, nowMs);
     long last = mission.windowOf(nowMs + IMMINENT_MS);
     for (long window = mission.windowOf(nowMs - PlaceState.PREVIEW_MS); window <= last; window++) {
       PlaceState.Finding finding =
@@ -124,17 +125,24 @@ public final class Hints {
               : null;
       if (finding != null) {
         findings.add(finding);
+        open.remove(window, window);
       }
     }
-    // A place that these facts break needs no more pieces, unless the next window is near.
-    boolean open = findings.isEmpty() || mission.windowOf(nowMs + LEAD_MS) > last;
-    return new Forecast(
-        open ? demandOf(number, ahead.outlook(), nowMs) : Outlook.NO_DEMAND, findings);
+    return new Forecast(demandOf(number, ahead.outlook(), open, nowMs), findings);
   }
 
-  /** A place with too many agents asks nothing of them. */
-  private long demandOf(int number, Outlook place, long nowMs) {
-    long demand = crowded.get(number) ? Outlook.SQUADS_ONLY : place.demand(nowMs);
+  /** What the place needs for those windows. One with too many agents asks nothing of them. */
+  private long demandOf(int number, Outlook place, RangeSet windows, long nowMs) {
+    if (crowded.get(number)) {
+      return Outlook.SQUADS_ONLY;
+    }
+    long demand = Outlook.NO_DEMAND;
+    for (long window = windows.nextPresent(0);
+        window != Long.MAX_VALUE;
+        window = windows.nextPresent(window + 1)) {
+      long atMs = Math.clamp(nowMs, mission.startOf(window), mission.endOf(window) - 1);
+      demand = Math.max(demand, place.demand(nowMs, atMs));
+    }
     if (demand > Outlook.SQUADS_ONLY && isCrowded(place.activeSquads(nowMs))) {
       crowded.set(number);
       return Outlook.SQUADS_ONLY;
@@ -176,13 +184,15 @@ public final class Hints {
     for (int i = maybeHot.nextSetBit(0); i >= 0; i = maybeHot.nextSetBit(i + 1)) {
       PlaceDecider placeDecider = placeDeciders.get(i);
       // A broken place stays near its limit for a whole lookback, and this runs often.
-      if (canStillBreak(placeDecider, nowMs)) {
-        long demand = demandOf(i, outlookOf(placeDecider), nowMs);
-        if (demand == Outlook.NO_DEMAND) {
-          maybeHot.clear(i);
-        } else {
-          demands.put(placeDecider.hotKey(), demand);
-        }
+      RangeSet open = openWindows(placeDecider, nowMs);
+      if (open.isEmpty()) {
+        continue;
+      }
+      long demand = demandOf(i, outlookOf(placeDecider), open, nowMs);
+      if (demand != Outlook.NO_DEMAND) {
+        demands.put(placeDecider.hotKey(), demand);
+      } else if (open.contains(mission.windowOf(nowMs))) {
+        maybeHot.clear(i);
       }
     }
     return new Demands(demands);
@@ -238,17 +248,25 @@ public final class Hints {
     return requests;
   }
 
-  /** What is held back may break a window that has just ended, even if the next is broken. */
   private boolean canStillBreak(PlaceDecider placeDecider, long nowMs) {
+    return !openWindows(placeDecider, nowMs).isEmpty();
+  }
+
+  /**
+   * The windows about the present that are not yet broken. What is held back may break one that has
+   * just ended, even if the next is broken.
+   */
+  private RangeSet openWindows(PlaceDecider placeDecider, long nowMs) {
+    RangeSet open = new RangeSet();
     long heldMs = Math.min(outlookOf(placeDecider).longestHeldMs(), mission.windowMs());
     long from = mission.windowOf(Math.max(placeDecider.settledThroughMs(), nowMs - heldMs));
     long last = mission.windowOf(nowMs + LEAD_MS);
     for (long window = Math.min(from, last); window <= last; window++) {
       if (placeDecider.isInForce(window) && !placeDecider.findings().isBroken(window)) {
-        return true;
+        open.add(window, window);
       }
     }
-    return false;
+    return open;
   }
 
   private static Outlook outlookOf(PlaceDecider placeDecider) {

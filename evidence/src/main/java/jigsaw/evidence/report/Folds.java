@@ -44,6 +44,14 @@ public final class Folds {
   /** Offsets each squad's round from the last one's, so that they do not all report at once. */
   private static final long STAGGER_MS = 1733;
 
+  /**
+   * Held totals fall due just after a second begins. Each squad passes them on at its own moment,
+   * early enough for the shard to have them before that second ends.
+   */
+  private static final long FIRST_RELEASE_MS = 100;
+
+  private static final long RELEASE_SPREAD_MS = 500;
+
   private static final long OVERDUE_CHECK_MS = 250;
   private static final long READ_AHEAD_MS = 10_000;
 
@@ -63,6 +71,8 @@ public final class Folds {
     // Whether a step of that work waits in the scheduler.
     boolean catchingUp;
     boolean sealing;
+
+    long releasedSecond;
 
     Run(SquadReports sink, FoldBacklog backlog) {
       this.sink = sink;
@@ -327,6 +337,12 @@ public final class Folds {
         && squad.role() == Role.FOLDING
         && readingAhead.add(fold)) {
       readAhead(squad, fold, fold.readAhead());
+    }
+    long phaseMs = FIRST_RELEASE_MS + STAGGER_MS * squad.index % RELEASE_SPREAD_MS;
+    long wallMs = stripe.loop().wallMs();
+    if (Math.floorDiv(wallMs - phaseMs, 1000) != run.releasedSecond) {
+      run.releasedSecond = Math.floorDiv(wallMs - phaseMs, 1000);
+      run.sink.releaseDue(wallMs);
     }
     // Like any coverage, an outline takes along the continuations that are held back.
     long roundMs = Math.min(LONGEST_ROUND_MS, stripe.mission().windowMs());

@@ -78,6 +78,8 @@ public final class Reports implements FoldSink {
   /** How long ago the input that is being folded was recorded. */
   private long ageMs = Long.MAX_VALUE;
 
+  private long foldingAtMs;
+
   public Reports(StripeContext stripe, Placement placement) {
     this.stripe = stripe;
     this.placement = placement;
@@ -183,7 +185,7 @@ public final class Reports implements FoldSink {
 
   /** What a snapshot needs beside it. That includes what the squads hold back. */
   public OpenReports open() {
-    List<Fact> held = sinks.stream().flatMap(sink -> sink.held.peek().facts().stream()).toList();
+    List<Fact> held = sinks.stream().flatMap(SquadReports::heldFacts).toList();
     List<OpenReports.OfShard> byShard = new ArrayList<>();
     for (ReportStream stream : streams) {
       OpenReports.OfShard open = stream.open();
@@ -197,7 +199,8 @@ public final class Reports implements FoldSink {
   /** Says whether what is folded next came in an urgent batch, and when it was recorded. */
   void beginFolding(boolean isUrgent, long recordedMs) {
     urgent = isUrgent;
-    ageMs = stripe.loop().wallMs() - recordedMs;
+    foldingAtMs = stripe.loop().wallMs();
+    ageMs = foldingAtMs - recordedMs;
   }
 
   void noteUrgentEvent(long recordedMs) {
@@ -227,7 +230,7 @@ public final class Reports implements FoldSink {
   private int waitingCount() {
     int count = 0;
     for (SquadReports sink : sinks) {
-      count += sink.held.size();
+      count += sink.heldCount();
     }
     for (ReportStream stream : streams) {
       count += stream.waitingCount();
@@ -243,6 +246,7 @@ public final class Reports implements FoldSink {
     return fact.throughMs() <= stripe.mission().endsMs()
         && hinted[placement.shardOf(fact.rule(), fact.place())]
         && ageMs <= LIVE_AGE_MS
+        && foldingAtMs < fact.heldUntilMs()
         && !hintedPlaces.demandsAny(fact.rule(), fact.place());
   }
 

@@ -98,6 +98,8 @@ public enum FormatChange {
   UNAVAILABLE_EVIDENCE(4),
   /** A roll-up can say that it awaits another region's places. Until then it awaits a decision. */
   AWAITED_OTHER_PLACES(4),
+  /** Squads hold back a zone's totals, for which an earlier shard would not allow. */
+  HELD_TOTALS(4),
   ;
 
   private final int format;

@@ -36,6 +36,11 @@ public interface Fact {
     return NO_KIND;
   }
 
+  /** As a {@linkplain FoldSink#continuation continuation}, it is due at its shard from then on. */
+  default long heldUntilMs() {
+    return Mission.NO_END;
+  }
+
   /** Tells apart the facts of one rule and place that cannot be merged into one. */
   long key();
 

@@ -10,6 +10,7 @@ public interface FoldSink {
   /**
    * A fact that only prolongs one given before. For {@link #LONGEST_DEFERRAL_MS} it can complete no
    * violation unless the earlier facts show its place to be near its limit, so it may be held back.
+   * Some are {@linkplain Fact#heldUntilMs due} sooner.
    */
   default void continuation(Fact fact) {
     fact(fact);

@@ -26,8 +26,10 @@ public interface Outlook {
    * What must be hurried for a breach to be seen at once. Besides the three constants it may be any
    * number between them, which only the rule's own {@link BatchLeeway#meet} reads. The greater
    * number asks for more, and an agent in several places gets the greatest.
+   *
+   * @param atMs the instant nearest to the present in a window that may yet be broken
    */
-  default long demand(long nowMs) {
+  default long demand(long nowMs, long atMs) {
     return nearLimit(nowMs) ? EVERY_PIECE : NO_DEMAND;
   }
 

@@ -145,7 +145,7 @@ final class EmissionReducer implements Reducer {
   private void report(int agent, Tallies.Tally tally, long firstSeq, long lastSeq) {
     subtotals.invalidate(agent, tally.second, firstSeq, lastSeq);
     latestSecond = Math.max(latestSecond, tally.second);
-    sink.fact(
+    SquadTotal total =
         new SquadTotal(
             rule.index(),
             tally.zone,
@@ -154,7 +154,22 @@ final class EmissionReducer implements Reducer {
             tally.total,
             tally.large,
             rule.changeNumberFor(tally.zone),
-            tally.inset));
+            tally.inset);
+    if (tally.large == 0 && tally.total < shareOf(tally)) {
+      sink.continuation(total);
+    } else {
+      sink.fact(total);
+    }
+  }
+
+  private long shareOf(Tallies.Tally tally) {
+    if (tally.share < 0) {
+      tally.share =
+          SquadLeeway.appliesTo(rule, tally.zone)
+              ? SquadLeeway.shareOf(tally.second, (from, to) -> tallies.sum(tally.zone, from, to))
+              : 0;
+    }
+    return tally.share;
   }
 
   @Override

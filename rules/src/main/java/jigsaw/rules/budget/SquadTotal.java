@@ -65,6 +65,11 @@ public record SquadTotal(
   }
 
   @Override
+  public long heldUntilMs() {
+    return fromMs() + SquadLeeway.HELD_MS;
+  }
+
+  @Override
   public long key() {
     // Those of different versions stay apart. Only a few can be on their way at once.
     long version = changeNumber == LaterOrders.NOT_STATED ? 0 : changeNumber & 15;

@@ -40,6 +40,9 @@ final class Tallies {
     long large;
     Inset inset = Inset.NONE;
 
+    /** The total up to which it may be {@linkplain SquadLeeway held back}, or -1 until asked. */
+    long share = -1;
+
     /** False once only the total is kept. */
     boolean knowsEvents = true;
 
@@ -206,6 +209,18 @@ final class Tallies {
 
   private List<Tally> between(long fromSecond, long toSecond) {
     return tallies.subList(indexFrom(key(fromSecond, 0)), indexFrom(key(toSecond, 0)));
+  }
+
+  /** The zone's total for the seconds in {@code [fromSecond, toSecond)}. */
+  long sum(int zone, long fromSecond, long toSecond) {
+    long sum = 0;
+    for (long second = Math.max(0, fromSecond); second < toSecond; second++) {
+      int at = indexFrom(key(second, zone));
+      if (at < tallies.size() && keys[at] == key(second, zone)) {
+        sum = Amounts.plus(sum, tallies.get(at).total);
+      }
+    }
+    return sum;
   }
 
   boolean knowsEventsFrom(long second) {

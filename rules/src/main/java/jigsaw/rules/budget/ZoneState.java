@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ZoneState implements PlaceState, Outlook {
   static final long NO_SECOND = -1;
   static final double WARNING_SHARE = 0.8;
-  private static final long UNSEEN_MS = 1500;
+  private static final long UNSEEN_MS = 1000 * SquadLeeway.HELD_SECONDS + 500;
 
   /**
    * Twice what can be unseen: half a second that is on its way, and the present second of a squad
@@ -302,7 +302,7 @@ final class ZoneState implements PlaceState, Outlook {
 
   @Override
   public boolean nearLimit(long nowMs) {
-    return nearLimit(nowMs, 0);
+    return isNear(usedBy(nowMs / 1000), nowMs / 1000);
   }
 
   @Override
@@ -322,7 +322,7 @@ final class ZoneState implements PlaceState, Outlook {
       gain = Amounts.plus(gain, Math.max(0, gainFrom((SquadTotal) fact)));
     }
     // The gain is both in the lookback and in the latest rate.
-    if (!nearLimit(nowMs, Amounts.times(gain, 1 + MARGIN_SECONDS))) {
+    if (!mayDemandWith(Amounts.times(gain, 1 + MARGIN_SECONDS), nowMs / 1000)) {
       return null;
     }
     ZoneState ahead = new ZoneState(rule, zone);
@@ -342,15 +342,16 @@ final class ZoneState implements PlaceState, Outlook {
     return ahead;
   }
 
-  /** See {@link ZoneLeeway}. */
+  /** See {@link SquadLeeway} and {@link ZoneLeeway}. */
   @Override
-  public long demand(long nowMs) {
-    if (!nearLimit(nowMs)) {
-      return NO_DEMAND;
+  public long demand(long nowMs, long atMs) {
+    long second = nowMs / 1000;
+    long used = usedBy(atMs / 1000);
+    if (used >= budget || !isNear(used, second)) {
+      return isNear(Amounts.plus(used, mostHeldBySquads(second)), second) ? SQUADS_ONLY : NO_DEMAND;
     }
     // What agents have sent in routine frames, or will before a new hint comes, is unseen too.
-    long second = nowMs / 1000;
-    long room = roomIn(second, 0) - rateIn(second);
+    long room = roomBeside(used) - rateIn(second);
     long shares = agentsShares(second);
     for (int halvings = 0; hasLeeway() && halvings <= ZoneLeeway.MOST_HALVINGS; halvings++) {
       if (shares >> halvings < room) {
@@ -360,16 +361,37 @@ final class ZoneState implements PlaceState, Outlook {
     return EVERY_PIECE;
   }
 
-  private boolean nearLimit(long nowMs, long more) {
-    long second = nowMs / 1000;
+  /** Whether so much more would change what it demands, or find it hot. */
+  private boolean mayDemandWith(long more, long second) {
+    long used = usedBy(second);
+    long withHeld = Amounts.plus(used, mostHeldBySquads(second));
+    return isNear(Amounts.plus(withHeld, more), second)
+        && (isNear(Amounts.plus(used, more), second) || !isNear(withHeld, second));
+  }
+
+  /** Whether a lookback with that total is near the limit, by the traffic up to that second. */
+  private boolean isNear(long used, long second) {
     long rate = rateIn(second);
-    long room = roomIn(second, more);
+    long room = roomBeside(used);
     return room <= Amounts.times(rate, MARGIN_SECONDS) || mayBeHeldBack(room - rate, second);
   }
 
+  /** It counts what the lookbacks of the held seconds had, and the present one has not. */
+  private long mostHeldBySquads(long second) {
+    long first = second + 1 - lookbackSeconds;
+    return SquadLeeway.appliesTo(rule, zone)
+        ? Amounts.plus(
+            SquadLeeway.mostHeldIn(second, this::sum),
+            sum(first + 1 - SquadLeeway.HELD_SECONDS, first))
+        : 0;
+  }
+
+  private long usedBy(long second) {
+    return sum(second + 1 - lookbackSeconds, second + 1);
+  }
+
   /** It allows for one more emission that is too small to be urgent by itself. */
-  private long roomIn(long second, long more) {
-    long used = Amounts.plus(sum(second + 1 - lookbackSeconds, second + 1), more);
+  private long roomBeside(long used) {
     return Math.max(0, budget - Math.ceilDiv(budget, TotalSummary.LARGE_SHARE_DIVISOR) - used);
   }
 

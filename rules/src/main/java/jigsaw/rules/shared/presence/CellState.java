@@ -321,7 +321,7 @@ final class CellState implements PlaceState, Outlook {
 
   /** See {@link StayLeeway}. Where hours or permits count, a crowd can also begin with no event. */
   @Override
-  public long demand(long nowMs) {
+  public long demand(long nowMs, long atMs) {
     if (!nearLimit(nowMs)) {
       return NO_DEMAND;
     }

@@ -164,8 +164,8 @@ public final class SquadTier {
     Loop worker = host.newBackgroundWorker("checkpoints-" + context.index());
     Disk disk = host.disk("folds-" + context.index());
     Signatures signatures = new Signatures(context, host, () -> keys);
-    host.newWorker("recovery-" + context.index())
-        .execute(
+    Loop recovery = host.newWorker("recovery-" + context.index());
+    recovery.execute(
             () -> {
               EvidenceStore store =
                   DiskStore.open(host, slot.loop, "stripe-" + context.index(), storeSettings);
@@ -179,7 +179,7 @@ public final class SquadTier {
                           context.followed().set(now.rulebook);
                           Placement latest = now.placement;
                           Stripe stripe =
-                              new Stripe(context, store, signatures, disk, worker, losses, latest);
+                              new Stripe(context, store, signatures, disk, worker, recovery, losses, latest);
                           stripe.sessions.stampBy(histories);
                           stripe.sessions.mirrorBy(mirroring);
                           stripe.start(latest, checkpoint, lostData);

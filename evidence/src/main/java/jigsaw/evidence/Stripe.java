@@ -107,6 +107,7 @@ final class Stripe implements PeerChannels.Listener {
       Signatures signatures,
       Disk checkpointDisk,
       Loop checkpointWorker,
+      Loop loadWorker,
       LostCopies losses,
       Placement placement) {
     this.context = context;
@@ -116,7 +117,7 @@ final class Stripe implements PeerChannels.Listener {
     logs = new StoredLogs(context, store);
     channels = new PeerChannels(context);
     reports = new Reports(context, placement);
-    folds = new Folds(context, logs, reports, signatures::isSignedByUnrevoked);
+    folds = new Folds(context, logs, reports, signatures::isSignedByUnrevoked, loadWorker);
     replicas = new Replicas(context, logs);
     roles = new Roles(context, logs, replicas, folds, reports, channels);
     shipping = new SnapshotShipping(context, replicas, channels, roles::onSnapshot);
@@ -193,6 +194,7 @@ final class Stripe implements PeerChannels.Listener {
       replicas.squads().forEach(folds::followMission);
     }
     place(placement, Checkpoint.NONE);
+    checkpointer.hurry();
     sessions.follow(placement);
     sessions.sweep();
   }
@@ -374,6 +376,7 @@ final class Stripe implements PeerChannels.Listener {
   @Override
   public void restarted(Peer peer) {
     summaries.forget(peer);
+    checkpointer.hurry();
     replication.onRestart(peer);
   }
 

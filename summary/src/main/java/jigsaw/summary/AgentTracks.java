@@ -1,10 +1,11 @@
 package jigsaw.summary;
 
-import java.util.BitSet;
+import java.util.List;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
 import jigsaw.core.rule.Promise;
+import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Track;
 import jigsaw.core.spec.ServicePeriod;
@@ -22,8 +23,7 @@ final class AgentTracks {
   private final ServicePeriod service;
   private final StandDowns standDowns;
 
-  /** By rule, whether it counts presence. */
-  private final BitSet presence = new BitSet();
+  private final List<Rule> rules;
 
   AgentTracks(Rulebook rulebook, int agent, Track[] tracks) {
     this.agent = agent;
@@ -31,7 +31,7 @@ final class AgentTracks {
     this.countsFromMs = rulebook.mission().countsFromMs(agent);
     this.service = rulebook.mission().service(agent);
     this.standDowns = service.standDowns();
-    rulebook.rules().forEach(rule -> presence.set(rule.index(), rule.filter().reads().position()));
+    this.rules = rulebook.rules();
     this.path = new FlightPath(rulebook.mission(), agent, countsFromMs, tracks);
   }
 
@@ -57,7 +57,7 @@ final class AgentTracks {
       foldIfCarried(run.last(), after);
     } else if (counts(run.first())) {
       for (int rule = 0; rule < tracks.length; rule++) {
-        if (presence.get(rule)) {
+        if (rules.get(rule).filter().reads().position()) {
           tracks[rule].carried(ifCounted(before), run, ifCounted(after));
         } else {
           tracks[rule].fold(run, null, null);

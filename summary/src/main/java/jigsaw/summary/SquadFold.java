@@ -298,7 +298,19 @@ public final class SquadFold {
    * @throws MalformedException if it cannot be used, so that the squad must be folded anew
    */
   public void restore(ByteReader in) {
+    decode(in).run();
+  }
+
+  /**
+   * Does most of {@link #restore} without touching the source or the sink, so that another thread
+   * may do it. The fold's own thread must then run the result, which does the rest.
+   */
+  public Runnable decode(ByteReader in) {
     Saved saved = read(in);
+    return () -> goOnFrom(saved);
+  }
+
+  private void goOnFrom(Saved saved) {
     if (saved.changeNumber < rulebook.mission().changeNumber()) {
       saved.agents.forEach(agent -> agent.followFrom(saved.changeNumber, saved.reducers.size()));
       changedFromMs = rulebook.mission().history().agreesWithUntilMs(saved.changeNumber);

@@ -40,16 +40,18 @@ public final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
   private static final String FILE = "checkpoint";
 
-  /** A takeover folds again what has come in this time, while live Violations wait. */
-  private static final long INTERVAL_MS = 2500;
-
   /** A change applies from a window's start, so snapshots are set aside this long before one. */
   private static final long ASIDE_LEAD_MS = 1000;
 
   private static final long SHORTEST_ASIDE_MS = 10_000;
 
-  /** A restart can afford to read more. */
-  private static final int ROUNDS_PER_FILE = 2;
+  /** A restart can afford to read more than a takeover, so not every round is saved. */
+  private static final long LEAST_SAVE_GAP_MS = 4500;
+
+  /** By then the peers' snapshots of the same round have come. */
+  private static final long SAVE_DELAY_MS = 2000;
+
+  private static final long NEVER = Long.MAX_VALUE;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Encoded(SquadFold fold, long size, byte[] bytes) {}
@@ -64,9 +66,12 @@ public final class Checkpointer {
   private final Deque<SquadReplica> left = new ArrayDeque<>();
   private final Map<SquadReplica, Encoded> encoded = new LinkedHashMap<>();
   private final ByteWriter out = new ByteWriter(16 << 10);
-  private long dueMs;
+  private final SnapshotSchedule schedule;
+  private long saveDueMs = NEVER;
+  private long savedMs = Long.MIN_VALUE / 2;
   private long asideTurn;
-  private long rounds;
+  private long foldsBegun;
+  private long eventsAtLastRound;
   private boolean encoding;
   private boolean writing;
 
@@ -88,8 +93,7 @@ public final class Checkpointer {
     this.shipping = shipping;
     this.disk = disk;
     this.worker = worker;
-    // At a random phase, so that the stripes do not all pause together.
-    this.dueMs = stripe.nowMs() + stripe.random().nextLong(INTERVAL_MS);
+    this.schedule = new SnapshotSchedule(stripe.random(), stripe.nowMs());
   }
 
   /** Blocks. Without a usable checkpoint, all stored evidence is confirmed and folded again. */
@@ -114,11 +118,37 @@ public final class Checkpointer {
       asideTurn = turn;
       replicas.squads().forEach(squad -> squad.snapshots.setAside());
     }
-    if (!encoding && stripe.nowMs() >= dueMs) {
+    long nowMs = stripe.nowMs();
+    if (nowMs >= saveDueMs && !writing) {
+      saveDueMs = NEVER;
+      savedMs = nowMs;
+      save();
+    }
+    if (!encoding && schedule.mayBeDue(nowMs) && isDue(nowMs)) {
       encoding = true;
+      eventsAtLastRound = folds.eventsFolded();
       left.addAll(folds.running());
       stripe.scheduler().defer(Priority.REPLAY, this::step);
     }
+  }
+
+  /** A peer has restarted, or the placement or the mission has changed. */
+  public void hurry() {
+    schedule.unsettle(stripe.nowMs());
+  }
+
+  private boolean isDue(long nowMs) {
+    int agents = 0;
+    boolean changingHands = folds.begun() != foldsBegun;
+    foldsBegun = folds.begun();
+    for (SquadReplica squad : folds.running()) {
+      agents += squad.agents().size();
+      changingHands |= squad.isOutrankedByOneHeard(nowMs);
+    }
+    if (changingHands) {
+      hurry();
+    }
+    return schedule.isDue(nowMs, (folds.eventsFolded() - eventsAtLastRound) / Math.max(1, agents));
   }
 
   private int step() {
@@ -154,13 +184,12 @@ public final class Checkpointer {
           });
       shipping.ship(taken);
     }
+    long nowMs = stripe.nowMs();
+    long bytes = encoded.values().stream().mapToLong(state -> state.bytes.length).sum();
+    schedule.taken(nowMs, stripe.loop().wallMs(), bytes);
+    saveDueMs = Math.min(saveDueMs, Math.max(nowMs + SAVE_DELAY_MS, savedMs + LEAST_SAVE_GAP_MS));
     encoded.clear();
     encoding = false;
-    // Uneven, or one of two active replicas might always be just ahead of the other.
-    dueMs = stripe.nowMs() + INTERVAL_MS - stripe.random().nextLong(INTERVAL_MS / 10);
-    if (rounds++ % ROUNDS_PER_FILE == 0 && !writing) {
-      save();
-    }
   }
 
   private void save() {

@@ -1,6 +1,7 @@
 package jigsaw.evidence.checkpoint;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,9 @@ public final class SnapshotShipping {
   private final Map<Peer, Transfer> outgoing = new LinkedHashMap<>();
   private final Map<Integer, Transfer> incoming = new LinkedHashMap<>();
 
+  /** The next shipment will be about as large. */
+  private int lastReceivedBytes = PART_BYTES;
+
   public SnapshotShipping(
       StripeContext stripe,
       Replicas replicas,
@@ -55,14 +59,21 @@ public final class SnapshotShipping {
   }
 
   void ship(List<FoldSnapshot> snapshots) {
+    // With three nodes, both peers get the same bytes.
+    Map<List<FoldSnapshot>, ByteWriter> encoded = new HashMap<>();
     for (Peer peer : channels.peers()) {
       List<FoldSnapshot> shared = snapshots.stream().filter(one -> shares(peer, one)).toList();
       if (!shared.isEmpty() && peer.isHeard(stripe.nowMs()) && !outgoing.containsKey(peer)) {
-        ByteWriter out = new ByteWriter(FoldSnapshotCodec.sizeBytes(shared));
-        FoldSnapshotCodec.write(shared, out);
-        outgoing.put(peer, new Transfer(stripe.random().nextLong(), out));
+        ByteWriter bytes = encoded.computeIfAbsent(shared, SnapshotShipping::encode);
+        outgoing.put(peer, new Transfer(stripe.random().nextLong(), bytes));
       }
     }
+  }
+
+  private static ByteWriter encode(List<FoldSnapshot> snapshots) {
+    ByteWriter out = new ByteWriter(FoldSnapshotCodec.sizeBytes(snapshots));
+    FoldSnapshotCodec.write(snapshots, out);
+    return out;
   }
 
   private boolean shares(Peer peer, FoldSnapshot snapshot) {
@@ -87,7 +98,8 @@ public final class SnapshotShipping {
 
   public void onPart(Peer peer, PeerMessage.SnapshotPart part) {
     if (part.offset() == 0) {
-      incoming.put(peer.node, new Transfer(part.id(), new ByteWriter(part.bytes().length)));
+      ByteWriter room = new ByteWriter(part.last() ? part.bytes().length : lastReceivedBytes / 8 * 9);
+      incoming.put(peer.node, new Transfer(part.id(), room));
     }
     Transfer transfer = incoming.get(peer.node);
     if (transfer == null || transfer.id != part.id() || transfer.bytes.size() != part.offset()) {
@@ -96,6 +108,7 @@ public final class SnapshotShipping {
     ByteWriter bytes = transfer.bytes.raw(part.bytes(), 0, part.bytes().length);
     if (part.last()) {
       incoming.remove(peer.node);
+      lastReceivedBytes = Math.max(PART_BYTES, bytes.size());
       List<FoldSnapshot> shipment =
           FoldSnapshotCodec.read(new ByteReader(bytes.array(), 0, bytes.size()));
       shipment.removeIf(snapshot -> !shares(peer, snapshot));

@@ -2,6 +2,7 @@ package jigsaw.evidence.report;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -11,6 +12,7 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
 import jigsaw.core.report.FoldSink;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.evidence.context.StoredLogs;
 import jigsaw.evidence.context.StripeContext;
 import jigsaw.evidence.state.AgentReplica;
@@ -28,17 +30,70 @@ record FoldLoader(
     StripeContext stripe, StoredLogs logs, Reports reports, Predicate<Marker> unrevoked) {
   private static final Logger LOG = LoggerFactory.getLogger(FoldLoader.class);
 
+  /** A new fold with a snapshot's state, which {@code rest} makes ready on the stripe's loop. */
+  private record Decoded(SquadFold fold, Runnable rest) {}
+
+  /**
+   * The decoding of a squad's latest snapshot, which is most of a takeover's work. A worker and the
+   * loop may both offer to do it, and the first does.
+   */
+  final class Decoding implements Runnable {
+    final SquadReports sink;
+    private final SquadReplica squad;
+    private final Rulebook rulebook = stripe.rulebook();
+    private final @Nullable FoldSnapshot snapshot;
+    private final AtomicBoolean claimed = new AtomicBoolean();
+    private volatile boolean done;
+    private @Nullable Decoded decoded;
+
+    Decoding(SquadReplica squad, SquadReports sink) {
+      this.squad = squad;
+      this.sink = sink;
+      snapshot = squad.snapshots.latest();
+    }
+
+    @Override
+    public void run() {
+      if (claim()) {
+        decoded = snapshot == null ? null : decode(rulebook, squad, sink, snapshot.fold());
+        done = true;
+      }
+    }
+
+    /** Whether nobody had begun it. Nobody else will after this. */
+    boolean claim() {
+      return claimed.compareAndSet(false, true);
+    }
+
+    boolean isDone() {
+      return done;
+    }
+
+    boolean isUnderWay() {
+      return claimed.get() && !done;
+    }
+
+    /** The mission may have changed meanwhile, or the snapshot have been dropped. */
+    @SuppressWarnings("ReferenceEquality") // Equal ones would be too dear to compare.
+    private @Nullable Decoded of(FoldSnapshot wanted) {
+      return done && wanted == snapshot && rulebook == stripe.rulebook()
+          ? decoded
+          : decode(stripe.rulebook(), squad, sink, wanted.fold());
+    }
+  }
+
   /** Queues the snapshot's open reports too, and so ahead of any coverage from the fold. */
-  SquadFold load(SquadReplica squad, FoldSink sink) {
+  SquadFold load(Decoding decoding) {
+    SquadReplica squad = decoding.squad;
     FoldSnapshot latest = squad.snapshots.latest();
     FoldSnapshot used = latest;
     SquadFold fold = null;
-    while (used != null && (fold = restored(squad, sink, used.fold(), used.open())) == null) {
+    while (used != null && (fold = restored(squad, decoding.of(used), used.open())) == null) {
       squad.snapshots.fallBack();
       used = squad.snapshots.latest();
     }
     if (fold == null) {
-      fold = newFold(squad, sink);
+      fold = newFold(stripe.rulebook(), squad, decoding.sink);
       basesOf(squad).forEach(fold::skipTo);
     }
     if (latest != null && !latest.equals(used)) {
@@ -54,7 +109,7 @@ record FoldLoader(
 
   private void inherit(SquadReplica squad, SquadFold fold, FoldSnapshot unusable) {
     try {
-      fold.inherit(readerOf(squad, unusable.fold()));
+      fold.inherit(readerOf(stripe.rulebook(), squad, unusable.fold()));
     } catch (MalformedException e) {
       LOG.warn("long budgets wait for the new fold: {}", e.getMessage());
     }
@@ -64,15 +119,30 @@ record FoldLoader(
   @Nullable SquadFold carryOver(SquadReplica squad, FoldSink sink, SquadFold earlier) {
     ByteWriter state = new ByteWriter(16 << 10);
     earlier.write(state);
-    return restored(squad, sink, state.toBytes(), null);
+    return restored(squad, decode(stripe.rulebook(), squad, sink, state.toBytes()), null);
+  }
+
+  /** Null if the state cannot be read. Any thread may call this. */
+  private @Nullable Decoded decode(
+      Rulebook rulebook, SquadReplica squad, FoldSink sink, byte[] state) {
+    SquadFold fold = newFold(rulebook, squad, sink);
+    try {
+      return new Decoded(fold, fold.decode(readerOf(rulebook, squad, state)));
+    } catch (MalformedException e) {
+      noteUnusable(squad, e);
+      return null;
+    }
   }
 
   /** Null if the state is unusable, or needs evidence that has expired. */
   private @Nullable SquadFold restored(
-      SquadReplica squad, FoldSink sink, byte[] state, @Nullable OpenReports open) {
-    SquadFold fold = newFold(squad, sink);
+      SquadReplica squad, @Nullable Decoded decoded, @Nullable OpenReports open) {
+    if (decoded == null) {
+      return null;
+    }
+    SquadFold fold = decoded.fold;
     try {
-      fold.restore(readerOf(squad, state));
+      decoded.rest.run();
       if (!basesOf(squad).stream().allMatch(fold::hasPassed)
           || fold.lacksSightings(stripe.loop().wallMs())) {
         return null;
@@ -82,22 +152,26 @@ record FoldLoader(
       }
       return fold;
     } catch (MalformedException e) {
-      RareBranch.SQUAD_IS_FOLDED_ANEW.reached();
-      LOG.warn(
-          "folding squad {} anew, from an earlier state if it has one: {}",
-          squad.index,
-          e.getMessage());
+      noteUnusable(squad, e);
       return null;
     }
   }
 
-  private ByteReader readerOf(SquadReplica squad, byte[] state) {
-    return new ByteReader(FormerFold.migrate(stripe.rulebook().mission(), squad.index, state));
+  private static void noteUnusable(SquadReplica squad, MalformedException cause) {
+    RareBranch.SQUAD_IS_FOLDED_ANEW.reached();
+    LOG.warn(
+        "folding squad {} anew, from an earlier state if it has one: {}",
+        squad.index,
+        cause.getMessage());
   }
 
-  private SquadFold newFold(SquadReplica squad, FoldSink sink) {
+  private static ByteReader readerOf(Rulebook rulebook, SquadReplica squad, byte[] state) {
+    return new ByteReader(FormerFold.migrate(rulebook.mission(), squad.index, state));
+  }
+
+  private SquadFold newFold(Rulebook rulebook, SquadReplica squad, FoldSink sink) {
     return new SquadFold(
-        stripe.rulebook(),
+        rulebook,
         squad.index,
         new DurableEvents(logs.store(), logs.old, logs.promised, agent -> durableOf(squad, agent)),
         sink,

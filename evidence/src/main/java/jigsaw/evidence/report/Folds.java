@@ -1,8 +1,6 @@
 package jigsaw.evidence.report;
 
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,6 +22,7 @@ import jigsaw.evidence.context.StripeContext;
 import jigsaw.evidence.state.SquadReplica;
 import jigsaw.evidence.state.SquadReplica.Role;
 import jigsaw.evidence.store.format.EncodedBatch;
+import jigsaw.host.Loop;
 import jigsaw.summary.SquadFold;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,10 +55,16 @@ public final class Folds {
   private static final long READ_AHEAD_MS = 10_000;
 
   /**
-   * Live Violations wait for a takeover, so it has long slices of its own. In the {@link Scheduler}
-   * it would wait behind the notices to the failed node's agents.
+   * Live Violations wait for a takeover, so it has slices of its own. In the {@link Scheduler} it
+   * would wait behind the notices to the failed node's agents.
    */
-  private static final long SLICE_NANOS = 20_000_000;
+  private static final long SLICE_NANOS = 5_000_000;
+
+  /** While a healthy peer still reports the squads, live work goes first. */
+  private static final long UNHURRIED_SLICE_NANOS = 300_000;
+
+  /** How long the loop leaves to live work, or to the worker, if it is in no hurry to go on. */
+  private static final long PAUSE_MICROS = 500;
 
   private static final int SLICE_EVENTS = 32 * Scheduler.READ_EVENTS;
 
@@ -88,10 +93,10 @@ public final class Folds {
   private final Map<SquadReplica, Run> running = new LinkedHashMap<>();
   private final Set<SquadFold> readingAhead = new HashSet<>();
 
-  /**
-   * The active squads that have yet to be loaded or to catch up. Each is finished before the next.
-   */
-  private final Deque<SquadReplica> starting = new ArrayDeque<>();
+  private final StartingSquads starting;
+
+  /** Whether nobody else reports some of those squads. */
+  private boolean hurried;
 
   private boolean sliceQueued;
   private long startingSinceMs;
@@ -100,13 +105,16 @@ public final class Folds {
   private Consumer<SquadReplica> caughtUp = _ -> {};
   private long tickedMs;
   private long batchesDurable;
+  private long eventsFolded;
+  private long begun;
 
   public Folds(
-      StripeContext stripe, StoredLogs logs, Reports reports, Predicate<Marker> unrevoked) {
+      StripeContext stripe, StoredLogs logs, Reports reports, Predicate<Marker> unrevoked, Loop worker) {
     this.stripe = stripe;
     this.logs = logs;
     this.reports = reports;
     this.loader = new FoldLoader(stripe, logs, reports, unrevoked);
+    this.starting = new StartingSquads(stripe, worker, this::newDecoding);
     this.coverAll = new Coalesced(stripe.loop(), this::reportAllCoverage);
     this.tickedMs = stripe.nowMs();
   }
@@ -118,15 +126,25 @@ public final class Folds {
 
   /** Makes the replica active, in place of any fold that it has. The work is done in slices. */
   public void start(SquadReplica squad) {
+    startBesidePeer(squad);
+    hurried = true;
+  }
+
+  /** The same for a squad that a healthy peer goes on reporting until this replica has caught up. */
+  void startBesidePeer(SquadReplica squad) {
     stop(squad);
     squad.activate();
     enqueue(squad);
   }
 
+  private FoldLoader.Decoding newDecoding(SquadReplica squad) {
+    return loader.new Decoding(
+        squad, new SquadReports(reports, seen -> squad.sightings.add(stripe.mission(), seen)));
+  }
+
   private void enqueue(SquadReplica squad) {
-    if (!starting.contains(squad)) {
-      starting.add(squad);
-    }
+    begun++;
+    starting.add(squad);
     if (!sliceQueued) {
       sliceQueued = true;
       startingSinceMs = stripe.nowMs();
@@ -137,9 +155,7 @@ public final class Folds {
 
   /** A live Violation may be waiting for this squad, so it goes first if it has yet to start. */
   void hasten(SquadReplica squad) {
-    if (starting.remove(squad)) {
-      starting.addFirst(squad);
-    }
+    starting.hasten(squad);
   }
 
   /**
@@ -171,17 +187,22 @@ public final class Folds {
 
   private void startSome() {
     long startNanos = stripe.loop().monotonicNanos();
+    long sliceNanos = hurried ? SLICE_NANOS : UNHURRIED_SLICE_NANOS;
     int events = 0;
-    while (!starting.isEmpty()
-        && events < SLICE_EVENTS
-        && stripe.loop().monotonicNanos() - startNanos < SLICE_NANOS) {
-      events += advance(starting.removeFirst());
+    SquadReplica next = starting.poll(hurried);
+    boolean pauses = next == null || !hurried;
+    while (next != null) {
+      events += advance(next);
+      boolean hasTime =
+          events < SLICE_EVENTS && stripe.loop().monotonicNanos() - startNanos < sliceNanos;
+      next = hasTime ? starting.poll(hurried) : null;
     }
     startingEvents += events;
     sliceQueued = !starting.isEmpty();
     if (sliceQueued) {
-      stripe.loop().schedule(1, this::startSome);
+      stripe.loop().schedule(pauses ? PAUSE_MICROS : 1, this::startSome);
     } else {
+      hurried = false;
       long tookMs = stripe.nowMs() - startingSinceMs;
       LOG.info(
           "now folding {} squads, after {} ms and {} stored events",
@@ -194,11 +215,10 @@ public final class Folds {
   private int advance(SquadReplica squad) {
     Run run = running.get(squad);
     if (run == null) {
-      SquadReports sink =
-          new SquadReports(reports, seen -> squad.sightings.add(stripe.mission(), seen));
-      run = new Run(sink, foldWith(squad, loader.load(squad, sink)));
+      FoldLoader.Decoding decoding = starting.takeDecoding(squad);
+      run = new Run(decoding.sink, foldWith(squad, loader.load(decoding)));
       running.put(squad, run);
-      reports.attach(sink);
+      reports.attach(run.sink);
     }
     // What is left of a long backlog goes on as a replay does, from the next tick on.
     if (run.catchingUp || run.backlog.isLong() || reports.isNearlyFull()) {
@@ -208,7 +228,7 @@ public final class Folds {
     if (squad.role() == Role.CATCHING_UP && logs.old.hasMissed()) {
       goOnLater(Scheduler.Queue.LIVE, squad, run);
     } else if (squad.role() == Role.CATCHING_UP && folded > 0) {
-      starting.addFirst(squad);
+      starting.goOnWith(squad);
     }
     return folded;
   }
@@ -254,6 +274,16 @@ public final class Folds {
     return batchesDurable;
   }
 
+  /** How many events have been folded as they became durable. */
+  public long eventsFolded() {
+    return eventsFolded;
+  }
+
+  /** How many folds have been begun, or carried over to another version of the mission. */
+  public long begun() {
+    return begun;
+  }
+
   /** Evidence has become durable for a squad that has no fold here. */
   public void onDurableWithNoFold() {
     batchesDurable++;
@@ -267,10 +297,12 @@ public final class Folds {
     SquadFold fold = squad.fold();
     if (fold == null) {
       if (urgent) {
+        squad.noteUrgent(stripe.nowMs());
         hasten(squad);
       }
       return;
     }
+    eventsFolded += batch.count();
     try {
       if (batch.isMarker()) {
         Stamp.DURABLE.marker(stripe.mission(), batch.agent(), batch.first());
@@ -310,6 +342,7 @@ public final class Folds {
       start(squad);
     } else {
       run.backlog = foldWith(squad, fold);
+      hurried = true;
       enqueue(squad);
     }
   }

@@ -213,7 +213,8 @@ public final class Roles {
         leaveTo(peer, squad);
       }
     } else if (squad.isPrimary() && squad.isWhole() && isSettled()) {
-      activate(squad);
+      folds.startBesidePeer(squad);
+      hasNews = true;
     }
   }
 

@@ -59,6 +59,7 @@ public final class SquadReplica {
   private Role role = Role.STANDBY;
   private @Nullable SquadFold fold;
   private int unservedTicks;
+  private long lastUrgentMs = Long.MIN_VALUE / 2;
 
   private boolean reconciled;
   private boolean refilling;
@@ -186,6 +187,15 @@ public final class SquadReplica {
     return unservedTicks++;
   }
 
+  /** An urgent batch has become durable here, and no fold here has taken it. */
+  public void noteUrgent(long nowMs) {
+    lastUrgentMs = nowMs;
+  }
+
+  public long lastUrgentMs() {
+    return lastUrgentMs;
+  }
+
   public Role role() {
     return role;
   }
@@ -280,6 +290,11 @@ public final class SquadReplica {
   public boolean isOutrankedBy(Peer peer) {
     int rank = ranking.indexOf(peer.node);
     return rank >= 0 && !ranking.subList(0, rank).contains(self);
+  }
+
+  /** Whether a replica that ranks above this one is there to be given the squad. */
+  public boolean isOutrankedByOneHeard(long nowMs) {
+    return !isPrimary() && peers.stream().anyMatch(peer -> peer.isHeard(nowMs) && isOutrankedBy(peer));
   }
 
   /** Whether it has the squad's past, and gets its new evidence without delay. */

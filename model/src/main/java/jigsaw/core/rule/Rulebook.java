@@ -1,7 +1,9 @@
 package jigsaw.core.rule;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.MalformedException;
@@ -32,6 +34,7 @@ public final class Rulebook implements Fact.Reader {
   private final long presenceRules;
   private final long heightsFromMs;
   private final Set<String> ownActions;
+  private final Map<List<String>, List<String>> sharedKinds = new ConcurrentHashMap<>();
 
   /** Made when first needed, which only a shard of a regional cluster does. */
   private volatile @Nullable BorderNames borderNames;
@@ -83,6 +86,12 @@ public final class Rulebook implements Fact.Reader {
       borderNames = names;
     }
     return names;
+  }
+
+  /** One list for all agents that have these kinds, which therefore stays in the cache. */
+  public List<String> shared(List<String> kinds) {
+    return sharedKinds.computeIfAbsent(
+        kinds, _ -> List.copyOf(kinds.stream().map(String::intern).toList()));
   }
 
   public Reach reach() {

@@ -6,6 +6,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.report.Disproof;
@@ -16,6 +17,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Missing;
 
@@ -29,6 +31,13 @@ final class AgentDoubts {
   private final UnplacedActions actions = new UnplacedActions();
   private Disproof disproof = Disproof.NONE;
 
+  // Copied out of the latest roster row, which has left the cache by each next frame.
+  private final long maxEmit;
+  private final List<String> kinds;
+
+  /** From when those two are all that an event could disprove, or never. */
+  private final long screenedFromMs;
+
   /**
    * The stamp of the last late record that could not be read, which may hold any earlier action.
    */
@@ -40,6 +49,11 @@ final class AgentDoubts {
     this.sink = sink;
     limit = new DoubtLimit(rulebook.rules().size());
     laterFixes = new LaterFixes(rulebook);
+    RosterHistory rows = rulebook.mission().rosterHistory(agent);
+    maxEmit = rows.latest().maxEmit();
+    kinds = rulebook.shared(rows.latest().kinds());
+    screenedFromMs =
+        rows.latest().maxHeightM() == AgentSpec.ANY_HEIGHT ? rows.amendedMs() : Mission.NO_END;
   }
 
   /** The limits that the log has disproved so far, which excuse it from no doubt. */
@@ -52,11 +66,31 @@ final class AgentDoubts {
   }
 
   void checkLimits(EventView event) {
-    disproof = disproof.after(event, rulebook.mission(), agent);
+    if (!isScreened(event) || !isAllowed(event)) {
+      disproof = disproof.after(event, rulebook.mission(), agent);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Any other empty one only takes the longer way.
+  private boolean isScreened(EventView event) {
+    return disproof == Disproof.NONE && event.timeMs() >= screenedFromMs;
+  }
+
+  private boolean isAllowed(EventView event) {
+    return event.type() == EventType.COLLECT
+        ? kinds.contains(event.label())
+        : event.type() != EventType.EMIT || event.value() <= maxEmit;
   }
 
   /** The same for a whole run, which lies in one window and so under one row. */
   void checkLimits(DecodedRun run) {
+    boolean allowed = isScreened(run.first());
+    for (int i = 0; allowed && i < run.actionCount(); i++) {
+      allowed = isAllowed(run.action(i));
+    }
+    if (allowed) {
+      return;
+    }
     Mission mission = rulebook.mission();
     AgentSpec row = mission.rosterHistory(agent).at(run.first().timeMs());
     boolean all = row.maxHeightM() != AgentSpec.ANY_HEIGHT || !disproof.isEmpty();
@@ -89,11 +123,11 @@ final class AgentDoubts {
     if (read.equals(Concerns.COLLECT)) {
       // Sources vouch for collects kind by kind.
       boolean hidesAny = concerns.includes(read);
-      List<String> kinds = hidesAny ? limitsSince(timeMs).kinds() : concerns.kinds();
+      List<String> hiddenKinds = hidesAny ? limitsSince(timeMs).kinds() : concerns.kinds();
       words =
           hidesAny && rule.spec().scope() == RuleSpec.Scope.FLEET
               ? words
-              : kinds.stream().map(Concerns::collect);
+              : hiddenKinds.stream().map(Concerns::collect);
     }
     return new DoubtTerms.Hidden(
         words

@@ -72,15 +72,15 @@ public final class LimitsCheck {
   private long emitFirstSeq;
   private long emitted;
 
-  /** What is checked of a roster row. Agents share the names of kinds, which so stay in cache. */
+  /** What is checked of a roster row. */
   private record Limits(
       List<String> kinds,
       double sensorRangeM,
       long maxEmit,
       int area,
       @Nullable RangeLimit rangeLimit) {
-    static Limits of(AgentSpec spec) {
-      List<String> kinds = List.copyOf(spec.kinds().stream().map(String::intern).toList());
+    static Limits of(AgentSpec spec, Rulebook rulebook) {
+      List<String> kinds = rulebook.shared(spec.kinds());
       return new Limits(kinds, spec.sensorRangeM(), spec.maxEmit(), spec.area(), spec.rangeLimit());
     }
   }
@@ -98,7 +98,7 @@ public final class LimitsCheck {
     this.agent = agent;
     this.rosterHistory = mission.rosterHistory(agent);
     List<ServicePeriod.Row> rows = rosterHistory.rows();
-    this.latest = Limits.of(rows.getLast().spec());
+    this.latest = Limits.of(rows.getLast().spec(), rulebook);
     this.amendedMs = rows.size() > 1 ? rows.get(rows.size() - 2).untilMs() : 0;
     this.leavesMs = rosterHistory.service().leavesMs();
     this.standDowns = rosterHistory.service().standDowns();
@@ -112,7 +112,7 @@ public final class LimitsCheck {
   }
 
   public long prefetch() {
-    return latestMs + emitted + latest.area() + latest.kinds().size() + speed.prefetch();
+    return latestMs + emitted + latest.area() + speed.prefetch();
   }
 
   /** Checks the next events of the log. */
@@ -365,7 +365,7 @@ public final class LimitsCheck {
   }
 
   private Limits limitsAt(EventView event) {
-    return event.timeMs() >= amendedMs ? latest : Limits.of(rosterHistory.at(event.timeMs()));
+    return event.timeMs() >= amendedMs ? latest : Limits.of(rosterHistory.at(event.timeMs()), rulebook);
   }
 
   private void checkCollect(EventView event, Limits spec) {

@@ -28,6 +28,9 @@ public final class Sealer {
   /** An honest log has one boundary in each unsealed window. A clock that steps back adds more. */
   private static final int SPARE_BOUNDARIES = 64;
 
+  /** Room of its own, since the fold's may hold the run that waits for the hashing. */
+  private static final ThreadLocal<DecodedRun> REHASHED = ThreadLocal.withInitial(DecodedRun::new);
+
   private final Mission mission;
   private final int agent;
   private final StandDowns standDowns;
@@ -100,7 +103,8 @@ public final class Sealer {
       if (batch == null) {
         return false;
       }
-      DecodedRun run = new DecodedRun();
+      DecodedRun run = REHASHED.get();
+      run.takeOtherTypesAsActions(false);
       run.open(batch);
       chain.addAll(run);
       hashedSeq = batch.lastSeq();

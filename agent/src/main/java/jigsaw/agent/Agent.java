@@ -523,6 +523,9 @@ public final class Agent {
           mission(), log.agent(), event.seq(), event.seq(), urgency == Urgency.NOW);
     }
     lastUrgency = urgency;
+    if (monitor.wasPresence()) {
+      uplink.flagStay(event.seq());
+    }
     batcher.add(event, urgency);
     scheduleMarkerAfterEnd();
   }

@@ -287,6 +287,22 @@ class SendingTest {
   }
 
   @Test
+  void theMiddleOfAStayIsUrgentInABacklog() {
+    rig.robot.radio().jam();
+    rig.cross();
+    rig.work(5000);
+    Event staying = rig.step();
+    rig.work(5000);
+    rig.cross();
+    rig.work(5000);
+    rig.robot.radio().up();
+    rig.idle(3000);
+
+    assertThat(squad.arrivalOf(staying.seq()).frame().urgent()).isTrue();
+    squad.assertSealed();
+  }
+
+  @Test
   void aBacklogThatIsMostlyPiecesGoesInOrder() {
     rig.robot.radio().jam();
     rig.work(10_000);

@@ -24,6 +24,8 @@ public final class AgentMonitor {
   private BatchLeeway[] leeways;
   private LimitsCheck limits;
   private RosterHistory rosterHistory;
+  private long presenceRules;
+  private boolean wasPresence;
   private long hotRules;
   private long easedRules;
   private Map<Integer, Long> demands = Map.of();
@@ -32,6 +34,7 @@ public final class AgentMonitor {
     this.agent = agent;
     startsMs = rulebook.mission().countsFromMs(agent);
     rosterHistory = rulebook.mission().rosterHistory(agent);
+    presenceRules = rulebook.presenceRules();
     watches = newWatches(rulebook);
     leeways = newLeeways(rulebook);
     limits = newLimits(rulebook);
@@ -40,6 +43,7 @@ public final class AgentMonitor {
   /** Goes on under a later version. What it has seen of each place is news again, once. */
   public void follow(Rulebook rulebook, int indexThere) {
     agent = indexThere;
+    presenceRules = rulebook.presenceRules();
     watches = newWatches(rulebook);
     leeways = newLeeways(rulebook);
     var _ = setDemands(demands);
@@ -71,6 +75,7 @@ public final class AgentMonitor {
 
   /** Takes the agent's next event, already numbered. */
   public Urgency observe(Event event) {
+    wasPresence = false;
     if (event.timeMs() < startsMs) {
       limits.acceptEarly(event);
       return Urgency.LATER;
@@ -86,6 +91,7 @@ public final class AgentMonitor {
         lateAction || breachedWindows.max() > lastBreached ? Urgency.NOW : Urgency.LATER;
     for (int rule = 0; rule < watches.length; rule++) {
       Urgency forRule = watches[rule].observe(event, (hotRules & 1L << rule) != 0);
+      wasPresence |= forRule != Urgency.LATER && (presenceRules & 1L << rule) != 0;
       if (forRule != Urgency.LATER || easedRules != 0) {
         forRule = leeways[rule].relax(event, forRule, (easedRules & ~hotRules & 1L << rule) != 0);
       }
@@ -105,6 +111,11 @@ public final class AgentMonitor {
     boolean hotter = (mask & ~hotRules) != 0;
     hotRules = mask;
     return hotter;
+  }
+
+  /** Whether the last event was a piece of a rule that reads positions. */
+  public boolean wasPresence() {
+    return wasPresence;
   }
 
   public boolean isHinted() {

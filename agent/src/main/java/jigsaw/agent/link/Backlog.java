@@ -15,7 +15,7 @@ import jigsaw.wire.agent.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What waits for the replay lane, and the order in which it goes: urgent events, the recent past
+ * What waits for the replay lane, and the order in which it goes: urgent events, short stays, the recent past
  * that live windows look back on, the older pieces if they are few, the rest, markers.
  */
 final class Backlog {
@@ -25,6 +25,9 @@ final class Backlog {
   /** A node reads again what goes ahead, so pieces do only if they pass several times as much. */
   private static final int EVENTS_FOR_EACH_PIECE = 4;
 
+  /** A longer stay is no longer a few urgent events, and would hold up those of other agents. */
+  private static final int MOST_EVENTS_OF_A_STAY = 1024;
+
   final EntryRanges waiting = EntryRanges.none();
 
   private final SpooledLog log;
@@ -33,6 +36,9 @@ final class Backlog {
   private final Stretches urgent = new Stretches(8);
   private final Stretches pieces = new Stretches(64);
 
+  private final Stretches stays = new Stretches(8);
+  private long stayFirstSeq;
+  private long stayLastSeq = -1;
   private long newestSentWindow;
 
   /** It asks {@code fetch} for events that are due and not in memory. */
@@ -47,7 +53,19 @@ final class Backlog {
     }
   }
 
+  /** Another agent may have entered at any instant of a stay, so all its events may prove a crowd. */
+  void flagStay(long seq) {
+    stayFirstSeq = seq == stayLastSeq + 1 ? stayFirstSeq : seq;
+    stayLastSeq = seq;
+    if (seq - stayFirstSeq < MOST_EVENTS_OF_A_STAY) {
+      stays.flag(seq);
+    } else if (seq - stayFirstSeq == MOST_EVENTS_OF_A_STAY) {
+      stays.remove(RangeSet.of(stayFirstSeq, seq));
+    }
+  }
+
   void acknowledged(RangeSet events) {
+    stays.remove(events);
     urgent.remove(events);
     pieces.remove(events);
   }
@@ -120,6 +138,9 @@ final class Backlog {
     }
     // While the node's clock holds events back, they fall due in order.
     RangeSet run = gate.holding() ? firstRunFrom(0) : urgent.firstRunIn(events);
+    if (run.isEmpty()) {
+      run = stays.firstRunIn(events);
+    }
     boolean isUrgent = !gate.holding() && !run.isEmpty();
     if (run.isEmpty()) {
       run = firstRunFrom(log.firstSeqSince(recentFromMs));

@@ -234,6 +234,11 @@ public final class Uplink {
     backlog.flag(seq, urgency);
   }
 
+  /** Notes that the event is part of a stay in a cell, for the same purpose. */
+  public void flagStay(long seq) {
+    backlog.flagStay(seq);
+  }
+
   /**
    * Takes new items, which must be synced and signed.
    *

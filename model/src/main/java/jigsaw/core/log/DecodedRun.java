@@ -124,10 +124,7 @@ public final class DecodedRun {
           || stepMs > mostStepMs
           || next.timeMs() >= beforeMs
           || !next.isRoutine()
-          || !next.isCanonical()
-          || lookalikes.find(next) != null
-          || LookalikeFilter.findLate(next) != null
-          || LookalikeFilter.findRecovered(next) != null) {
+          || !lookalikes.isOrdinary(next)) {
         return;
       }
       longestStepMs = Math.max(longestStepMs, stepMs);

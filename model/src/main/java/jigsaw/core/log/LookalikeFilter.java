@@ -19,6 +19,18 @@ final class LookalikeFilter {
   /** Recent names of other types that are harmless without such a field, as encoded. */
   private final byte[][] harmless = new byte[64][0];
 
+  /** Whether the event is in its usual encoding, and is only what its type says. */
+  boolean isOrdinary(EventReader event) {
+    // No branch could predict the types, so three in four events pass at this one.
+    if ((PLAIN_HEADS >>> event.head() & 1) != 0) {
+      return event.isCanonical();
+    }
+    return event.isCanonical()
+        && find(event) == null
+        && findLate(event) == null
+        && findRecovered(event) == null;
+  }
+
   @Nullable Lookalike find(EventReader event) {
     if ((PLAIN_HEADS >>> event.head() & 1) != 0) {
       return null;

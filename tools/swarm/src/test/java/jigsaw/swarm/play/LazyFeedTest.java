@@ -166,11 +166,15 @@ class LazyFeedTest {
         ToAgent word =
             hints.nextInt(3) == 0
                 ? new ToAgent.Ease(hints.nextInt(8))
-                : new ToAgent.Hint(
-                    hints.nextInt(4) == 0 ? 7 : 0,
-                    hints.nextInt(3) == 0 ? Map.of(1, 4L, 2, loop.wallMs()) : Map.of());
+                : hints.nextInt(4) == 0 ? anyHint() : ToAgent.Hint.NONE;
         handlers.getFirst().onFrame(word.encode());
       }
+    }
+
+    private ToAgent.Hint anyHint() {
+      return loop.wallMs() % 2 == 0
+          ? new ToAgent.Hint(7)
+          : new ToAgent.Hint(0, Map.of(1, 4L, 2, loop.wallMs()));
     }
 
     /** Its links write down what they send, and hand over what they hear at the next step. */

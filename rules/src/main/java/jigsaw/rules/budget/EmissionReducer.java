@@ -155,9 +155,10 @@ final class EmissionReducer implements Reducer {
             tally.large,
             rule.changeNumberFor(tally.zone),
             tally.inset);
-    if (tally.large == 0 && tally.total < shareOf(tally)) {
+    if (tally.large == tally.reportedLarge && tally.total - tally.large < shareOf(tally)) {
       sink.continuation(total);
     } else {
+      tally.reportedLarge = tally.large;
       sink.fact(total);
     }
   }

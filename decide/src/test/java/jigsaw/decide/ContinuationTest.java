@@ -226,7 +226,10 @@ class ContinuationTest implements FoldSink, EventSource {
     }
     assertThat(heldTotals()).hasSize(3);
     decider.accept(
-        1, Report.of(List.of(new SquadTotal(ZONES, 0, 1, Field.START_MS / 1000, 100_000 - total - spare, 0))));
+        1,
+        Report.of(
+            List.of(
+                new SquadTotal(ZONES, 0, 1, Field.START_MS / 1000, 100_000 - total - spare, 0))));
 
     decider.decide(Field.START_MS + 12_999);
     long demand = decider.hints().demands().of(HotPlaces.key(ZONES, 0));

@@ -166,29 +166,30 @@ public final class SquadTier {
     Signatures signatures = new Signatures(context, host, () -> keys);
     Loop recovery = host.newWorker("recovery-" + context.index());
     recovery.execute(
-            () -> {
-              EvidenceStore store =
-                  DiskStore.open(host, slot.loop, "stripe-" + context.index(), storeSettings);
-              Checkpoint checkpoint = Checkpointer.load(disk, context);
-              LostCopies losses = new LostCopies(disk, slot.loop, worker);
-              slot.loop.execute(
-                  () -> {
-                    slot.start =
-                        () -> {
-                          Plan now = plan;
-                          context.followed().set(now.rulebook);
-                          Placement latest = now.placement;
-                          Stripe stripe =
-                              new Stripe(context, store, signatures, disk, worker, recovery, losses, latest);
-                          stripe.sessions.stampBy(histories);
-                          stripe.sessions.mirrorBy(mirroring);
-                          stripe.start(latest, checkpoint, lostData);
-                          slot.stripe = stripe;
-                        };
-                    startIfDue(slot);
-                    slot.store.complete(store);
-                  });
-            });
+        () -> {
+          EvidenceStore store =
+              DiskStore.open(host, slot.loop, "stripe-" + context.index(), storeSettings);
+          Checkpoint checkpoint = Checkpointer.load(disk, context);
+          LostCopies losses = new LostCopies(disk, slot.loop, worker);
+          slot.loop.execute(
+              () -> {
+                slot.start =
+                    () -> {
+                      Plan now = plan;
+                      context.followed().set(now.rulebook);
+                      Placement latest = now.placement;
+                      Stripe stripe =
+                          new Stripe(
+                              context, store, signatures, disk, worker, recovery, losses, latest);
+                      stripe.sessions.stampBy(histories);
+                      stripe.sessions.mirrorBy(mirroring);
+                      stripe.start(latest, checkpoint, lostData);
+                      slot.stripe = stripe;
+                    };
+                startIfDue(slot);
+                slot.store.complete(store);
+              });
+        });
   }
 
   /**

@@ -3,8 +3,6 @@ package jigsaw.evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import jigsaw.core.bytes.FormatChange;
-import jigsaw.core.bytes.Release;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.wire.agent.ToAgent;
@@ -45,24 +43,19 @@ class HintTest {
 
   @Test
   void aSecondsTotalIsReportedOnceUnlessTheZoneDemandsIt() {
-    Release release = new Release("test", FormatChange.HELD_TOTALS.format());
-    release.use(release.newestFormat());
-    release.run(
-        () -> {
-          TestCluster cluster = new TestCluster(1, List.of(), 100_000);
-          TestLink link = cluster.connect(0, 0);
-          for (int seq = 1; seq <= 100; seq++) {
-            cluster.shard.factsTaken = seq == 70 ? 0 : cluster.shard.factsTaken;
-            link.send(cluster.emission(0, seq, 10));
-            cluster.world.runFor(100);
-          }
-          cluster.world.runFor(150);
-          // With a total in each batch, there would be 18 for these three seconds.
-          assertThat(cluster.shard.factsTaken).isBetween(2L, 4L);
+    TestCluster cluster = new TestCluster(1, List.of(), 100_000);
+    TestLink link = cluster.connect(0, 0);
+    for (int seq = 1; seq <= 100; seq++) {
+      cluster.shard.factsTaken = seq == 70 ? 0 : cluster.shard.factsTaken;
+      link.send(cluster.emission(0, seq, 10));
+      cluster.world.runFor(100);
+    }
+    cluster.world.runFor(150);
+    // With a total in each batch, there would be 18 for these three seconds.
+    assertThat(cluster.shard.factsTaken).isBetween(2L, 4L);
 
-          cluster.connect(2, 0).sendUrgent(cluster.emission(2, 1, 100_000 - 1000));
-          cluster.await(() -> cluster.shard.hasViolation(0), 20);
-        });
+    cluster.connect(2, 0).sendUrgent(cluster.emission(2, 1, 100_000 - 1000));
+    cluster.await(() -> cluster.shard.hasViolation(0), 20);
   }
 
   @Test

@@ -15,8 +15,8 @@ import jigsaw.wire.agent.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What waits for the replay lane, and the order in which it goes: urgent events, short stays, the recent past
- * that live windows look back on, the older pieces if they are few, the rest, markers.
+ * What waits for the replay lane, and the order in which it goes: urgent events, short stays, the
+ * recent past that live windows look back on, the older pieces if they are few, the rest, markers.
  */
 final class Backlog {
   private static final int MAX_FRAME_BYTES = 8 << 10;
@@ -53,7 +53,9 @@ final class Backlog {
     }
   }
 
-  /** Another agent may have entered at any instant of a stay, so all its events may prove a crowd. */
+  /**
+   * Another agent may have entered at any instant of a stay, so all its events may prove a crowd.
+   */
   void flagStay(long seq) {
     stayFirstSeq = seq == stayLastSeq + 1 ? stayFirstSeq : seq;
     stayLastSeq = seq;

@@ -98,7 +98,8 @@ public final class SnapshotShipping {
 
   public void onPart(Peer peer, PeerMessage.SnapshotPart part) {
     if (part.offset() == 0) {
-      ByteWriter room = new ByteWriter(part.last() ? part.bytes().length : lastReceivedBytes / 8 * 9);
+      ByteWriter room =
+          new ByteWriter(part.last() ? part.bytes().length : lastReceivedBytes / 8 * 9);
       incoming.put(peer.node, new Transfer(part.id(), room));
     }
     Transfer transfer = incoming.get(peer.node);

@@ -5,7 +5,6 @@ import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.report.HotPlaces;
 import jigsaw.evidence.context.Counters;
 import jigsaw.evidence.context.StripeContext;
 import jigsaw.evidence.replication.StreamEntry;

@@ -109,7 +109,11 @@ public final class Folds {
   private long begun;
 
   public Folds(
-      StripeContext stripe, StoredLogs logs, Reports reports, Predicate<Marker> unrevoked, Loop worker) {
+      StripeContext stripe,
+      StoredLogs logs,
+      Reports reports,
+      Predicate<Marker> unrevoked,
+      Loop worker) {
     this.stripe = stripe;
     this.logs = logs;
     this.reports = reports;
@@ -130,7 +134,9 @@ public final class Folds {
     hurried = true;
   }
 
-  /** The same for a squad that a healthy peer goes on reporting until this replica has caught up. */
+  /**
+   * The same for a squad that a healthy peer goes on reporting until this replica has caught up.
+   */
   void startBesidePeer(SquadReplica squad) {
     stop(squad);
     squad.activate();
@@ -138,7 +144,8 @@ public final class Folds {
   }
 
   private FoldLoader.Decoding newDecoding(SquadReplica squad) {
-    return loader.new Decoding(
+    return loader
+    .new Decoding(
         squad, new SquadReports(reports, seen -> squad.sightings.add(stripe.mission(), seen)));
   }
 

@@ -294,7 +294,8 @@ public final class SquadReplica {
 
   /** Whether a replica that ranks above this one is there to be given the squad. */
   public boolean isOutrankedByOneHeard(long nowMs) {
-    return !isPrimary() && peers.stream().anyMatch(peer -> peer.isHeard(nowMs) && isOutrankedBy(peer));
+    return !isPrimary()
+        && peers.stream().anyMatch(peer -> peer.isHeard(nowMs) && isOutrankedBy(peer));
   }
 
   /** Whether it has the squad's past, and gets its new evidence without delay. */

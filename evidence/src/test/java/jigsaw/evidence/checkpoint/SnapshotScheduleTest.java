@@ -45,6 +45,8 @@ class SnapshotScheduleTest {
   void soAreAllWhileSquadsMayChangeHands() {
     roundsOfAMinute(DEAR_BYTES, 20);
     schedule.unsettle(nowMs);
-    assertThat(roundsOfAMinute(DEAR_BYTES, 20)).filteredOn(atMs -> atMs < 75_000).hasSizeBetween(6, 7);
+    assertThat(roundsOfAMinute(DEAR_BYTES, 20))
+        .filteredOn(atMs -> atMs < 75_000)
+        .hasSizeBetween(6, 7);
   }
 }

@@ -73,7 +73,8 @@ public record Demands(Map<Long, Long> byPlace) {
   public static Demands read(ByteReader in) {
     Map<Long, Long> byPlace = new HashMap<>(everyPieceOf(HotPlaces.read(in)).byPlace);
     for (int left = in.remaining() == 0 ? 0 : in.count(); left > 0; left--) {
-      byPlace.put(HotPlaces.key(in.index(), in.index()), Math.max(Outlook.SQUADS_ONLY, in.varint()));
+      byPlace.put(
+          HotPlaces.key(in.index(), in.index()), Math.max(Outlook.SQUADS_ONLY, in.varint()));
     }
     return new Demands(byPlace);
   }

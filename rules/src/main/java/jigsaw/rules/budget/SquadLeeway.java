@@ -1,8 +1,8 @@
 package jigsaw.rules.budget;
 
 import java.util.function.LongBinaryOperator;
-import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Amounts;
+import jigsaw.core.rule.Rule;
 
 /**
  * A squad's share of a zone's room. A second's total grows with every frame for two seconds, so the
@@ -26,7 +26,9 @@ final class SquadLeeway {
     return rule.withinMs() >= LEAST_LOOKBACK_MS && !rule.mission().isForeign(rule.index(), zone);
   }
 
-  /** The most that is held back of a second, given the sums of the seconds in {@code [from, to)}. */
+  /**
+   * The most that is held back of a second, given the sums of the seconds in {@code [from, to)}.
+   */
   static long shareOf(long second, LongBinaryOperator sums) {
     return sums.applyAsLong(
             second - ZoneLeeway.OLDEST_SECONDS_AGO, second - ZoneLeeway.NEWEST_SECONDS_AGO + 1)

@@ -41,7 +41,10 @@ final class Tallies {
     long reportedLarge;
     Inset inset = Inset.NONE;
 
-    /** The small emissions up to which it may be {@linkplain SquadLeeway held back}, or -1 until asked. */
+    /**
+     * The small emissions up to which it may be {@linkplain SquadLeeway held back}, or -1 until
+     * asked.
+     */
     long share = -1;
 
     /** False once only the total is kept. */

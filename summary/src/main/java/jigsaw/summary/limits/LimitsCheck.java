@@ -365,7 +365,9 @@ public final class LimitsCheck {
   }
 
   private Limits limitsAt(EventView event) {
-    return event.timeMs() >= amendedMs ? latest : Limits.of(rosterHistory.at(event.timeMs()), rulebook);
+    return event.timeMs() >= amendedMs
+        ? latest
+        : Limits.of(rosterHistory.at(event.timeMs()), rulebook);
   }
 
   private void checkCollect(EventView event, Limits spec) {

@@ -15,7 +15,9 @@ import jigsaw.core.rule.Urgency;
 final class StayLeeway implements BatchLeeway {
   private final Rule rule;
 
-  /** The earliest and the latest instant that are demanded. They differ if a second came quickly. */
+  /**
+   * The earliest and the latest instant that are demanded. They differ if a second came quickly.
+   */
   private long firstDemandedMs;
 
   private long demandedMs = Outlook.NO_DEMAND;

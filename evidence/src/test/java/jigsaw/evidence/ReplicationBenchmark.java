@@ -1,5 +1,7 @@
 package jigsaw.evidence;
 
+import java.util.concurrent.Semaphore;
+import java.nio.file.Files;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -37,7 +39,8 @@ import jigsaw.wire.agent.Lane;
 /**
  * Times the path from frames to durable evidence alone: three replicas in one process, with real
  * files and TLS between them, and with no rules, shard or agents' sockets. Arguments: an empty
- * folder, and the first of three free ports.
+ * folder, and the first of three free ports. With a third, a number of events for each agent, it
+ * times the refill of an empty replica instead.
  *
  * <pre>
  * mvn -q -pl evidence -am test-compile; ./jigsaw --version
@@ -62,11 +65,24 @@ final class ReplicationBenchmark {
 
   private final List<BenchmarkAgent> agents = new ArrayList<>();
   private final Random random = new Random(1);
+  private final long startMs = System.currentTimeMillis() - 6 * 3_600_000;
+  private final Rulebook rulebook = new Rulebook(mission(startMs));
+  private final Authority authority = Authority.create();
+  private final List<SquadTier> tiers = new ArrayList<>();
+  private final Path folder;
+  private final Placement placement;
   private int nextAgent;
 
   public static void main(String[] args) throws IOException {
     ReplicationBenchmark run =
         new ReplicationBenchmark(Path.of(args[0]), Integer.parseInt(args[1]));
+    if (args.length > 2) {
+      run.refill(Integer.parseInt(args[2]));
+      System.exit(0);
+    }
+    run.startNodes(3);
+    await(() -> run.tiers.stream().allMatch(ReplicationBenchmark::isReconciled));
+    run.connectAgents();
     run.replay("warm-up", 500);
     run.live("warm-up", 8);
     run.live("standard load", 10);
@@ -77,9 +93,8 @@ final class ReplicationBenchmark {
     System.exit(0);
   }
 
-  private ReplicationBenchmark(Path folder, int firstPort) throws IOException {
-    long startMs = System.currentTimeMillis() - 3_600_000;
-    Rulebook rulebook = new Rulebook(mission(startMs));
+  private ReplicationBenchmark(Path folder, int firstPort) {
+    this.folder = folder;
     List<Placement.Node> nodes =
         IntStream.range(0, 3)
             .mapToObj(n -> new Placement.Node("n" + n, "", "127.0.0.1", 0, firstPort + n, 0))
@@ -88,11 +103,14 @@ final class ReplicationBenchmark {
         IntStream.range(0, (LIVE_AGENTS + REPLAY_AGENTS) / SQUAD_SIZE)
             .mapToObj(s -> List.of(s % 3, (s + 1) % 3, (s + 2) % 3))
             .toList();
-    Placement placement =
+    placement =
         new Placement(1, nodes, STRIPES, squads, List.of(List.of(0, 1, 2)), List.of(), List.of());
-    Authority authority = Authority.create();
-    List<SquadTier> tiers = new ArrayList<>();
-    for (Placement.Node node : nodes) {
+  }
+
+  /** Until that many run. */
+  private void startNodes(int count) throws IOException {
+    List<Placement.Node> nodes = placement.nodes();
+    for (Placement.Node node : nodes.subList(tiers.size(), count)) {
       NettyHost host = new NettyHost(folder.resolve(node.name()));
       NodeIdentity identity = authority.issue(node.name(), node.host());
       TlsPeers peers =
@@ -103,9 +121,11 @@ final class ReplicationBenchmark {
               host, peers, to -> to.accept(1), rulebook, placement, StoreSettings.DEFAULT));
       tiers.getLast().confirm();
     }
-    await(() -> tiers.stream().allMatch(ReplicationBenchmark::isReconciled));
+  }
+
+  private void connectAgents() {
     for (int index = 0; index < LIVE_AGENTS + REPLAY_AGENTS; index++) {
-      SquadTier tier = tiers.get(index % 3);
+      SquadTier tier = tiers.get(index % tiers.size());
       byte[] hello =
           TestCluster.key(0).hello("", TestCluster.name(index), 0, new byte[32]).encode();
       agents.add(new BenchmarkAgent(index, startMs, tier.loopFor(hello)));
@@ -139,6 +159,40 @@ final class ReplicationBenchmark {
             .toList();
     return new Mission(
         TestCluster.MISSION, 1, startMs, Mission.NO_END, 10_000, 30, roster, List.of(), List.of());
+  }
+
+  /** Two replicas take the agents' logs, a frame of each at a time. Then the third starts. */
+  private void refill(int eventsOfEach) throws IOException {
+    startNodes(2);
+    await(() -> tiers.stream().allMatch(SquadTier::ready));
+    LockSupport.parkNanos(1_000_000_000);
+    connectAgents();
+    for (int recorded = 0; recorded < eventsOfEach; recorded += BACKLOG_FRAME_EVENTS) {
+      Semaphore acknowledged = new Semaphore(0);
+      agents.parallelStream()
+          .forEach(
+              agent ->
+                  agent.time(
+                      List.of(agent.record(Lane.REPLAY, false, BACKLOG_FRAME_EVENTS)),
+                      BACKLOG_FRAME_EVENTS,
+                      _ -> acknowledged.release()));
+      acknowledged.acquireUninterruptibly(agents.size());
+    }
+    live("standard load", 8);
+    startNodes(3);
+    long startNanos = System.nanoTime();
+    var whole = CompletableFuture.runAsync(() -> await(() -> isReconciled(tiers.getLast())));
+    measure("refill", (long) agents.size() * eventsOfEach, whole::isDone);
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    try (Stream<Path> files = Files.walk(folder.resolve("n2"))) {
+      long bytes =
+          files
+              .filter(file -> file.getFileName().toString().startsWith("segment-"))
+              .mapToLong(file -> file.toFile().length())
+              .sum();
+      System.out.printf(
+          Locale.ROOT, "%.0f MB of segments, %.0f MB/s%n", bytes / 1e6, bytes / 1e6 / seconds);
+    }
   }
 
   private void live(String name, int seconds) {

@@ -185,7 +185,7 @@ public sealed interface PeerMessage {
   /**
    * Asks for one {@link FetchResponse}.
    *
-   * @param blockBytes about how much of the first want may come as stored blocks, or 0
+   * @param blockBytes about how much may come as stored blocks, or 0
    */
   record Fetch(long id, List<Want> wants, int blockBytes) implements PeerMessage {
     @Override

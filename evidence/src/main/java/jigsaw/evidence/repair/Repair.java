@@ -1,5 +1,6 @@
 package jigsaw.evidence.repair;
 
+import jigsaw.evidence.context.Coalesced;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,20 +37,27 @@ public final class Repair {
   private static final int LIVE_REQUESTS = 2;
   private static final int BULK_REQUESTS = 8;
 
+  /** More agents in a request for blocks make longer reads, and more of the index to look up. */
+  private static final int BLOCK_FETCH_AGENTS = 32;
+
   /** How many agents one call may pass over because their peers are busy. */
   private static final int MOST_PASSED = 32;
 
   private record Target(Peer peer, Priority priority) {}
+
+  /** What the agents of one request have in common. */
+  private record Draft(Target target, boolean inBlocks) {}
 
   private static final class Request {
     final Target target;
     final List<PeerMessage.Want> wants = new ArrayList<>();
     final Map<AgentReplica, EntryRanges> overdue = new LinkedHashMap<>();
     long entries;
-    boolean inBlocks;
+    final boolean inBlocks;
 
-    Request(Target target) {
-      this.target = target;
+    Request(Draft draft) {
+      target = draft.target;
+      inBlocks = draft.inBlocks;
     }
   }
 
@@ -68,6 +76,7 @@ public final class Repair {
   private final List<Request> open = new ArrayList<>();
 
   private final EventColumns columns = new EventColumns();
+  private final Coalesced fetchSoon;
   private boolean yielding;
 
   public Repair(
@@ -81,6 +90,7 @@ public final class Repair {
     this.replicas = replicas;
     this.copy = copy;
     this.channels = channels;
+    fetchSoon = new Coalesced(stripe.loop(), this::fetch);
   }
 
   void add(AgentReplica agent, EntryRanges overdue) {
@@ -120,10 +130,16 @@ public final class Repair {
   }
 
   private void fetch() {
-    if (waiting.isEmpty() || logs.isFull()) {
-      return;
+    if (!waiting.isEmpty() && !logs.isFull()) {
+      requestWaiting();
     }
-    Map<Target, Request> drafts = new LinkedHashMap<>();
+    if (open.isEmpty()) {
+      logs.store().shipping().writeSoon();
+    }
+  }
+
+  private void requestWaiting() {
+    Map<Draft, Request> drafts = new LinkedHashMap<>();
     int passed = 0;
     for (int left = waiting.size(); left > 0 && passed < MOST_PASSED; left--) {
       Map.Entry<AgentReplica, EntryRanges> next = waiting.pollFirstEntry();
@@ -136,7 +152,7 @@ public final class Repair {
   }
 
   /** Adds the agent to a request, or finds nothing to ask for; false if it has to wait its turn. */
-  private boolean assign(AgentReplica agent, EntryRanges overdue, Map<Target, Request> drafts) {
+  private boolean assign(AgentReplica agent, EntryRanges overdue, Map<Draft, Request> drafts) {
     Priority priority = priorityOf(overdue);
     // Older entries wait for what is already on the disk, so that the fold gets them in order.
     if (agent.squad.isDropped() || (priority == Priority.BULK && !agent.isConfirmed())) {
@@ -151,24 +167,22 @@ public final class Repair {
         continue;
       }
       Target target = new Target(peer, priority);
-      if ((!drafts.containsKey(target) && !hasRoom(target)) || isAsked(target, agent)) {
+      Draft key = new Draft(target, priority == Priority.BULK && copy.takesBlocks(agent));
+      if ((!drafts.containsKey(key) && !hasRoom(key)) || isAsked(target, agent)) {
         mustWait = true;
         continue;
       }
       EntryRanges wanted = wanted(agent, overdue, theirs);
       if (!wanted.isEmpty()) {
-        Request draft = drafts.computeIfAbsent(target, Request::new);
-        draft.inBlocks =
-            priority == Priority.BULK
-                && copy.takesBlocks(agent)
-                && logs.store().shipping().isLong(wanted);
-        draft.wants.add(
-            draft.inBlocks ? 0 : draft.wants.size(), new PeerMessage.Want(agent.index, wanted));
+        Request draft = drafts.computeIfAbsent(key, Request::new);
+        draft.wants.add(new PeerMessage.Want(agent.index, wanted));
         draft.overdue.put(agent, overdue);
         draft.entries += wanted.size();
         requested.put(agent, draft);
-        if (draft.inBlocks || draft.entries >= FETCH_ENTRIES) {
-          drafts.remove(target);
+        if (draft.inBlocks
+            ? draft.wants.size() >= BLOCK_FETCH_AGENTS
+            : draft.entries >= FETCH_ENTRIES) {
+          drafts.remove(key);
           send(draft);
         }
         return true;
@@ -177,18 +191,25 @@ public final class Repair {
     return !mustWait;
   }
 
-  private boolean hasRoom(Target target) {
+  private boolean hasRoom(Draft draft) {
+    Target target = draft.target;
     int count = 0;
     for (Request request : open) {
       count += request.target.equals(target) ? 1 : 0;
     }
     return !queueTo(target).isStalled()
+        && (!draft.inBlocks || logs.store().shipping().hasRoom())
         && count
             < (target.priority == Priority.LIVE ? LIVE_REQUESTS : yielding ? 1 : BULK_REQUESTS);
   }
 
   private boolean isAsked(Target target, AgentReplica agent) {
-    return open.stream().anyMatch(r -> r.target.equals(target) && r.overdue.containsKey(agent));
+    for (Request request : open) {
+      if (request.target.equals(target) && request.overdue.containsKey(agent)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private FetchQueue<Request> queueTo(Target target) {
@@ -201,7 +222,7 @@ public final class Repair {
     // replica has no vote to replicate it with.
     EntryRanges present =
         agent.isContested() || !agent.squad.votes() ? agent.durable() : logs.held(agent.index);
-    return overdue.sharedWith(theirs).minus(present);
+    return overdue.sharedWith(theirs).minus(present).minus(logs.store().shipping().underWay(agent.index));
   }
 
   private void send(Request request) {
@@ -218,6 +239,8 @@ public final class Repair {
       return;
     }
     if (request.inBlocks && takeBlocks(request, response.blocks())) {
+      // The next are fetched while these are written.
+      finishInTurn(request, true);
       return;
     }
     List<EncodedBatch> adopted = new ArrayList<>();
@@ -241,18 +264,21 @@ public final class Repair {
 
   /** Says whether the store has taken them as they are. */
   private boolean takeBlocks(Request request, List<ShippedBlock> blocks) {
-    AgentReplica agent = replicas.sharedWith(request.target.peer, request.wants.getFirst().agent());
-    return agent != null
-        && copy.takesBlocks(agent)
-        && blocks.stream().allMatch(block -> block.agent() == agent.index)
-        && logs.store().shipping().take(blocks, held -> settleBlocks(request, agent, held));
+    Peer supplier = request.target.peer;
+    for (ShippedBlock block : blocks) {
+      AgentReplica agent = replicas.sharedWith(supplier, block.agent());
+      if (agent == null || !copy.takesBlocks(agent)) {
+        return false;
+      }
+    }
+    return logs.store().shipping().take(blocks, held -> settleBlocks(supplier, held));
   }
 
-  private void settleBlocks(Request request, AgentReplica agent, List<ShippedBlock> held) {
-    Peer supplier = request.target.peer;
+  private void settleBlocks(Peer supplier, List<ShippedBlock> held) {
     for (ShippedBlock block : held) {
+      AgentReplica agent = replicas.agent(block.agent());
       RareBranch.REPAIR_TAKES_STORED_BLOCKS.reached();
-      if (!copy.settleBlock(agent, block, supplier)) {
+      if (agent == null || !copy.settleBlock(agent, block, supplier)) {
         stripe
             .scheduler()
             .defer(
@@ -265,7 +291,9 @@ public final class Repair {
         stripe.count(Counters.Name.EVENTS_REPAIRED, block.count());
       }
     }
-    finishInTurn(request, true);
+    if (!yielding) {
+      fetchSoon.request();
+    }
   }
 
   private int adopt(Peer peer, EncodedBatch batch, List<EncodedBatch> adopted) {

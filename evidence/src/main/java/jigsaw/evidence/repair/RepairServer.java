@@ -1,5 +1,7 @@
 package jigsaw.evidence.repair;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -94,18 +96,19 @@ public final class RepairServer {
 
     /** Says whether it has begun to read stored blocks. If it finds any, they are the answer. */
     boolean readsBlocks(Runnable done) {
-      AgentReplica agent =
-          blockBytes == 0 || wants.isEmpty()
-              ? null
-              : replicas.sharedWith(peer, wants.getFirst().agent());
-      if (agent == null) {
+      if (blockBytes == 0) {
         return false;
       }
-      EntryRanges durable = wants.getFirst().entries().sharedWith(agent.durable());
+      SortedMap<Integer, EntryRanges> durable = new TreeMap<>();
+      for (PeerMessage.Want want : wants) {
+        AgentReplica agent = replicas.sharedWith(peer, want.agent());
+        if (agent != null) {
+          durable.put(agent.index, want.entries().sharedWith(agent.durable()));
+        }
+      }
       logs.store()
           .shipping()
           .read(
-              agent.index,
               durable,
               blockBytes,
               read -> {

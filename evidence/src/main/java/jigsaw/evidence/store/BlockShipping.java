@@ -1,5 +1,8 @@
 package jigsaw.evidence.store;
 
+import jigsaw.host.Loop;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,15 +22,16 @@ import jigsaw.evidence.store.format.StoredBlock;
  * Call it on the stripe's loop. See {@code journal/refill.md}.
  */
 public final class BlockShipping {
-  /** A generation has this many bytes for each entry of a long gap: minutes of one log. */
-  private static final int LONG_GAP_DIVISOR = 4096;
-
   /** Less than this part of a generation is not worth a segment of its own. */
   private static final int LEAST_SHARE = 256;
+
+  /** How long blocks wait for more to share their segment. */
+  private static final long GATHER_MICROS = 100_000;
 
   private record Delivery(
       long generation, List<ShippedBlock> blocks, Consumer<List<ShippedBlock>> held) {}
 
+  private final Loop loop;
   private final Catalog catalog;
   private final Excerpts excerpts;
   private final ByAgent<HeldRanges> held;
@@ -39,12 +43,21 @@ public final class BlockShipping {
 
   private final ByAgent<EntryRanges> underWay = new ByAgent<>(EntryRanges::none);
 
+  /** The bytes of those, and of the ones among them that are in the present generation. */
+  private long underWayBytes;
+
+  private long gatheredBytes;
+  private long gatheringGeneration;
+  private long dueGeneration;
+
   BlockShipping(
+      Loop loop,
       Catalog catalog,
       Excerpts excerpts,
       ByAgent<HeldRanges> held,
       StoreSettings settings,
       Runnable closeGeneration) {
+    this.loop = loop;
     this.catalog = catalog;
     this.excerpts = excerpts;
     this.held = held;
@@ -57,17 +70,23 @@ public final class BlockShipping {
     return gap.size() <= settings.smallGapEntries();
   }
 
-  /** Whether a peer is likely to have so many of one agent's entries in its segments. */
-  public boolean isLong(EntryRanges gap) {
-    return gap.size() >= settings.generationBytes() / LONG_GAP_DIVISOR;
-  }
-
   /**
-   * Reads, away from the loop, the newest blocks that lie wholly within these ranges. It leaves to
-   * ordinary reads what is in memory or damaged, and all of an agent with two accounts.
+   * Reads, away from the loop, the newest blocks of each agent that lie wholly within its ranges.
+   * It leaves to ordinary reads what is in memory or damaged, and all of an agent with two
+   * accounts.
    */
   public void read(
-      int agent, EntryRanges wanted, int enoughBytes, Consumer<List<ShippedBlock>> blocks) {
+      SortedMap<Integer, EntryRanges> wanted,
+      int enoughBytes,
+      Consumer<List<ShippedBlock>> blocks) {
+    SortedMap<Integer, EntryRanges> left = new TreeMap<>();
+    wanted.forEach((agent, entries) -> left.put(agent, inSegments(agent, entries)));
+    left.values().removeIf(EntryRanges::isEmpty);
+    List<IndexFile> indexes = catalog.indexes();
+    excerpts.call(segments -> new BlockReader(indexes, segments).read(left, enoughBytes), blocks);
+  }
+
+  private EntryRanges inSegments(int agent, EntryRanges wanted) {
     EntryRanges left = EntryRanges.none();
     if (!catalog.isDisputed(agent)) {
       HeldRanges own = held.get(agent);
@@ -81,56 +100,30 @@ public final class BlockShipping {
           left.of(newer.log()).remove(newer.first(), newer.last());
           return true;
         });
-    List<IndexFile> indexes = catalog.indexes();
-    excerpts.call(segments -> read(agent, left, enoughBytes, indexes, segments), blocks);
+    return left;
   }
 
-  private static List<ShippedBlock> read(
-      int agent,
-      EntryRanges left,
-      int enoughBytes,
-      List<IndexFile> indexes,
-      SegmentReader segments) {
-    List<ShippedBlock> found = new ArrayList<>();
-    long bytes = 0;
-    for (IndexFile index : indexes.reversed()) {
-      List<StoredBlock> listed = mayList(index, agent, left) ? index.blocksOf(agent) : List.of();
-      for (StoredBlock block : listed.reversed()) {
-        RangeSet numbers = left.of(block.log());
-        ShippedBlock sound =
-            !block.isHole() && numbers.containsAll(block.first(), block.last())
-                ? segments.shipped(agent, block)
-                : null;
-        // Only the newest account of a number counts.
-        numbers.remove(block.first(), block.last());
-        if (sound != null) {
-          found.add(sound);
-          bytes += sound.length();
-        }
-        if (bytes >= enoughBytes) {
-          return found.reversed();
-        }
-      }
-    }
-    return found.reversed();
+  /** Whether more should be fetched. One segment is written while the next is gathered. */
+  public boolean hasRoom() {
+    return underWayBytes < settings.generationBytes();
   }
 
-  private static boolean mayList(IndexFile index, int agent, EntryRanges entries) {
-    return index.mayList(agent, LogKind.EVENTS, entries.events())
-        || index.mayList(agent, LogKind.MARKERS, entries.windows());
+  /** The agent's entries that have been taken and are not held yet. Do not change the sets. */
+  public EntryRanges underWay(int agent) {
+    return underWay.get(agent);
   }
 
   /**
-   * Takes the blocks into the next segment, and has that written soon. The caller bounds how many
-   * wait for it.
+   * Takes the blocks into the next segment, and has that written soon. The caller minds
+   * {@link #hasRoom}.
    *
    * @param nowHeld gets those that are held from then on, and synced. A block is not among them if
    *     any of its numbers has been appended or has expired meanwhile
    * @return false if it has taken none, because they are few or some numbers are held already
    */
   public boolean take(List<ShippedBlock> blocks, Consumer<List<ShippedBlock>> nowHeld) {
-    if (blocks.stream().mapToLong(ShippedBlock::length).sum()
-        <= settings.generationBytes() / LEAST_SHARE) {
+    long bytes = bytesOf(blocks);
+    if (bytes <= (deliveries.isEmpty() ? settings.generationBytes() / LEAST_SHARE : 0)) {
       return false;
     }
     for (int i = 0; i < blocks.size(); i++) {
@@ -145,14 +138,43 @@ public final class BlockShipping {
     }
     catalog.active().addShipped(blocks);
     deliveries.add(new Delivery(catalog.active().number(), blocks, nowHeld));
-    closeIfAwaited();
+    gather(bytes);
     return true;
+  }
+
+  private void gather(long bytes) {
+    long generation = catalog.active().number();
+    if (generation != gatheringGeneration) {
+      gatheringGeneration = generation;
+      gatheredBytes = 0;
+      loop.schedule(GATHER_MICROS, () -> writeSoon(generation));
+    }
+    underWayBytes += bytes;
+    gatheredBytes += bytes;
+    if (gatheredBytes >= settings.generationBytes() / 2) {
+      writeSoon(generation);
+    }
+  }
+
+  /** No more blocks are on their way, so those that have been taken need not wait for any. */
+  public void writeSoon() {
+    writeSoon(gatheringGeneration);
+  }
+
+  private void writeSoon(long generation) {
+    dueGeneration = Math.max(dueGeneration, generation);
+    closeIfDue();
+  }
+
+  private static long bytesOf(List<ShippedBlock> blocks) {
+    return blocks.stream().mapToLong(ShippedBlock::length).sum();
   }
 
   /** That generation's segment and index are durable, and the catalog reads from them. */
   void compacted(long generation) {
     while (!deliveries.isEmpty() && deliveries.getFirst().generation <= generation) {
       Delivery delivery = deliveries.removeFirst();
+      underWayBytes -= bytesOf(delivery.blocks);
       List<ShippedBlock> counted = new ArrayList<>();
       for (ShippedBlock block : delivery.blocks) {
         underWay(block).remove(block.first(), block.last());
@@ -164,12 +186,12 @@ public final class BlockShipping {
       }
       delivery.held.accept(counted);
     }
-    closeIfAwaited();
+    closeIfDue();
   }
 
   /** As in a group commit, all that comes while one segment is written shares the next. */
-  private void closeIfAwaited() {
-    if (!deliveries.isEmpty() && !catalog.isCompacting()) {
+  private void closeIfDue() {
+    if (dueGeneration == catalog.active().number() && !catalog.isCompacting()) {
       closeGeneration.run();
     }
   }

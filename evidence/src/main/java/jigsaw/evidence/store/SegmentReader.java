@@ -34,16 +34,18 @@ final class SegmentReader {
 
   /** The same block as it is stored. */
   @Nullable ShippedBlock shipped(int agent, StoredBlock block) {
-    byte[] sealed = sealed(block);
-    return content(agent, block, sealed) == null ? null : new ShippedBlock(agent, block, sealed);
+    return ShippedBlock.ifSound(agent, block, sealed(block));
   }
 
-  /** Empty if the disk cannot read it. */
   private byte[] sealed(StoredBlock block) {
-    SegmentFile segment = segment(block.generation());
-    byte[] bytes = new byte[block.length()];
-    return DiskReads.fill(
-            segment.file(), segment.positionOf(block.offset()), ByteBuffer.wrap(bytes))
+    return span(block.generation(), block.offset(), block.length());
+  }
+
+  /** The bytes from where that offset now lies, unchecked. Empty if the disk cannot read them. */
+  byte[] span(long generation, long offset, long length) {
+    SegmentFile segment = segment(generation);
+    byte[] bytes = new byte[Math.toIntExact(length)];
+    return DiskReads.fill(segment.file(), segment.positionOf(offset), ByteBuffer.wrap(bytes))
         ? bytes
         : new byte[0];
   }

@@ -27,6 +27,12 @@ final class SegmentWriter {
   /** Syncing in pieces keeps a journal's sync from queueing behind megabytes of segment. */
   static final int PIECE_BYTES = 1 << 20;
 
+  /**
+   * A background worker rests between the parts of a longer write. A squad has a copy too few until
+   * its refill ends, so that writes whole pieces with no rest.
+   */
+  private static final int RESTLESS_WRITE_BYTES = 64 << 10;
+
   /** With more, columns are nearly always shorter, and the rows are not built to compare. */
   private static final int FEW_EVENTS = 32;
 
@@ -37,6 +43,7 @@ final class SegmentWriter {
   private final ByteWriter packed = new ByteWriter();
   private final CRC32C whole = new CRC32C();
   private long written;
+  private boolean hasShipped;
 
   SegmentWriter(DiskFile file, long generation, long arrivedFromMs, long arrivedThroughMs) {
     this.file = file;
@@ -47,6 +54,7 @@ final class SegmentWriter {
 
   StoredBlock add(ShippedBlock block) {
     int start = beginBlock();
+    hasShipped = true;
     piece.raw(block.sealed());
     return entryOf(block.entry(), start);
   }
@@ -97,7 +105,11 @@ final class SegmentWriter {
   }
 
   private void writePiece() {
-    file.write(written, ByteBuffer.wrap(piece.array(), 0, piece.size()));
+    int step = hasShipped ? RESTLESS_WRITE_BYTES : piece.size();
+    for (int at = 0; at < piece.size(); at += step) {
+      int length = Math.min(step, piece.size() - at);
+      file.write(written + at, ByteBuffer.wrap(piece.array(), at, length));
+    }
     file.sync();
     written += piece.size();
     piece.clear();

@@ -1,5 +1,6 @@
 package jigsaw.evidence.store;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -21,10 +22,17 @@ public final class ShippedBlock {
   private final StoredBlock entry;
   private final byte[] sealed;
 
-  ShippedBlock(int agent, StoredBlock entry, byte[] sealed) {
+  private ShippedBlock(int agent, StoredBlock entry, byte[] sealed) {
     this.agent = agent;
     this.entry = entry;
     this.sealed = sealed;
+  }
+
+  /** Null unless the checksum fits, and the bytes are those that the entry names. */
+  static @Nullable ShippedBlock ifSound(int agent, StoredBlock entry, byte[] sealed) {
+    return entry.isHole() || SegmentReader.content(agent, entry, sealed) == null
+        ? null
+        : new ShippedBlock(agent, entry, sealed);
   }
 
   public void write(ByteWriter out) {
@@ -38,9 +46,9 @@ public final class ShippedBlock {
     if (head != null) {
       int agent = head.index();
       StoredBlock entry = StoredBlock.read(head);
-      byte[] sealed = in.raw(entry.length());
-      if (!entry.isHole() && SegmentReader.content(agent, entry, sealed) != null) {
-        return new ShippedBlock(agent, entry, sealed);
+      ShippedBlock block = ifSound(agent, entry, in.raw(entry.length()));
+      if (block != null) {
+        return block;
       }
     }
     throw new MalformedException("a block of evidence is damaged");

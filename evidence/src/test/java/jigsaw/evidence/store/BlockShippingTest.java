@@ -1,5 +1,13 @@
 package jigsaw.evidence.store;
 
+import jigsaw.evidence.store.format.StoredBlock;
+import jigsaw.evidence.store.format.FileName;
+import jigsaw.host.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import java.util.SortedMap;
+import java.util.Map;
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -114,13 +122,38 @@ class BlockShippingTest {
     }
   }
 
+  @Test
+  void neighboursAreReadTogetherAndADamagedBlockCostsOnlyItself() {
+    Supplier<List<ShippedBlock>> readBoth =
+        () -> {
+          SortedMap<Integer, EntryRanges> both = new TreeMap<>();
+          both.put(0, new EntryRanges(RangeSet.of(1, EVENTS), RangeSet.of(7, 7)));
+          both.put(1, new EntryRanges(RangeSet.of(1, EVENTS), new RangeSet()));
+          List<ShippedBlock> blocks = new ArrayList<>();
+          from.store().shipping().read(both, 1 << 20, blocks::addAll);
+          from.world.runFor(200);
+          return blocks;
+        };
+    List<ShippedBlock> blocks = readBoth.get();
+    assertThat(take(to, blocks)).isTrue();
+    to.world.runFor(200);
+    assertThat(to.verified(0)).isEqualTo(RangeSet.of(1, EVENTS));
+    assertThat(to.verified(1)).isEqualTo(RangeSet.of(1, EVENTS));
+
+    StoredBlock damaged = blocks.getFirst().entry();
+    try (DiskFile file = from.disk().open(FileName.segment(damaged.generation()).toString())) {
+      file.write(damaged.offset() + 5, ByteBuffer.wrap(new byte[] {1, 2, 3}));
+    }
+    assertThat(readBoth.get()).hasSize(blocks.size() - 1);
+  }
+
   private List<ShippedBlock> read(RangeSet events, int bytes) {
     return read(new EntryRanges(events, new RangeSet()), bytes);
   }
 
   private List<ShippedBlock> read(EntryRanges wanted, int bytes) {
     List<ShippedBlock> blocks = new ArrayList<>();
-    from.store().shipping().read(0, wanted, bytes, blocks::addAll);
+    from.store().shipping().read(new TreeMap<>(Map.of(0, wanted)), bytes, blocks::addAll);
     from.world.runFor(200);
     return blocks;
   }

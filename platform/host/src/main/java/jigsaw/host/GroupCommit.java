@@ -16,8 +16,14 @@ public final class GroupCommit {
   /** A commit that has nothing left to write or sync, and so needs no trip to the worker. */
   public static final Commit ALREADY_DURABLE = () -> {};
 
-  /** A small commit that takes longer shows a slow disk. */
-  private static final long SLOW_NANOS = 5_000_000;
+  /** Small commits that take longer on average show a slow disk. */
+  private static final long SLOW_NANOS = 4_000_000;
+
+  /** So does one that takes this long. A busy disk often takes a third of that, and recovers. */
+  private static final long STALLED_NANOS = 15_000_000;
+
+  /** The average is over about this many. */
+  private static final int AVERAGED_COMMITS = 8;
 
   /** After that, commits stay on the worker for this many times as long as it took. */
   private static final int WARY_FACTOR = 50;
@@ -34,6 +40,7 @@ public final class GroupCommit {
   private boolean stepQueued;
   private boolean closed;
   private long waryUntilNanos;
+  private long averageNanos;
 
   /** The blocking work of one commit. */
   public interface Commit {
@@ -183,7 +190,10 @@ public final class GroupCommit {
   }
 
   private void finish(long tookNanos) {
-    if (tookNanos > SLOW_NANOS) {
+    if (tookNanos > 0) {
+      averageNanos += (Math.min(tookNanos, STALLED_NANOS) - averageNanos) / AVERAGED_COMMITS;
+    }
+    if (tookNanos > (averageNanos > SLOW_NANOS ? SLOW_NANOS : STALLED_NANOS)) {
       waryUntilNanos = loop.monotonicNanos() + WARY_FACTOR * tookNanos;
     }
     synced = started;

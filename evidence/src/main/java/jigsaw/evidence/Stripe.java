@@ -319,7 +319,7 @@ final class Stripe implements PeerChannels.Listener {
     channels.tick();
     roles.tick(ticks % TICKS_PER_SUMMARY == 0, sessions.lagMs());
     if (ticks % TICKS_PER_SUMMARY == 0) {
-      summaries.sendRound();
+      summaries.sendRound(replication.missedByPartners());
       reconfirmer.tick();
     }
     sessions.tick(poller.busyMs());

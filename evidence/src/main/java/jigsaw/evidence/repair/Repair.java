@@ -104,6 +104,11 @@ public final class Repair {
     }
   }
 
+  /** Whether anything is being fetched. */
+  boolean isBusy() {
+    return !open.isEmpty();
+  }
+
   private Priority priorityOf(EntryRanges gap) {
     return logs.store().shipping().isSmall(gap) ? Priority.LIVE : Priority.BULK;
   }
@@ -116,6 +121,9 @@ public final class Repair {
    */
   public void tick(boolean giveWay) {
     yielding = giveWay;
+    if (waiting.isEmpty() && open.isEmpty()) {
+      return;
+    }
     for (Target target : List.copyOf(queues.keySet())) {
       FetchQueue<Request> queue = queueTo(target);
       queue.tick(stripe.nowMs());

@@ -1,5 +1,6 @@
 package jigsaw.evidence.repair;
 
+import jigsaw.wire.Timings;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -30,6 +31,17 @@ public final class Summaries {
 
   private static final int ROUNDS_PER_SWEEP = 40;
 
+  /**
+   * While nothing has gone wrong, summaries hold no news. A stripe then takes a further sweep's
+   * time for each so many agents, up to {@link #SLOWEST} times as long.
+   */
+  private static final int AGENTS_PER_CALM_SWEEP = 500;
+
+  private static final int SLOWEST = 5;
+
+  /** Two whole sweeps follow the last sign of trouble. */
+  private static final long CALM_AFTER_MS = 2 * ROUNDS_PER_SWEEP * Timings.PEER_HEARTBEAT_MS;
+
   private record Suspicion(EntryRanges lacking, long sinceMs) {}
 
   private final StripeContext stripe;
@@ -38,17 +50,28 @@ public final class Summaries {
   private final Repair repair;
   private final SequencedMap<AgentReplica, Suspicion> suspicions = new LinkedHashMap<>();
   private int round;
+  private int roundsPassed;
+  private long troubledMs;
+  private long missedByPartners;
 
   public Summaries(StripeContext stripe, Replicas replicas, PeerChannels channels, Repair repair) {
     this.stripe = stripe;
     this.replicas = replicas;
     this.channels = channels;
     this.repair = repair;
+    troubledMs = stripe.nowMs();
   }
 
-  public void sendRound() {
-    round = (round + 1) % ROUNDS_PER_SWEEP;
+  /**
+   * @param missed changes whenever a partner is left to fetch a batch of this stripe's streams
+   */
+  public void sendRound(long missed) {
     channels.heartbeat();
+    if (++roundsPassed < roundsPerStep(missed)) {
+      return;
+    }
+    roundsPassed = 0;
+    round = (round + 1) % ROUNDS_PER_SWEEP;
     int position = 0;
     long nowMs = stripe.nowMs();
     for (SquadReplica squad : replicas.squads()) {
@@ -60,6 +83,21 @@ public final class Summaries {
         squad.forgetChanges();
       }
     }
+  }
+
+  private int roundsPerStep(long missed) {
+    long nowMs = stripe.nowMs();
+    boolean troubled = missed != missedByPartners || repair.isBusy();
+    missedByPartners = missed;
+    int agents = 0;
+    for (SquadReplica squad : replicas.squads()) {
+      troubled |= !squad.isReconciled() || isMoving(squad) || mayHaveMissedBlocks(squad, nowMs);
+      agents += squad.agents().size();
+    }
+    troubledMs = troubled ? nowMs : troubledMs;
+    return nowMs - troubledMs < CALM_AFTER_MS
+        ? 1
+        : Math.clamp(agents / AGENTS_PER_CALM_SWEEP, 1, SLOWEST);
   }
 
   private static boolean isMoving(SquadReplica squad) {
@@ -90,7 +128,7 @@ public final class Summaries {
     if (agent == null) {
       return;
     }
-    agent.durableAt.put(peer, summary.durable());
+    agent.noteDurableAt(peer, summary.durable());
     if (!summary.disputes().isEmpty()) {
       replicas.dispute(agent, summary.disputes().first(0));
       if (summary.disputes().max() > 0) {

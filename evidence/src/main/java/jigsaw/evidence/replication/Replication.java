@@ -92,6 +92,11 @@ public final class Replication {
     receivers.values().forEach(StreamReceiver::syncAndAcknowledge);
   }
 
+  /** It changes whenever a partner is left to fetch a batch for itself. */
+  public long missedByPartners() {
+    return live.missedByPartners() + replay.missedByPartners();
+  }
+
   public boolean isBusyWithReplay() {
     boolean busy = replay.unfinishedBytes() > 0;
     for (Map.Entry<Source, StreamReceiver> from : receivers.entrySet()) {

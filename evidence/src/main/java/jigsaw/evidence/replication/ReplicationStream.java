@@ -98,6 +98,15 @@ public final class ReplicationStream {
             this::syncAndSend);
   }
 
+  /** It changes whenever a partner is left to fetch a batch for itself. */
+  long missedByPartners() {
+    long missed = 0;
+    for (StreamSender sender : senders) {
+      missed += sender.missed;
+    }
+    return missed;
+  }
+
   /** The bytes of the batches that have not finished. The caller bounds them. */
   public long unfinishedBytes() {
     return unfinishedBytes;

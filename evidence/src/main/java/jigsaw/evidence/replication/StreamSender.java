@@ -28,6 +28,9 @@ final class StreamSender {
   /** The furthest acknowledgement, until {@link #answered} has reached it. */
   PeerMessage.@Nullable Ack ack;
 
+  /** Grows whenever it refuses an entry, or is left without one. */
+  long missed;
+
   /** When it last acknowledged anything new. */
   long progressMs = Long.MIN_VALUE / 2;
 
@@ -168,6 +171,7 @@ final class StreamSender {
     repliedMs = stripe.nowMs();
     paused &= !next.idle();
     if (next.through() > acknowledged()) {
+      missed += next.declined().size() + next.conflicts().size();
       ack = next;
       progressMs = stripe.nowMs();
     }
@@ -185,6 +189,7 @@ final class StreamSender {
   void leaveBehind() {
     answered++;
     paused = true;
+    missed++;
     stripe.count(Counters.Name.BATCHES_LEFT_TO_REPAIR, 1);
   }
 

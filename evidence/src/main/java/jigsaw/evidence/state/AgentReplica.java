@@ -41,6 +41,9 @@ public final class AgentReplica {
   /** What each peer's present run says is durable there. Never a reason to acknowledge. */
   public final Map<Peer, EntryRanges> durableAt = new LinkedHashMap<>(4);
 
+  /** The peers that were too far behind to count as a copy when they last said so. */
+  private final List<Peer> trailing = new ArrayList<>(0);
+
   /** Numbers known to have two accounts, with 0 for a marker. The lowest is always among them. */
   public final RangeSet disputes = new RangeSet();
 
@@ -202,13 +205,20 @@ public final class AgentReplica {
     return new AgentStatus(index, connected, lastHeardMs, clockOffset.ms(), all);
   }
 
-  boolean isCurrentAt(Peer peer) {
-    EntryRanges theirs = durableAt.get(peer);
-    if (theirs == null) {
-      return false;
+  /** Takes a peer's summary. It is compared now, since the log goes on growing until the next. */
+  public void noteDurableAt(Peer peer, EntryRanges theirs) {
+    durableAt.put(peer, theirs);
+    trailing.remove(peer);
+    if (!theirs.containsAll(durable)) {
+      EntryRanges lacking = durable.minus(theirs);
+      if (lacking.events().size() > TRAILING_EVENTS
+          || lacking.windows().size() > TRAILING_WINDOWS) {
+        trailing.add(peer);
+      }
     }
-    EntryRanges lacking = durable.minus(theirs);
-    return lacking.events().size() <= TRAILING_EVENTS
-        && lacking.windows().size() <= TRAILING_WINDOWS;
+  }
+
+  boolean isCurrentAt(Peer peer) {
+    return durableAt.containsKey(peer) && !trailing.contains(peer);
   }
 }

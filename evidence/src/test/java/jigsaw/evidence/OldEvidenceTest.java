@@ -79,6 +79,9 @@ class OldEvidenceTest {
     long startNanos = cpuNanos();
 
     for (int node = 0; node < 3; node++) {
+      // The first start uses up the journal's notes of what is durable.
+      cluster.node(node).restart();
+      world.runFor(100);
       cluster.node(node).host().disk("folds-0").replace("checkpoint", new byte[1]);
       cluster.node(node).restart();
     }

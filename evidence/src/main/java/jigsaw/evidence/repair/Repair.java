@@ -1,6 +1,5 @@
 package jigsaw.evidence.repair;
 
-import jigsaw.evidence.context.Coalesced;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.EventColumns;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.probe.RareBranch;
+import jigsaw.evidence.context.Coalesced;
 import jigsaw.evidence.context.Counters;
 import jigsaw.evidence.context.Priority;
 import jigsaw.evidence.context.Scheduler;
@@ -230,7 +230,10 @@ public final class Repair {
     // replica has no vote to replicate it with.
     EntryRanges present =
         agent.isContested() || !agent.squad.votes() ? agent.durable() : logs.held(agent.index);
-    return overdue.sharedWith(theirs).minus(present).minus(logs.store().shipping().underWay(agent.index));
+    return overdue
+        .sharedWith(theirs)
+        .minus(present)
+        .minus(logs.store().shipping().underWay(agent.index));
   }
 
   private void send(Request request) {

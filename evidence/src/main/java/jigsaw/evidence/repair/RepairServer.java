@@ -1,13 +1,13 @@
 package jigsaw.evidence.repair;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.log.RangeSet;

@@ -1,6 +1,5 @@
 package jigsaw.evidence.repair;
 
-import jigsaw.wire.Timings;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -13,6 +12,7 @@ import jigsaw.evidence.peer.PeerMessage;
 import jigsaw.evidence.state.AgentReplica;
 import jigsaw.evidence.state.Replicas;
 import jigsaw.evidence.state.SquadReplica;
+import jigsaw.wire.Timings;
 
 /**
  * Tells peers what is durable here, and notices what is durable there and stays missing here. A

@@ -90,7 +90,9 @@ final class BlockReader {
           span.length == 0
               ? null
               : ShippedBlock.ifSound(
-                  one.agent, one.block, Arrays.copyOfRange(span, start, start + one.block.length()));
+                  one.agent,
+                  one.block,
+                  Arrays.copyOfRange(span, start, start + one.block.length()));
       // A bad sector, or a part that has been trimmed away, must not cost its neighbours.
       block = block == null ? segments.shipped(one.agent, one.block) : block;
       if (block != null) {

@@ -1,12 +1,11 @@
 package jigsaw.evidence.store;
 
-import jigsaw.host.Loop;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogKind;
@@ -14,7 +13,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.evidence.store.format.ByAgent;
 import jigsaw.evidence.store.format.HeldRanges;
 import jigsaw.evidence.store.format.IndexFile;
-import jigsaw.evidence.store.format.StoredBlock;
+import jigsaw.host.Loop;
 
 /**
  * Moves long stretches of a log from one store's segments into another's, past the journal. Only
@@ -114,8 +113,8 @@ public final class BlockShipping {
   }
 
   /**
-   * Takes the blocks into the next segment, and has that written soon. The caller minds
-   * {@link #hasRoom}.
+   * Takes the blocks into the next segment, and has that written soon. The caller minds {@link
+   * #hasRoom}.
    *
    * @param nowHeld gets those that are held from then on, and synced. A block is not among them if
    *     any of its numbers has been appended or has expired meanwhile

@@ -93,7 +93,8 @@ public final class DiskStore implements EvidenceStore {
     segments = new SegmentReader(disk);
     excerpts = new Excerpts(loop, host.newWorker(folder + "-reads"), disk);
     reader = new EvidenceReader(catalog, segments, excerpts, entryRanges, this::reportLost);
-    shipping = new BlockShipping(loop, catalog, excerpts, entryRanges, settings, this::closeGeneration);
+    shipping =
+        new BlockShipping(loop, catalog, excerpts, entryRanges, settings, this::closeGeneration);
     long firstRecent = nextGeneration - RECENT_GENERATIONS;
     catalog.findHeld(disk, firstRecent, entryRanges);
     maintenance =

@@ -1,6 +1,5 @@
 package jigsaw.evidence.store;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -12,6 +11,7 @@ import jigsaw.core.log.LogKind;
 import jigsaw.core.log.Marker;
 import jigsaw.evidence.store.format.EncodedBatch;
 import jigsaw.evidence.store.format.StoredBlock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A block of one store's segment, with its index entry, on its way into another's. It keeps the

@@ -1,18 +1,15 @@
 package jigsaw.evidence.store;
 
-import jigsaw.evidence.store.format.StoredBlock;
-import jigsaw.evidence.store.format.FileName;
-import jigsaw.host.DiskFile;
-import java.nio.ByteBuffer;
-import java.util.function.Supplier;
-import java.util.SortedMap;
-import java.util.Map;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -20,6 +17,9 @@ import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.EventColumns;
 import jigsaw.core.log.RangeSet;
 import jigsaw.evidence.store.format.EncodedBatch;
+import jigsaw.evidence.store.format.FileName;
+import jigsaw.evidence.store.format.StoredBlock;
+import jigsaw.host.DiskFile;
 import org.junit.jupiter.api.Test;
 
 class BlockShippingTest {

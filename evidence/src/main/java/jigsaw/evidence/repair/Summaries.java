@@ -63,6 +63,8 @@ public final class Summaries {
   }
 
   /**
+   * Sends the heartbeat, and the summaries that are due.
+   *
    * @param missed changes whenever a partner is left to fetch a batch of this stripe's streams
    */
   public void sendRound(long missed) {

@@ -67,7 +67,11 @@ final class Stripe implements PeerChannels.Listener {
   private static final long TICKS_PER_ROUND = Timings.STRIPE_ROUND_MS / Timings.STRIPE_TICK_MS;
   private static final long TICKS_PER_SUMMARY = Timings.PEER_HEARTBEAT_MS / Timings.STRIPE_TICK_MS;
   private static final long TICKS_PER_REPORT = Timings.REPORT_BATCH_MS / Timings.STRIPE_TICK_MS;
+  private static final long TICKS_PER_POLL = Timings.POLL_MS / Timings.STRIPE_TICK_MS;
   private static final int TICKS_PER_SWEEP = 160;
+
+  /** A round that holds this much gains nothing by growing, and would soon hold up the intake. */
+  private static final long FULL_ROUND_BYTES = 512 << 10;
 
   // The parts that answer callers.
   final StoredLogs logs;
@@ -306,15 +310,19 @@ final class Stripe implements PeerChannels.Listener {
 
   private void tick() {
     context.loop().schedule(TICK_MICROS, this::tick);
-    poller.tick();
+    poller.tick(ticks % TICKS_PER_POLL == 0);
   }
 
   /** All that the polled links have brought shares one sync, and one message to each peer. */
   private void afterPolling() {
     replication.tick();
-    if (ticks % TICKS_PER_ROUND == 0) {
+    boolean endsRound = ticks % TICKS_PER_ROUND == 0;
+    if (endsRound || replication.live.unfinishedBytes() >= FULL_ROUND_BYTES) {
       replication.endRound();
+    }
+    if (endsRound) {
       eraser.tick();
+      checkpointer.tick();
     }
     channels.tick();
     roles.tick(ticks % TICKS_PER_SUMMARY == 0, sessions.lagMs());
@@ -327,7 +335,6 @@ final class Stripe implements PeerChannels.Listener {
     repair.tick(replication.isBusyWithReplay());
     reconciler.tick();
     folds.tick();
-    checkpointer.tick();
     shipping.tick();
     reports.tick();
     context.scheduler().tick();
@@ -336,7 +343,8 @@ final class Stripe implements PeerChannels.Listener {
       LOG.warn("a shard is back after its outbox overflowed; folding again from the snapshots");
       refoldAll();
     }
-    if (ticks % TICKS_PER_REPORT == 0) {
+    // By now the last round is durable and folded, so its facts wait no longer than they must.
+    if (ticks % TICKS_PER_REPORT == 1) {
       reports.sendRoutineBatch();
     }
     if (ticks % TICKS_PER_SWEEP == 0) {

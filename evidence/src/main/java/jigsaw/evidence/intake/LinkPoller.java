@@ -5,7 +5,7 @@ import jigsaw.evidence.context.Scheduler;
 import jigsaw.evidence.context.StripeContext;
 
 /**
- * On each tick, reads a stripe's polled links and takes back its checked markers, a few at a time
+ * Reads a stripe's polled links and takes back its checked markers, a few at a time
  * so that urgent frames can pass.
  */
 public final class LinkPoller {
@@ -16,15 +16,16 @@ public final class LinkPoller {
   private boolean polling;
   private long sinceMs;
 
-  /** Runs {@code afterwards} once for each tick: when all links are read, or at the next tick. */
+  /** Runs {@code afterwards} once for each tick, and if it can, after the links have been read. */
   public LinkPoller(StripeContext stripe, Signatures signatures, Runnable afterwards) {
     this.signatures = signatures;
     this.stripe = stripe;
     this.afterwards = afterwards;
   }
 
-  public void tick() {
-    if (polling) {
+  /** Begins to read them all if that is due, unless it is still at it. */
+  public void tick(boolean due) {
+    if (polling || !due) {
       afterwards.run();
       return;
     }

@@ -70,7 +70,13 @@ public final class Timings {
   public static final long STRIPE_TICK_MS = 25;
 
   /** A stripe syncs and replicates routine batches together, once in each round. */
-  public static final long STRIPE_ROUND_MS = 2 * STRIPE_TICK_MS;
+  public static final long STRIPE_ROUND_MS = 4 * STRIPE_TICK_MS;
+
+  /**
+   * How often a stripe reads its polled links. An agent's word that a link must no longer be polled
+   * waits that long too, so it is less than a round.
+   */
+  public static final long POLL_MS = 2 * STRIPE_TICK_MS;
 
   /** A routine frame is durable within this, unless the nodes are far apart or behind. */
   public static final long ROUTINE_DURABLE_MS = STRIPE_ROUND_MS + STRIPE_TICK_MS;
@@ -108,8 +114,8 @@ public final class Timings {
    */
   public static final long DEAD_MS = 1000;
 
-  /** How long routine facts gather before they are reported. */
-  public static final long REPORT_BATCH_MS = 7 * STRIPE_TICK_MS;
+  /** How long routine facts gather. They are reported one tick after the end of each round. */
+  public static final long REPORT_BATCH_MS = STRIPE_ROUND_MS;
 
   /** How often a shard's leader says what is hot, if nothing changes. */
   public static final long HOT_REFRESH_MS = 90;
@@ -123,6 +129,8 @@ public final class Timings {
   static {
     require(2 * PEER_HEARTBEAT_MS < SILENT_MS, "one lost heartbeat is no takeover");
     require(STRIPE_ROUND_MS + REPORT_BATCH_MS < TIER_BOUND_MS, "a routine fact leaves in time");
+    require(STRIPE_ROUND_MS % POLL_MS == 0, "the polled links are read just before a round ends");
+    require(POLL_MS + PRIMARY_HEDGE_MS < URGENT_ACK_MS, "the end of polling is no failure");
     require(2 * HOT_REFRESH_MS < HOT_LIFE_MS, "one word of what is hot may be lost");
     require(HOT_LIFE_MS + STRIPE_TICK_MS < TIER_BOUND_MS, "a fact held back leaves in time");
     require(

@@ -35,10 +35,30 @@ import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's way from agents' frames to durable evidence. Only so much is under way at once; other
+ * One route from agents' frames to durable evidence. Only so much is under way at once; other
  * frames are {@link WaitingFrames}.
  */
 final class Intake {
+  /** Each has its own queue and its own bounds, so that none holds up another. */
+  enum Route {
+    LIVE(Lane.LIVE),
+
+    /** A backlog's urgent frames. They use the replay's credit, but are live work. */
+    OVERTAKING(Lane.REPLAY),
+
+    REPLAY(Lane.REPLAY);
+
+    final Lane lane;
+
+    Route(Lane lane) {
+      this.lane = lane;
+    }
+
+    static Route of(int tag) {
+      return (tag & 1) == 0 ? LIVE : FromAgent.isUrgent(tag) ? OVERTAKING : REPLAY;
+    }
+  }
+
   /** How far ahead of this node's clock input may be dated and still count as due. */
   static final long CLOCK_SKEW_MS = 100;
 
@@ -75,6 +95,7 @@ final class Intake {
   private static final int MOST_RANGES = 16_384;
 
   private final StripeContext stripe;
+  private final Route route;
   private final Lane lane;
   private final Priority priority;
   private final long underWayLimitBytes;
@@ -82,7 +103,6 @@ final class Intake {
   private final Replicas replicas;
   private final LocalCopy copy;
   private final ReplicationStream stream;
-  private final ReplicationStream liveStream;
   private final Signatures signatures;
   private final AckSender acknowledgements;
   private final WaitingFrames<Session> waiting;
@@ -97,15 +117,16 @@ final class Intake {
 
   Intake(
       StripeContext stripe,
-      Lane lane,
+      Route route,
       StoredLogs logs,
       Replicas replicas,
       Replication replication,
       Signatures signatures,
       AckSender acknowledgements) {
-    boolean live = lane == Lane.LIVE;
+    boolean live = route != Route.REPLAY;
     this.stripe = stripe;
-    this.lane = lane;
+    this.route = route;
+    this.lane = route.lane;
     this.priority = live ? Priority.LIVE : Priority.REPLAY;
     this.underWayLimitBytes = live ? LIVE_UNDER_WAY_BYTES : REPLAY_UNDER_WAY_BYTES;
     this.waiting = new WaitingFrames<>(lane);
@@ -113,7 +134,6 @@ final class Intake {
     this.replicas = replicas;
     this.copy = replication.copy;
     this.stream = live ? replication.live : replication.replay;
-    this.liveStream = replication.live;
     this.signatures = signatures;
     this.acknowledgements = acknowledgements;
   }
@@ -123,7 +143,7 @@ final class Intake {
    * so a frame that must wait is copied.
    */
   void take(Session session, byte[] bytes, int offset, int length) {
-    if (lane == Lane.LIVE && waiting.isEmpty() && hasRoom(FromAgent.isUrgent(bytes[offset]))) {
+    if (priority == Priority.LIVE && waiting.isEmpty() && hasRoom(FromAgent.isUrgent(bytes[offset]))) {
       start(session, bytes, offset, length);
     } else if (waiting.bytes() >= WAITING_BYTES) {
       session.refuse(ToAgent.Refused.Cause.BUSY, "this node is overloaded");
@@ -138,8 +158,11 @@ final class Intake {
 
   private boolean hasRoom(boolean urgent) {
     long roomBytes = urgent ? URGENT_ROOM_BYTES : 0;
-    return stream.unfinishedBytes() < underWayLimitBytes + roomBytes
-        && uncheckedBytes < UNCHECKED_BYTES + roomBytes;
+    boolean streamHasRoom =
+        route == Route.OVERTAKING
+            ? overtakingBytes < OVERTAKING_BYTES
+            : stream.unfinishedBytes() < underWayLimitBytes + roomBytes;
+    return streamHasRoom && uncheckedBytes < UNCHECKED_BYTES + roomBytes;
   }
 
   private boolean canStep() {
@@ -379,13 +402,12 @@ final class Intake {
   }
 
   private void replicate(Session session, EncodedBatch batch, boolean urgent) {
-    boolean overtakes = urgent && lane == Lane.REPLAY && overtakingBytes < OVERTAKING_BYTES;
-    StreamEntry.Outcome outcome = session.outcomes[lane.ordinal()];
+    StreamEntry.Outcome outcome = session.outcomes[route.ordinal()];
     if (outcome == null) {
-      outcome = session.outcomes[lane.ordinal()] = new Answers(session);
+      outcome = session.outcomes[route.ordinal()] = new Answers(session);
     }
-    lastEntry = (overtakes ? liveStream : stream).append(session.agent, batch, urgent, outcome);
-    overtakingBytes += overtakes ? lastEntry.length() : 0;
+    lastEntry = stream.append(session.agent, batch, urgent, outcome);
+    overtakingBytes += route == Route.OVERTAKING ? lastEntry.length() : 0;
     lastEntry.creditBytes = 0;
   }
 
@@ -410,7 +432,7 @@ final class Intake {
     }
   }
 
-  /** Tells one session what becomes of its batches in this lane. */
+  /** Tells one session what becomes of its batches on this route. */
   private final class Answers implements StreamEntry.Outcome {
     private final Session session;
 
@@ -433,7 +455,7 @@ final class Intake {
       if (!answered) {
         refuseForLackOfCopy(session);
       }
-      overtakingBytes -= entry.urgent && lane == Lane.REPLAY ? entry.length() : 0;
+      overtakingBytes -= route == Route.OVERTAKING ? entry.length() : 0;
       release(session, entry.creditBytes, entry.urgent);
       queueStep();
     }

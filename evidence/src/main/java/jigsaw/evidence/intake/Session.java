@@ -45,8 +45,8 @@ public final class Session {
   final AgentReplica agent;
   final String key;
 
-  /** By lane, what hears of its batches. */
-  final StreamEntry.@Nullable Outcome[] outcomes = new StreamEntry.Outcome[2];
+  /** By route, what hears of its batches. */
+  final StreamEntry.@Nullable Outcome[] outcomes = new StreamEntry.Outcome[Intake.Route.values().length];
 
   /** The one whose pages it is fetching. */
   MissionUpdateServer.@Nullable Update update;

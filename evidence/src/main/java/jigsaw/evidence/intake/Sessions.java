@@ -1,5 +1,7 @@
 package jigsaw.evidence.intake;
 
+import java.util.EnumMap;
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -27,13 +29,12 @@ import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
 import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
-import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.Mirroring;
 import jigsaw.wire.agent.ToAgent;
 import jigsaw.wire.agent.ToAgent.Refused;
 import org.jspecify.annotations.Nullable;
 
-/** Admits agents' links to one stripe, and passes their frames to the two lanes. */
+/** Admits agents' links to one stripe, and passes their frames to an {@link Intake}. */
 public final class Sessions {
   /** So many agents get each progress token, in turns. One that shows it back is enough. */
   private static final int WITNESSES = 16;
@@ -58,8 +59,7 @@ public final class Sessions {
   /** Says true once all that the agent has had acknowledged is here, or false in time. */
   private final BiConsumer<AgentReplica, Consumer<Boolean>> awaitAcknowledged;
 
-  private final Intake live;
-  private final Intake replay;
+  private final Map<Intake.Route, Intake> intakes = new EnumMap<>(Intake.Route.class);
   private final Map<AgentReplica, Deque<Session>> byAgent = new LinkedHashMap<>();
 
   private final Deque<AgentReplica> unswept = new ArrayDeque<>();
@@ -91,10 +91,9 @@ public final class Sessions {
     this.reports = reports;
     this.signatures = signatures;
     this.acknowledgements = new AckSender(stripe);
-    this.live =
-        new Intake(stripe, Lane.LIVE, logs, replicas, replication, signatures, acknowledgements);
-    this.replay =
-        new Intake(stripe, Lane.REPLAY, logs, replicas, replication, signatures, acknowledgements);
+    for (Intake.Route route : Intake.Route.values()) {
+      intakes.put(route, new Intake(stripe, route, logs, replicas, replication, signatures, acknowledgements));
+    }
   }
 
   /** Call it before the first link. */
@@ -312,15 +311,15 @@ public final class Sessions {
     session.heard();
     stripe.count(Counters.Name.BYTES_FROM_AGENTS, length);
     int tag = length == 0 ? 0 : bytes[offset];
-    Lane lane = (tag & 1) == 0 ? Lane.LIVE : Lane.REPLAY;
+    Intake.Route route = Intake.Route.of(tag);
     if (!FromAgent.needsCredit(tag)) {
       answer(session, Arrays.copyOfRange(bytes, offset, offset + length));
-    } else if (!session.spend(lane, tag, length)) {
+    } else if (!session.spend(route.lane, tag, length)) {
       breach(session, "a frame of " + length + " bytes goes beyond its credit");
     } else if (logs.isFull()) {
       session.refuse(Refused.Cause.BUSY, "this node's disk is full");
     } else {
-      (lane == Lane.LIVE ? live : replay).take(session, bytes, offset, length);
+      Objects.requireNonNull(intakes.get(route)).take(session, bytes, offset, length);
     }
   }
 

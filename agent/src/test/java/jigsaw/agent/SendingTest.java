@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import jigsaw.wire.agent.FromAgent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -249,6 +250,27 @@ class SendingTest {
     assertThat(proof.atMs()).isLessThan(ordinary.atMs());
     assertThat(rig.agent().allAnswered()).isTrue();
     squad.assertSealed();
+  }
+
+  @Test
+  void aShortBacklogGoesWholeOnTheLiveLaneAndIsUrgentIfItHoldsAStay() {
+    rig.inCell = true;
+    rig.work(3000);
+    rig.idle(2000);
+    rig.robot.radio().jam();
+    rig.robot.radio().reset();
+    Event first = rig.step();
+    rig.work(9000);
+    Event last = rig.step();
+    rig.idle(1000);
+    rig.robot.radio().up();
+    rig.idle(3000);
+
+    FromAgent.Events frame = squad.arrivalOf(first.seq()).frame();
+    assertThat(frame.lane()).isEqualTo(Lane.LIVE);
+    assertThat(frame.urgent()).isTrue();
+    assertThat(frame.batch().lastSeq()).isEqualTo(last.seq());
+    assertThat(rig.agent().allAnswered()).isTrue();
   }
 
   @Test

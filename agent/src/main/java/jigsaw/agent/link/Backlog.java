@@ -1,5 +1,6 @@
 package jigsaw.agent.link;
 
+import jigsaw.core.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,9 @@ final class Backlog {
 
   /** A longer stay is no longer a few urgent events, and would hold up those of other agents. */
   private static final int MOST_EVENTS_OF_A_STAY = 1024;
+
+  /** A backlog that began longer ago than this many windows is replay, however small it is. */
+  private static final int SHORT_WINDOWS = 3;
 
   final EntryRanges waiting = EntryRanges.none();
 
@@ -88,6 +92,38 @@ final class Backlog {
       }
     }
     return surplus;
+  }
+
+  /** Whether all that waits is from the last few windows, and takes no more than so many bytes. */
+  boolean isShort(long presentMs, long windowMs, int mostBytes) {
+    RangeSet events = waiting.events();
+    long fromMs = presentMs - SHORT_WINDOWS * windowMs;
+    if (events.isEmpty()
+        || events.size() > mostBytes
+        || events.first(0) < log.firstSeqSince(fromMs)
+        || waiting.windows().size() > SHORT_WINDOWS) {
+      return false;
+    }
+    ByteWriter encoded = new ByteWriter();
+    for (int i = 0; i < events.rangeCount() && encoded.size() <= mostBytes; i++) {
+      if (!log.isHeld(events.first(i))) {
+        return false;
+      }
+      EventBatch batch = log.read(events.first(i), events.last(i), mostBytes);
+      if (batch.lastSeq() < events.last(i) || batch.first().timeMs() < fromMs) {
+        return false;
+      }
+      batch.write(encoded);
+    }
+    return encoded.size() <= mostBytes;
+  }
+
+  boolean hasUrgent() {
+    return !urgent.firstRunIn(waiting.events()).isEmpty();
+  }
+
+  boolean hasPieces() {
+    return !pieces.firstRunIn(waiting.events()).isEmpty();
   }
 
   /** Sends one burst of what is due, between the two pings that time it. */

@@ -28,6 +28,9 @@ final class FrameRouter {
 
   private static final int MAX_LIVE_MARKERS = 64;
 
+  /** A quick link carries this much in a few milliseconds. A radio may be much slower. */
+  private static final int SHORT_BYTES = 4 << 10;
+
   private final ReplicaLinks links;
   private final SpooledLog log;
   private final Backlog backlog;
@@ -205,6 +208,23 @@ final class FrameRouter {
     }
     live.removeAll(link.outstanding);
     transmit(link, live, Lane.LIVE, live.events().contains(lastUrgentSeq), nowMs);
+  }
+
+  /**
+   * After a short outage, sends all that waits as live frames. In order and in one piece it costs
+   * the node least: what arrives ahead of its turn is read and hashed a second time.
+   */
+  void sendIfShort(ReplicaLink link, long presentMs, long windowMs, long nowMs) {
+    int mostBytes = links.leastRoundTripMs() < LONG_LINK_MS ? SHORT_BYTES : SHORT_BYTES / 4;
+    if (link.hasCredit(Lane.LIVE)
+        && !link.gate.holding()
+        && !link.owesReplay()
+        && backlog.isShort(presentMs, windowMs, mostBytes)) {
+      EntryRanges all = backlog.waiting.sharedWith(unanswered);
+      // Its pieces are late already. But urgent frames gain nothing at a node that is behind.
+      boolean urgent = backlog.hasUrgent() || (backlog.hasPieces() && link.detector.lagMs() == 0);
+      transmit(link, all, Lane.LIVE, urgent, nowMs);
+    }
   }
 
   private void ageLive(long nowMs) {

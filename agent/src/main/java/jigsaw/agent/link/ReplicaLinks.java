@@ -49,6 +49,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   private long placementVersion;
   private @Nullable ReplicaLink active;
+  private long leastRoundTripMs = Long.MAX_VALUE;
 
   /** How long home must have been good before the agent returns to it. */
   private long holdDownMs;
@@ -74,6 +75,11 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   /** The open link that carries new data. */
   @Nullable ReplicaLink active() {
     return active;
+  }
+
+  /** Of all links so far. A new link's own says little, as its node may be busy with handshakes. */
+  long leastRoundTripMs() {
+    return leastRoundTripMs;
   }
 
   /** The healthiest of the other links. */
@@ -189,6 +195,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     }
     if (message instanceof ToAgent.Pong && link.lastRoundTripMs() < Timings.DEAD_MS) {
       backoff.onPromptPong();
+      leastRoundTripMs = Math.min(leastRoundTripMs, link.lastRoundTripMs());
     }
     if (message instanceof ToAgent.Ack ack && !ack.events().isEmpty() && !link.owesReplay()) {
       backoff.onBacklogAnswered();

@@ -96,6 +96,7 @@ public final class Uplink {
   private final LongSupplier presentMs;
   private final long recentMs;
   private ToAgent.Hint hint = ToAgent.Hint.NONE;
+  private final long windowMs;
   private long easedRules;
   private @Nullable ReplicaLink easedBy;
   private boolean running;
@@ -124,6 +125,7 @@ public final class Uplink {
     backlog = new Backlog(log, this::fetch);
     expired = new ExpiredItems(log);
     recentMs = rulebook.recentMs();
+    windowMs = rulebook.mission().windowMs();
     alarm = new Alarm(loop, this::review);
     router = new FrameRouter(links, log, backlog, unanswered, alarm);
     starter =
@@ -317,6 +319,9 @@ public final class Uplink {
     router.choosePolling(nowMs);
     ReplicaLink active = links.active();
     boolean sends = !withholding && nowMs >= heldUntilMs;
+    if (active != null && sends && active.health().answers() && hasBacklog()) {
+      router.sendIfShort(active, presentMs.getAsLong(), windowMs, nowMs);
+    }
     if (active != null && sends && active.health().answers() && isLiveWorseOffThanOn(active)) {
       router.copyLive(active, nowMs);
     }

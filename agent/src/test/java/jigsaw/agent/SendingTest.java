@@ -1,5 +1,7 @@
 package jigsaw.agent;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import jigsaw.wire.agent.FromAgent;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -386,6 +388,20 @@ class SendingTest {
     rig.world.machine(0).restart();
     rig.work(5000);
     assertThat(squad.arrivals.getLast().node()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 600, 900})
+  void anAgentWithAnUrgentEventIsAmongTheFirstToCallANodeThatIsBack(int laterMs) {
+    rig.work(5000);
+    IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());
+    rig.work(5000);
+    Event urgent = rig.cross();
+    rig.work(5000 + laterMs);
+    rig.world.machine(0).restart();
+    long backMs = rig.world.wallMs();
+    rig.work(2000);
+    assertThat(squad.arrivalOf(urgent.seq()).atMs() - backMs).isLessThan(400);
   }
 
   @Test

@@ -36,6 +36,12 @@ final class Redialer {
   private static final long MOST_REST_MS = 4800;
 
   /**
+   * An agent that holds an urgent event calls home at least this often while its port is closed. A
+   * node takes its callers in order, so such agents are then at the front of the queue.
+   */
+  private static final long URGENT_REST_MS = 300;
+
+  /**
    * The rest while another link answers. A node that is cut off refuses a call only after its
    * handshake, and one that returns should not get all its agents at once.
    */
@@ -49,6 +55,7 @@ final class Redialer {
   private long unansweredMs;
   private long handshakeMs;
   private long restUntilMs = Long.MIN_VALUE;
+  private long urgentRestUntilMs = Long.MAX_VALUE;
   private long lastChanceMs;
   private int calls;
   private long restMs = REST_MS;
@@ -82,8 +89,11 @@ final class Redialer {
   }
 
   /** A spare call is one that an agent makes while another link answers. */
-  long restUntilMs(boolean spare) {
-    return spare ? Math.max(restUntilMs, spareRestUntilMs) : restUntilMs;
+  long restUntilMs(boolean spare, boolean urgent) {
+    if (spare) {
+      return Math.max(restUntilMs, spareRestUntilMs);
+    }
+    return urgent ? Math.min(restUntilMs, urgentRestUntilMs) : restUntilMs;
   }
 
   /**
@@ -197,6 +207,9 @@ final class Redialer {
     // A node that closes every link that it welcomes must not be called in a tight loop.
     long fromMs = link.equals(call) ? nowMs : link.dialledMs;
     restUntilMs = fromMs + jittered(Math.max(restMs, leastRestMs));
+    // A call that the node has taken costs it a handshake, and is not hurried.
+    boolean portClosed = home && !link.reached() && leastRestMs == 0;
+    urgentRestUntilMs = portClosed ? fromMs + (restUntilMs - fromMs) * URGENT_REST_MS / restMs : Long.MAX_VALUE;
     spareRestUntilMs =
         leastRestMs == 0
             ? Long.MIN_VALUE

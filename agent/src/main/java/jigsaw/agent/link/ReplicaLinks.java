@@ -32,6 +32,9 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     void lost(ReplicaLink link);
 
     void moved(ToAgent.Moved moved);
+
+    /** Whether an urgent event waits for a link. */
+    boolean holdsUrgent();
   }
 
   private final Loop loop;
@@ -391,7 +394,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
         redialer.hangUp();
       }
       if (!linked && (lacking || rank == 0) && redialer.call() == null) {
-        long fromMs = redialer.restUntilMs(spare);
+        long fromMs = redialer.restUntilMs(spare, open.isEmpty() && listener.holdsUrgent());
         for (int other = 0; rank > 0 && other < redialers.size(); other++) {
           fromMs = Math.max(fromMs, redialers.get(other).blocksUntilMs(redialer, nowMs));
         }

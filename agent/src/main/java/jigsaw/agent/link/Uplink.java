@@ -471,6 +471,11 @@ public final class Uplink {
       loop.execute(Uplink.this::review);
     }
 
+    @Override
+    public boolean holdsUrgent() {
+      return backlog.hasUrgent();
+    }
+
     private void accuse(int node) {
       ReplicaLink accused = links.linkTo(node);
       if (accused != null) {

@@ -1,5 +1,6 @@
 package jigsaw.net;
 
+import java.util.stream.Stream;
 import static jigsaw.net.Sockets.LOOPBACK;
 import static jigsaw.net.Sockets.next;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -157,6 +158,14 @@ class AgentLinkTest {
     }
 
     assertThat(next(dialProperly())).isEqualTo(next(bindings));
+  }
+
+  @Test
+  void eachOfACrowdThatCallsAtOnceReachesTheStripe() throws Exception {
+    List<BlockingQueue<byte[]>> crowd = Stream.generate(this::dialProperly).limit(60).toList();
+    for (BlockingQueue<byte[]> heard : crowd) {
+      assertThat(next(heard)).isNotSameAs(CLOSED);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package jigsaw.net.link;
 
+import java.util.List;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -36,13 +37,17 @@ final class Acceptor {
   static final int DEADLINE_S = 10;
 
   private static final int MAX_OPENING = 2_048;
+
+  /** From so many handshakes at once, the helpers take their share. */
+  private static final int CROWD = 8;
+
   private static final int BACKLOG = 8_192;
   private static final long READY_POLL_MICROS = 20_000;
 
   /** Takes a connection from its first frame on. */
   interface Admission {
     /**
-     * Called on the acceptor's loop. Moves the connection on, or throws {@code MalformedException}.
+     * Called on the loop that made the handshake. Moves the connection on, or throws {@code MalformedException}.
      *
      * @param arrival counts connections in the order of their arrival
      */
@@ -59,6 +64,7 @@ final class Acceptor {
   /** The ports that accept nobody while the acceptor is full. */
   private final Set<Channel> paused = new HashSet<>();
 
+  private List<NettyLoop> helpers = List.of();
   private int opening;
   private long arrivals;
 
@@ -101,6 +107,12 @@ final class Acceptor {
     }
     loop.execute(() -> awaitReady(ready, reservation));
     return reservation.getLocalPort();
+  }
+
+  /** Has these loops share the handshakes of a crowd. Call it before it listens. */
+  Acceptor helpedBy(List<NettyLoop> loops) {
+    helpers = loops;
+    return this;
   }
 
   /** Also listens on these ports of the same host, for as long as they are named. */
@@ -175,6 +187,10 @@ final class Acceptor {
               () -> connection.refuse("it did not say who it is within " + DEADLINE_S + " s"));
       count(1);
       connection.start(tls.get(), () -> connection.send(greeting.encode()));
+      int turn = (int) (arrival % (helpers.size() + 1));
+      if (opening >= CROWD && turn < helpers.size()) {
+        connection.moveTo(helpers.get(turn), () -> this);
+      }
     }
 
     @Override
@@ -193,7 +209,7 @@ final class Acceptor {
       if (deadline != null) {
         deadline.cancel();
         deadline = null;
-        count(-1);
+        loop.execute(() -> count(-1));
       }
     }
 

@@ -1,5 +1,7 @@
 package jigsaw.net.link;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.Set;
@@ -16,6 +18,9 @@ import jigsaw.net.ResourceGuard;
 
 /** A node's port for agents. It hands each link to the loop that serves its agent. */
 public final class AgentListener {
+  /** With more, the one loop that accepts the connections would be the limit. */
+  private static final int MOST_HELPERS = 3;
+
   private AgentListener() {}
 
   /**
@@ -24,7 +29,7 @@ public final class AgentListener {
    *
    * @param otherPorts further ones to listen on, whenever they are free
    * @param ready until it holds, connections are refused
-   * @param loopFor picks the loop by the link's first frame; it is called on the listener's thread
+   * @param loopFor picks the loop by the link's first frame; it is called on several threads
    * @param accept takes the link and that frame on the picked loop, and must close a link whose
    *     agent does not prove its key
    */
@@ -46,8 +51,17 @@ public final class AgentListener {
                 connection.moveTo(
                     NettyLoop.requireSockets(loopFor.apply(hello)),
                     () -> accept.apply(counted(connection), hello)))
+        .helpedBy(newHelpers(host))
         .alsoOn(address, () -> ready.getAsBoolean() ? otherPorts.get() : Set.of())
         .openWhen(ready, address);
+  }
+
+  /** Handshakes may take half of the cores. The rest are for the agents that are in already. */
+  private static List<NettyLoop> newHelpers(NettyHost host) {
+    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2 - 1, 0, MOST_HELPERS);
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(i -> NettyLoop.requireSockets(host.newLoop("agent-door-" + i)))
+        .toList();
   }
 
   /** Call it on the loop at which the connection stays. */

@@ -64,12 +64,25 @@ class EaseTest {
   }
 
   @Test
-  void onALongLinkNothingWaitsForAHint() {
+  void onARadioAStayWaitsForAHintAndThatBringsItWithinTheBound() {
     rig.robot.radio().delay(40_000, 0);
+    Event unhinted = easedStay();
+    rig.idle(1500);
+    assertThat(waitMs(unhinted)).isBetween(800L, 1000L);
+
+    Event hinted = rig.step();
+    tell(new ToAgent.Hint(1));
+    rig.idle(1500);
+    assertThat(waitMs(hinted)).isLessThan(2 * 40 + 10);
+  }
+
+  @Test
+  void onAVeryLongLinkNothingWaitsForAHint() {
+    rig.robot.radio().delay(80_000, 0);
     Event stay = easedStay();
     rig.idle(1500);
 
-    assertThat(waitMs(stay)).isLessThan(250 + 40);
+    assertThat(waitMs(stay)).isLessThan(250 + 80);
   }
 
   private Event easedStay() {

@@ -21,6 +21,12 @@ final class FrameRouter {
   /** From this round trip on, waiting to find that an urgent frame was lost takes too long. */
   private static final long LONG_LINK_MS = 20;
 
+  /**
+   * From this round trip on, a piece that waited for a hint could leave later than the 250 ms after
+   * which it would have left unasked.
+   */
+  private static final long SLOWEST_EASED_MS = 150;
+
   /** What was sent live stays live for one to two times this. */
   private static final long LIVE_FOR_MS = 2000;
 
@@ -90,14 +96,14 @@ final class FrameRouter {
   }
 
   /**
-   * The rules whose pieces may wait for a hint. On a radio a hint takes too long. One slow pong
-   * shows a busy node and no radio, so the quickest link counts.
+   * The rules whose pieces may wait for a hint. One slow pong shows a busy node and no slow link, so
+   * the quickest link counts.
    */
   long easedRules() {
     ReplicaLink active = links.active();
     if (active != null && active.health().answers()) {
       for (ReplicaLink link : links.open()) {
-        if (link.detector.roundTripMs() < LONG_LINK_MS) {
+        if (link.detector.roundTripMs() < SLOWEST_EASED_MS) {
           return active.easedRules();
         }
       }

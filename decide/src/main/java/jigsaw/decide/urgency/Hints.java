@@ -1,5 +1,6 @@
 package jigsaw.decide.urgency;
 
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -198,11 +199,10 @@ public final class Hints {
     return new Demands(demands);
   }
 
-  /** A bit for each rule with a place that {@link #hotPlaces} has left out for its many agents. */
-  public long crowdedRules() {
-    return crowded.stream()
-        .mapToLong(i -> 1L << HotPlaces.ruleOf(placeDeciders.get(i).hotKey()))
-        .reduce(0, (a, b) -> a | b);
+  /** The places that {@link #hotPlaces} has left out for their many agents. */
+  public HotPlaces crowdedPlaces() {
+    return new HotPlaces(
+        crowded.stream().mapToObj(i -> placeDeciders.get(i).hotKey()).collect(Collectors.toSet()));
   }
 
   /** Some or all of the places that one more agent would break. */

@@ -82,6 +82,8 @@ public enum FormatChange {
   REPORT_CREDIT(4),
   /** A shard can be asked which rules have had a fact. */
   MATCHED_RULES(4),
+  /** A region tells its neighbours which shared places have too many agents to hint. */
+  CROWDED_PLACES(4),
   /** The news of an incident is numbered by its time, and saved incidents keep those numbers. */
   TIMED_NEWS(4),
   /** A marker may list the actions that its log accounts for. */

@@ -40,6 +40,11 @@ public record HotPlaces(Set<Long> keys) {
     return new HotPlaces(rest);
   }
 
+  /** Bit {@code rule % 64} for each rule that has a place here. */
+  public long ruleBits() {
+    return keys().stream().mapToLong(key -> 1L << ruleOf(key)).reduce(0, (a, b) -> a | b);
+  }
+
   public HotPlaces union(HotPlaces other) {
     Set<Long> both = new HashSet<>(keys);
     both.addAll(other.keys);

@@ -26,8 +26,6 @@ final class LeaderNotices {
   /** Between nodes this far apart a hint is slow on every link, so a full cell counts as hot. */
   private static final long DISTANT_NANOS = 20_000_000;
 
-  private static final long ALL_RULES = -1;
-
   private final FromShard.Leader leader;
 
   private final LeaderState state;
@@ -94,8 +92,8 @@ final class LeaderNotices {
     if (quickestCommitNanos > DISTANT_NANOS) {
       hot = hot.union(Demands.everyPieceOf(nowFull.union(hot.ofAgents().places())));
     }
-    // Another region does not say which of its places are too crowded to hint.
-    unhintedRules = crossing != null ? ALL_RULES : state.latestDecider().hints().crowdedRules();
+    HotPlaces crowded = state.latestDecider().hints().crowdedPlaces();
+    unhintedRules = crowded.ruleBits() | (crossing == null ? 0 : crossing.exchangeCrowded(crowded));
     sendHot(everyStripe);
   }
 

@@ -1,5 +1,6 @@
 package jigsaw.shard.region;
 
+import jigsaw.core.bytes.FormatChange;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,7 @@ public final class Crossing {
   private final Set<EventRequest> forDelegates = new LinkedHashSet<>();
   private int listedChangeNumber = -1;
   private HotPlaces hot = HotPlaces.NONE;
+  private HotPlaces crowded = HotPlaces.NONE;
 
   public Crossing(Tenure self, Shard shard, BorderMail mail) {
     this.self = self;
@@ -190,6 +192,15 @@ public final class Crossing {
     hot = nowHot;
   }
 
+  /**
+   * Says which of the shard's places have too many agents to hint, and returns a bit for each rule
+   * that has such a foreign place. Before the upgrade is finalized no owner says, so that is all.
+   */
+  public long exchangeCrowded(HotPlaces nowCrowded) {
+    crowded = nowCrowded;
+    return FormatChange.CROWDED_PLACES.isInUse() ? exporter.crowdedPlaces().ruleBits() : -1;
+  }
+
   /** The foreign places that their owners call hot. */
   public HotPlaces hotPlaces() {
     return exporter.hotPlaces();
@@ -225,7 +236,7 @@ public final class Crossing {
     asked.forEach(request -> committed.hints().delegatesAnswersTo(request).forEach(shard::take));
     listGuests();
     lanes.forEach(
-        (region, lane) -> lane.update(committed, guestSquads.getOrDefault(region, List.of()), hot));
+        (region, lane) -> lane.update(committed, guestSquads.getOrDefault(region, List.of()), hot, crowded));
   }
 
   private void listGuests() {

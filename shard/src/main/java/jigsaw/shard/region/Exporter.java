@@ -1,5 +1,6 @@
 package jigsaw.shard.region;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +35,7 @@ final class Exporter {
   private static final class Reader {
     final ExportLane lane;
     HotPlaces hot = HotPlaces.NONE;
-
+    HotPlaces crowded = HotPlaces.NONE;
     long heardMs;
 
     /** By {@link HotPlaces#key}, when it last asked for events. */
@@ -81,6 +82,7 @@ final class Exporter {
       HotPlaces hot = proxiesNamed(receipt.getHotList(), name);
       hot.minus(reader.hot).keys().stream().sorted().forEach(shard::heat);
       reader.hot = hot;
+      reader.crowded = proxiesNamed(receipt.getCrowdedList(), name);
       receipt.getVisitedList().forEach(visited -> fetch(name, visited));
     }
     Mission mission = shard.rules().mission();
@@ -139,11 +141,18 @@ final class Exporter {
   }
 
   HotPlaces hotPlaces() {
+    return latelySaid(reader -> reader.hot);
+  }
 
+  HotPlaces crowdedPlaces() {
+    return latelySaid(reader -> reader.crowded);
+  }
+
+  private HotPlaces latelySaid(Function<Reader, HotPlaces> places) {
     return regions.values().stream()
         .flatMap(region -> region.readers.stream())
         .filter(reader -> self.steadyMs() - reader.heardMs < HINT_LIFE_MS)
-        .map(reader -> reader.hot)
+        .map(places)
         .reduce(HotPlaces.NONE, HotPlaces::union);
   }
 

@@ -54,6 +54,7 @@ final class ImportLane {
   // What the last receipt said, and whether the next should not wait.
   private ExportPosition told = ExportPosition.START;
   private List<Long> toldHot = List.of();
+  private List<Long> toldCrowded = List.of();
   private List<Long> toldVisited = List.of();
   private boolean asked;
   private boolean pressing;
@@ -175,10 +176,11 @@ final class ImportLane {
   }
 
   /** Writes a receipt, if one is due. */
-  void update(Decider committed, List<String> guestSquads, HotPlaces hot) {
+  void update(Decider committed, List<String> guestSquads, HotPlaces hot, HotPlaces crowded) {
     ExportPosition held = committed.importedFrom(home.region);
     Set<Long> shared = committed.foldedBy(home.region);
     List<Long> hotNames = namesOf(hot, shared);
+    List<Long> crowdedNames = FormatChange.CROWDED_PLACES.isInUse() ? namesOf(crowded, shared) : List.of();
     List<OutOfBoundsPiece> outOfBoundsPieces = committed.awaitedOutOfBoundsPiecesFrom(home.region);
     List<Long> visited = outOfBoundsPieces.stream().map(OutOfBoundsPiece::place).toList();
     boolean news =
@@ -186,7 +188,7 @@ final class ImportLane {
             || !toldVisited.containsAll(visited)
             || !questions.isEmpty()
             || !held.equals(told)
-            || !toldHot.containsAll(hotNames);
+            || !toldHot.containsAll(hotNames) || !toldCrowded.containsAll(crowdedNames);
     List<BorderNames.Log> outOfBoundsAgents = committed.outOfBoundsAgentsFrom(home.region);
     boolean awaits =
         !guestSquads.isEmpty() || !outOfBoundsPieces.isEmpty() || !outOfBoundsAgents.isEmpty();
@@ -202,7 +204,7 @@ final class ImportLane {
             .setHeld(Crossing.packed(held))
             .setEdition(edition())
             .setCargo(payload.finish())
-            .addAllHot(hotNames);
+            .addAllHot(hotNames).addAllCrowded(crowdedNames);
     outOfBoundsPieces.forEach(outOfBoundsPiece -> receipt.addVisited(askFor(outOfBoundsPiece)));
     if (homeHasEdition != edition()) {
       receipt.getGuestsBuilder().addAllNames(guestSquads);
@@ -211,6 +213,7 @@ final class ImportLane {
     questions.clear();
     told = held;
     toldHot = hotNames;
+    toldCrowded = crowdedNames;
     toldVisited = visited;
     asked = false;
     pressing = false;

@@ -15,7 +15,7 @@ import jigsaw.net.NettyLoop;
  * A pipe through any Netty channel: a socket where there is no epoll, or a relay in this process.
  * It is never polled.
  */
-final class ChannelPipe extends SimpleChannelInboundHandler<ByteBuf> implements Pipe {
+final class ChannelPipe extends SimpleChannelInboundHandler<ByteBuf> implements SocketPipe {
   private final Channel channel;
   private final Reader reader;
   private final AtomicLong queuedBytes = new AtomicLong();

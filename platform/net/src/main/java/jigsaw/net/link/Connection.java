@@ -18,15 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Frames over one TLS socket, used on one loop at a time. What arrives takes three steps, all in
- * the loop's {@link LinkBuffers}: the {@link Pipe} reads it, the {@link TlsSession} decrypts it,
+ * the loop's {@link LinkBuffers}: the {@link SocketPipe} reads it, the {@link TlsSession} decrypts it,
  * and {@link Framing} finds the frames. What is sent takes them in reverse.
  */
-final class Connection implements Link, Pipe.Reader, Framing.Sink {
+final class Connection implements Link, SocketPipe.Reader, Framing.Sink {
   /** Senders watch {@link #queuedBytes}. One that lets it grow this far loses the connection. */
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
   private final Channel channel;
-  private final Pipe pipe;
+  private final SocketPipe pipe;
   private final Framing framing = new Framing();
   private @Nullable TlsSession tls;
   private volatile NettyLoop loop;
@@ -41,7 +41,7 @@ final class Connection implements Link, Pipe.Reader, Framing.Sink {
     this.channel = channel;
     this.loop = loop;
     this.handler = handler;
-    this.pipe = Pipe.of(channel, loop, this);
+    this.pipe = SocketPipe.of(channel, loop, this);
   }
 
   /** Begins TLS on a channel that is connected. Frames may be sent from {@code onHandshake} on. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * links that each speak about once a second, so every object on the way is a cache miss, and a
  * channel has a dozen.
  */
-final class EpollPipe implements Pipe, EpollIoHandle {
+final class EpollPipe implements SocketPipe, EpollIoHandle {
   /** A socket that keeps filling the buffer gives way to the others after this many reads. */
   private static final int MOST_READS = 8;
 

@@ -22,7 +22,7 @@ final class TlsSession {
   static final int ENDED = -2;
 
   private final SSLEngine engine;
-  private final Pipe pipe;
+  private final SocketPipe pipe;
   private final Consumer<SSLException> onWriteFailure;
   private @Nullable Runnable onHandshake;
   private byte @Nullable [] partial;
@@ -30,7 +30,7 @@ final class TlsSession {
 
   /** {@code onWriteFailure} may be called while another connection writes. */
   TlsSession(
-      SSLEngine engine, Pipe pipe, Runnable onHandshake, Consumer<SSLException> onWriteFailure) {
+      SSLEngine engine, SocketPipe pipe, Runnable onHandshake, Consumer<SSLException> onWriteFailure) {
     this.engine = engine;
     this.pipe = pipe;
     this.onHandshake = onHandshake;

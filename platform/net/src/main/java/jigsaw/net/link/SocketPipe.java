@@ -7,7 +7,7 @@ import jigsaw.net.NettyLoop;
 import org.jspecify.annotations.Nullable;
 
 /** Carries the encrypted bytes of one {@link Connection}. Only that connection's loop calls it. */
-interface Pipe {
+interface SocketPipe {
   /** How long a closing pipe goes on sending what the other end has not yet taken. */
   long LINGER_MICROS = 3_000_000;
 
@@ -23,7 +23,7 @@ interface Pipe {
     void onEnd(@Nullable Throwable cause);
   }
 
-  static Pipe of(Channel channel, NettyLoop loop, Reader reader) {
+  static SocketPipe of(Channel channel, NettyLoop loop, Reader reader) {
     return channel instanceof EpollSocketChannel socket
         ? new EpollPipe(socket, loop, reader)
         : new ChannelPipe(channel, loop, reader);

@@ -217,7 +217,7 @@ class SendingTest {
   @Test
   void aBacklogIsNotSentAgainToReplicasThatAreOnlyBehind() {
     rig.robot.radio().jam();
-    rig.work(5000);
+    rig.work(35_000);
     squad.queueingReplay = true;
     rig.robot.radio().up();
     rig.work(30_000);

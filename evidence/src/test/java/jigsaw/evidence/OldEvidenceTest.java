@@ -1,5 +1,6 @@
 package jigsaw.evidence;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
@@ -44,6 +45,21 @@ class OldEvidenceTest {
     link.replay(past.slice(2, 1000));
 
     assertPromptUntil(() -> link.hasAck(past.slice(2, 1000)));
+  }
+
+  @Test
+  void norDoesOneThatBeginsALiveFrameHoldUpTheRestOfThatFrame() {
+    EventBatch past = storePast();
+    slowDisks();
+    cluster.node(2).disk().readTime(READ_MS * 1000);
+    EventBatch repeat = past.slice(past.lastSeq() - 9, past.lastSeq());
+    EventBatch fresh = cluster.emission(0, past.lastSeq() + 1, 0);
+    TestLink link = cluster.connect(0, 0);
+    link.sendUrgent(
+        new EventBatch(0, Stream.concat(repeat.events().stream(), fresh.events().stream()).toList()));
+
+    cluster.await(() -> link.hasAck(fresh), READ_MS / 2);
+    assertPromptUntil(() -> link.hasAck(repeat));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package jigsaw.evidence;
 
+import jigsaw.wire.agent.Lane;
+import jigsaw.wire.agent.FromAgent;
 import static jigsaw.evidence.TestCluster.positions;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,7 +38,8 @@ class ReplicationTest {
     IntStream.range(0, 3).forEach(node -> cluster.node(node).disk().syncTime(300, 301));
     cluster.store(0, positions(0, 1, 1));
     TestLink link = cluster.connect(0, 2);
-    world.runFor(100);
+    // For a second after a start, a replica fetches what it lacks without waiting for the round.
+    world.runFor(1100);
     List<Long> before = syncs();
     for (long seq = 2; seq <= 101; seq++) {
       EventBatch batch = cluster.emission(0, seq, 0);
@@ -46,7 +49,7 @@ class ReplicationTest {
 
     assertThat(syncs().get(0) - before.get(0)).isGreaterThanOrEqualTo(100);
     assertThat(syncs().get(1) - before.get(1)).isLessThan(25);
-    world.runFor(100);
+    world.runFor(2 * Timings.STRIPE_ROUND_MS);
     assertThat(cluster.counter(1, Counters.Name.EVENTS_DURABLE)).isEqualTo(101);
     assertThat(cluster.counter(1, Counters.Name.EVENTS_REPAIRED)).isZero();
   }
@@ -135,6 +138,24 @@ class ReplicationTest {
 
     cluster.await(() -> link.hasAck(backlog), 11_000);
     assertThat(link.closed).isFalse();
+  }
+
+  @Test
+  void allOfABacklogsUrgentFramesPassAReplayThatStandsStill() {
+    TestLink link = cluster.connect(0, 0);
+    world.network().dropIf((from, to, topic, message) -> topic.startsWith("squad-replay"));
+    link.replay(positions(0, 1, 500));
+    List<TestLink> others = IntStream.range(1, 4).mapToObj(a -> cluster.connect(a, 0)).toList();
+    // Far more than may be under way on the live stream at once.
+    for (int agent = 1; agent < 4; agent++) {
+      for (long first = 1; first < 6000; first += 500) {
+        EventBatch batch = positions(agent, first, first + 499);
+        others.get(agent - 1).sendFrame(new FromAgent.Events(Lane.REPLAY, true, batch).encode());
+      }
+    }
+
+    cluster.await(() -> others.stream().allMatch(one -> one.ackedEvents.size() == 6000), 200);
+    assertThat(link.ackedEvents.isEmpty()).isTrue();
   }
 
   @Test

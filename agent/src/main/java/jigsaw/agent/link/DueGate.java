@@ -30,6 +30,10 @@ final class DueGate {
     return validUntilMs != Long.MIN_VALUE && dueThroughMs() != Long.MAX_VALUE;
   }
 
+  boolean hasEverHeld() {
+    return validUntilMs != Long.MIN_VALUE;
+  }
+
   boolean windowDue(long window) {
     return mission.endOf(window) <= dueThroughMs();
   }

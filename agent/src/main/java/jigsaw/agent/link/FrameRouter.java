@@ -223,7 +223,7 @@ final class FrameRouter {
   void sendIfShort(ReplicaLink link, long presentMs, long windowMs, long nowMs) {
     int mostBytes = links.leastRoundTripMs() < LONG_LINK_MS ? SHORT_BYTES : SHORT_BYTES / 4;
     if (link.hasCredit(Lane.LIVE)
-        && !link.gate.holding()
+        && !link.gate.hasEverHeld()
         && !link.owesReplay()
         && backlog.isShort(presentMs, windowMs, mostBytes)) {
       EntryRanges all = backlog.waiting.sharedWith(unanswered);

@@ -1,5 +1,6 @@
 package jigsaw.evidence.intake;
 
+import java.util.function.Function;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,17 +42,27 @@ import org.jspecify.annotations.Nullable;
 final class Intake {
   /** Each has its own queue and its own bounds, so that none holds up another. */
   enum Route {
-    LIVE(Lane.LIVE),
+    LIVE(Lane.LIVE, Priority.LIVE),
 
     /** A backlog's urgent frames. They use the replay's credit, but are live work. */
-    OVERTAKING(Lane.REPLAY),
+    OVERTAKING(Lane.REPLAY, Priority.LIVE),
 
-    REPLAY(Lane.REPLAY);
+    /**
+     * The parts of live frames that repeat what is only on disk. Each partner must read that too,
+     * which on the live stream would hold up all that follows.
+     */
+    REPEATS(Lane.LIVE, Priority.REPLAY),
 
+    REPLAY(Lane.REPLAY, Priority.REPLAY);
+
+    /** Whose credit its frames use. */
     final Lane lane;
 
-    Route(Lane lane) {
+    final Priority priority;
+
+    Route(Lane lane, Priority priority) {
       this.lane = lane;
+      this.priority = priority;
     }
 
     static Route of(int tag) {
@@ -96,6 +107,7 @@ final class Intake {
 
   private final StripeContext stripe;
   private final Route route;
+  private final Function<Route, Intake> routes;
   private final Lane lane;
   private final Priority priority;
   private final long underWayLimitBytes;
@@ -118,16 +130,18 @@ final class Intake {
   Intake(
       StripeContext stripe,
       Route route,
+      Function<Route, Intake> routes,
       StoredLogs logs,
       Replicas replicas,
       Replication replication,
       Signatures signatures,
       AckSender acknowledgements) {
-    boolean live = route != Route.REPLAY;
+    boolean live = route.priority == Priority.LIVE;
     this.stripe = stripe;
     this.route = route;
+    this.routes = routes;
     this.lane = route.lane;
-    this.priority = live ? Priority.LIVE : Priority.REPLAY;
+    this.priority = route.priority;
     this.underWayLimitBytes = live ? LIVE_UNDER_WAY_BYTES : REPLAY_UNDER_WAY_BYTES;
     this.waiting = new WaitingFrames<>(lane);
     this.logs = logs;
@@ -236,7 +250,7 @@ final class Intake {
     }
     EncodedBatch batch = view.wrap(session.agent.index, false, bytes, offset + 1, length - 1);
     if (!isReadyToCompare(session, LogKind.EVENTS, batch.first(), batch.last())) {
-      startOnceFetched(session, Arrays.copyOfRange(bytes, offset, end));
+      takeRepeat(session, Arrays.copyOfRange(bytes, offset, end), LogKind.EVENTS);
       return 0;
     }
     boolean urgent = FromAgent.isUrgent(bytes[offset]);
@@ -269,10 +283,25 @@ final class Intake {
     return logs.isReadyToCompare(session.agent.index, log, first, last);
   }
 
+  /** Takes a frame that repeats evidence which is not in memory. What is new in it goes on. */
+  private void takeRepeat(Session session, byte[] frame, LogKind log) {
+    if (priority != Priority.LIVE) {
+      startOnceFetched(session, frame);
+      return;
+    }
+    int agent = session.agent.index;
+    FrameParts parts = FrameParts.of(FromAgent.decode(agent, frame), logs.held(agent, log));
+    // Each part frees as much credit as it is long.
+    session.release(lane, frame.length - parts.bytes());
+    Intake slow = routes.apply(lane == Lane.LIVE ? Route.REPEATS : Route.REPLAY);
+    parts.repeated().forEach(part -> slow.take(session, part, 0, part.length));
+    parts.fresh().forEach(part -> start(session, part, 0, part.length));
+  }
+
   private void startOnceFetched(Session session, byte[] frame) {
     uncheckedBytes += frame.length;
     logs.old.resume(
-        FromAgent.isUrgent(frame) ? Scheduler.Queue.LIVE : priority.queue,
+        priority.queue,
         () -> {
           uncheckedBytes -= frame.length;
           int entries = start(session, frame, 0, frame.length);
@@ -319,7 +348,7 @@ final class Intake {
     LongSummaryStatistics windows =
         sent.markers().stream().mapToLong(Marker::window).summaryStatistics();
     if (!isReadyToCompare(session, LogKind.MARKERS, windows.getMin(), windows.getMax())) {
-      startOnceFetched(session, frame);
+      takeRepeat(session, frame, LogKind.MARKERS);
       return 0;
     }
     Mission mission = stripe.mission();

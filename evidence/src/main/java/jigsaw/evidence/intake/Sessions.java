@@ -92,7 +92,7 @@ public final class Sessions {
     this.signatures = signatures;
     this.acknowledgements = new AckSender(stripe);
     for (Intake.Route route : Intake.Route.values()) {
-      intakes.put(route, new Intake(stripe, route, logs, replicas, replication, signatures, acknowledgements));
+      intakes.put(route, new Intake(stripe, route, this::intakeOf, logs, replicas, replication, signatures, acknowledgements));
     }
   }
 
@@ -319,8 +319,12 @@ public final class Sessions {
     } else if (logs.isFull()) {
       session.refuse(Refused.Cause.BUSY, "this node's disk is full");
     } else {
-      Objects.requireNonNull(intakes.get(route)).take(session, bytes, offset, length);
+      intakeOf(route).take(session, bytes, offset, length);
     }
+  }
+
+  private Intake intakeOf(Intake.Route route) {
+    return Objects.requireNonNull(intakes.get(route));
   }
 
   private void answer(Session session, byte[] frame) {

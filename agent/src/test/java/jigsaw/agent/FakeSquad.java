@@ -59,6 +59,7 @@ public final class FakeSquad {
   long marksThroughMs = Mission.NO_END;
 
   int hellos;
+  int pings;
   int longestFrameBytes;
   int newestVersion = FromAgent.VERSION;
 
@@ -238,9 +239,11 @@ public final class FakeSquad {
             polled.add(node);
           }
         }
-        case FromAgent.Ping _ ->
-            loop.schedule(
-                pongDelayMs * 1000, () -> link.send(new ToAgent.Pong(loop.wallMs()).encode()));
+        case FromAgent.Ping _ -> {
+          pings++;
+          loop.schedule(
+              pongDelayMs * 1000, () -> link.send(new ToAgent.Pong(loop.wallMs()).encode()));
+        }
         case FromAgent.Events sent -> {
           charge(sent.lane(), frame);
           if (queueingReplay && sent.lane() == Lane.REPLAY) {

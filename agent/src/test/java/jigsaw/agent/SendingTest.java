@@ -405,6 +405,17 @@ class SendingTest {
   }
 
   @Test
+  void aStandbyIsPingedEveryTwentySecondsEvenIfItsNodeKeepsTalking() {
+    rig.work(10_000);
+    int before = squad.pings;
+    for (int second = 0; second < 100; second++) {
+      rig.work(1000);
+      squad.links.forEach(link -> link.send(new ToAgent.Hint(0).encode()));
+    }
+    assertThat(squad.pings - before).isBetween(4, 6);
+  }
+
+  @Test
   void aDeafAgentsEventsStillArrive() {
     rig.work(1000);
     rig.robot.radio().deafen();

@@ -39,6 +39,7 @@ final class FailureDetector {
   private final Deque<Long> pingsMs = new ArrayDeque<>(2);
   private long lastPingMs = -NEVER;
   private long heardMs;
+  private long sentMs = NEVER;
   private long roundTripMs;
   private long lagMs;
   private boolean cutOff;
@@ -83,14 +84,15 @@ final class FailureDetector {
   }
 
   /** A quiet link needs a heartbeat, and a suspect one a chance to show that it is alive. */
-  long pingDueMs(long nowMs) {
+  long pingDueMs(long nowMs, long heartbeatMs) {
     if (awaitsPong() || !health(nowMs).answers()) {
       // A backlog goes only while no pong is awaited, so a probe must not come before each pong.
       long probeMs =
           Math.clamp(3 * roundTripMs / 2, Timings.PROBE_INTERVAL_MS, Timings.LINK_IDLE_MS / 2);
       return accused && !awaitsPong() ? nowMs : lastPingMs + probeMs;
     }
-    return heardMs + Timings.AGENT_HEARTBEAT_MS;
+    // The node goes by what it has heard, however much it has said itself.
+    return Math.min(heardMs + heartbeatMs, sentMs + Timings.STANDBY_HEARTBEAT_MS);
   }
 
   /** How long an answer that is due at once may take. */
@@ -142,6 +144,7 @@ final class FailureDetector {
   void onPing(long nowMs) {
     pingsMs.add(nowMs);
     lastPingMs = nowMs;
+    sentMs = nowMs;
   }
 
   /** Returns the pong's round trip. There must be an unanswered ping. */
@@ -160,6 +163,7 @@ final class FailureDetector {
             && nowMs + Timings.ROUTINE_ACK_MS < lastPingMs + Timings.ACK_PROMPT_MS;
     mayBeHeld = !prompt || (mayBeHeld && owedSinceMs != NEVER);
     owedSinceMs = Math.min(owedSinceMs, nowMs);
+    sentMs = nowMs;
   }
 
   /** The node has acknowledged or rejected something. */

@@ -151,10 +151,10 @@ final class ReplicaLinks implements ReplicaLink.Owner {
         drop(link);
         continue;
       }
-      if (nowMs >= link.detector.pingDueMs(nowMs)) {
+      if (nowMs >= link.detector.pingDueMs(nowMs, heartbeatMs(link))) {
         link.ping();
       }
-      nextMs = Math.min(nextMs, link.detector.pingDueMs(nowMs));
+      nextMs = Math.min(nextMs, link.detector.pingDueMs(nowMs, heartbeatMs(link)));
       nextMs = Math.min(nextMs, link.detector.nextChangeMs(nowMs));
     }
     long callFromMs = demand.callFromMs(nowMs, usable(), active);
@@ -163,6 +163,12 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     }
     nextMs = Math.min(nextMs, tendCalls(nowMs, nowMs >= callFromMs));
     return Math.min(nextMs, tendSearch(nowMs));
+  }
+
+  /** An agent that is away from home, or may soon leave it, needs fresh word of the others. */
+  private long heartbeatMs(ReplicaLink link) {
+    boolean settled = active != null && active.equals(home()) && active.health() == Health.GOOD;
+    return settled && !link.equals(active) ? Timings.STANDBY_HEARTBEAT_MS : Timings.AGENT_HEARTBEAT_MS;
   }
 
   void close() {

@@ -22,6 +22,9 @@ public final class Timings {
 
   public static final long AGENT_HEARTBEAT_MS = 7000;
 
+  /** The same for a standby while all is well. Each ping wakes its node, for one answer. */
+  public static final long STANDBY_HEARTBEAT_MS = 20_000;
+
   /** How often an agent pings a link that does not answer. */
   public static final long PROBE_INTERVAL_MS = 2000;
 
@@ -143,6 +146,7 @@ public final class Timings {
     require(URGENT_ACK_MS < PONG_MS && PONG_MS < DEAD_MS, "suspect comes before failed");
     require(PROBE_INTERVAL_MS < AGENT_HEARTBEAT_MS, "a suspect link is asked more often");
     require(3 * AGENT_HEARTBEAT_MS < LINK_IDLE_MS, "a quiet link outlives two late heartbeats");
+    require(STANDBY_HEARTBEAT_MS + STALL_MS < LINK_IDLE_MS, "a standby outlives a late heartbeat");
     require(ACCUSE_AGAIN_MS < HOLD_DOWN_MS, "a peer can be named again before agents return");
     require(BROKEN_SPREAD_MS < HOLD_DOWN_MS, "agents have a standby before they move again");
   }

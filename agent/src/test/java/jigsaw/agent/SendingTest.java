@@ -1,8 +1,5 @@
 package jigsaw.agent;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import jigsaw.wire.agent.FromAgent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -15,9 +12,12 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Roster;
 import jigsaw.wire.Timings;
+import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When and where events travel. All times are simulated. */
 class SendingTest {

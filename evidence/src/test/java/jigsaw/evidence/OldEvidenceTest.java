@@ -1,6 +1,5 @@
 package jigsaw.evidence;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.evidence.context.Counters;
@@ -56,7 +56,8 @@ class OldEvidenceTest {
     EventBatch fresh = cluster.emission(0, past.lastSeq() + 1, 0);
     TestLink link = cluster.connect(0, 0);
     link.sendUrgent(
-        new EventBatch(0, Stream.concat(repeat.events().stream(), fresh.events().stream()).toList()));
+        new EventBatch(
+            0, Stream.concat(repeat.events().stream(), fresh.events().stream()).toList()));
 
     cluster.await(() -> link.hasAck(fresh), READ_MS / 2);
     assertPromptUntil(() -> link.hasAck(repeat));

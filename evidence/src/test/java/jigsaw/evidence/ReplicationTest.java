@@ -1,7 +1,5 @@
 package jigsaw.evidence;
 
-import jigsaw.wire.agent.Lane;
-import jigsaw.wire.agent.FromAgent;
 import static jigsaw.evidence.TestCluster.positions;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,8 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.evidence.context.Counters;
 import jigsaw.host.sim.World;
 import jigsaw.wire.Timings;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -54,7 +54,7 @@ class ReportingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 60, 120})
+  @ValueSource(ints = {0, 35, 70})
   void aPieceThatAJamHeldUpDoesNotWaitForTheNextBatch(int phaseMs) {
     EventBatch piece = cluster.emission(0, 1, 100);
     world.runFor(5000 + phaseMs);
@@ -110,7 +110,7 @@ class ReportingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 60, 120})
+  @ValueSource(ints = {0, 35, 70})
   void aPieceThatAJamHeldUpDoesNotWaitForUrgentReportsToEnd(int phaseMs) {
     EventBatch piece = cluster.emission(0, 1, 100);
     world.runFor(5000 + phaseMs);

@@ -1,11 +1,11 @@
 package jigsaw.agent.link;
 
-import jigsaw.core.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import jigsaw.agent.spool.SpooledLog;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;

@@ -96,8 +96,8 @@ final class FrameRouter {
   }
 
   /**
-   * The rules whose pieces may wait for a hint. One slow pong shows a busy node and no slow link, so
-   * the quickest link counts.
+   * The rules whose pieces may wait for a hint. One slow pong shows a busy node and no slow link,
+   * so the quickest link counts.
    */
   long easedRules() {
     ReplicaLink active = links.active();

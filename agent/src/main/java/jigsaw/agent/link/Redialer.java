@@ -209,7 +209,8 @@ final class Redialer {
     restUntilMs = fromMs + jittered(Math.max(restMs, leastRestMs));
     // A call that the node has taken costs it a handshake, and is not hurried.
     boolean portClosed = home && !link.reached() && leastRestMs == 0;
-    urgentRestUntilMs = portClosed ? fromMs + (restUntilMs - fromMs) * URGENT_REST_MS / restMs : Long.MAX_VALUE;
+    urgentRestUntilMs =
+        portClosed ? fromMs + (restUntilMs - fromMs) * URGENT_REST_MS / restMs : Long.MAX_VALUE;
     spareRestUntilMs =
         leastRestMs == 0
             ? Long.MIN_VALUE

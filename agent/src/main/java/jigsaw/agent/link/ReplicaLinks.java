@@ -168,7 +168,9 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   /** An agent that is away from home, or may soon leave it, needs fresh word of the others. */
   private long heartbeatMs(ReplicaLink link) {
     boolean settled = active != null && active.equals(home()) && active.health() == Health.GOOD;
-    return settled && !link.equals(active) ? Timings.STANDBY_HEARTBEAT_MS : Timings.AGENT_HEARTBEAT_MS;
+    return settled && !link.equals(active)
+        ? Timings.STANDBY_HEARTBEAT_MS
+        : Timings.AGENT_HEARTBEAT_MS;
   }
 
   void close() {

@@ -1,6 +1,5 @@
 package jigsaw.decide.urgency;
 
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.geo.Box;
 import jigsaw.core.log.RangeSet;

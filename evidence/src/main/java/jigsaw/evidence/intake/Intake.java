@@ -1,6 +1,5 @@
 package jigsaw.evidence.intake;
 
-import java.util.function.Function;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EventReader;
@@ -157,7 +157,9 @@ final class Intake {
    * so a frame that must wait is copied.
    */
   void take(Session session, byte[] bytes, int offset, int length) {
-    if (priority == Priority.LIVE && waiting.isEmpty() && hasRoom(FromAgent.isUrgent(bytes[offset]))) {
+    if (priority == Priority.LIVE
+        && waiting.isEmpty()
+        && hasRoom(FromAgent.isUrgent(bytes[offset]))) {
       start(session, bytes, offset, length);
     } else if (waiting.bytes() >= WAITING_BYTES) {
       session.refuse(ToAgent.Refused.Cause.BUSY, "this node is overloaded");

@@ -5,8 +5,8 @@ import jigsaw.evidence.context.Scheduler;
 import jigsaw.evidence.context.StripeContext;
 
 /**
- * Reads a stripe's polled links and takes back its checked markers, a few at a time
- * so that urgent frames can pass.
+ * Reads a stripe's polled links and takes back its checked markers, a few at a time so that urgent
+ * frames can pass.
  */
 public final class LinkPoller {
   private final StripeContext stripe;

@@ -46,7 +46,8 @@ public final class Session {
   final String key;
 
   /** By route, what hears of its batches. */
-  final StreamEntry.@Nullable Outcome[] outcomes = new StreamEntry.Outcome[Intake.Route.values().length];
+  final StreamEntry.@Nullable Outcome[] outcomes =
+      new StreamEntry.Outcome[Intake.Route.values().length];
 
   /** The one whose pages it is fetching. */
   MissionUpdateServer.@Nullable Update update;

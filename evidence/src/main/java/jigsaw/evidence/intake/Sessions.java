@@ -1,13 +1,13 @@
 package jigsaw.evidence.intake;
 
-import java.util.EnumMap;
-import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -92,7 +92,17 @@ public final class Sessions {
     this.signatures = signatures;
     this.acknowledgements = new AckSender(stripe);
     for (Intake.Route route : Intake.Route.values()) {
-      intakes.put(route, new Intake(stripe, route, this::intakeOf, logs, replicas, replication, signatures, acknowledgements));
+      intakes.put(
+          route,
+          new Intake(
+              stripe,
+              route,
+              this::intakeOf,
+              logs,
+              replicas,
+              replication,
+              signatures,
+              acknowledgements));
     }
   }
 

@@ -1,6 +1,5 @@
 package jigsaw.net;
 
-import java.util.stream.Stream;
 import static jigsaw.net.Sockets.LOOPBACK;
 import static jigsaw.net.Sockets.next;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;

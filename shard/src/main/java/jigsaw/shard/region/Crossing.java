@@ -1,6 +1,5 @@
 package jigsaw.shard.region;
 
-import jigsaw.core.bytes.FormatChange;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
@@ -236,7 +236,8 @@ public final class Crossing {
     asked.forEach(request -> committed.hints().delegatesAnswersTo(request).forEach(shard::take));
     listGuests();
     lanes.forEach(
-        (region, lane) -> lane.update(committed, guestSquads.getOrDefault(region, List.of()), hot, crowded));
+        (region, lane) ->
+            lane.update(committed, guestSquads.getOrDefault(region, List.of()), hot, crowded));
   }
 
   private void listGuests() {

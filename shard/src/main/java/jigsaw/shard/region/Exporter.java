@@ -1,11 +1,11 @@
 package jigsaw.shard.region;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.change.MissionItem;

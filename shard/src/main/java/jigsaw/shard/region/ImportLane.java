@@ -180,7 +180,8 @@ final class ImportLane {
     ExportPosition held = committed.importedFrom(home.region);
     Set<Long> shared = committed.foldedBy(home.region);
     List<Long> hotNames = namesOf(hot, shared);
-    List<Long> crowdedNames = FormatChange.CROWDED_PLACES.isInUse() ? namesOf(crowded, shared) : List.of();
+    List<Long> crowdedNames =
+        FormatChange.CROWDED_PLACES.isInUse() ? namesOf(crowded, shared) : List.of();
     List<OutOfBoundsPiece> outOfBoundsPieces = committed.awaitedOutOfBoundsPiecesFrom(home.region);
     List<Long> visited = outOfBoundsPieces.stream().map(OutOfBoundsPiece::place).toList();
     boolean news =
@@ -188,7 +189,8 @@ final class ImportLane {
             || !toldVisited.containsAll(visited)
             || !questions.isEmpty()
             || !held.equals(told)
-            || !toldHot.containsAll(hotNames) || !toldCrowded.containsAll(crowdedNames);
+            || !toldHot.containsAll(hotNames)
+            || !toldCrowded.containsAll(crowdedNames);
     List<BorderNames.Log> outOfBoundsAgents = committed.outOfBoundsAgentsFrom(home.region);
     boolean awaits =
         !guestSquads.isEmpty() || !outOfBoundsPieces.isEmpty() || !outOfBoundsAgents.isEmpty();
@@ -204,7 +206,8 @@ final class ImportLane {
             .setHeld(Crossing.packed(held))
             .setEdition(edition())
             .setCargo(payload.finish())
-            .addAllHot(hotNames).addAllCrowded(crowdedNames);
+            .addAllHot(hotNames)
+            .addAllCrowded(crowdedNames);
     outOfBoundsPieces.forEach(outOfBoundsPiece -> receipt.addVisited(askFor(outOfBoundsPiece)));
     if (homeHasEdition != edition()) {
       receipt.getGuestsBuilder().addAllNames(guestSquads);

@@ -1,6 +1,5 @@
 package jigsaw.net.link;
 
-import java.util.List;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -17,6 +16,7 @@ import java.net.Socket;
 import java.net.SocketAddress;
 import java.security.SecureRandom;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -47,7 +47,8 @@ final class Acceptor {
   /** Takes a connection from its first frame on. */
   interface Admission {
     /**
-     * Called on the loop that made the handshake. Moves the connection on, or throws {@code MalformedException}.
+     * Called on the loop that made the handshake. Moves the connection on, or throws {@code
+     * MalformedException}.
      *
      * @param arrival counts connections in the order of their arrival
      */

@@ -1,14 +1,14 @@
 package jigsaw.net.link;
 
-import java.util.List;
-import java.util.stream.IntStream;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
 import jigsaw.net.NettyHost;

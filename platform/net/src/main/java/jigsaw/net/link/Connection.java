@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Frames over one TLS socket, used on one loop at a time. What arrives takes three steps, all in
- * the loop's {@link LinkBuffers}: the {@link SocketPipe} reads it, the {@link TlsSession} decrypts it,
- * and {@link Framing} finds the frames. What is sent takes them in reverse.
+ * the loop's {@link LinkBuffers}: the {@link SocketPipe} reads it, the {@link TlsSession} decrypts
+ * it, and {@link Framing} finds the frames. What is sent takes them in reverse.
  */
 final class Connection implements Link, SocketPipe.Reader, Framing.Sink {
   /** Senders watch {@link #queuedBytes}. One that lets it grow this far loses the connection. */

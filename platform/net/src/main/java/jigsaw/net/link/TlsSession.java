@@ -30,7 +30,10 @@ final class TlsSession {
 
   /** {@code onWriteFailure} may be called while another connection writes. */
   TlsSession(
-      SSLEngine engine, SocketPipe pipe, Runnable onHandshake, Consumer<SSLException> onWriteFailure) {
+      SSLEngine engine,
+      SocketPipe pipe,
+      Runnable onHandshake,
+      Consumer<SSLException> onWriteFailure) {
     this.engine = engine;
     this.pipe = pipe;
     this.onHandshake = onHandshake;

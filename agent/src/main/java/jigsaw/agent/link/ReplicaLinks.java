@@ -168,9 +168,13 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   /** An agent that is away from home, or may soon leave it, needs fresh word of the others. */
   private long heartbeatMs(ReplicaLink link) {
     boolean settled = active != null && active.equals(home()) && active.health() == Health.GOOD;
-    return settled && !link.equals(active)
-        ? Timings.STANDBY_HEARTBEAT_MS
-        : Timings.AGENT_HEARTBEAT_MS;
+    if (!settled || link.equals(active)) {
+      return Timings.AGENT_HEARTBEAT_MS;
+    }
+    // The estimate of the round trip rises in steps, and the choice of links waits for it.
+    return link.lastRoundTripMs() > link.detector.roundTripMs()
+        ? Timings.PROBE_INTERVAL_MS
+        : Timings.STANDBY_HEARTBEAT_MS;
   }
 
   void close() {

@@ -49,6 +49,14 @@ final class PlaceDeciderRunner {
       int i, int tasks, TaskScope scope, WindowProgress now, long keptFrom, List<Verdict> records) {
 
     PlaceDecider placeDecider = placeDeciders.toChange(i);
+    if (tasks == WorkQueue.JUDGE
+        && !placeDeciders.touched().get(i)
+        && placeDecider
+            .findings()
+            .staysUnbroken(now.before(placeDeciders.fenceWindow()).foreseen())) {
+      // Nearly every place ends here when the next window comes into view.
+      return WorkCost.FOR_A_LOOK;
+    }
     int earlier = records.size();
     placeDecider.decide(
         now.before(placeDeciders.fenceWindow()),

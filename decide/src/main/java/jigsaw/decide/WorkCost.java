@@ -8,6 +8,7 @@ import jigsaw.core.verdict.Verdict;
  * the same place. An entry says how much it does.
  */
 final class WorkCost {
+  static final int FOR_A_LOOK = 1;
   static final int FOR_A_PLACE = 4;
   private static final int FOR_AN_OPEN_RECORD = 20;
   private static final int BLOCKERS_PER_UNIT = 4;

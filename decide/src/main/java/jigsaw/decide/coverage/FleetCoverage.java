@@ -14,6 +14,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.geo.Box;
+import jigsaw.core.geo.BoxIndex;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.Coverage;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Who blocks which place, by all squads' coverage. */
 public final class FleetCoverage {
-  public static final int NO_SQUAD = -1;
+  public static final int NO_SQUAD = BoxIndex.NONE;
 
   /** Added to the saved number of squads while a review of lost windows is due. */
   private static final long LOSSES_CHANGED = 1L << 32;
@@ -64,8 +65,8 @@ public final class FleetCoverage {
   /** The squads that a snapshot has yet to encode. Keep one before it changes. */
   private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
 
-  /** By squad, or null until needed. A large fleet is mostly far from any one place. */
-  private @Nullable Box[] reaches;
+  /** By squad. A large fleet is mostly far from any one place. */
+  private BoxIndex reaches;
 
   /** A place is complete before {@code window}, in which {@code squad} blocks it, if any does. */
   public record Block(long window, int squad) {}
@@ -93,7 +94,7 @@ public final class FleetCoverage {
     }
     follow(lostHistory);
     withLosses.forEach(squad -> squad.endServingPeriodsBy(overdueToMs));
-    reaches = new Box[squads.length];
+    reaches = new BoxIndex(squads.length, squad -> squads[squad].reach(horizonMs));
     revisions = new long[squads.length];
     Arrays.fill(revisions, ++revision);
   }
@@ -115,7 +116,7 @@ public final class FleetCoverage {
   /** No window that ends after the horizon will be asked about. */
   public void advanceTo(long timeMs, long newHorizonMs) {
     if (newHorizonMs != horizonMs) {
-      Arrays.fill(reaches, null);
+      reaches.forgetAll();
     }
     nowMs = timeMs;
     horizonMs = newHorizonMs;
@@ -217,7 +218,7 @@ public final class FleetCoverage {
   public RangeSet near(List<Box> shardArea, long aheadMs) {
     RangeSet near = new RangeSet();
     for (int squad = 0; squad < squads.length; squad++) {
-      if (squads[squad].isNear(shardArea, reachOf(squad), aheadMs)) {
+      if (squads[squad].isNear(shardArea, reaches.get(squad), aheadMs)) {
         near.add(squad, squad);
       }
     }
@@ -243,18 +244,18 @@ public final class FleetCoverage {
   /** The first block in {@code [from, cap)}. The search starts at the squad likeliest to block. */
   public Block firstBlock(Rule rule, int place, long from, long cap, int likeliest) {
     int blocking = NO_SQUAD;
-    int squad = likeliest;
     Box target = targetOf(rule, place);
-    for (int tried = 0; tried < squads.length && cap > from; tried++) {
+    for (int squad = firstNear(likeliest, likeliest, target);
+        squad != NO_SQUAD && cap > from;
+        squad = nextNearAfter(squad, likeliest, target)) {
       long blocked =
-          isNear(squad, target) && squads[squad].countsAt(rule, place)
+          squads[squad].countsAt(rule, place)
               ? squads[squad].firstBlocked(rule, place, from, cap, horizonMs)
               : cap;
       if (blocked < cap) {
         cap = blocked;
         blocking = squad;
       }
-      squad = squad + 1 == squads.length ? 0 : squad + 1;
     }
     for (FoldedPlaces.Owed owed : folded.owedAt(rule, place)) {
       if (squads[owed.squad()].isHeard() && owed.windows().nextPresent(from) < cap) {
@@ -275,6 +276,20 @@ public final class FleetCoverage {
     return new Block(Math.max(from, cap), blocking);
   }
 
+  /**
+   * The first squad in reach from that one on, in a round that begins and ends at {@code start}.
+   */
+  private int firstNear(int from, int start, Box target) {
+    int found = reaches.next(from, squads.length, target);
+    return found != BoxIndex.NONE ? found : reaches.next(0, start, target);
+  }
+
+  private int nextNearAfter(int squad, int start, Box target) {
+    return squad >= start
+        ? firstNear(squad + 1, start, target)
+        : reaches.next(squad + 1, start, target);
+  }
+
   private List<OutOfBoundsPiece> outOfBoundsPiecesTo(Rule rule, int place) {
     long key = HotPlaces.key(rule.index(), place);
     return folded.awaitedOutOfBoundsPieces(outOfBoundsPiece -> outOfBoundsPiece.place() == key);
@@ -285,8 +300,10 @@ public final class FleetCoverage {
     List<Missing> missing = new ArrayList<>();
     Box target = targetOf(rule, place);
     long endMs = mission.endOf(window);
-    for (int squad = 0; squad < squads.length; squad++) {
-      if (isNear(squad, target) && squads[squad].countsAt(rule, place)) {
+    for (int squad = reaches.next(0, squads.length, target);
+        squad != NO_SQUAD;
+        squad = reaches.next(squad + 1, squads.length, target)) {
+      if (squads[squad].countsAt(rule, place)) {
         for (Coverage agent : squads[squad].blockers(rule, place, window, horizonMs)) {
           missing.addAll(agent.missingThrough(endMs));
         }
@@ -323,28 +340,15 @@ public final class FleetCoverage {
   }
 
   /** What a squad must reach to block the place. Any squad may owe an added place its past. */
-  static Box targetOf(Rule rule, int place) {
+  private static Box targetOf(Rule rule, int place) {
     return rule.spec().scope() == RuleSpec.Scope.FLEET || rule.span(place).changeNumber() > 0
         ? Box.EVERYWHERE
         : rule.places().shape(place).box();
   }
 
-  boolean isNear(int squad, Box target) {
-    return reachOf(squad).intersects(target);
-  }
-
-  private Box reachOf(int squad) {
-    Box reach = reaches[squad];
-    if (reach == null) {
-      reach = squads[squad].reach(horizonMs);
-      reaches[squad] = reach;
-    }
-    return reach;
-  }
-
   private void noteChange(int squad) {
     changed.set(squad);
-    reaches[squad] = null;
+    reaches.forget(squad);
     revisions[squad] = ++revision;
   }
 
@@ -443,7 +447,7 @@ public final class FleetCoverage {
     int squad = roster.squadOf(agent);
     unsaved.keep(squad);
     squads[squad].endStolenOff(agent);
-    reaches[squad] = null;
+    reaches.forget(squad);
     revisions[squad] = ++revision;
   }
 
@@ -491,7 +495,7 @@ public final class FleetCoverage {
       throw new MalformedException("the shard's state has other squads than the mission");
     }
     Arrays.stream(squads).forEach(squad -> squad.restore(in));
-    Arrays.fill(reaches, null);
+    reaches.forgetAll();
     changed.clear();
   }
 }

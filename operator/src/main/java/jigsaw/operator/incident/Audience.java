@@ -1,11 +1,14 @@
 package jigsaw.operator.incident;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import jigsaw.core.region.Heirs;
 import jigsaw.core.region.RosterRegion;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
@@ -19,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Audience {
   private final EmitterRegions emitters = new EmitterRegions();
+
+  /** By {@link HotPlaces#key}, the regions that own the place or have inherited it. */
+  private final Map<Long, List<String>> ofPlaces = new HashMap<>();
+
   private @Nullable Mission known;
   private @Nullable Owners owners;
   private @Nullable Heirs heirs;
@@ -28,6 +35,7 @@ final class Audience {
   List<String> of(Mission mission, Verdict record) {
     if (owners == null || heirs == null || mission != known) {
       known = mission;
+      ofPlaces.clear();
       heirs = new Heirs(mission);
       // By the first rows, so that it makes no difference when a node reads the record.
       List<AgentSpec> first =
@@ -38,16 +46,28 @@ final class Audience {
           new Owners(
               mission.withContent(first, mission.areas(), mission.rules(), mission.history()));
     }
+    long key = HotPlaces.key(record.rule(), record.place());
+    List<String> own = ofPlaces.get(key);
+    if (own == null) {
+      own = ownersAndHeirs(owners.of(record.rule(), record.place()), heirs);
+      ofPlaces.put(key, own);
+    }
+    if (record.answer() != Answer.VIOLATION) {
+      return own;
+    }
+    Set<String> all = new TreeSet<>(own);
+    all.addAll(emitters.of(mission, record));
+    if (mission.homes().isSlice()) {
+      all.add(mission.homeOfPlace(record.rule(), record.place()));
+    }
+    return List.copyOf(all);
+  }
+
+  private static List<String> ownersAndHeirs(Set<RosterRegion> owners, Heirs heirs) {
     Set<String> all = new TreeSet<>();
-    for (RosterRegion owner : owners.of(record.rule(), record.place())) {
+    for (RosterRegion owner : owners) {
       all.add(owner.name());
       heirs.of(owner).forEach(heir -> all.add(heir.name()));
-    }
-    if (record.answer() == Answer.VIOLATION) {
-      all.addAll(emitters.of(mission, record));
-      if (mission.homes().isSlice()) {
-        all.add(mission.homeOfPlace(record.rule(), record.place()));
-      }
     }
     return List.copyOf(all);
   }

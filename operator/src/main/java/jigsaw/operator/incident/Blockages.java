@@ -1,17 +1,21 @@
 package jigsaw.operator.incident;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.schema.incident.SavedBook;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,15 @@ final class Blockages {
       this(incident.place(), incident.shard());
     }
   }
+
+  /** What the Unknowns of some windows have added to a squad's open incident. */
+  private record Added(long fromMs, long toMs, Set<Missing> missing) {}
+
+  /**
+   * A jammed agent blocks thousands of places in the same words. Only the first of them changes the
+   * incident, and this tells the others from it. It is not saved, since adding again does no harm.
+   */
+  private final Map<Party, Added> added = new HashMap<>();
 
   /** By place, then by squad. */
   private final Map<Long, Map<Party, Wait>> waits = new HashMap<>();
@@ -58,13 +71,39 @@ final class Blockages {
             });
   }
 
-  /** Takes an Unknown at risk, and the incident that it would open for one squad. */
-  void waitFor(Incident fresh, Verdict unknown, long firstEndMs) {
-    Party squad = new Party(fresh);
+  /**
+   * Takes an Unknown at risk that lacks this much of one squad.
+   *
+   * @param audience the regions that hear of its place
+   * @param incident gives the incident that it would open for the squad
+   */
+  void waitFor(
+      String name,
+      int shard,
+      Verdict unknown,
+      List<Missing> missing,
+      long firstEndMs,
+      List<String> audience,
+      Supplier<Incident> incident) {
+    Party squad = new Party(name, shard);
     Map<Party, Wait> bySquad = waits.computeIfAbsent(keyOf(unknown), _ -> new LinkedHashMap<>());
     Wait held = bySquad.get(squad);
     bySquad.put(squad, new Wait(held == null ? firstEndMs : held.firstEndMs(), unknown.toMs()));
-    placesWaiting.merge(squad, held == null ? 1 : 0, Integer::sum);
+    if (held == null) {
+      placesWaiting.merge(squad, 1, Integer::sum);
+    }
+    Added known = added.get(squad);
+    if (known == null || known.fromMs != unknown.fromMs() || known.toMs != unknown.toMs()) {
+      known = new Added(unknown.fromMs(), unknown.toMs(), new HashSet<>());
+      added.put(squad, known);
+    }
+    if (known.missing.addAll(missing)
+        || !Objects.requireNonNull(open.get(squad)).possibleRegions().containsAll(audience)) {
+      include(squad, incident.get());
+    }
+  }
+
+  private void include(Party squad, Incident fresh) {
     // Those awaited in the latest window come first, and only they are shown until it ends.
     open.merge(
         squad,
@@ -138,6 +177,7 @@ final class Blockages {
       Mission mission, @Nullable Verdict record, long nowMs, Consumer<Incident> ended) {
     if (record == null || !isEndedBy(mission)) {
       endedBy = mission;
+      added.clear();
       List.copyOf(waits.keySet()).forEach(place -> endOutOfForce(mission, place, nowMs, ended));
     } else if (hasWaitsAt(record)) {
       endOutOfForce(mission, keyOf(record), nowMs, ended);
@@ -180,13 +220,17 @@ final class Blockages {
   }
 
   private void noteWait(Party squad, Wait wait, long nowMs) {
-    open.computeIfPresent(squad, (_, incident) -> incident.having(nowMs - wait.firstEndMs()));
+    long waitedMs = nowMs - wait.firstEndMs();
+    open.computeIfPresent(
+        squad,
+        (_, incident) -> waitedMs > incident.waitedMs() ? incident.having(waitedMs) : incident);
   }
 
   private void release(
       Map<Party, Wait> bySquad, Party squad, long nowMs, Consumer<Incident> ended) {
     bySquad.remove(squad);
     if (placesWaiting.merge(squad, -1, Integer::sum) == 0) {
+      added.remove(squad);
       ended.accept(Objects.requireNonNull(open.remove(squad)).resolvedAt(nowMs));
     }
   }

@@ -1,16 +1,15 @@
 package jigsaw.operator.incident;
 
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import jigsaw.core.geo.Box;
-import jigsaw.core.rule.Reach;
+import jigsaw.core.geo.BoxIndex;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +18,13 @@ import org.jspecify.annotations.Nullable;
  * it, so these are the regions of all agents whose roster rows let them add to it.
  */
 final class EmitterRegions {
-  /** A place, once so many changes of the mission have come into force. */
-  private record Terms(int rule, int place, long changes) {}
+  /**
+   * The agents' limits once so many changes of the mission have come into force, and where each can
+   * have been by the horizon.
+   */
+  private record Reaches(long changes, long horizonMs, AgentSpec[] limits, BoxIndex boxes) {}
 
-  /** By region, the earliest time at which one of its agents can have been there. */
-  private final Map<Terms, Map<String, Long>> reachedMs = new HashMap<>();
-
+  private @Nullable Reaches reaches;
   private @Nullable Rulebook rulebook;
 
   /** Empty for a rule whose records name everybody who takes part. */
@@ -32,47 +32,50 @@ final class EmitterRegions {
   List<String> of(Mission mission, Verdict violation) {
     if (rulebook == null || rulebook.mission() != mission) {
       rulebook = new Rulebook(mission);
-      reachedMs.clear();
+      reaches = null;
     }
     Rulebook book = rulebook;
     if (book.rules().get(violation.rule()).summary().unnamedMs() == 0) {
       return List.of();
     }
-    long toMs = violation.toMs();
-    long changes = mission.history().changesFromMs().stream().filter(ms -> ms < toMs).count();
-    return reachedMs
-        .computeIfAbsent(
-            new Terms(violation.rule(), violation.place(), changes), _ -> reached(book, violation))
-        .entrySet()
-        .stream()
-        .filter(region -> region.getValue() <= toMs)
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
-  private static Map<String, Long> reached(Rulebook book, Verdict violation) {
-    Mission mission = book.mission();
-    Rule rule = book.rules().get(violation.rule());
     long lastMs = violation.toMs() - 1;
+    Rule rule = book.rules().get(violation.rule());
     Box target = rule.places().shape(violation.place()).box();
-    Map<String, Long> earliest = new TreeMap<>();
-    for (int agent = 0; agent < mission.agents().size(); agent++) {
-      RosterHistory rows = mission.rosterHistory(agent);
-      AgentSpec limits = rows.loosestDuring(0, lastMs);
-      String region = rows.at(lastMs).region();
-      long bestMs = earliest.getOrDefault(region, Reach.NEVER);
-      // Distances to an outline are costly, and few agents are nearer than all before them.
-      if (mission.joinsMs(agent) <= lastMs
+    Reaches all = reachesBy(book, violation.toMs());
+    int count = all.limits.length;
+    Set<String> regions = new TreeSet<>();
+    for (int agent = all.boxes.next(0, count, target);
+        agent != BoxIndex.NONE;
+        agent = all.boxes.next(agent + 1, count, target)) {
+      AgentSpec limits = all.limits[agent];
+      String region = mission.rosterHistory(agent).at(lastMs).region();
+      // Distances to an outline are costly, so each region is settled by its first agent in reach.
+      if (!regions.contains(region)
+          && mission.joinsMs(agent) <= lastMs
           && rule.concerns(limits)
-          && bestMs > mission.startsMs()
-          && (bestMs == Reach.NEVER
-              || book.reach().box(limits, limits.start(), bestMs).intersects(target))) {
-        long atMs =
-            book.reach()
-                .earliestMs(limits, limits.start(), rule, violation.place(), Mission.NO_END);
-        earliest.merge(region, atMs, Math::min);
+          && book.reach()
+                  .earliestMs(limits, limits.start(), rule, violation.place(), violation.toMs())
+              <= violation.toMs()) {
+        regions.add(region);
       }
     }
-    return earliest;
+    return List.copyOf(regions);
+  }
+
+  private Reaches reachesBy(Rulebook book, long toMs) {
+    Mission mission = book.mission();
+    long changes = mission.history().changesFromMs().stream().filter(ms -> ms < toMs).count();
+    if (reaches == null || reaches.changes != changes || reaches.horizonMs < toMs) {
+      // The horizon doubles, so the boxes are seldom made again and never much too wide.
+      long horizonMs = toMs + Math.max(0, toMs - mission.startsMs());
+      AgentSpec[] limits = new AgentSpec[mission.agents().size()];
+      Arrays.setAll(limits, agent -> mission.rosterHistory(agent).loosestDuring(0, toMs - 1));
+      BoxIndex boxes =
+          new BoxIndex(
+              limits.length,
+              agent -> book.reach().box(limits[agent], limits[agent].start(), horizonMs));
+      reaches = new Reaches(changes, horizonMs, limits, boxes);
+    }
+    return reaches;
   }
 }

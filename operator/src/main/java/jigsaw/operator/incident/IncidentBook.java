@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -108,8 +109,7 @@ public final class IncidentBook {
       closeCalls.cleared(List.of(rule, place), record, decidedMs);
     } else if (record.atRisk() || record.answer() == Answer.CLEAR) {
       acceptRisk(mission, names, shard, record, decidedMs);
-      List<Missing> close =
-          record.missing().stream().filter(one -> one.cause() == Missing.Cause.TOO_CLOSE).toList();
+      List<Missing> close = withCause(Missing.Cause.TOO_CLOSE, record);
       if (record.settled()
           && !close.isEmpty()
           && !breaches.isPartOfOne(fresh.apply(Incident.Kind.BREACH))) {
@@ -129,8 +129,7 @@ public final class IncidentBook {
   private void followParked(Mission mission, Names names, Verdict record, long decidedMs) {
     String rule = names.rule(record.rule());
     String place = names.place(record.rule(), record.place());
-    List<Missing> awaited =
-        record.missing().stream().filter(one -> one.cause() == Missing.Cause.PARKED).toList();
+    List<Missing> awaited = withCause(Missing.Cause.PARKED, record);
     if (!awaited.isEmpty()) {
       Incident fresh =
           ofGaps(Incident.Kind.PARKED, rule, place, mission, names, record, awaited, decidedMs);
@@ -141,6 +140,16 @@ public final class IncidentBook {
         || record.awaits() == Awaited.NOTHING) {
       parked.decided(rule, place, record, decidedMs);
     }
+  }
+
+  /** It is asked of every record, and nearly all have none. */
+  private static List<Missing> withCause(Missing.Cause cause, Verdict record) {
+    for (Missing one : record.missing()) {
+      if (one.cause() == cause) {
+        return record.missing().stream().filter(each -> each.cause() == cause).toList();
+      }
+    }
+    return List.of();
   }
 
   /** A Clear that was marked stays so, and its incident is left for a person to end. */
@@ -280,34 +289,41 @@ public final class IncidentBook {
             .add(missing);
       }
     }
+    Incident.Kind kind = unknown.settled() ? Incident.Kind.LOST : Incident.Kind.BLOCKED;
+    List<String> regions = audience.of(mission, unknown);
     bySquad.forEach(
         (squad, missing) -> {
-          Incident.Kind kind = unknown.settled() ? Incident.Kind.LOST : Incident.Kind.BLOCKED;
-          Incident fresh =
-              ofGaps(kind, "", squad, mission, names, unknown, missing, decidedMs).foundBy(shard);
+          Supplier<Incident> fresh =
+              () ->
+                  ofGaps(kind, "", squad, mission, names, unknown, missing, decidedMs)
+                      .foundBy(shard);
           if (unknown.settled()) {
-            // A doubt goes on from window to window, but each Clear that it marks is news.
-            String clears =
-                names.rule(unknown.rule()) + "/" + names.place(unknown.rule(), unknown.place());
-            Covered marked =
-                unknown.answer() == Answer.CLEAR ? Covered.of(clears, unknown) : Covered.NOTHING;
-            join(
-                fresh.covering(marked, fresh.possibleRegions()),
-                SquadIncidents.LOST_GAP_MS,
-                clockOf(mission));
-            if (unknown.answer() == Answer.UNKNOWN) {
-              missing.forEach(
-                  one ->
-                      losses.add(
-                          unknown,
-                          shard,
-                          squad,
-                          new LostWindows.Loss(names.agent(one.agent()), one.cause())));
-            }
+            acceptLoss(fresh.get(), mission, names, unknown, missing);
           } else {
-            blockages.waitFor(fresh, unknown, unknown.fromMs() + mission.windowMs());
+            long firstEndMs = unknown.fromMs() + mission.windowMs();
+            blockages.waitFor(squad, shard, unknown, missing, firstEndMs, regions, fresh);
           }
         });
+  }
+
+  private void acceptLoss(
+      Incident fresh, Mission mission, Names names, Verdict record, List<Missing> missing) {
+    // A doubt goes on from window to window, but each Clear that it marks is news.
+    String clears = names.rule(record.rule()) + "/" + names.place(record.rule(), record.place());
+    Covered marked = record.answer() == Answer.CLEAR ? Covered.of(clears, record) : Covered.NOTHING;
+    join(
+        fresh.covering(marked, fresh.possibleRegions()),
+        SquadIncidents.LOST_GAP_MS,
+        clockOf(mission));
+    if (record.answer() == Answer.UNKNOWN) {
+      for (Missing one : missing) {
+        losses.add(
+            record,
+            fresh.shard(),
+            fresh.place(),
+            new LostWindows.Loss(names.agent(one.agent()), one.cause()));
+      }
+    }
   }
 
   private Incident ofGaps(

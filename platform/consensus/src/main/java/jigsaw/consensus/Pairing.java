@@ -130,9 +130,24 @@ final class Pairing {
   void tick(RaftMembers nowMembers) {
     members = nowMembers;
     beats++;
+    boolean round = beats % beatsPerCall == 0;
+    if (round || !isAllWell()) {
+      reconsider();
+      call(round);
+    }
+  }
 
-    reconsider();
-    call(beats % beatsPerCall == 0);
+  /** Whether three or more members answer in time and nothing is promised, as nearly always. */
+  private boolean isAllWell() {
+    if (owedCount > 0 || members.all().size() < 3) {
+      return false;
+    }
+    for (int node : members.all()) {
+      if (node != channel.self() && (isLate(other(node)) || isSilent(other(node)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Promises a lone partner, and asks a promise back as soon as anybody else answers. */

@@ -9,6 +9,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.SnapshotEntry;
@@ -38,6 +39,7 @@ import jigsaw.core.probe.RareBranch;
 import jigsaw.host.Loop;
 import jigsaw.host.Slices;
 import jigsaw.wire.GroupSettings;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,6 +95,16 @@ final class RaftMember {
   private final IntPredicate revoked;
   private final Runnable afterStep;
   private final int entriesPerSnapshot;
+
+  /** The members in force as plain numbers, which each heartbeat needs. */
+  private record Roll(
+      RaftGroupMembersState of,
+      RaftMembers members,
+      List<Integer> others,
+      List<Integer> otherVoters,
+      List<Integer> voters) {}
+
+  private @Nullable Roll roll;
   private long appliedIndex;
   private int proposals;
   private long proposedBytes;
@@ -243,13 +255,10 @@ final class RaftMember {
   void tick(TargetMembers wanted) {
     clock.advance();
     parts.keepAlive.ticked(
-        Endpoint.nodesOf(node.state().remoteMembers()),
-        leader(),
-        parts.store.isSyncing(),
-        parts.store.syncedWrites());
+        roll().others, leader(), parts.store.isSyncing(), parts.store.syncedWrites());
     reads.tick();
-    parts.pairing.tick(RaftMembers.of(node.state().effectiveGroupMembers()));
-    List<Integer> voters = Endpoint.nodesOf(node.state().remoteVotingMembers());
+    parts.pairing.tick(roll().members);
+    List<Integer> voters = roll().otherVoters;
     queues.tick(leader());
     if (parts.echoes.isOutpacedBy(voters)) {
       // Its heartbeats keep coming, however late, so the others would never call an election.
@@ -271,6 +280,21 @@ final class RaftMember {
       moveTowards(wanted);
     }
     tellLeader();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // MicroRaft replaces the object at each change.
+  private Roll roll() {
+    RaftState state = node.state();
+    if (roll == null || roll.of != state.effectiveGroupMembers()) {
+      roll =
+          new Roll(
+              state.effectiveGroupMembers(),
+              RaftMembers.of(state.effectiveGroupMembers()),
+              Endpoint.nodesOf(state.remoteMembers()),
+              Endpoint.nodesOf(state.remoteVotingMembers()),
+              Endpoint.nodesOf(state.votingMembers()));
+    }
+    return roll;
   }
 
   private boolean isSettled(TargetMembers wanted) {
@@ -357,9 +381,7 @@ final class RaftMember {
   GroupStatus status(String group) {
     List<Integer> awaited = leader() == Leader.NONE ? parts.pairing.awaited() : List.of();
     boolean removed = leader() == Leader.NONE && parts.pairing.isRemoved();
-    List<Integer> voters =
-        Endpoint.nodesOf(
-            removed ? node.state().remoteVotingMembers() : node.state().votingMembers());
+    List<Integer> voters = removed ? roll().otherVoters : roll().voters;
     return new GroupStatus(
         group,
         serving(),

@@ -87,6 +87,7 @@ final class FeedPublisher {
 
   /** Sends what is new. A subscriber that needs more than a page asks for the rest. */
   void publish() {
+    freshness.onEntry(state.timeMs());
     long records = state.tail().end();
     if (records != publishedRecords) {
       publishedRecords = records;

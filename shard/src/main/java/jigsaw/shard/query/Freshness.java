@@ -23,6 +23,17 @@ final class Freshness {
     return ageNanos() < STALE_AFTER_NANOS;
   }
 
+  /**
+   * Takes the time of an entry that has just been applied. One that was made a moment ago shows as
+   * much as a read would, so a busy shard needs none.
+   */
+  void onEntry(long timeMs) {
+    long ageMs = Math.abs(group.loop().wallMs() - timeMs);
+    if (ageMs < Math.min(ageNanos(), RENEW_AFTER_NANOS) / 1_000_000) {
+      confirmedAtNanos = group.loop().monotonicNanos() - ageMs * 1_000_000;
+    }
+  }
+
   /** All readers share one linearizable read. */
   void renew() {
     if (!renewing && ageNanos() >= RENEW_AFTER_NANOS) {

@@ -385,9 +385,9 @@ public final class Decider {
     return decide(nowMs, 0, TaskScope.ALL);
   }
 
-  /** Whether Clears, Unknowns or the next window's proofs would wait after so much work. */
-  public boolean hasTasksBeyond(long workUnits, TaskScope scope) {
-    return workQueue.hasMoreThan(workUnits / WorkCost.FOR_A_PLACE, heldFrom(scope));
+  /** Whether Clears, Unknowns or the next window's proofs wait. */
+  public boolean hasTasks(TaskScope scope) {
+    return workQueue.hasDue(heldFrom(scope));
   }
 
   /** Whether the next routine work may show a Violation, and not only Clears and Unknowns. */
@@ -405,7 +405,7 @@ public final class Decider {
   }
 
   private long heldFrom(TaskScope scope) {
-    return scope.settlesLatest() ? Long.MAX_VALUE : now.ended() - 1;
+    return scope.settlesLatest() ? WorkQueue.NOT_HELD : now.ended() - 1;
   }
 
   private List<Verdict> decide(long nowMs, long workUnits, TaskScope scope) {
@@ -619,6 +619,11 @@ public final class Decider {
   /** When the time next gives {@link #decide} work, or {@link Long#MAX_VALUE}. */
   public long nextDueMs() {
     return Math.min(now.nextChangeMs(mission), announceTimer.dueMs());
+  }
+
+  /** The most that the agent has ever been sealed through. */
+  public long sealedThroughMs(int agent) {
+    return coverage.sealed(agent).throughMs();
   }
 
   public DeciderView view() {

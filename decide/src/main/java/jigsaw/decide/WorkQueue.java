@@ -20,8 +20,23 @@ final class WorkQueue {
   /** Give the Unknowns that are due, and forget what is finished. */
   static final int ANNOUNCE = 4;
 
-  private final byte[] tasks;
+  static final long NOT_HELD = Long.MAX_VALUE;
+
+  /** Tasks are kept as sets, so that a window's edge gives them to all places in a few steps. */
+  private final BitSet unsettled = new BitSet();
+
+  private final BitSet unannounced = new BitSet();
+
+  /** Those with any task. */
   private final BitSet pending = new BitSet();
+
+  /** Those of them that are not held from {@link #heldWindow} on. See {@link #next}. */
+  private final BitSet unheld = new BitSet();
+
+  private long heldWindow = NOT_HELD;
+
+  /** Those that no squad blocks. */
+  private final BitSet unblocked = new BitSet();
 
   /** Those with a Violation that has not settled. Its breach may carry on into the next window. */
   private final BitSet broken = new BitSet();
@@ -38,7 +53,7 @@ final class WorkQueue {
   private int turn;
 
   WorkQueue(int placeDeciders, int squads) {
-    tasks = new byte[placeDeciders];
+    unblocked.set(0, placeDeciders);
     settledTo = new long[placeDeciders];
     blockingSquads = new int[placeDeciders];
     Arrays.fill(blockingSquads, FleetCoverage.NO_SQUAD);
@@ -52,7 +67,7 @@ final class WorkQueue {
   WorkQueue renumbered(int[] former, int squads) {
     WorkQueue next = new WorkQueue(former.length, squads);
     for (int number = 0; number < former.length; number++) {
-      next.add(number, former[number] == PlaceDeciders.NOT_OWNED ? 0 : tasks[former[number]]);
+      next.add(number, former[number] == PlaceDeciders.NOT_OWNED ? 0 : tasksOf(former[number]));
     }
     next.turn = turn;
     return next;
@@ -60,15 +75,32 @@ final class WorkQueue {
 
   /** A copy of each place decider's tasks. */
   byte[] tasks() {
-    return tasks.clone();
+    byte[] tasks = new byte[settledTo.length];
+    pending.stream().forEach(placeDecider -> tasks[placeDecider] = (byte) tasksOf(placeDecider));
+    return tasks;
+  }
+
+  private int tasksOf(int placeDecider) {
+    return (unjudged.get(placeDecider) ? JUDGE : 0)
+        | (unsettled.get(placeDecider) ? SETTLE : 0)
+        | (unannounced.get(placeDecider) ? ANNOUNCE : 0);
   }
 
   void add(int placeDecider, int more) {
-    tasks[placeDecider] |= (byte) more;
-    pending.set(placeDecider, tasks[placeDecider] != 0);
-    boolean judges = (tasks[placeDecider] & JUDGE) != 0;
+    set(placeDecider, tasksOf(placeDecider) | more);
+  }
+
+  private void set(int placeDecider, int tasks) {
+    boolean judges = (tasks & JUDGE) != 0;
     unjudged.set(placeDecider, judges);
+    unsettled.set(placeDecider, (tasks & SETTLE) != 0);
+    unannounced.set(placeDecider, (tasks & ANNOUNCE) != 0);
+    pending.set(placeDecider, tasks != 0);
     pressing.set(placeDecider, judges && broken.get(placeDecider));
+    if (heldWindow != NOT_HELD) {
+      unheld.set(
+          placeDecider, tasks != 0 && (tasks != SETTLE || settledTo[placeDecider] < heldWindow));
+    }
   }
 
   void setBroken(int placeDecider, boolean isBroken) {
@@ -77,18 +109,30 @@ final class WorkQueue {
   }
 
   void addToAll(int more) {
-    for (int placeDecider = 0; placeDecider < tasks.length; placeDecider++) {
-      add(placeDecider, more);
+    BitSet all = new BitSet();
+    all.set(0, settledTo.length);
+    addTo(all, more);
+  }
+
+  private void addTo(BitSet placeDeciders, int more) {
+    if ((more & JUDGE) != 0) {
+      unjudged.or(placeDeciders);
+      pressing.or(broken);
+      pressing.and(unjudged);
     }
+    if ((more & SETTLE) != 0) {
+      unsettled.or(placeDeciders);
+    }
+    if ((more & ANNOUNCE) != 0) {
+      unannounced.or(placeDeciders);
+    }
+    pending.or(placeDeciders);
+    heldWindow = NOT_HELD;
   }
 
   /** A window has ended. That does nothing for those that are blocked in an earlier one. */
   void windowEnded() {
-    for (int placeDecider = 0; placeDecider < tasks.length; placeDecider++) {
-      if (blockingSquads[placeDecider] == FleetCoverage.NO_SQUAD) {
-        add(placeDecider, SETTLE);
-      }
-    }
+    addTo(unblocked, SETTLE);
   }
 
   void coverageChanged(int squad) {
@@ -106,6 +150,8 @@ final class WorkQueue {
       blockedBySquad[blockingSquads[placeDecider]].clear(placeDecider);
     }
     blockingSquads[placeDecider] = squad;
+    unblocked.set(placeDecider, squad == FleetCoverage.NO_SQUAD);
+    add(placeDecider, 0);
     if (squad != FleetCoverage.NO_SQUAD) {
       blockedBySquad[squad].set(placeDecider);
     }
@@ -124,8 +170,9 @@ final class WorkQueue {
       int later = unjudged.nextSetBit(turn);
       return later >= 0 ? later : unjudged.nextSetBit(0);
     }
-    int placeDecider = firstDue(turn, heldFrom);
-    placeDecider = placeDecider >= 0 ? placeDecider : firstDue(0, heldFrom);
+    BitSet due = due(heldFrom);
+    int placeDecider = due.nextSetBit(turn);
+    placeDecider = placeDecider >= 0 ? placeDecider : due.nextSetBit(0);
     turn = placeDecider >= 0 ? placeDecider : turn;
     return placeDecider;
   }
@@ -134,23 +181,27 @@ final class WorkQueue {
     return !unjudged.isEmpty();
   }
 
-  /** Whether more than so many would have their turn. */
-  boolean hasMoreThan(long count, long heldFrom) {
-    int placeDecider = firstDue(0, heldFrom);
-    for (long left = count; left > 0 && placeDecider >= 0; left--) {
-      placeDecider = firstDue(placeDecider + 1, heldFrom);
-    }
-    return placeDecider >= 0;
+  /** Whether any would have its turn. */
+  boolean hasDue(long heldFrom) {
+    return !due(heldFrom).isEmpty();
   }
 
-  private int firstDue(int from, long heldFrom) {
-    int placeDecider = pending.nextSetBit(from);
-    while (placeDecider >= 0
-        && tasks[placeDecider] == SETTLE
-        && settledTo[placeDecider] >= heldFrom) {
-      placeDecider = pending.nextSetBit(placeDecider + 1);
+  private BitSet due(long heldFrom) {
+    if (heldFrom == NOT_HELD) {
+      return pending;
     }
-    return placeDecider;
+    if (heldFrom != heldWindow) {
+      heldWindow = heldFrom;
+      unheld.clear();
+      unheld.or(unjudged);
+      unheld.or(unannounced);
+      for (int i = unsettled.nextSetBit(0); i >= 0; i = unsettled.nextSetBit(i + 1)) {
+        if (settledTo[i] < heldFrom) {
+          unheld.set(i);
+        }
+      }
+    }
+    return unheld;
   }
 
   /**
@@ -158,14 +209,12 @@ final class WorkQueue {
    * its Unknowns cannot keep the others from judging.
    */
   int take(int placeDecider) {
-    if (unjudged.get(placeDecider)) {
-      tasks[placeDecider] &= (byte) ~JUDGE;
-      add(placeDecider, 0);
+    int taken = tasksOf(placeDecider);
+    if ((taken & JUDGE) != 0) {
+      set(placeDecider, taken & ~JUDGE);
       return JUDGE;
     }
-    int taken = tasks[placeDecider];
-    tasks[placeDecider] = 0;
-    pending.clear(placeDecider);
+    set(placeDecider, 0);
     if (placeDecider == turn) {
       turn++;
     }

@@ -307,11 +307,9 @@ public final class ShardMember implements StateMachine {
     StoredDecision stored = head.hasDecisions() ? Decision.parse(entry) : null;
     if (stored != null && stored.hasBatch()) {
       if (head.follow(stored)) {
-        queries.onEntry();
         stateLoop.append(entry);
       }
       applied.run();
-      yieldIfDiskIsSlow();
     } else {
       stateLoop.execute(() -> applyToStateFirst(entry, applied));
     }
@@ -325,7 +323,7 @@ public final class ShardMember implements StateMachine {
         .execute(
             () -> {
               head.follow(next, gained);
-              queries.onEntry();
+              queries.afterEntries();
               applied.run();
             });
   }
@@ -340,7 +338,9 @@ public final class ShardMember implements StateMachine {
     return stateLoop.takeWorkNanos();
   }
 
-  private void yieldIfDiskIsSlow() {
+  @Override
+  public void afterEntries() {
+    queries.afterEntries();
     if (leadership != null && writeDelay.shouldHandOver(group.loop().monotonicNanos())) {
       RareBranch.LEADER_YIELDS_TO_SLOW_LEDGER.reached();
       LOG.warn("the disk is slow to write the ledger; offering the lead to another member");

@@ -204,6 +204,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
       delivering = true;
       applySlice(all);
       delivering = false;
+      machine.afterEntries();
     }
     tellProposers();
   }

@@ -24,6 +24,9 @@ public interface StateMachine {
     applied.run();
   }
 
+  /** Ends a run of entries that were committed together, before their proposers are told. */
+  default void afterEntries() {}
+
   /**
    * The bytes of the applied entries on which another thread of the machine has work left. A member
    * that is far behind in this way stands for no election, and in the end takes no more entries.

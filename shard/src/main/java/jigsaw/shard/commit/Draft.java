@@ -114,7 +114,7 @@ final class Draft {
     List<Verdict> records = decider.doTasks(entry);
     add(records);
     long tookNanos = nanos.getAsLong() - startNanos;
-    if (decider.decider().hasTasksBeyond(0, entry.scope())) {
+    if (decider.decider().hasTasks(entry.scope())) {
       pace.measured(entry.workUnits(), tookNanos);
     }
     if (records.stream().anyMatch(one -> one.answer() == Answer.UNKNOWN && !one.settled())) {

@@ -24,19 +24,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One term as a shard's leader: turns reports, event responses and the time into log entries. What
- * would show a Violation gets a small entry of its own at once. All else goes in short slices, two
- * at a time, so that an urgent entry finds little ahead of it on any member.
+ * would show a Violation gets a small entry of its own at once. All else is decided in short
+ * slices, between which the loop reads its sockets. The slices of a <i>round</i> are sent together,
+ * and share a sync.
  */
 public final class Leadership {
   /** Enough that an urgent entry waits for no earlier commit, even between distant nodes. */
-  private static final int MAX_ENTRIES_IN_FLIGHT = 32;
+  private static final int MAX_URGENT_IN_FLIGHT = 32;
+
+  /** A round ends when nothing more is due, or at these. */
+  private static final int ROUND_SLICES = 16;
+
+  private static final long ROUND_NANOS = 8_000_000;
 
   private static final long MAX_SLEEP_MS = 100;
-  private static final long POLL_MICROS = 200;
+  private static final long NO_ROOM_MS = 10;
+  private static final long POLL_MICROS = 100;
 
   /**
-   * Deciding a slice holds the loop, so it gives an urgent entry this long to be sent and
-   * committed.
+   * Deciding a slice holds the loop, so each round gives an urgent entry this long to be committed.
    */
   private static final long RIGHT_OF_WAY_MS = 4;
 
@@ -69,7 +75,10 @@ public final class Leadership {
   /** The history that the next entry begins. */
   private long exportHistory = Entry.SAME_HISTORY;
 
-  private int entriesInFlight;
+  private int roundSlices;
+  private long roundNanos;
+  private boolean upkeepIsDue;
+  private boolean sliceIsScheduled;
   private long proposedTimeMs;
   private int urgentInFlight;
   private long yieldedMs = NOT_YIELDING;
@@ -146,6 +155,7 @@ public final class Leadership {
 
   public void end() {
     ended = true;
+    proposer.send();
     archiveReads.end();
   }
 
@@ -259,15 +269,21 @@ public final class Leadership {
       return;
     }
     lookahead.weigh(nowMs, notices::heat, eventRequester::askEarly);
-    while (entriesInFlight < MAX_ENTRIES_IN_FLIGHT
+    if (urgentInFlight < MAX_URGENT_IN_FLIGHT
         && (lookahead.hasUrgent()
             || !eventRequester.urgent.isEmpty()
             || timeIsDue(nowMs)
             || beatIsDue())) {
       proposeUrgent(nowMs);
+      // The entry leaves in a task of its own, and all else comes after that.
+      considerSoon();
+      return;
+    }
+    if (upkeepIsDue) {
+      keepUp(nowMs);
     }
     notices.sendNews();
-    if (crossing != null && clock.isAgreed()) {
+    if (crossing != null && clock.isAgreed() && roundSlices == 0) {
       crossing.update();
     }
     if (archiveReads.hasParts() || eventRequester.hasLateProofs(nowMs)) {
@@ -275,19 +291,57 @@ public final class Leadership {
     } else if (!eventRequester.routine.isEmpty()) {
       routine.expectInput(nowMs);
     }
-    long sliceMs = routine.dueMs(nowMs);
-    if (nowMs >= sliceMs
-        && urgentInFlight > 0
-        && nowMs < yieldingSinceMs(nowMs) + RIGHT_OF_WAY_MS) {
-      sliceMs = nowMs + 1;
-    } else if (nowMs >= sliceMs) {
-      yieldedMs = NOT_YIELDING;
-      proposeSlice(nowMs);
-      // One at a time, so that what has arrived meanwhile goes before the next.
-      sliceMs = Math.max(nowMs + 1, routine.dueMs(nowMs));
-    }
+    long sliceMs = sliceIsScheduled ? RoutineQueue.NEVER : goOnWithRound(nowMs);
     long dueMs = state.latestDecider().nextDueMs();
     wakeBy(Math.min(sliceMs, dueMs > nowMs ? dueMs : Long.MAX_VALUE), nowMs);
+  }
+
+  /** Follows what the decider now asks for, and sends again what is due. */
+  private void keepUp(long nowMs) {
+    upkeepIsDue = false;
+    eventRequester.update(nowMs);
+    archiveReads.update();
+    notices.update(loop.monotonicNanos(), quickestCommitNanos);
+    if (!eventRequester.urgent.isEmpty()) {
+      considerSoon();
+    }
+  }
+
+  /** Decides one slice if that is due, and returns when to look again. */
+  private long goOnWithRound(long nowMs) {
+    if (urgentInFlight > 0 && nowMs > 0 && nowMs < yieldingSinceMs(nowMs) + RIGHT_OF_WAY_MS) {
+      return nowMs + 1;
+    }
+    if (proposer.hasRoom() && nowMs >= routine.dueMs(nowMs)) {
+      roundNanos = roundSlices++ == 0 ? loop.monotonicNanos() : roundNanos;
+      boolean showsBreach = decideSlice(nowMs);
+      if (showsBreach
+          || roundSlices >= ROUND_SLICES
+          || loop.monotonicNanos() - roundNanos >= ROUND_NANOS
+          || nowMs < routine.dueMs(nowMs)) {
+        endRound();
+      }
+      sliceIsScheduled = true;
+      // A timer and not a task: a loop may run all its tasks before it next reads a socket.
+      loop.schedule(
+          1,
+          () -> {
+            sliceIsScheduled = false;
+            considerSoon();
+          });
+      return RoutineQueue.NEVER;
+    }
+    endRound();
+    // A commit brings the next look, unless it is this member's own state that is behind.
+    return proposer.hasRoom() ? routine.dueMs(nowMs) : nowMs + NO_ROOM_MS;
+  }
+
+  private void endRound() {
+    if (roundSlices > 0 || urgentInFlight == 0) {
+      yieldedMs = NOT_YIELDING;
+    }
+    roundSlices = 0;
+    proposer.send();
   }
 
   private long yieldingSinceMs(long nowMs) {
@@ -307,26 +361,30 @@ public final class Leadership {
 
   private void proposeUrgent(long nowMs) {
     List<EventResponse> proofs = eventRequester.urgent.take();
-    propose(
+    decide(
         new Entry(
             nowMs, lookahead.takeUrgent(proofs), List.of(), proofs, List.of(), 0, TaskScope.ALL),
         null);
+    proposer.send();
   }
 
-  private void proposeSlice(long nowMs) {
+  /** Returns whether it shows a breach. */
+  private boolean decideSlice(long nowMs) {
     RoutineQueue.Slice slice = admission.takeSlice(nowMs, quickestCommitNanos);
-    propose(slice.toEntry(nowMs, eventRequester.routine.take(), archiveReads.takeParts()), slice);
+    return decide(
+        slice.toEntry(nowMs, eventRequester.routine.take(), archiveReads.takeParts()), slice);
   }
 
-  private void propose(Entry entry, RoutineQueue.@Nullable Slice slice) {
+  private boolean decide(Entry entry, RoutineQueue.@Nullable Slice slice) {
     routine.noteLateness(entry.timeMs());
-    entriesInFlight++;
+
     urgentInFlight += slice == null ? 1 : 0;
     proposedTimeMs = entry.timeMs();
     proposedNanos = loop.monotonicNanos();
     Proposal proposal = new Proposal(entry, slice, loop.monotonicNanos());
-    proposer.propose(entry.beginning(exportHistory), committed -> onOutcome(committed, proposal));
+    Entry whole = entry.beginning(exportHistory);
     exportHistory = Entry.SAME_HISTORY;
+    return proposer.hold(whole, committed -> onOutcome(committed, proposal));
   }
 
   private void onOutcome(boolean committed, Proposal proposal) {
@@ -337,7 +395,7 @@ public final class Leadership {
       onFailure.run();
       return;
     }
-    entriesInFlight--;
+
     urgentInFlight -= proposal.slice == null ? 1 : 0;
     long tookNanos = loop.monotonicNanos() - proposal.atNanos;
     quickestCommitNanos += (tookNanos - quickestCommitNanos) / 64;
@@ -347,13 +405,11 @@ public final class Leadership {
       proposal.entry.imports().forEach(crossing::committed);
     }
     proposal.entry.eventResponses().forEach(eventRequester::committed);
-    eventRequester.update(timeMs());
-    archiveReads.update();
+    upkeepIsDue = true;
     if (proposal.slice == null) {
       lookahead.committed(proposal.entry);
     } else {
       admission.committed(proposal.slice);
-      notices.update(loop.monotonicNanos(), quickestCommitNanos);
     }
     considerSoon();
   }
@@ -366,10 +422,8 @@ public final class Leadership {
   private void wake() {
     if (!ended) {
       alarmForMs = Long.MAX_VALUE;
-      eventRequester.update(timeMs());
-      archiveReads.update();
+      upkeepIsDue = true;
       consider();
-      notices.update(loop.monotonicNanos(), quickestCommitNanos);
     }
   }
 

@@ -26,6 +26,11 @@ public final class Proposer {
    */
   private static final long CHECKPOINT_NANOS = 30_000_000_000L;
 
+  /** Routine work waits beyond these, so that an urgent entry finds little ahead of it. */
+  private static final int MOST_UNCOMMITTED = 128;
+
+  private static final long MOST_UNCOMMITTED_BYTES = 1 << 20;
+
   /** Beyond this, a member's own state is too far behind for more routine work. */
   private static final long MOST_BACKLOG_BYTES = 4 << 20;
 
@@ -43,6 +48,7 @@ public final class Proposer {
   private final Deque<Uncommitted> uncommitted = new ArrayDeque<>();
   private final List<Uncommitted> unsent = new ArrayList<>();
   private @Nullable Draft draft;
+  private long uncommittedBytes;
   private boolean borrowing;
   private long draftTerm;
   private int drafts;
@@ -111,6 +117,7 @@ public final class Proposer {
     if (draft != null) {
       draft = null;
       uncommitted.clear();
+      uncommittedBytes = 0;
       unsent.forEach(decision -> group.loop().execute(() -> decision.committed.accept(false)));
       unsent.clear();
       onDraftChange.run();
@@ -141,6 +148,7 @@ public final class Proposer {
     Uncommitted next =
         new Uncommitted(decision.id(), decision.toBytes(), committed, new ArrayList<>(0));
     uncommitted.add(next);
+    uncommittedBytes += next.entry.length;
     unsent.add(next);
     return decision.showsBreach();
   }
@@ -161,6 +169,7 @@ public final class Proposer {
             && head.latest().serial() >= decision.id.serial();
     if (author.equals(draft) && applied) {
       uncommitted.remove(decision);
+      uncommittedBytes -= decision.entry.length;
       decision.then.forEach(Runnable::run);
     } else if (author.equals(draft)) {
       dropDraft();
@@ -189,9 +198,11 @@ public final class Proposer {
     onceCommitted(() -> stateLoop.execute(task));
   }
 
-  /** Whether routine work should wait until this member's own state has caught up. */
-  boolean isStateBehind() {
-    return stateLoop.backlogBytes() > MOST_BACKLOG_BYTES;
+  /** Whether routine work may go on, or must wait for commits or for this member's own state. */
+  boolean hasRoom() {
+    return uncommitted.size() < MOST_UNCOMMITTED
+        && uncommittedBytes < MOST_UNCOMMITTED_BYTES
+        && stateLoop.backlogBytes() <= MOST_BACKLOG_BYTES;
   }
 
   /** Call it now and then, while this member adopts records. */

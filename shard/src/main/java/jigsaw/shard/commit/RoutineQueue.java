@@ -26,11 +26,11 @@ import jigsaw.shard.state.Entry;
 final class RoutineQueue {
   static final long NEVER = Long.MAX_VALUE;
 
-  /** How long a report waits for company. */
-  private static final long LINGER_MS = 30;
+  /** How long a report waits for company. Its stripe grows uneasy after 75 ms. */
+  private static final long LINGER_MS = 45;
 
-  /** With two, the members work on one while the other is synced. */
-  private static final int MOST_IN_FLIGHT = 2;
+  /** Input for this many slices is worth a commit without waiting for more. */
+  private static final int ENOUGH_SLICES = 5;
 
   private static final int ENTRY_BYTES = 512 << 10;
 
@@ -86,7 +86,7 @@ final class RoutineQueue {
   private final InputQueue<ReportSequencer.Waiting> reports =
       new InputQueue<>(RoutineQueue::itemsOf);
   private final InputQueue<Import> imports = new InputQueue<>(Import::size);
-  private int inFlight;
+  private final LateMarkers lateMarkers = new LateMarkers();
   private long inputDueMs = NEVER;
   private long coverageMs;
   private long callingUntilMs;
@@ -118,7 +118,7 @@ final class RoutineQueue {
   }
 
   private Arrival noted(Arrival arrival, long nowMs) {
-    dueBy(waitingItems() >= 2 * state.pace().leastUnits() ? 0 : nowMs + LINGER_MS);
+    dueBy(waitingItems() >= ENOUGH_SLICES * state.pace().leastUnits() ? 0 : nowMs + LINGER_MS);
     return arrival;
   }
 
@@ -140,10 +140,12 @@ final class RoutineQueue {
   }
 
   /**
-   * After an outage, limits the time spent on Unknowns while the fleet calls in. Call it before the
-   * time is proposed. Their cost matters only where windows are short.
+   * Holds Unknowns back while markers come late, and limits the time spent on them while the fleet
+   * calls in after an outage, which matters only where windows are short. Call it before the time
+   * is proposed.
    */
   void noteLateness(long nowMs) {
+    lateMarkers.look(mission(), state.latestDecider()::sealedThroughMs, nowMs);
     long callingMs = Math.min(CALLING_MS_PER_AGENT * mission().agents().size(), MOST_CALLING_MS);
     if (nowMs - OUTAGE_MS > state.latestDecider().nextDueMs()
         && mission().windowMs() <= 2 * callingMs) {
@@ -156,9 +158,7 @@ final class RoutineQueue {
 
   /** When the next slice is due, or {@link #NEVER}. */
   long dueMs(long nowMs) {
-    if (inFlight >= MOST_IN_FLIGHT) {
-      return NEVER;
-    }
+
     // A clock that is unconfirmed, or steps back, must not hold a report.
     boolean useless = nowMs == 0 || inputDueMs > nowMs + LINGER_MS;
     return useless && inputDueMs != NEVER ? 0 : Math.min(inputDueMs, tasksDueMs(nowMs));
@@ -182,9 +182,10 @@ final class RoutineQueue {
       boolean judges = state.latestDecider().hasPlacesToJudge();
       workUnits = judges ? units : Math.max(units / LEAST_TASKS_DIVISOR, left);
     }
-    inFlight++;
+
     boolean announces =
-        nowMs >= callingUntilMs || state.pace().announcingNanos() < allowanceEndNanos;
+        !lateMarkers.holdsUnknowns(nowMs)
+            && (nowMs >= callingUntilMs || state.pace().announcingNanos() < allowanceEndNanos);
     TaskScope scope = new TaskScope(nowMs >= markersEndMs(nowMs), announces);
     return new Slice(urgent, taken, imported, arrivals, workUnits, scope);
   }
@@ -214,17 +215,17 @@ final class RoutineQueue {
   }
 
   void applied(Slice slice) {
-    inFlight--;
+
     slice.arrivals.forEach(arrival -> arrival.committed = true);
   }
 
   private long tasksDueMs(long nowMs) {
     Decider decider = state.latestDecider();
-    if (!decider.hasTasksBeyond(0, TaskScope.ALL)) {
+    if (!decider.hasTasks(TaskScope.ALL)) {
       return NEVER;
     }
     long markersEndMs = markersEndMs(nowMs);
-    return nowMs < markersEndMs && decider.hasTasksBeyond(0, BUT_LATEST)
+    return nowMs < markersEndMs && decider.hasTasks(BUT_LATEST)
         ? windowStartMs(nowMs) + QUIET_MS
         : markersEndMs;
   }

@@ -90,8 +90,10 @@ public final class QueryServer {
         (node, incarnation, message) -> receive(node, new ByteReader(message)));
   }
 
-  /** Pushes new records to the readers that wait for them. Call it after each entry of the log. */
-  public void onEntry() {
+  /**
+   * Pushes new records to the readers that wait for them. Call it when the log has gained entries.
+   */
+  public void afterEntries() {
     feed.publish();
     progress.onEntry();
   }

@@ -2,18 +2,23 @@ package jigsaw.shard.state;
 
 /**
  * How much routine work the leader puts into an entry. A Violation may have to wait for one such
- * slice, so slices are short. But each costs a commit, so they follow the time that a commit takes,
- * and never the length of a queue. The amount is written in the entry.
+ * slice, so slices are short, and many share a commit. They grow only where commits are so slow
+ * that too many would be in flight, and never with the length of a queue. The amount is written in
+ * the entry.
  */
 public final class Pace {
-  private static final long LEAST_SLICE_NANOS = 1_000_000;
+  private static final long LEAST_SLICE_NANOS = 400_000;
+
+  /** Half of those that may be in flight. */
+  private static final int SLICES_PER_COMMIT = 64;
+
   private static final long MOST_SLICE_NANOS = 15_000_000;
 
   private static final double COLD_UNIT_NANOS = 10_000;
-  private static final double LEAST_UNIT_NANOS = 1000;
+  private static final double LEAST_UNIT_NANOS = 400;
 
   /** With less, an entry's own cost would outweigh its work, and being behind would add to it. */
-  private static final long LEAST_WORK_UNITS = 100;
+  private static final long LEAST_WORK_UNITS = 200;
 
   /**
    * A doubt visits every place in its agent's reach, so it may cost nothing or milliseconds. An
@@ -48,11 +53,10 @@ public final class Pace {
 
   /**
    * In the units of {@code Decider.doTasks}. The quickest commit says how far apart the members
-   * are. The usual one also tells of a slow disk or a starved thread. It includes the work of a few
-   * slices, so with a larger share of it slices would make themselves grow.
+   * are. The usual one also tells of a slow disk or a starved thread.
    */
   public long units(long quickestCommitNanos) {
-    long sliceNanos = Math.max(quickestCommitNanos / 4, usualCommitNanos / 6);
+    long sliceNanos = Math.max(quickestCommitNanos, usualCommitNanos) / SLICES_PER_COMMIT;
     return unitsIn(Math.clamp(sliceNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS));
   }
 

@@ -1,11 +1,14 @@
 package jigsaw.shard.commit;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import jigsaw.api.feed.FeedBlock;
 import jigsaw.control.placement.PlacementPlanner;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.report.EventResponse;
@@ -95,7 +98,10 @@ class ShardFuzzTest {
   void snapshots() {
     state.apply(draft.decide(entry).toBytes());
     state.apply(draft.decide(entry).toBytes());
-    ParserFuzzer.fuzz(List.of(state.snapshot().toBytes()), state::restore);
+    byte[] snapshot = state.snapshot().toBytes();
+    // The first input that looks like an old release's loads that release's classes, once for all.
+    assertThatThrownBy(() -> state.restore(new byte[] {1})).isInstanceOf(MalformedException.class);
+    ParserFuzzer.fuzz(List.of(snapshot), state::restore);
   }
 
   @Test

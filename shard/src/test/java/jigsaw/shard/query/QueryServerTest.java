@@ -151,7 +151,7 @@ class QueryServerTest {
   }
 
   private void beat(QueryServer server) {
-    server.onEntry();
+    server.afterEntries();
     world.after(ShardProgress.BEAT_MS, () -> beat(server));
   }
 
